@@ -244,3 +244,29 @@ def test_a_handover_waits_for_a_load_that_was_still_being_opened(start_cluster, 
             with open_http(f"{cluster.http_url}/api/loads/{load}/files/0", login, file.read_bytes(), method="PUT") as answer:
                 assert answer.status == 200
     assert cluster.coordinator.wait() == 0
+
+
+def test_a_standby_takes_over_from_a_coordinator_that_no_worker_reaches(start_cluster):
+    cluster = start_cluster(workers=0, coordinator_options=["--standby"])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options)).start()
+    to_holder, to_standby = Relay(cluster.host, cluster.worker_port), Relay(standby.host, cluster.worker_port)
+    cluster.add_worker(f"{to_holder.address},{to_standby.address}").start()
+    cluster.wait_for_workers(1)
+    cluster.query("CREATE TABLE t AS SELECT 7 AS n")
+
+    def lease():
+        return json.loads((cluster.stores[0].dir / "objects/catalog/lease.json").read_text())
+
+    # While the worker reaches neither, nothing is gained. 40 renewals take longer than the standby waits.
+    to_standby.cut()
+    to_holder.cut()
+    wait_until(lambda: lease()["lacks_workers"], "the holder to say that it has no worker")
+    first = lease()
+    wait_until(lambda: lease()["renewals"] > first["renewals"] + 40, "the holder to keep its lease", timeout_s=120)
+    assert "serving clients" not in standby.log()
+
+    to_standby.heal()
+    wait_until(lambda: "serving clients" in standby.log(), "the takeover", timeout_s=30)
+    cluster.host = standby.host
+    with cluster.connect() as connection:
+        assert connection.execute("SELECT sum(n) FROM t").fetchall() == [(7,)]

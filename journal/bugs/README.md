@@ -9,7 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Wrong answers | 183 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
-| Other broken promises | 200 | 1 | 5 | 8 |
+| Other broken promises | 202 | 1 | 5 | 7 |
 
 ## Open, or only partly fixed
 
@@ -20,7 +20,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
-- [A coordinator that no worker reaches keeps its lease](coordinator-that-no-worker-reaches-keeps-its-lease.md): broken promise, open
 - [A file whose last copy is on an excluded store counts as missing](last-copy-on-an-excluded-store-counts-as-missing.md): needless failure, open
 - [A file that reaches the store very late is never deleted](late-file-outlasts-the-watch.md): broken promise, partly fixed
 - [While the second store is away, replacing most workers stops reads](new-workers-do-not-count-without-the-second-store.md): a broken promise, open
@@ -548,6 +547,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A catalog that is away holds up the cleaning after every other write outside the cluster](absent-catalog-holds-up-all-cleaning.md)
 - [An added column closes views that do not read it](added-column-closes-views-that-do-not-read-it.md)
 - [Some aggregates with one small result do not spill](aggregates-that-do-not-spill.md)
+- [An interrupted copy left its upload on a store](an-interrupted-copy-left-its-upload.md)
 - [A query's last attempt is preempted an instant too soon](attempt-is-preempted-at-exactly-two-seconds.md)
 - [The audit trail shows refused requests for files as done](audit-trail-shows-refused-file-requests-as-done.md)
 - [A binary `COPY` refuses an array of `smallint`](binary-copy-refuses-an-array-of-smallint.md)
@@ -565,6 +565,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A condition has 8 MiB, however large the worker](condition-has-only-eight-mebibytes.md)
 - [A conflict in a description invites a retry after an export has landed](conflict-in-a-description-invites-a-retry.md)
 - [A conflict invites the client to repeat an export or an attached insert that has landed](conflict-invites-a-retry-of-what-has-committed.md)
+- [A coordinator that no worker reaches keeps its lease](coordinator-that-no-worker-reaches-keeps-its-lease.md)
 - [A worker whose attempt crashes inside the allocator may end instead of restarting](crash-in-the-allocator-ends-the-worker.md)
 - [`CREATE TABLE` in another catalog ends in a plain error, and the table is there](creation-in-another-catalog-fails-and-stays.md)
 - [Whoever creates a table in an attached catalog cannot read it](creator-does-not-own-an-attached-table.md)

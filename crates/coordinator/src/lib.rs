@@ -51,6 +51,7 @@ mod standby;
 mod status;
 mod tenure;
 mod totals;
+mod worker_calls;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;

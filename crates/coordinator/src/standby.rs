@@ -4,10 +4,12 @@
 //! by compare-and-swap once it has stood still for long enough. No clocks are compared. The lease only
 //! decides *when* to take over: what keeps two coordinators from both committing is the catalog's epoch.
 //!
-//! Commits need the other stores too. A holder that cannot reach one says so in the lease, and a standby that can takes over.
+//! Commits need the other stores too, and queries need workers. A holder that lacks either says so in the lease, and a
+//! standby that is better placed takes over.
 //!
 //! The lease also carries the holder's latest checkpoint, which makes each standby a witness to what was saved.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -20,6 +22,8 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
+
+use crate::worker_calls::WorkerCalls;
 
 const PATH: &str = "catalog/lease.json";
 /// A standby writes a lease here, to learn whether the holder could have renewed the real one.
@@ -58,12 +62,22 @@ struct Document {
     /// Whether one of the other stores has not answered the holder.
     #[serde(default)]
     is_cut_off: bool,
+    #[serde(default)]
+    lacks_workers: bool,
 }
 
 impl Document {
     fn new(addresses: ClientAddresses) -> Self {
         let holder = Uuid::new_v4();
-        Self { holder, addresses, renewals: 0, is_released: false, checkpoint: None, is_cut_off: false }
+        Self {
+            holder,
+            addresses,
+            renewals: 0,
+            is_released: false,
+            checkpoint: None,
+            is_cut_off: false,
+            lacks_workers: false,
+        }
     }
 
     fn to_json(&self) -> String {
@@ -116,6 +130,7 @@ impl Lease {
         stores: &[String],
         secret: &Secret,
         addresses: ClientAddresses,
+        address_for_workers: SocketAddr,
         file: CheckpointFile,
     ) -> Result<Self> {
         let connect_to = |store: &[String]| Storage::connect_with_patience(store, secret, Duration::ZERO);
@@ -124,7 +139,8 @@ impl Lease {
         let document = Document::new(addresses);
         let mut lease = Self { store: connect()?, other_stores, file, document, version: None };
         let mut sighting = None;
-        // For how long we have reached every store while the holder has not.
+        let mut calls = WorkerCalls::new(address_for_workers, secret.clone());
+        // For how long we have had every store, and something that the holder lacks.
         let mut better_placed_for = Duration::ZERO;
         let mut last_answer = Instant::now();
         let mut had_failures = false;
@@ -139,13 +155,16 @@ impl Lease {
                     sighting.count(gap, had_failures);
                 }
                 let is_cut_off = matches!(&found, Some((Some(seen), _)) if seen.is_cut_off);
+                let lacks_workers = matches!(&found, Some((Some(seen), _)) if seen.lacks_workers);
+                calls.listen_if(lacks_workers).await;
+                let may_do_better = is_cut_off || calls.has_recent_call();
                 let is_taken = lease.may_take(found, gap, &mut sighting).await?
-                    || is_cut_off && better_placed_for >= EXPIRY_AFTER_AN_OUTAGE;
+                    || may_do_better && better_placed_for >= EXPIRY_AFTER_AN_OUTAGE;
                 if is_taken {
                     lease.write().await?;
                     return Ok(true);
                 }
-                better_placed_for = match is_cut_off && all_answer(&lease.other_stores).await {
+                better_placed_for = match may_do_better && all_answer(&lease.other_stores).await {
                     true => better_placed_for + gap.min(LONGEST_GAP),
                     false => Duration::ZERO,
                 };
@@ -172,7 +191,7 @@ impl Lease {
                 }
                 _ => {}
             }
-            sleep(POLL_INTERVAL).await;
+            calls.take_for(POLL_INTERVAL).await;
         }
     }
 
@@ -233,13 +252,14 @@ impl Lease {
     }
 
     /// Renews the lease until another coordinator is seen to have taken it. A store that is away ends nothing.
-    pub async fn keep(&mut self) -> Error {
+    pub async fn keep(&mut self, lacks_workers: &AtomicBool) -> Error {
         let is_cut_off = Arc::new(AtomicBool::new(false));
         let _watching = spawn(watch(self.other_stores.clone(), is_cut_off.clone()));
         let mut pause = RENEWAL_INTERVAL;
         loop {
             sleep(pause).await;
             self.document.is_cut_off = is_cut_off.load(Relaxed);
+            self.document.lacks_workers = lacks_workers.load(Relaxed);
             pause = match self.renew().await {
                 Ok(()) => RENEWAL_INTERVAL,
                 Err(error) if error.kind == ErrorKind::Superseded => return error,

@@ -1,6 +1,9 @@
 //! A coordinator's life as a process: standing by, serving, and leaving or handing over.
 
+use std::convert::Infallible;
 use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 /// How long a coordinator that has let its lease go waits to hear who has it.
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const LAST_RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
+const WORKER_COUNT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A store has lost data that it may get back from the others, or has changed under a takeover. Only a start checks all that.
 #[derive(Debug)]
@@ -91,14 +95,17 @@ pub async fn with_standbys(
     let acquire = {
         let (stores, secret) = (config.stores.clone(), config.secret.clone());
         let addresses = addresses_of(&frontend);
-        let file = config.checkpoint_file.clone();
+        let (address, file) = (config.address, config.checkpoint_file.clone());
         AbortOnDropHandle::new(
-            lease_thread.spawn(async move { Lease::acquire(&stores, &secret, addresses, file).await }),
+            lease_thread
+                .spawn(async move { Lease::acquire(&stores, &secret, addresses, address, file).await }),
         )
     };
     let Some(lease) = shutdown.run_until_cancelled(acquire).await else { return Ok(()) };
     let release = CancellationToken::new();
-    let mut holding = AbortOnDropHandle::new(lease_thread.spawn(essential(hold(lease??, release.clone()))));
+    let lacks_workers = Arc::<AtomicBool>::default();
+    let holding = essential(hold(lease??, lacks_workers.clone(), release.clone()));
+    let mut holding = AbortOnDropHandle::new(lease_thread.spawn(holding));
     let coordinator = tokio::select! {
         coordinator = start(config) => coordinator?,
         lost = &mut holding => return lost?.map(drop),
@@ -124,6 +131,7 @@ pub async fn with_standbys(
                 return Err(error);
             }
             lost = &mut holding => return lost?.map(drop),
+            never = watch_workers(&coordinator, &lacks_workers) => match never {},
             () = drain => {}
         }
         coordinator.shut_down().await;
@@ -146,9 +154,20 @@ pub async fn with_standbys(
     Ok(())
 }
 
+async fn watch_workers(coordinator: &Coordinator, lacks_workers: &AtomicBool) -> Infallible {
+    loop {
+        tokio::time::sleep(WORKER_COUNT_INTERVAL).await;
+        lacks_workers.store(coordinator.workers().is_empty(), Relaxed);
+    }
+}
+
 /// Fails if the lease is lost. Once told to `release` it, returns the addresses of whoever took it.
-async fn hold(mut lease: Lease, release: CancellationToken) -> Result<Option<ClientAddresses>> {
-    match release.run_until_cancelled(lease.keep()).await {
+async fn hold(
+    mut lease: Lease,
+    lacks_workers: Arc<AtomicBool>,
+    release: CancellationToken,
+) -> Result<Option<ClientAddresses>> {
+    match release.run_until_cancelled(lease.keep(&lacks_workers)).await {
         Some(lost) => Err(lost.into()),
         None => Ok(lease.release(SUCCESSOR_PATIENCE).await),
     }
