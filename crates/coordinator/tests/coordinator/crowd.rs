@@ -25,8 +25,22 @@ struct Seen {
     longest_wait_for_a_lease: Duration,
     /// Of the second stage, by task.
     readers: std::collections::BTreeMap<u32, Selection>,
+    /// The rows of the producers and partitions that each of those tasks was given.
+    rows_by_reader: std::collections::BTreeMap<u32, u64>,
     /// Of all messages but leases.
     sent_bytes: usize,
+}
+
+impl Seen {
+    fn add_reader(&mut self, assignment: &Assignment, selection: Selection) {
+        let input = &assignment.inputs[0];
+        assert!(input.version >= input.tasks, "the task's version of the log lacks winners");
+        let producers: usize = selection.producers.iter().map(|run| run.tasks_among(input.tasks).len()).sum();
+        let task = assignment.attempt.task.number;
+        self.rows_by_reader
+            .insert(task, (producers * selection.partitions.len()) as u64 * ROWS_IN_A_PARTITION);
+        self.readers.insert(task, selection);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -51,6 +65,7 @@ async fn every_partition_of_a_wide_exchange_is_given_to_one_task_in_few_bytes() 
     let (query, seen) = (coordinator.query(id).unwrap(), seen.lock());
     let producers = query.stages[0].tasks;
     assert!(seen.readers.values().all(|selection| selection.producers == [Producers::EVERY]));
+    assert_eq!(seen.rows_by_reader.values().sum::<u64>(), query.stages[0].output_rows);
     let partitions = query.stages[0].output_rows / u64::from(producers) / ROWS_IN_A_PARTITION;
     let read = seen.readers.values().flat_map(|selection| selection.partitions.clone());
     assert!(read.sorted().eq(0..partitions as u32));
@@ -95,7 +110,7 @@ async fn pretend(coordinator: Coordinator, incarnation: u64, seen: Arc<Mutex<See
                         seen.lock().sent_bytes += crossdock_link::encoded_bytes(&message);
                         if let Some(ToWorker::Start(assignment)) = known.absorb(message) {
                             if let Some(Source::Output { selection, .. }) = known.task(&assignment).sources.into_values().next() {
-                                seen.lock().readers.insert(assignment.attempt.task.number, selection);
+                                seen.lock().add_reader(&assignment, selection);
                             }
                             running.spawn(report(assignment));
                         }

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use arrow::array::RecordBatch;
 use crossdock_exchange::spool::{self, Spooled};
 use crossdock_protocol::CopyTarget::{Keep, Store};
 use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
@@ -9,18 +10,16 @@ use crossdock_protocol::{ErrorKind, Holder, Layout, WorkerId};
 use crossdock_resources::Resources;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::cluster::{Cluster, LAYOUT, Setup, USUAL, random_rows};
+use crate::cluster::{Cluster, LAYOUT, Setup, USUAL, random_rows, sorted_keys};
 use crate::{ROOMY, STAGE, log_of, read_from};
 
 /// Far less than a worker goes on trying a store that does not answer.
 const SOON: Duration = Duration::from_secs(10);
 
 /// The rows of one partition, as `worker` reads them.
-fn count(cluster: &Cluster, worker: usize, partition: u32) -> usize {
+fn read_partition(cluster: &Cluster, worker: usize, partition: u32) -> RecordBatch {
     let source = cluster.source(partition..partition + 1);
-    read_from(&cluster.rows, source, &cluster.nodes[worker].exchange, Resources::standalone(ROOMY))
-        .unwrap()
-        .num_rows()
+    read_from(&cluster.rows, source, &cluster.nodes[worker].exchange, Resources::standalone(ROOMY)).unwrap()
 }
 
 #[test]
@@ -30,12 +29,13 @@ fn a_lost_producers_output_is_saved_from_its_homes_and_later_restored_whole() {
     cluster.kill(0);
     assert_eq!(cluster.copy(1, 0..4, 0, Store), Ok(vec![]));
     (1..4).for_each(|worker| cluster.kill(worker));
-    let first = count(&cluster, 4, 0);
+    let mut keys = sorted_keys(&read_partition(&cluster, 4, 0));
 
     // Whichever worker restored it now serves it, so the store is not asked again.
     cluster.io.wait(cluster.storage.delete_prefix(spool::ROOT)).unwrap();
-    let others: usize = (1..8).map(|partition| count(&cluster, 5, partition)).sum();
-    assert_eq!(first + others, cluster.rows.num_rows());
+    keys.extend((1..8).flat_map(|partition| sorted_keys(&read_partition(&cluster, 5, partition))));
+    keys.sort_unstable();
+    assert!(keys == sorted_keys(&cluster.rows));
 }
 
 #[test]
@@ -45,6 +45,9 @@ fn a_reader_does_not_wait_for_a_restorer_that_has_lost_the_store() {
         false,
     );
     cluster.write();
+    cluster.read(4);
+    let expected = read_partition(&cluster, 4, 0);
+    assert!(expected.num_rows() > 0);
     assert_eq!(cluster.copy(0, 0..4, 0, Store), Ok(vec![]));
     (0..4).for_each(|worker| cluster.kill(worker));
     let reader = &cluster.nodes[4];
@@ -54,11 +57,11 @@ fn a_reader_does_not_wait_for_a_restorer_that_has_lost_the_store() {
     let cut_off = Peer { id: WorkerId(5), address, machine: 5, status: PeerStatus::Retiring };
     let began = Instant::now();
     std::thread::scope(|scope| {
-        let reading = scope.spawn(|| count(&cluster, 4, 0));
+        let reading = scope.spawn(|| read_partition(&cluster, 4, 0));
         std::thread::sleep(Duration::from_millis(500));
         assert!(!reading.is_finished(), "the restorer was not asked");
         reader.peers.update(&[PeerChange::Updated(cut_off)]);
-        assert!(reading.join().unwrap() > 0);
+        assert!(reading.join().unwrap() == expected);
     });
     assert!(began.elapsed() < SOON);
 }
@@ -108,7 +111,9 @@ fn a_winner_with_no_copy_left_fails_alone() {
         cluster.write_in(2);
         [0, 3].into_iter().for_each(|worker| cluster.kill(worker));
         assert_eq!(cluster.unreadable(4), STAGE.task(0).attempt(0));
+        let began = Instant::now();
         assert_eq!(cluster.copy(4, 0..4, 0, target), Ok(vec![0]));
+        assert!(began.elapsed() < SOON, "the copy waited for an output that is gone");
 
         [1, 2].into_iter().for_each(|worker| cluster.kill(worker));
         let half = cluster.rows.slice(0, cluster.rows.num_rows() / 2);

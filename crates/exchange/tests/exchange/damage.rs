@@ -13,6 +13,7 @@ use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 use crossdock_store::TestStore;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{ROOMY, STAGE, Written, attempt, batch, log_of, read_like, write};
 
@@ -106,6 +107,28 @@ fn a_changed_byte_anywhere_is_an_error() {
         let mut bytes = sound.clone();
         bytes[position] ^= 0x10;
         fs::write(spooled.file(0), bytes).unwrap();
+        spooled.assert_corrupt(spooled.source());
+    }
+}
+
+#[test]
+fn a_block_must_hold_exactly_the_rows_that_it_claims() {
+    let spooled = Spooled::new();
+    let sound = fs::read(spooled.file(0)).unwrap();
+    let start = index(&sound).len();
+    let first = blocks(&sound)[0];
+    let checksum = u64::from_le_bytes(first[..8].try_into().unwrap());
+    let rows = u32::from_le_bytes(first[12..16].try_into().unwrap());
+    for claimed_rows in [rows + 1, rows - 1, 0] {
+        let mut bytes = sound.clone();
+        bytes[start + 12..start + 16].copy_from_slice(&claimed_rows.to_le_bytes());
+        fs::write(spooled.file(0), &bytes).unwrap();
+        spooled.assert_corrupt(spooled.source());
+
+        // A producer that had miscounted would write a checksum that fits its count.
+        let fitting = checksum ^ xxh3_64(&first[8..]) ^ xxh3_64(&bytes[start + 8..start + first.len()]);
+        bytes[start..start + 8].copy_from_slice(&fitting.to_le_bytes());
+        fs::write(spooled.file(0), &bytes).unwrap();
         spooled.assert_corrupt(spooled.source());
     }
 }
