@@ -71,10 +71,10 @@ def test_a_short_query_takes_few_tasks_and_never_touches_the_spool(cluster, log)
     assert cluster.query("SELECT tasks, spooled_bytes FROM system.queries WHERE sql = %s", [sql]) == [(1, 0)]
 
 
-def test_cached_pages_are_given_up_before_any_task_is_stopped(start_cluster, tmp_path):
+def test_cached_columns_are_given_up_before_any_task_is_stopped(start_cluster, tmp_path):
     cluster, parts, rows = start_cluster(workers=1, memory_mib=768), 20, 1_000_000
     for part in range(parts):
-        pq.write_table(pa.table({"n": pa.repeat(part, rows)}), tmp_path / f"{part}.parquet", compression="zstd",
+        pq.write_table(pa.table({"n": pa.repeat(part, rows), "x": pa.repeat(float(part), rows)}), tmp_path / f"{part}.parquet", compression="zstd",
                        use_dictionary=False, row_group_size=rows)
     cluster.load("parts", tmp_path)
     [worker] = cluster.workers
@@ -82,15 +82,15 @@ def test_cached_pages_are_given_up_before_any_task_is_stopped(start_cluster, tmp
 
     def is_cached():
         for part in range(parts):
-            assert cluster.value(f"SELECT sum(n) FROM parts WHERE n = {part}") == part * rows
+            assert cluster.value(f"SELECT sum(x) FROM parts WHERE n = {part}") == part * rows
         return worker.peak_memory() > empty + parts * rows * 8
 
-    wait_until(is_cached, "the pages to be cached")
+    wait_until(is_cached, "the columns to be cached")
     # Nothing is reserved inside a call, so only the ceiling can make room for this.
     texts = ", ".join(f"reverse(substr(text, {start}))" for start in range(1, 73))
     sql = f"SELECT length(greatest({texts})) FROM (SELECT repeat('12345678', 1000000 + n::int) AS text FROM (SELECT n FROM parts WHERE n = 0 LIMIT 1) one) t"
     assert cluster.value(sql) > 7_000_000
-    assert "gave up cached pages" in worker.log()
+    assert "gave up cached columns" in worker.log()
     assert cluster.value("SELECT count(*) FROM system.tasks WHERE error IS NOT NULL AND state = 'failed'") == 0
 
 

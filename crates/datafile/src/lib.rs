@@ -6,6 +6,7 @@
 //! `checksums` as they are fetched, or else against its pages' CRCs as they are decoded. This crate does not
 //! know which files make a table.
 
+mod bit_packing;
 mod cache;
 mod calendar;
 mod checksums;
@@ -16,7 +17,9 @@ mod footer;
 mod import;
 mod limits;
 mod memory;
+mod packed;
 pub mod prune;
+mod rows;
 mod scan;
 mod statistics;
 pub mod text;
@@ -27,14 +30,14 @@ mod zstd_frames;
 
 use std::sync::Arc;
 
-pub use cache::{Cache, TableCache};
+pub use cache::{Cache, ColumnCache, TableCache};
 pub use checksums::ChecksumWriter;
 use crossdock_batch::{BatchStream, from_flat};
 use crossdock_plan::{FileFormat, FileSplit, KeyFilter, Scan};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::{Priority, Storage};
-pub use decode::{PageCache, PageFiller, may_be_exported_uuid, may_convert, widens};
+pub use decode::{CacheFiller, CachedColumns, may_be_exported_uuid, may_convert, widens};
 pub use footer::Footer;
 use futures::TryFutureExt;
 pub use import::LocalFile;
@@ -51,8 +54,8 @@ pub use write::{
 pub struct Reader {
     storage: Storage,
     cache: TableCache,
-    /// Only short queries' readers have one.
-    pages: Option<PageCache>,
+    columns: Option<CachedColumns>,
+    is_for_short_queries: bool,
     /// The most memory that a scan's task could be given, if it were tried again.
     largest_share_bytes: usize,
 }
@@ -64,7 +67,7 @@ impl Reader {
     }
 
     pub fn with_cache(storage: Storage, cache: TableCache) -> Self {
-        Self { storage, cache, pages: None, largest_share_bytes: usize::MAX }
+        Self { storage, cache, columns: None, is_for_short_queries: false, largest_share_bytes: usize::MAX }
     }
 
     /// A scan that has about this much and still runs out of memory goes on in a slower way, if there is one.
@@ -72,11 +75,14 @@ impl Reader {
         Self { largest_share_bytes: bytes, ..self }
     }
 
-    /// A reader for short queries, whose requests go first. A long query would push out their pages, and
-    /// never come back to its own.
-    pub fn with_page_cache(&self, pages: PageCache) -> Self {
+    pub fn with_column_cache(self, columns: CachedColumns) -> Self {
+        Self { columns: Some(columns), ..self }
+    }
+
+    /// A reader whose requests go first, and whose reads count for more in the caches.
+    pub fn for_short_queries(&self) -> Self {
         Self {
-            pages: Some(pages),
+            is_for_short_queries: true,
             storage: self.storage.with_priority(Priority::Interactive),
             ..self.clone()
         }

@@ -7,12 +7,15 @@
 //!    is stopped meanwhile, though its allocations may wait.
 //! 3. If the disk is full, hangs, or is too slow to keep the process under its budget, copies are dropped unwritten.
 //!    Each has a twin elsewhere, or can be computed again.
+//!
+//! The column cache gets what both leave.
 
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
+use crossdock_datafile::ColumnCache;
 use crossdock_exchange::RegionStore;
 use crossdock_protocol::Result;
 
@@ -44,6 +47,8 @@ struct WriteBack {
     /// What attempts and copies may take together.
     shared_bytes: u64,
     most_bytes: u64,
+    columns: Arc<ColumnCache>,
+    lendable_bytes: u64,
 }
 
 impl CopyMemory {
@@ -55,6 +60,8 @@ impl CopyMemory {
             folder: worker.config.spill_folder(),
             shared_bytes: worker.budget.attempts_and_copies_bytes,
             most_bytes: worker.config.copy_memory_bytes.unwrap_or(u64::MAX),
+            columns: worker.column_cache.clone(),
+            lendable_bytes: worker.budget.lendable_bytes,
         };
         let (shortages, receiver) = sync_channel(1);
         std::thread::Builder::new().name("copies".into()).spawn(move || write_back.run(&receiver))?;
@@ -97,6 +104,8 @@ impl WriteBack {
             if let Err(error) = self.store.limit_memory(limit) {
                 tracing::debug!(%error, "cannot write copies to the disk");
             }
+            self.columns
+                .set_room(self.lendable_bytes.saturating_sub(needed_bytes + self.store.memory_bytes()));
             needed_bytes = match shortages.recv_timeout(INTERVAL) {
                 Ok(()) => self.shared_bytes.saturating_sub(self.store.memory_bytes() / 4 * 3),
                 Err(RecvTimeoutError::Timeout) => (needed_bytes as f64 * decay) as u64,

@@ -16,12 +16,12 @@
 //! Whatever it holds is also on another machine, or can be computed again. It never sees SQL text or the catalog.
 
 mod attempts;
+mod cache_filler;
 mod coordinators;
 mod copy_memory;
 mod crashes;
 mod lease;
 mod memory;
-mod pages;
 mod peers;
 mod registration;
 mod send_queue;
@@ -38,7 +38,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use crashes::wait_until_stuck_after_a_crash;
-use crossdock_datafile::{PageCache, TableCache};
+use crossdock_datafile::{CachedColumns, ColumnCache, TableCache};
 use crossdock_exchange::RegionStore;
 use crossdock_protocol::{Checkpoint, Error, Result, Secret};
 use crossdock_resources::Scratch;
@@ -99,7 +99,8 @@ struct Worker {
     regions: Arc<RegionStore>,
     port: Option<Port>,
     cache: TableCache,
-    pages: PageCache,
+    column_cache: Arc<ColumnCache>,
+    cached_columns: CachedColumns,
     io: Handle,
     /// The latest state of the catalog that any coordinator has told of.
     checkpoint: watch::Sender<Option<Checkpoint>>,
@@ -131,14 +132,17 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
         .build()?;
     let port = Port::open(&config.host, server.handle());
     crashes::intercept()?;
-    let pages = pages::start_cache(&budget, scratch.clone(), io.handle().clone())?;
+    let column_cache = ColumnCache::new(budget.column_cache_bytes as usize);
+    let cached_columns =
+        cache_filler::start(column_cache.clone(), &budget, scratch.clone(), io.handle().clone())?;
     let attempts = Attempts::new(scratch.clone(), io.handle().clone());
     let worker = Worker {
         config,
         budget,
         attempts,
         cache,
-        pages,
+        column_cache,
+        cached_columns,
         regions: RegionStore::new(scratch.clone()),
         scratch,
         port,

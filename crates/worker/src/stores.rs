@@ -26,7 +26,7 @@ pub(crate) struct Clients {
     pub(crate) storage: Storage,
     pub(crate) exchange: Exchange,
     pub(crate) reader: Reader,
-    /// The same, with the page cache.
+    /// The same, for short queries.
     pub(crate) foreground_reader: Reader,
 }
 
@@ -39,7 +39,12 @@ impl Stores {
             .giving_up_on_lost_stores(LOST_STORE_PATIENCE);
         let reader = Reader::with_cache(storage.with_priority(Priority::Bulk), worker.cache.clone())
             .with_largest_share(worker.budget.grantable_bytes as usize);
-        let foreground_reader = reader.with_page_cache(worker.pages.clone());
+        let foreground_reader = reader.for_short_queries().with_column_cache(worker.cached_columns.clone());
+        // Whoever turns the table cache off expects heavy queries to read the store.
+        let reader = match worker.config.cache_bytes {
+            Some(0) => reader,
+            _ => reader.with_column_cache(worker.cached_columns.clone()),
+        };
         let watch = spawn(storage.clone().watch());
         let membership = Membership::begin(worker, welcome, storage.clone());
         let exchange = membership.exchange.clone();

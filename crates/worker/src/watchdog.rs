@@ -1,7 +1,7 @@
 //! Deals with attempts that do not keep to the rules by themselves.
 //!
 //! - One that has used much CPU yields cores to those that have not.
-//! - When the process nears its ceiling, and has given up its page cache and the copies in its memory, the one
+//! - When the process nears its ceiling, and has given up its column cache and the copies in its memory, the one
 //!   furthest over its share is stopped.
 //! - One that is stopped but does not end is abandoned, and the worker drains and restarts: a thread
 //!   cannot be killed, and an allocation cannot be refused without aborting the process.
@@ -14,7 +14,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossdock_datafile::PageCache;
+use crossdock_datafile::ColumnCache;
 use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -35,11 +35,12 @@ const STOPPED_AT_ALL: Duration = Duration::from_secs(30);
 
 /// The watchdog ends when the guard is dropped.
 pub(crate) fn start(worker: &Worker) -> Result<DropGuard> {
-    let (attempts, pages, drain) = (worker.attempts.clone(), worker.pages.clone(), worker.drain.clone());
+    let (attempts, columns, drain) =
+        (worker.attempts.clone(), worker.column_cache.clone(), worker.drain.clone());
     let ended = CancellationToken::new();
     let guard = ended.clone().drop_guard();
     let copies = CopyMemory::start(worker)?;
-    let mut watchdog = Watchdog { attempts, pages, copies, drain, stopped: HashMap::new() };
+    let mut watchdog = Watchdog { attempts, columns, copies, drain, stopped: HashMap::new() };
     let thread = std::thread::Builder::new().name("watchdog".into()).spawn(move || {
         memory::exempt_this_thread();
         while !ended.is_cancelled() {
@@ -53,7 +54,7 @@ pub(crate) fn start(worker: &Worker) -> Result<DropGuard> {
 
 struct Watchdog {
     attempts: Arc<Attempts>,
-    pages: PageCache,
+    columns: Arc<ColumnCache>,
     copies: CopyMemory,
     drain: CancellationToken,
     /// When each stopped attempt was first seen so, and its CPU time then.
@@ -96,14 +97,14 @@ impl Watchdog {
         }
     }
 
-    /// Whether memory is short even without the page cache and the copies.
+    /// Whether memory is short even without the column cache and the copies.
     fn stays_short(&mut self, wanted_bytes: u64) -> bool {
         while memory::is_short(wanted_bytes) {
-            if !self.pages.shed() {
+            if !self.columns.shed() {
                 // The last copies may have been written since memory was measured.
                 return !self.copies.give_way() && memory::is_short(wanted_bytes);
             }
-            tracing::info!("gave up cached pages to make room for tasks");
+            tracing::info!("gave up cached columns to make room for tasks");
         }
         self.copies.note_shortage_is_over();
         false

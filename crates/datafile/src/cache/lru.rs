@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use crossdock_protocol::Result;
 use parking_lot::Mutex;
@@ -15,8 +14,6 @@ use tokio::sync::OnceCell;
 
 /// What an entry costs apart from its value. It also bounds the entries whose load failed.
 const ENTRY_BYTES: usize = 256;
-/// Long enough for a thread that holds the lock, and lacks only a core, to get one.
-const HALVING_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Cache<K, V> {
     limit_bytes: AtomicUsize,
@@ -71,24 +68,11 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
         }
     }
 
-    pub(crate) fn count(&self) -> usize {
-        self.state.lock().entries.values().filter(|entry| entry.value.initialized()).count()
-    }
-
     /// Evicts whatever no longer fits.
     pub fn set_limit(&self, limit_bytes: usize) {
         if self.limit_bytes.swap(limit_bytes, Relaxed) > limit_bytes {
             self.state.lock().shrink_to(limit_bytes);
         }
-    }
-
-    /// Returns false if nothing was freed. It does not wait long for the lock, whose holder may be
-    /// waiting for the very memory that the caller is trying to find.
-    pub fn halve(&self) -> bool {
-        let Some(mut state) = self.state.try_lock_for(HALVING_PATIENCE) else { return false };
-        let before = state.bytes;
-        state.shrink_to(before / 2);
-        before > 0
     }
 
     fn weigh(&self, key: &K, value: &V) {

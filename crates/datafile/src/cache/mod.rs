@@ -3,11 +3,13 @@
 //! - `lru` is the memory tier. It is small, and takes only what short queries read and small files.
 //! - `disk` is the large tier, and outlasts the process. The kernel keeps its busiest files in whatever
 //!   memory the machine has to spare.
-//! - `ranking` decides what the disk tier admits and evicts, so that a large scan cannot flush it.
+//! - `columns` lies above both, and holds decoded columns in the memory that tasks leave.
+//! - `ranking` decides what those two admit and evict, so that a large scan cannot flush them.
 //!
 //! Entries are named by a file's identity, so none can be out of date. No answer needs the cache:
 //! whatever goes wrong with an entry, the caller sees a miss.
 
+mod columns;
 mod disk;
 mod lru;
 mod ranking;
@@ -18,8 +20,11 @@ use std::sync::Arc;
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
+use crossdock_plan::TableColumn;
 use crossdock_protocol::FileId;
 
+pub use self::columns::ColumnCache;
+pub(crate) use self::columns::Lookup;
 use self::disk::Disk;
 pub use self::lru::Cache;
 use crate::Footer;
@@ -155,10 +160,18 @@ impl Key {
         Self::of(file, range, data_type)
     }
 
-    /// Users choose the names of files, so the hash must be one for which nobody can make a collision.
+    /// A column of one row group, as a scan gives it. All that can change its decoding is in `column`.
+    pub fn of_column(file: &FileId, group: usize, column: &TableColumn) -> Option<Self> {
+        postcard::to_stdvec(&(file, group, column)).ok().map(|name| Self::hash_of(&name))
+    }
+
     fn of(file: &FileId, range: &Range<u64>, variant: &str) -> Self {
         let name = postcard::to_stdvec(&(FORMAT_VERSION, file, range, variant));
-        let hash = digest(&SHA256, &name.expect("strings and numbers can always be encoded"));
-        Self(*hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
+        Self::hash_of(&name.expect("strings and numbers can always be encoded"))
+    }
+
+    /// Users choose the names of files, so the hash must be one for which nobody can make a collision.
+    fn hash_of(name: &[u8]) -> Self {
+        Self(*digest(&SHA256, name).as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
     }
 }

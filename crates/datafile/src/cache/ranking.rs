@@ -1,4 +1,4 @@
-//! Decides which entries the disk tier keeps: those that have been read most, lately.
+//! Decides which entries the disk tier and the column cache keep: those that have been read most, lately.
 //!
 //! Each read adds to an entry's score, and scores halve every [`HALF_LIFE`]. That is the LRFU policy.
 //! Scores are also kept for entries that are not cached ("ghosts"). As in TinyLFU, a newcomer is admitted
@@ -79,6 +79,11 @@ impl Ranking {
     /// `None` unless the entry is cached.
     pub fn bytes_of(&self, key: Key) -> Option<u32> {
         self.entries.get(&key)?.bytes
+    }
+
+    /// Whether the entry is cached, or is a ghost.
+    pub fn knows(&self, key: Key) -> bool {
+        self.entries.contains_key(&key)
     }
 
     pub fn record_read(&mut self, key: Key, kind: ScanKind, now: Duration) {

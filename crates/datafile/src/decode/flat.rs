@@ -75,13 +75,8 @@ impl Decoder {
         let (true, Some(plain), Some(codec)) = (all_known, plain, Codec::of(chunk.compression())) else {
             return Ok(None);
         };
-        let cache = fetcher.blocks.reader().pages.as_ref();
-        let pages = match cache.and_then(|cache| cache.open(fetcher, chunk, codec)) {
-            Some(cached) => cached,
-            None => Pages::of_file(Stream::new(fetcher.open(chunk)?, codec, fetcher.memory)?),
-        };
         Ok(Some(Self {
-            pages,
+            pages: Pages::of_file(Stream::new(fetcher.open(chunk)?, codec, fetcher.memory)?),
             plain,
             column: column.clone(),
             calendar: footer.legacy_calendar(field),
@@ -109,7 +104,7 @@ impl Decoder {
         while row < end {
             self.move_to(row)?;
             let count = end.min(self.page.end_row) - row;
-            let wanted = rows.wanted.as_ref().map(|wanted| wanted.slice(row - rows.first, count));
+            let wanted = rows.wanted().map(|wanted| wanted.slice(row - rows.first, count));
             let part = self.read_from_page(count, wanted)?;
             parts.push(self.converted(part)?);
             row += count;
@@ -240,7 +235,7 @@ impl Decoder {
         }
     }
 
-    /// The result's encoding and bounds do not depend on whether the page is cached, so a task's output does not either.
+    /// The result's encoding and bounds do not depend on whether the page is whole in memory.
     fn pick_plain(&mut self, wanted: &BooleanBuffer) -> Result<Column> {
         let picked = match self.plain.pick(&mut self.pages, wanted)? {
             Some(picked) => picked,

@@ -4,9 +4,9 @@ use arrow::buffer::{BooleanBuffer, Buffer};
 use bytes::Bytes;
 use crossdock_protocol::Result;
 
-use super::bit_packing::{GROUP, unpack};
 use super::damaged;
 use super::pages::too_short;
+use crate::bit_packing::{GROUP, unpack};
 
 enum Run {
     Repeated { value: u32, count: usize },

@@ -135,7 +135,7 @@ impl Decoder {
             self.pieces.clear();
             self.first_row = self.next_row;
         }
-        if let Some(wanted) = &rows.wanted {
+        if let Some(wanted) = rows.wanted() {
             array = filter(&array, &BooleanArray::from(wanted.clone()))?;
         }
         evolved(trimmed(&array), &self.column, self.calendar)

@@ -5,7 +5,6 @@
 //! skips what is not wanted. It gives narrow, templated and dictionary-encoded columns. The `parquet` crate decodes
 //! everything else. `journal/parquet-decoder.md` has the measurements.
 
-mod bit_packing;
 mod evolution;
 mod expansion;
 mod flat;
@@ -14,9 +13,9 @@ mod hybrid;
 mod identifiers;
 mod inflate;
 mod library;
-mod page_cache;
 mod pages;
 mod plain;
+mod recording;
 pub(crate) mod reopening;
 mod stream;
 mod unsupported;
@@ -26,27 +25,20 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
-use arrow::buffer::BooleanBuffer;
 use crossdock_batch::Column;
 use crossdock_expression::{canonical_type, cast, cast_exactly, refuse_finer_times};
 use crossdock_plan::{TableColumn, with_zone};
 use crossdock_protocol::{Error, ErrorKind, Result};
+use parquet::basic::Type as PhysicalType;
+use parquet::file::metadata::ColumnChunkMetaData;
 
 pub(crate) use self::evolution::{FILLED_LEAF_BYTES, all_leaves, defaults, evolved, field_id, fits, leaves};
 pub use self::evolution::{may_be_exported_uuid, may_convert, widens};
-pub use self::page_cache::{PageCache, PageFiller};
+pub use self::recording::{CacheFiller, CachedColumns};
 pub(crate) use self::validation::check_against_folder;
 use crate::calendar::LegacyCalendar;
 use crate::fetch::Fetcher;
-
-/// Some of the `count` rows from `first`. A column is asked for later rows each time.
-pub(crate) struct Rows {
-    pub first: usize,
-    pub count: usize,
-    /// `None` if all are wanted.
-    pub wanted: Option<BooleanBuffer>,
-    pub wanted_count: usize,
-}
+use crate::rows::Rows;
 
 pub(crate) enum ColumnDecoder {
     /// The file is older than the column.
@@ -56,6 +48,8 @@ pub(crate) enum ColumnDecoder {
     Flat(Box<flat::Decoder>),
     Library(Box<library::Decoder>),
     Reopening(Box<reopening::Decoder>),
+    Cached(recording::CachedChunk),
+    Recording(Box<recording::Decoder>),
     /// The file has another type, of which only some values fit. Any other fails with this message.
     Checked {
         decoder: Box<ColumnDecoder>,
@@ -123,7 +117,7 @@ impl ColumnDecoder {
     /// How many of the `count` rows from `first` on can be read in about `bytes`. At least one.
     pub fn rows_within(&mut self, first: usize, count: usize, bytes: usize) -> Result<usize> {
         match self {
-            Self::Missing(_) | Self::Position(_) => Ok(count),
+            Self::Missing(_) | Self::Position(_) | Self::Cached(_) | Self::Recording(_) => Ok(count),
             Self::Flat(decoder) => Ok(decoder.rows_within(first, bytes)?.min(count)),
             Self::Library(decoder) => decoder.rows_within(first, count, bytes),
             Self::Reopening(decoder) => Ok(decoder.rows_in_run(first)?.min(count)),
@@ -136,17 +130,19 @@ impl ColumnDecoder {
     pub fn read(&mut self, rows: &Rows) -> Result<Column> {
         match self {
             Self::Missing(column) if !column.data_type.is_nested() => {
-                Ok(Column::constant(defaults(column, 1)?, rows.wanted_count))
+                Ok(Column::constant(defaults(column, 1)?, rows.wanted_count()))
             }
-            Self::Missing(column) => defaults(column, rows.wanted_count).map(Column::Flat),
+            Self::Missing(column) => defaults(column, rows.wanted_count()).map(Column::Flat),
             Self::Position(group_start) => {
                 let position = |row: usize| (*group_start + (rows.first + row) as u64) as i64;
-                Ok(Column::Flat(Arc::new(match &rows.wanted {
+                Ok(Column::Flat(Arc::new(match rows.wanted() {
                     Some(wanted) => Int64Array::from_iter_values(wanted.set_indices().map(position)),
                     None => Int64Array::from_iter_values((0..rows.count).map(position)),
                 })))
             }
             Self::Flat(decoder) => decoder.read(rows),
+            Self::Cached(chunk) => chunk.read(rows),
+            Self::Recording(decoder) => decoder.read(rows),
             Self::Library(decoder) => decoder.read(rows).map(Column::Flat),
             Self::Reopening(decoder) => decoder.read(rows).map(Column::Flat),
             Self::Checked { decoder, mismatch } => decoder.read(rows).map_err(|error| match error.kind {
@@ -158,6 +154,19 @@ impl ColumnDecoder {
             }
         }
     }
+}
+
+/// About the most that a chunk takes once it is decoded.
+pub(crate) fn decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {
+    let value_bytes = match chunk.column_type() {
+        // A value of fixed length is spelled out even if it is null, or stored once in a dictionary.
+        PhysicalType::FIXED_LEN_BYTE_ARRAY => chunk.column_descr().type_length().max(8) as usize,
+        // A string in a list takes a view and its levels, however short it is.
+        PhysicalType::BYTE_ARRAY if chunk.column_descr().max_rep_level() > 0 => 24,
+        _ => 8,
+    };
+    (chunk.uncompressed_size() as usize)
+        .saturating_add((chunk.num_values() as usize).saturating_mul(value_bytes))
 }
 
 fn converted(array: ArrayRef, column: &TableColumn, calendar: Option<LegacyCalendar>) -> Result<ArrayRef> {

@@ -67,7 +67,7 @@ impl Decoder {
     pub fn read(&mut self, rows: &Rows) -> Result<ArrayRef> {
         let run = self.run_with(rows.first)?;
         let values = run.values.slice(rows.first - run.first_row, rows.count);
-        match &rows.wanted {
+        match rows.wanted() {
             Some(wanted) => Ok(filter(&values, &BooleanArray::from(wanted.clone()))?),
             None => Ok(values),
         }
@@ -92,7 +92,7 @@ impl Decoder {
         while first < group_rows && (pieces.is_empty() || bytes < self.run_bytes) {
             self.blocks.resources().check()?;
             let count = column.rows_within(first, self.piece_rows.min(group_rows - first), self.run_bytes)?;
-            let piece = column.read(&Rows { first, count, wanted: None, wanted_count: count })?.flatten()?;
+            let piece = column.read(&Rows::new(first, count, None))?.flatten()?;
             bytes += unshared_bytes(&piece);
             held.grow_to(bytes)?;
             pieces.push(piece);

@@ -74,10 +74,6 @@ impl Stream {
         })
     }
 
-    pub fn is_at_last_page(&self) -> bool {
-        self.end == self.bytes.range().end
-    }
-
     /// Leaves the current page, however much of it has been read.
     pub fn next_header(&mut self) -> Result<Header> {
         self.bytes.seek(self.end);

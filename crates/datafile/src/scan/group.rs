@@ -21,12 +21,13 @@ use super::summary::{Summary, SummaryBuilder};
 use super::{Job, TestKind};
 use crate::Footer;
 use crate::decode::{
-    ColumnDecoder, FILLED_LEAF_BYTES, PAGE_CRC_MISMATCH, Rows, all_leaves, leaves, reopening,
+    ColumnDecoder, FILLED_LEAF_BYTES, PAGE_CRC_MISMATCH, all_leaves, decoded_bytes, leaves, reopening,
 };
 use crate::deletes::Deletes;
 use crate::fetch::{Blocks, Fetcher, ReadAhead};
 use crate::footer::range_of;
 use crate::memory::Held;
+use crate::rows::Rows;
 
 pub(super) const BATCH_BYTES: usize = 2 << 20;
 /// Strings and lists that take more than this in one row group may crowd into one batch, and not fit there.
@@ -173,6 +174,12 @@ impl Group {
         let bulky = selected.bulky_columns(job);
         let open = |(column, field): (usize, Option<usize>)| {
             let described = selected.split.in_file(&job.columns[column]);
+            if let (Some(cache), Some(field)) = (&job.blocks.reader().columns, field)
+                && !bulky.contains(&column)
+                && let Some(cached) = cache.open(&fetcher, field, &described)?
+            {
+                return Ok((column, cached));
+            }
             let piece_rows = piece_rows(batch_rows, bulky.contains(&column));
             Ok((column, ColumnDecoder::open(&fetcher, field, &described, piece_rows)?))
         };
@@ -293,7 +300,11 @@ impl Group {
     fn forget_cached(&self, job: &Job) {
         let chunks = self.selected.ranges(job);
         let blocks = chunks.iter().flat_map(|chunk| self.ahead.blocks(chunk, chunk.start));
-        job.blocks.forget(&self.selected.footer.file, blocks);
+        let Selected { split, footer, group, .. } = &self.selected;
+        job.blocks.forget(&footer.file, blocks);
+        if let Some(cache) = &job.blocks.reader().columns {
+            job.columns.iter().for_each(|column| cache.forget(footer, *group, &split.in_file(column)));
+        }
     }
 
     /// Batches are sized by the average row, but very long values may all lie together.
@@ -305,14 +316,12 @@ impl Group {
             }
         }
         (self.next_row, self.latest_rows) = (first + count, count);
-        let wanted = self.live.as_ref().map(|live| live.slice(first, count));
-        let wanted_count = wanted.as_ref().map_or(count, BooleanBuffer::count_set_bits);
-        Ok(Rows { first, count, wanted: wanted.filter(|_| wanted_count < count), wanted_count })
+        Ok(Rows::new(first, count, self.live.as_ref().map(|live| live.slice(first, count))))
     }
 
     fn read_rows(&mut self, mut rows: Rows, job: &Job) -> Result<Batch> {
         job.resources.record_input(rows.count as u64, 0);
-        if rows.wanted_count == 0 {
+        if rows.wanted_count() == 0 {
             return Ok(RecordBatch::new_empty(job.schema.clone()).into());
         }
         // Each of these holds exactly the wanted rows.
@@ -325,41 +334,28 @@ impl Group {
             }
             let passed = match &test.kind {
                 TestKind::Predicate { evaluator, schema, .. } => {
-                    evaluator.select_batch(&Batch::new(schema, columns, rows.wanted_count))?
+                    evaluator.select_batch(&Batch::new(schema, columns, rows.wanted_count()))?
                 }
                 TestKind::Keys(keys) => rows_that_may_match(keys.as_ref(), &columns[0])?,
             };
             match passed.count_set_bits() {
                 0 => return Ok(RecordBatch::new_empty(job.schema.clone()).into()),
-                count if count == rows.wanted_count => continue,
-                count => rows.wanted_count = count,
+                count if count == rows.wanted_count() => continue,
+                _ => rows.narrow(&passed),
             }
             let later_tests = &self.selected.tests[position + 1..];
             decoded.retain(|column, _| Selected::needed(job, later_tests).any(|needed| needed == *column));
             for column in decoded.values_mut() {
                 *column = column.filter(&passed)?;
             }
-            rows.wanted = Some(narrowed(rows.wanted.as_ref(), &passed));
         }
         let columns = gather(&mut self.columns, &mut decoded, &job.output, &rows)?;
-        Ok(Batch::new(&job.schema, columns, rows.wanted_count))
+        Ok(Batch::new(&job.schema, columns, rows.wanted_count()))
     }
 }
 
 fn piece_rows(batch_rows: usize, is_bulky: bool) -> usize {
     if is_bulky { batch_rows.div_ceil(PIECES_OF_A_BATCH) } else { batch_rows }
-}
-
-fn decoded_bytes(chunk: &ColumnChunkMetaData) -> usize {
-    let value_bytes = match chunk.column_type() {
-        // A value of fixed length is spelled out even if it is null, or stored once in a dictionary.
-        PhysicalType::FIXED_LEN_BYTE_ARRAY => chunk.column_descr().type_length().max(8) as usize,
-        // A string in a list takes a view and its levels, however short it is.
-        PhysicalType::BYTE_ARRAY if chunk.column_descr().max_rep_level() > 0 => 24,
-        _ => 8,
-    };
-    (chunk.uncompressed_size() as usize)
-        .saturating_add((chunk.num_values() as usize).saturating_mul(value_bytes))
 }
 
 /// What may crowd into a few rows, which outside a list only strings can. Those that share prefixes may take any
@@ -395,48 +391,6 @@ fn gather(
         }
     }
     Ok(wanted.iter().map(|column| decoded[column].clone()).collect())
-}
-
-/// `passed` has one flag for each row that was wanted.
-fn narrowed(wanted: Option<&BooleanBuffer>, passed: &BooleanBuffer) -> BooleanBuffer {
-    let Some(wanted) = wanted else {
-        return passed.clone();
-    };
-    debug_assert_eq!(wanted.count_set_bits(), passed.len());
-    let mut flag_words = passed.bit_chunks().iter_padded();
-    // The next flags, from the lowest bit up.
-    let mut flags = 0_u128;
-    let mut flag_count = 0;
-    let words = wanted.bit_chunks().iter_padded().map(|wanted| {
-        if flag_count < wanted.count_ones() {
-            flags |= u128::from(flag_words.next().unwrap_or(0)) << flag_count;
-            flag_count += u64::BITS;
-        }
-        let word = deposit_bits(flags as u64, wanted);
-        flags >>= wanted.count_ones();
-        flag_count -= wanted.count_ones();
-        word
-    });
-    let words: Vec<_> = words.collect();
-    BooleanBuffer::new(words.into(), 0, wanted.len())
-}
-
-/// The low bits of `bits`, moved to the places that `mask` selects.
-#[cfg(all(target_arch = "x86_64", target_feature = "bmi2"))]
-fn deposit_bits(bits: u64, mask: u64) -> u64 {
-    // SAFETY: this is compiled only for processors that have the instruction.
-    unsafe { std::arch::x86_64::_pdep_u64(bits, mask) }
-}
-
-#[cfg(not(all(target_arch = "x86_64", target_feature = "bmi2")))]
-fn deposit_bits(mut bits: u64, mut mask: u64) -> u64 {
-    let mut word = 0;
-    while mask != 0 && bits != 0 {
-        word |= (mask & mask.wrapping_neg()) * (bits & 1);
-        mask &= mask - 1;
-        bits >>= 1;
-    }
-    word
 }
 
 fn rows_that_may_match(filter: &dyn KeyFilter, keys: &Column) -> Result<BooleanBuffer> {

@@ -85,10 +85,10 @@ impl Scanner {
         let memory = Memory::new(resources.reservation("a scan"));
         let deletes = Deletes::new(&reader, scan, &splits, &resources, &memory);
         let (columns, output) = (scan.columns.clone(), scan.output.clone());
-        let kind = match &reader.pages {
-            Some(_) => ScanKind::Short,
-            None if scan.filter.is_some() => ScanKind::Filtered,
-            None => ScanKind::Full,
+        let kind = match reader.is_for_short_queries {
+            true => ScanKind::Short,
+            false if scan.filter.is_some() => ScanKind::Filtered,
+            false => ScanKind::Full,
         };
         let blocks = Blocks::new(reader, resources.clone(), kind);
         let job = Job { blocks, resources, memory, columns, tests, output, schema };

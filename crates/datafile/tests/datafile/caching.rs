@@ -1,79 +1,70 @@
-//! The page cache gives what the file would, and keeps only what scans come back to.
+//! The column cache gives what the file would, and keeps only what scans come back to.
 
-use std::hash::{Hash, Hasher};
-use std::sync::Barrier;
-use std::time::Duration;
+use std::sync::Arc;
 
-use crossdock_datafile::{Cache, PageCache, Reader};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use arrow::datatypes::DataType;
+use crossdock_datafile::{CacheFiller, CachedColumns, ColumnCache, Reader};
 use crossdock_plan::BinaryOperator::*;
-use crossdock_plan::Scan;
+use crossdock_plan::{Scan, TableColumn};
+use crossdock_protocol::ErrorKind;
 use crossdock_resources::Resources;
 use parquet::basic::{Compression, Encoding};
-use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder, WriterVersion};
+use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder};
 
 use crate::fixture::*;
 
-/// Those that our own decoder reads.
-const COLUMNS: [&str; 9] = ["id", "small", "wide", "rare", "float", "total", "code", "word", "text"];
-
-fn cached_file(properties: WriterPropertiesBuilder) -> (File, PageCache) {
-    let rows = random_rows(11, 30_000);
-    let rows = rows.project(&COLUMNS.map(|name| rows.schema_ref().index_of(name).unwrap())).unwrap();
-    let mut file = File::new(&rows, encode(&rows, properties.set_encoding(Encoding::PLAIN)));
-    let (cache, filler) = PageCache::new(256 << 20);
-    std::thread::spawn(move || filler.run(&Resources::standalone(ROOMY)));
-    file.reader = file.reader.with_page_cache(cache.clone());
-    (file, cache)
+fn cached(rows: &RecordBatch, properties: WriterPropertiesBuilder) -> (File, Arc<ColumnCache>, CacheFiller) {
+    let mut file = File::new(rows, encode(rows, properties.set_encoding(Encoding::PLAIN)));
+    let cache = ColumnCache::new(256 << 20);
+    let (columns, filler) = CachedColumns::new(cache.clone());
+    // This reader's own cache has room for the footer, and for little else.
+    file.reader = Reader::new(file.storage.clone(), 512 << 10).with_column_cache(columns);
+    (file, cache, filler)
 }
 
 fn zstd() -> WriterPropertiesBuilder {
     WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()))
 }
 
-fn read_until_cached(file: &File, cache: &PageCache, chunks: usize) {
-    for _ in 0..1000 {
-        file.check(&file.scan(None));
-        if cache.chunks() >= chunks {
-            return;
-        }
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    panic!("only {} chunks were cached", cache.chunks());
-}
-
 #[test]
-fn cached_pages_give_the_rows_that_were_written() {
-    for codec in [Compression::SNAPPY, Compression::ZSTD(Default::default())] {
-        for version in [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0] {
-            for (dictionary_bytes, page_rows) in [(1 << 24, 1 << 20), (4000, 3001), (0, 1 << 20)] {
-                let properties = WriterProperties::builder()
-                    .set_compression(codec)
-                    .set_writer_version(version)
-                    .set_dictionary_enabled(dictionary_bytes > 0)
-                    .set_dictionary_page_size_limit(dictionary_bytes.max(1))
-                    .set_data_page_row_count_limit(page_rows)
-                    .set_data_page_size_limit(1 << 30);
-                let (file, cache) = cached_file(properties);
-                read_until_cached(&file, &cache, COLUMNS.len());
-                for filter in [
-                    None,
-                    Some(compare(file.column("small"), Equal, 3)),
-                    Some(compare(file.column("id"), Greater, 20_011)),
-                    Some(compare(file.column("id"), Equal, 29_999)),
-                ] {
-                    file.check(&file.scan(filter));
-                }
+fn cached_columns_give_the_rows_that_were_written() {
+    let rows = random_rows(11, 30_000);
+    for codec in [Compression::SNAPPY, Compression::LZ4_RAW] {
+        for (round, (dictionary_bytes, page_rows)) in
+            [(1 << 24, 1 << 20), (4000, 3001), (0, 1 << 20)].into_iter().enumerate()
+        {
+            let properties = WriterProperties::builder()
+                .set_compression(codec)
+                .set_dictionary_enabled(dictionary_bytes > 0)
+                .set_dictionary_page_size_limit(dictionary_bytes.max(1))
+                .set_data_page_row_count_limit(page_rows)
+                .set_data_page_size_limit(1 << 30);
+            let (file, cache, _) = cached(&rows, properties);
+            let scans = [
+                file.scan(Some(compare(file.column("id"), Equal, 29_999))),
+                file.scan(None),
+                file.scan(Some(compare(file.column("small"), Equal, 3))),
+                file.scan(Some(compare(file.column("id"), Greater, 10_011))),
+                Scan { output: vec![0, 3, 15], ..file.scan(Some(compare(file.column("small"), Greater, 0))) },
+            ];
+            // The second scan records the columns, and it is another one in each round.
+            for scan in scans.iter().cycle().skip(round).take(2 + scans.len()) {
+                file.check(scan);
             }
+            assert_eq!(cache.chunks(), rows.num_columns());
         }
     }
 }
 
 #[test]
-fn cached_pages_are_read_without_the_store() {
-    let (mut file, cache) = cached_file(zstd());
-    file.reader = Reader::new(file.storage.clone(), 256 << 10).with_page_cache(cache.clone());
-    read_until_cached(&file, &cache, COLUMNS.len());
-    Resources::standalone(0).wait(file.storage.delete(crate::fixture::PATH)).unwrap();
+fn columns_are_kept_at_their_second_read_and_then_need_no_store() {
+    let (file, cache, filler) = cached(&random_rows(11, 30_000), zstd());
+    file.check(&file.scan(None));
+    filler.catch_up(&Resources::standalone(ROOMY));
+    assert_eq!(cache.chunks(), 0);
+    file.check(&file.scan(None));
+    Resources::standalone(0).wait(file.storage.delete(PATH)).unwrap();
     file.check(&file.scan(None));
     while cache.shed() {}
     assert!(
@@ -83,44 +74,49 @@ fn cached_pages_are_read_without_the_store() {
 }
 
 #[test]
-fn what_is_read_only_once_is_not_kept() {
-    let (file, cache) = cached_file(zstd());
+fn a_lookup_leaves_its_columns_to_the_filler() {
+    let (file, cache, filler) = cached(&random_rows(11, 30_000), zstd());
+    let lookup = file.scan(Some(compare(file.column("id"), Equal, 29_999)));
+    file.check(&lookup);
+    file.check(&lookup);
+    assert_eq!(cache.chunks(), 1, "only the tested column was read through");
+    filler.catch_up(&Resources::standalone(ROOMY));
+    assert_eq!(cache.chunks(), file.rows.num_columns());
+    file.check(&lookup);
+}
+
+#[test]
+fn the_cache_stays_within_the_room_that_it_is_left() {
+    let (file, cache, _) = cached(&random_rows(11, 30_000), zstd());
     file.check(&file.scan(None));
-    // Chunks are filled in the order that they were asked for, so any from the first scan would come before this.
-    while cache.chunks() == 0 {
-        file.check(&Scan { output: vec![COLUMNS.len() - 1], ..file.scan(None) });
-    }
-    assert_eq!(cache.chunks(), 1);
-}
-
-/// Stands for an attempt that waits at the memory ceiling in the middle of a look-up.
-#[derive(Clone, PartialEq, Eq)]
-struct Key {
-    stalls: bool,
-}
-
-static STALL: Barrier = Barrier::new(2);
-
-impl Hash for Key {
-    fn hash<H: Hasher>(&self, _: &mut H) {
-        if self.stalls {
-            STALL.wait();
-            STALL.wait();
-        }
+    file.check(&file.scan(None));
+    let room_bytes = cache.bytes() / 3;
+    cache.set_room(room_bytes);
+    for _ in 0..3 {
+        file.check(&file.scan(None));
+        assert!((1..=room_bytes).contains(&cache.bytes()));
     }
 }
 
 #[test]
-fn shedding_does_not_wait_for_a_thread_that_waits_for_memory() {
-    let cache = std::sync::Arc::new(Cache::new(1 << 20, |_: &u8| 1));
-    Resources::standalone(0).wait(cache.get_or_load(Key { stalls: false }, async { Ok(1) })).unwrap();
-    let (attempts, watchdogs) = (cache.clone(), cache.clone());
-    let attempt = std::thread::spawn(move || attempts.get(&Key { stalls: true }));
-    STALL.wait();
-    let (report, outcome) = std::sync::mpsc::sync_channel(1);
-    std::thread::spawn(move || report.send(watchdogs.halve()));
-    assert_eq!(outcome.recv_timeout(Duration::from_secs(30)), Ok(false));
-    STALL.wait();
-    attempt.join().unwrap();
-    assert!(cache.halve());
+fn a_bad_value_fails_only_the_scans_that_want_it_and_no_type_gets_the_entry_of_another() {
+    let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..20_000));
+    let values: ArrayRef =
+        Arc::new(Int64Array::from_iter_values((0..20_000).map(|id| if id == 5 { 1 << 40 } else { id })));
+    let (file, cache, filler) =
+        cached(&RecordBatch::try_from_iter([("id", ids), ("n", values)]).unwrap(), zstd());
+    let read = |data_type, after: i64| {
+        let columns =
+            vec![TableColumn::by_name(0, "id", &DataType::Int64), TableColumn::by_name(1, "n", &data_type)];
+        let scan = scan_of(columns, Some(compare(file.column("id"), Greater, after)));
+        let rows = file.read(&scan, &Resources::standalone(ROOMY));
+        filler.catch_up(&Resources::standalone(ROOMY));
+        rows.map(|rows| rows.num_rows()).map_err(|error| error.kind)
+    };
+    for _ in 0..3 {
+        assert_eq!(read(DataType::Int64, 0), Ok(19_999));
+        assert_eq!(read(DataType::Int32, 5), Ok(19_994));
+        assert_eq!(read(DataType::Int32, 0), Err(ErrorKind::TypeMismatch));
+    }
+    assert_eq!(cache.chunks(), 2);
 }

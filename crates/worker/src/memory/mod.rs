@@ -8,7 +8,7 @@
 //! budget     ─────  never reached
 //! drop line  ─────  copies of exchange data that are still in memory are dropped
 //! wait line  ─────  an attempt's allocation waits until it fits
-//! stop line  ─────  free pages go back to the kernel, then the page cache and copies; failing that, an attempt is stopped
+//! stop line  ─────  free pages go back to the kernel, then cached columns and copies; failing that, an attempt is stopped
 //! grantable  ─────  what the coordinator may share among attempts
 //! ```
 //!
@@ -38,8 +38,10 @@ pub(crate) struct Budget {
     pub(crate) grantable_bytes: u64,
     /// For Parquet footers, and bytes as they are stored.
     pub(crate) cache_bytes: u64,
-    /// For decompressed pages. It is only lent: the watchdog takes it back before it stops any attempt.
-    pub(crate) page_cache_bytes: u64,
+    /// For decoded columns. It is only lent: the watchdog takes it back before it stops any attempt.
+    pub(crate) column_cache_bytes: u64,
+    /// Cached columns stay while they, the copies and the attempts' reservations fit in this.
+    pub(crate) lendable_bytes: u64,
     /// For segments on their way between this worker's disk and the store.
     pub(crate) transfer_bytes: u64,
     /// For the index of the copies.
@@ -65,7 +67,8 @@ impl Budget {
             // The rest is for what attempts hold without reserving it, and for free pages kept for reuse.
             grantable_bytes: usable * 3 / 4,
             cache_bytes: usable / 12,
-            page_cache_bytes: usable / 4,
+            column_cache_bytes: usable / 2,
+            lendable_bytes: usable * 3 / 4,
             transfer_bytes: usable / 24,
             index_bytes: bytes / 64,
             attempts_and_copies_bytes: usable * 5 / 8,

@@ -1,12 +1,37 @@
-//! Unpacks values that Parquet has packed into a fixed number of bits each.
+//! Values in a fixed number of bits each, as Parquet packs them. The column cache uses the same layout.
 
 /// Values are packed eight at a time, so a group takes as many bytes as a value takes bits.
-pub(super) const GROUP: usize = 8;
+pub(crate) const GROUP: usize = 8;
 /// Lets every group be read as whole words, even a last one that its writer cut short.
 const PADDING_BYTES: usize = 40;
 
+/// Every value must fit in `width` bits. The result ends with padding.
+pub(crate) fn pack(width: usize, values: impl ExactSizeIterator<Item = u32>) -> Box<[u8]> {
+    let mut bytes = vec![0; values.len().div_ceil(GROUP) * width + PADDING_BYTES];
+    let mut pending = 0_u64;
+    let mut end_bit = 0;
+    for value in values {
+        pending |= u64::from(value) << (end_bit % 8);
+        bytes[end_bit / 8..][..8].copy_from_slice(&pending.to_le_bytes());
+        pending >>= (end_bit % 8 + width) / 8 * 8;
+        end_bit += width;
+    }
+    bytes.into()
+}
+
+/// The values at `rows`, which count from `start`, of what [`pack`] gave.
+pub(crate) fn pick(width: usize, bytes: &[u8], start: usize, rows: &[u32]) -> Vec<u32> {
+    let mask = (1_u64 << width) - 1;
+    let value = move |&row: &u32| {
+        let bit = (start + row as usize) * width;
+        let word: u64 = bytemuck::pod_read_unaligned(&bytes[bit / 8..bit / 8 + 8]);
+        (u64::from_le(word) >> (bit % 8) & mask) as u32
+    };
+    rows.iter().map(value).collect()
+}
+
 #[inline]
-pub(super) fn unpack(width: usize, bytes: &[u8], output: &mut [[u32; GROUP]]) {
+pub(crate) fn unpack(width: usize, bytes: &[u8], output: &mut [[u32; GROUP]]) {
     // Only a page's last run is short of bytes after it.
     let padded =
         (bytes.len() < output.len() * width + PADDING_BYTES).then(|| [bytes, &[0; PADDING_BYTES]].concat());
@@ -80,6 +105,10 @@ mod tests {
                 let bits = (index * width..(index + 1) * width).map(|bit| bytes[bit / 8] >> (bit % 8) & 1);
                 assert_eq!(value, bits.rfold(0, |value, bit| value << 1 | u32::from(bit)), "{width} bits");
             }
+            let values = output.as_flattened();
+            let packed = pack(width, values.iter().copied());
+            assert_eq!(packed[..bytes.len()], bytes);
+            assert_eq!(pick(width, &packed, 3, &[0, 9, 36]), [values[3], values[12], values[39]]);
         }
     }
 }

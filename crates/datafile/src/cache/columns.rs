@@ -1,0 +1,156 @@
+//! The column cache: decoded column chunks in memory, so that a scan which comes back to them decodes no Parquet.
+//!
+//! An entry is a file's own column, and nothing that a query has computed. It is admitted at its second read at the
+//! earliest, so a cold scan pays nothing, and by the same [`Ranking`] as on the disk, so a large scan cannot flush the rest.
+//! The memory is only lent. `journal/the-column-cache.md` has the alternatives and the measurements.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::ranking::Ranking;
+use super::{Key, ScanKind};
+use crate::packed::PackedChunk;
+
+/// No chunk may take more than one part in this many.
+const MIN_CHUNKS: usize = 16;
+/// The ranking takes real memory that is never shed, so it gets only one part in this many.
+const RANKING_DIVISOR: usize = 32;
+/// Long enough for a thread that holds the lock, and lacks only a core, to get one.
+const SHEDDING_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct ColumnCache {
+    largest_chunk_bytes: usize,
+    began: Instant,
+    state: Mutex<State>,
+}
+
+struct State {
+    chunks: HashMap<Key, Arc<PackedChunk>>,
+    ranking: Ranking,
+    /// What the rest of the process leaves to the cache at present.
+    room_bytes: u64,
+}
+
+pub(crate) enum Lookup {
+    Hit(Arc<PackedChunk>),
+    /// The cache would take the chunk.
+    Wanted,
+    Unwanted,
+}
+
+impl ColumnCache {
+    pub fn new(limit_bytes: usize) -> Arc<Self> {
+        let ranking_bytes = limit_bytes / RANKING_DIVISOR;
+        let ranking = Ranking::new((limit_bytes - ranking_bytes) as u64, ranking_bytes);
+        Arc::new(Self {
+            largest_chunk_bytes: (limit_bytes / MIN_CHUNKS).min(u32::MAX as usize),
+            began: Instant::now(),
+            state: Mutex::new(State { chunks: HashMap::new(), ranking, room_bytes: u64::MAX }),
+        })
+    }
+
+    /// How many column chunks it holds.
+    pub fn chunks(&self) -> usize {
+        self.state.lock().chunks.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.state.lock().ranking.bytes()
+    }
+
+    /// Keeps the cache within `bytes`, as well as within its limit. This does nothing while another thread holds the
+    /// lock, since that one may be waiting for memory. So the caller repeats it.
+    pub fn set_room(&self, bytes: u64) {
+        if let Some(mut state) = self.state.try_lock() {
+            state.room_bytes = bytes;
+            state.shrink_to(bytes);
+        }
+    }
+
+    /// Gives up the half that is read least. Returns false if nothing could be given. It does not wait long for the
+    /// lock, whose holder may be waiting for the very memory that the caller is trying to find.
+    pub fn shed(&self) -> bool {
+        let Some(mut state) = self.state.try_lock_for(SHEDDING_TIMEOUT) else { return false };
+        let before = state.ranking.bytes();
+        state.shrink_to(before / 2);
+        before > 0
+    }
+
+    pub(crate) fn largest_chunk_bytes(&self) -> usize {
+        self.largest_chunk_bytes
+    }
+
+    /// Counts as one read of the chunk, whether or not it is there.
+    pub(crate) fn find(&self, key: Key, expected_bytes: usize, kind: ScanKind) -> Lookup {
+        let now = self.began.elapsed();
+        let state = &mut *self.state.lock();
+        let was_read_before = state.ranking.knows(key);
+        state.ranking.record_read(key, kind, now);
+        match state.chunks.get(&key) {
+            Some(chunk) => Lookup::Hit(chunk.clone()),
+            None if was_read_before && self.price_of(state, key, expected_bytes).is_some() => Lookup::Wanted,
+            None => Lookup::Unwanted,
+        }
+    }
+
+    pub(crate) fn wants(&self, key: Key, expected_bytes: usize) -> bool {
+        self.price_of(&self.state.lock(), key, expected_bytes).is_some()
+    }
+
+    /// The cache takes the chunk if that is worth what it has to evict.
+    pub(crate) fn offer(&self, key: Key, chunk: &Arc<PackedChunk>) {
+        let state = &mut *self.state.lock();
+        let Some(victims) = self.price_of(state, key, chunk.bytes()) else { return };
+        victims.into_iter().for_each(|victim| state.evict(victim));
+        state.ranking.mark_cached(key, chunk.bytes() as u32, self.began.elapsed());
+        state.chunks.insert(key, chunk.clone());
+    }
+
+    pub(crate) fn forget(&self, key: Key) {
+        self.state.lock().evict(key);
+    }
+
+    fn price_of(&self, state: &State, key: Key, bytes: usize) -> Option<Vec<Key>> {
+        if bytes > self.largest_chunk_bytes {
+            return None;
+        }
+        state.ranking.price_of(key, bytes as u32, state.room_bytes, self.began.elapsed())
+    }
+}
+
+impl State {
+    fn evict(&mut self, key: Key) {
+        self.ranking.evict(key);
+        self.chunks.remove(&key);
+    }
+
+    fn shrink_to(&mut self, bytes: u64) {
+        while self.ranking.bytes() > bytes
+            && let Some(lowest) = self.ranking.lowest()
+        {
+            self.evict(lowest);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn giving_way_does_not_wait_for_a_thread_that_waits_for_memory() {
+        let cache = ColumnCache::new(1 << 20);
+        let key = Key([0; 16]);
+        cache.find(key, 1, ScanKind::Short);
+        cache.offer(key, &Arc::default());
+        let held_by_an_attempt = cache.state.lock();
+        cache.set_room(0);
+        assert!(!cache.shed());
+        drop(held_by_an_attempt);
+        assert!(cache.shed());
+        assert_eq!(cache.chunks(), 0);
+    }
+}
