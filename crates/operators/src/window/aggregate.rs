@@ -44,6 +44,8 @@ pub(super) struct Aggregate {
     keeps_rows: bool,
     data_type: DataType,
     summaries: Option<Summaries>,
+    /// The latest partition with a row whose argument cannot be computed. That row may be in no frame.
+    unsummarised: Range<usize>,
     /// The last frame and its result, which in a large partition often serves the next batch too.
     last: Option<(Range<usize>, ArrayRef)>,
     batch_bytes: usize,
@@ -91,6 +93,7 @@ impl Aggregate {
             keeps_rows: call.distinct || state_types(call).is_none(),
             data_type: call.data_type.clone(),
             summaries: None,
+            unsummarised: 0..0,
             last: None,
             batch_bytes: batch::batch_bytes(resources),
         })
@@ -259,25 +262,26 @@ impl Aggregate {
     fn summarise(&mut self, frames: &[Range<usize>], current: &Current, tape: &mut Tape) -> Result<()> {
         let longest = frames.iter().max_by_key(|frame| frame.len()).cloned().unwrap_or_default();
         self.summaries.take_if(|summaries| summaries.partition.end <= current.first_row);
-        // A summary would read the rows that are in no frame too.
-        if tape.blocks_within(longest.clone()).len() < MIN_SUMMARISED_BLOCKS
-            || !self.reader.deferred.is_empty()
-        {
+        if tape.blocks_within(longest.clone()).len() < MIN_SUMMARISED_BLOCKS {
             return Ok(());
         }
         let position = current.partitions.partition_point(|partition| partition.end <= longest.start);
         let partition = current.partitions[position].clone();
-        if self.summaries.as_ref().is_some_and(|summaries| summaries.partition == partition) {
+        let is_summarised = self.summaries.as_ref().is_some_and(|summaries| summaries.partition == partition);
+        if is_summarised || self.unsummarised == partition {
             return Ok(());
         }
         let blocks: Vec<_> = tape.blocks_within(partition.clone()).collect();
         let joined = blocks.chunks(blocks.len().div_ceil((self.batch_bytes / BYTES_PER_SUMMARY).max(1)));
         let mut blocks: Vec<_> = joined.map(|blocks| blocks[0].start..blocks[blocks.len() - 1].end).collect();
-        self.reader.start(blocks.len());
-        for (block, group) in blocks.iter().zip(0..) {
-            self.reader.add(block.clone(), group, tape)?;
-        }
-        let mut states = self.reader.finish()?.states(0, 0..blocks.len())?;
+        let mut states = match self.reader.states_of(&blocks, tape) {
+            // If a frame has the row that failed, reading it fails again.
+            Err(_) if !self.reader.deferred.is_empty() => {
+                self.unsummarised = partition;
+                return Ok(());
+            }
+            states => states?,
+        };
         // Those of an earlier partition are still needed for this batch's first rows.
         if let Some(earlier) =
             self.summaries.take().filter(|earlier| earlier.partition.end <= partition.start)
@@ -333,6 +337,16 @@ impl Reader {
     fn start(&mut self, groups: usize) {
         self.accumulator.clear();
         self.accumulator.grow(groups);
+        self.rows.clear();
+        self.groups.clear();
+    }
+
+    fn states_of(&mut self, stretches: &[Range<usize>], tape: &mut Tape) -> Result<Vec<ArrayRef>> {
+        self.start(stretches.len());
+        for (rows, group) in stretches.iter().zip(0..) {
+            self.add(rows.clone(), group, tape)?;
+        }
+        self.finish()?.states(0, 0..stretches.len())
     }
 
     #[inline]
