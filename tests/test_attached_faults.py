@@ -934,3 +934,30 @@ def test_random_writes_through_a_faulty_proxy_land_once_or_say_that_they_did_not
         assert times in ([1] if errors[n] is None else [0, 1] if admits_doubt(errors[n]) else [0]), (kind, n, errors[n])
     assert not rows
     place.proxy.stop()
+
+
+def test_a_catalog_that_throttles_and_cannot_vend_credentials_is_read_with_the_keys_that_were_given(lake):
+    lake.make([1])
+    is_about_table = lambda request: "/tables/" in request.path
+    asks_for_keys = lambda request: is_about_table(request) and "x-iceberg-access-delegation" in map(str.lower, request.headers)
+    for _ in range(6):
+        lake.catalog.once(is_about_table, lambda _: (429, {}, b"{}"))
+    lake.catalog.always(asks_for_keys, lambda _: (400, {}, b'{"error": {"type": "IllegalArgumentException"}}'))
+    assert lake.our_numbers() == [1]
+    assert Counter(status for *_, status in lake.catalog.seen) >= Counter({429: 6, 400: 1})
+
+
+def test_a_table_is_read_after_its_former_partition_column_was_dropped(lake):
+    def with_void_field(request):
+        status, _, body = request.forward()
+        loaded, fields = json.loads(body), [{"name": "depot", "transform": "void", "source-id": 2, "field-id": 1000}]
+        loaded["metadata"]["partition-specs"].append({"spec-id": 1, "fields": fields})
+        loaded["metadata"] |= {"default-spec-id": 1, "last-partition-id": 1000, "last-column-id": 2}
+        changed.append(request)
+        return status, {}, json.dumps(loaded).encode()
+
+    changed = []
+    lake.make([1, 2])
+    lake.catalog.always(lambda request: "/tables/" in request.path, with_void_field)
+    assert lake.our_numbers() == [1, 2] and changed
+    assert lake.cluster.query("SELECT n FROM lake.sales.t WHERE n = 2") == [(2,)]

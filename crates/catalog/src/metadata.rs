@@ -4,6 +4,7 @@
 //! has no place for the branches and tags of format version 1. So a new file is not simply what the crate
 //! encodes. It is the previous file, with the differences between the crate's two encodings applied to it.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use crossdock_protocol::{ErrorKind, Result};
@@ -27,14 +28,15 @@ const KEYED_ARRAYS: &[(&str, &str)] = &[
 
 /// Another party may have written it, and used parts of Iceberg that we do not know.
 pub(crate) fn parse(json: &Value) -> Result<TableMetadata> {
-    let metadata =
-        TableMetadata::deserialize(json).map_err(|error| match unknown_type(&json["schemas"]) {
+    let metadata = TableMetadata::deserialize(&*with_sources_for_voids(json)).map_err(|error| {
+        match unknown_type(&json["schemas"]) {
             Some(name) => ErrorKind::Unsupported.with(format!("the Iceberg type {name} cannot be read")),
             None => ErrorKind::Unsupported.with(format!(
                 "its metadata, of format version {}, cannot be read: {error}",
                 json["format-version"]
             )),
-        })?;
+        }
+    })?;
     if metadata.format_version() != FormatVersion::V1 {
         return Ok(metadata);
     }
@@ -52,6 +54,32 @@ pub(crate) fn parse(json: &Value) -> Result<TableMetadata> {
                 builder.set_ref(&name, found)
             }),
     )
+}
+
+/// In format version 1, a dropped partition field stays as a `void`, and its column may then be dropped too. The crate
+/// insists on a column. Since a void's value is always null, any other will do.
+fn with_sources_for_voids(json: &Value) -> Cow<'_, Value> {
+    fn items(array: &Value) -> impl Iterator<Item = &Value> + Clone {
+        array.as_array().into_iter().flatten()
+    }
+    let schema = items(&json["schemas"]).find(|schema| schema["schema-id"] == json["current-schema-id"]);
+    let columns = items(&schema.unwrap_or(&json["schema"])["fields"]);
+    let ids = columns.filter(|column| column["type"].is_string()).map(|column| &column["id"]);
+    let specs =
+        (0..items(&json["partition-specs"]).count()).map(|spec| format!("/partition-specs/{spec}/fields"));
+    let mut mended = Cow::Borrowed(json);
+    for spec in specs.chain(["/partition-spec".to_owned()]) {
+        for (position, field) in json.pointer(&spec).into_iter().flat_map(items).enumerate() {
+            if field["transform"] == "void"
+                && !ids.clone().any(|id| *id == field["source-id"])
+                && let Some(other) = ids.clone().next()
+                && let Some(source) = mended.to_mut().pointer_mut(&format!("{spec}/{position}/source-id"))
+            {
+                *source = other.clone();
+            }
+        }
+    }
+    mended
 }
 
 /// `previous` is the file from which `metadata` was derived, or null.

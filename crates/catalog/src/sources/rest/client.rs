@@ -26,6 +26,9 @@ const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A read that fails quickly is tried again for this long.
 const READ_PATIENCE: Duration = Duration::from_secs(2);
+/// A catalog that throttles is alive, and its limits are mostly by the second or the minute.
+const THROTTLED_PATIENCE: Duration = Duration::from_secs(70);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const LARGEST_ANSWER_BYTES: usize = 256 << 20;
 const USUAL_TOKEN_LIFETIME_S: u64 = 3600;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
@@ -151,13 +154,15 @@ impl Client {
         let began = Instant::now();
         let mut pause = Duration::from_millis(50);
         loop {
+            let is_worth_repeating = |error: &Error| match error.kind {
+                ErrorKind::StoreUnavailable => began.elapsed() + pause < READ_PATIENCE,
+                ErrorKind::Overloaded => began.elapsed() + pause < THROTTLED_PATIENCE,
+                _ => false,
+            };
             match self.send(Method::GET, url, Bytes::new()).await {
-                Err(error)
-                    if matches!(error.kind, ErrorKind::StoreUnavailable | ErrorKind::Overloaded)
-                        && began.elapsed() + pause < READ_PATIENCE =>
-                {
+                Err(error) if is_worth_repeating(&error) => {
                     tokio::time::sleep(pause).await;
-                    pause *= 2;
+                    pause = LONGEST_PAUSE.min(pause * 2);
                 }
                 outcome => return self.parse(outcome?).await,
             }
@@ -173,15 +178,36 @@ impl Client {
         })
     }
 
+    /// A catalog that cannot vend credentials for a table may call a request for them a bad one, as Polaris does.
     async fn send(&self, method: Method, url: &str, body: Bytes) -> Result<Vec<u8>> {
+        let gives_table = method == Method::GET && url.contains("/tables/")
+            || method == Method::POST && url.ends_with("/tables");
+        match self.send_logged_in(method.clone(), url, body.clone(), true).await {
+            Err(refusal) if refusal.kind == ErrorKind::InvalidArgument && gives_table => {
+                self.send_logged_in(method, url, body, false).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn send_logged_in(
+        &self,
+        method: Method,
+        url: &str,
+        body: Bytes,
+        wants_credentials: bool,
+    ) -> Result<Vec<u8>> {
         let timeout = if method == Method::GET { READ_TIMEOUT } else { CHANGE_TIMEOUT };
-        match self.exchange(self.request(method.clone(), url, body.clone()).await?, timeout).await {
+        match self
+            .exchange(self.request(method.clone(), url, body.clone(), wants_credentials).await?, timeout)
+            .await
+        {
             // A token may have been revoked, or the catalog restarted.
             Err(error)
                 if error.kind == ErrorKind::Authentication && self.options.contains_key("client_secret") =>
             {
                 *self.token.lock().await = None;
-                self.exchange(self.request(method, url, body).await?, timeout).await
+                self.exchange(self.request(method, url, body, wants_credentials).await?, timeout).await
             }
             outcome => outcome,
         }
@@ -192,11 +218,17 @@ impl Client {
         })
     }
 
-    async fn request(&self, method: Method, url: &str, body: Bytes) -> Result<RequestBuilder> {
-        let mut request = self
-            .http
-            .request(method.clone(), url)
-            .header("X-Iceberg-Access-Delegation", "vended-credentials");
+    async fn request(
+        &self,
+        method: Method,
+        url: &str,
+        body: Bytes,
+        wants_credentials: bool,
+    ) -> Result<RequestBuilder> {
+        let mut request = self.http.request(method.clone(), url);
+        if wants_credentials {
+            request = request.header("X-Iceberg-Access-Delegation", "vended-credentials");
+        }
         if !body.is_empty() {
             request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
         }
