@@ -13,6 +13,7 @@ mod cursors;
 mod database;
 mod epoch;
 mod groups;
+mod narrowing;
 mod pending_commits;
 mod pg_catalog;
 mod plan_cache;

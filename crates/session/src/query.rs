@@ -18,6 +18,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 
 use crate::canceller::{timed_out, unless};
+use crate::narrowing::Narrowing;
 use crate::pg_catalog::{self, Facts};
 use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
@@ -309,20 +310,27 @@ impl Session {
         &'a self,
         statement: &'a Statement,
         parameters: Vec<ScalarValue>,
-        facts: Facts,
+        mut facts: Facts,
     ) -> BoxFuture<'a, Result<(Context, Pinned, Charge)>> {
-        Box::pin(self.gather_tables(statement, parameters, facts))
+        Box::pin(async move {
+            let mut narrowing = Narrowing::Untried;
+            let gathered = self.gather_tables(statement, &parameters, &mut facts, &mut narrowing).await;
+            let Narrowing::Surveyed(survey) = narrowing else { return gathered };
+            narrowing = self.narrow(statement, gathered.map(|(context, ..)| context), &survey).await?;
+            self.gather_tables(statement, &parameters, &mut facts, &mut narrowing).await
+        })
     }
 
     async fn gather_tables(
         &self,
         statement: &Statement,
-        parameters: Vec<ScalarValue>,
-        mut facts: Facts,
+        parameters: &[ScalarValue],
+        facts: &mut Facts,
+        narrowing: &mut Narrowing,
     ) -> Result<(Context, Pinned, Charge)> {
         let (now, statement_time) = self.times();
         let mut context = Context {
-            parameters,
+            parameters: parameters.to_vec(),
             now,
             statement_time,
             user: self.user.name.to_string(),
@@ -362,7 +370,7 @@ impl Session {
                 folders.push(name);
                 continue;
             }
-            let table = match self.look_up(&name, &mut pinned, &mut facts).await {
+            let table = match self.look_up(&name, &mut pinned, facts).await {
                 Ok(Some(table)) => table,
                 Ok(None) => continue,
                 Err(error) => return Err(self.without_closed_rows(error, &name).await),
@@ -387,7 +395,13 @@ impl Session {
             }
             context.tables.insert(name, table);
         }
-        self.look_up_folders(folders, &mut context, &mut pinned, &mut facts).await?;
+        match self.part_of_folder(statement, &folders, narrowing).await {
+            Ok(None) => self.look_up_folders(folders, &mut context, &mut pinned, facts).await?,
+            Ok(Some(part)) => {
+                _ = context.tables.insert(folders[0].clone(), self.hold(&folders[0], part, &mut pinned))
+            }
+            Err(error) => return Err(self.without_closed_rows(error, &folders[0]).await),
+        }
         for (name, named) in named_by_views {
             if let Some(view) = self.catalog.view(&name) {
                 find_columns(&mut context, Some(&name), &view.environment, &named, &pinned, &self.catalog)?;
@@ -484,6 +498,11 @@ impl Session {
         else {
             return Ok(None);
         };
+        Ok(Some(self.hold(name, table, pinned)))
+    }
+
+    /// Adds `table` to those that are pinned, and gives it as the binder sees it.
+    fn hold(&self, name: &TableRef, table: Arc<crossdock_catalog::Table>, pinned: &mut Pinned) -> Table {
         let mut found = stored(&table, table.columns());
         // Files in place may give a `timestamptz` as a local time.
         if let (Origin::Files(_), Table::Stored { columns, files, .. }) = (&name.origin, &mut found) {
@@ -494,7 +513,7 @@ impl Session {
             }
         }
         pinned.insert(name.clone(), table);
-        Ok(Some(found))
+        found
     }
 }
 

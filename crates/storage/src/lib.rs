@@ -16,6 +16,7 @@ mod external;
 mod failover;
 mod hedge;
 mod limiter;
+mod listing;
 mod local;
 mod paced_client;
 mod placement;
@@ -44,6 +45,7 @@ pub use external::{AwsSigner, with_outage_patience};
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 pub use limiter::Priority;
+pub use listing::{Listing, PAGE_NAMES};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
 pub use placement::{MAX_PLACES, may_be_reused};
@@ -52,7 +54,7 @@ use shard::Shard;
 use tokio::sync::Semaphore;
 pub use unfinished::UnfinishedUpload;
 pub use upload::Upload;
-pub use urls::{HISTORY_FOLDER, ListedFile, Listing, TABLES_FOLDER, canonical_url, split_url};
+pub use urls::{HISTORY_FOLDER, ListedFile, TABLES_FOLDER, canonical_url, split_url};
 
 /// A cheap handle; clones share connections, which belong to the runtime that first used them.
 #[derive(Clone, Debug)]

@@ -247,7 +247,9 @@ fn refusal(status: StatusCode, body: &str, is_ours: bool) -> Option<Error> {
         // Nothing is wrong with the settings. Other nodes can do this one's work until its clock is put right.
         _ if code == "RequestTimeTooSkewed" => ErrorKind::StoreUnavailable
             .with("this machine's clock is more than 15 minutes from the service's"),
-        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => wrong_credentials(detail),
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN if is_ours => wrong_credentials(detail),
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => wrong_credentials(detail)
+            .with_hint("Check the keys for this bucket, and what their policy allows."),
         StatusCode::TOO_MANY_REQUESTS => ErrorKind::Overloaded.with(detail),
         // A load balancer with nothing behind it also says 503, but not in S3's XML. The answer to a HEAD has no body.
         StatusCode::SERVICE_UNAVAILABLE if !code.is_empty() || body.is_empty() => {

@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Grant, Result};
-use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectMeta, ObjectStoreExt};
 
 use crate::clock::Reading;
@@ -29,14 +28,6 @@ pub struct ListedFile {
     pub id: FileId,
     /// In milliseconds after 1970, by the store's clock.
     pub modified: i64,
-}
-
-/// What is directly inside a folder.
-#[derive(Default)]
-pub struct Listing {
-    pub files: Vec<ListedFile>,
-    /// Their URLs, with no final slash.
-    pub folders: Vec<String>,
 }
 
 /// Gives the usual spelling to Hadoop's `s3a://bucket/key` and `file:/folder/name`, and to a bare absolute path.
@@ -166,36 +157,6 @@ impl Storage {
             .transpose()
     }
 
-    pub async fn list_folder(&self, url: &str) -> Result<Listing> {
-        let (store, path) = self.resolve(url)?;
-        let (shard, location) = store.locate(path)?;
-        let found =
-            shard.retry(self.read(0), path, || shard.objects.list_with_delimiter(Some(&location))).await?;
-        let service = self.service_of(url);
-        Ok(Listing {
-            files: found
-                .objects
-                .into_iter()
-                .map(|found| listed(&shard.root_url, service, found))
-                .collect::<Result<_>>()?,
-            folders: found
-                .common_prefixes
-                .iter()
-                .map(|folder| format!("{}/{folder}", shard.root_url))
-                .collect(),
-        })
-    }
-
-    /// The files at any depth under `url`, up to `limit` of them.
-    pub async fn list_files(&self, url: &str, limit: usize) -> Result<Vec<ListedFile>> {
-        let (store, path) = self.resolve(url)?;
-        let (shard, location) = store.locate(path)?;
-        let list = || shard.objects.list(Some(&location)).take(limit).try_collect::<Vec<_>>();
-        let found = shard.retry(self.read(0), path, list).await?;
-        let service = self.service_of(url);
-        found.into_iter().map(|found| listed(&shard.root_url, service, found)).collect()
-    }
-
     /// The local files that listings leave out, such as dangling links. They cannot be read, so their sizes are
     /// made up. A query that ought to read one then fails, and does not go without its rows.
     /// Each comes with whether it is a dangling link, and so may stand for a folder.
@@ -273,7 +234,7 @@ fn may_be_in(url: &str, folder: &str) -> bool {
     names_in(folder).all(|name| names.next() == Some(name))
 }
 
-fn listed(bucket: &str, service: u64, object: ObjectMeta) -> Result<ListedFile> {
+pub(crate) fn listed(bucket: &str, service: u64, object: ObjectMeta) -> Result<ListedFile> {
     let url = format!("{bucket}/{}", object.location);
     let Some(e_tag) = object.e_tag else {
         return Err(ErrorKind::Unsupported

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use super::connections::Connections;
-use super::folder::{Folder, Listings};
+use super::folder::{Folder, Listings, Survey};
 use crate::history::{milliseconds_of, now_ms};
 use crate::manifest::{File, Manifest};
 use crate::names::changed_meanwhile;
@@ -184,6 +184,16 @@ impl Transaction {
         let folders: Vec<_> =
             sets.iter().map(|set| Folder::new(&self.catalog, set.clone(), is_administrator, None)).collect();
         Folder::list_together(&folders, &self.observations().listings).await
+    }
+
+    /// Begins to list only some partitions of a folder. They are not pinned, so no later statement may use this snapshot.
+    pub async fn survey(
+        &self,
+        set: Arc<FileSet>,
+        is_administrator: bool,
+        time_zone: Option<String>,
+    ) -> Result<Option<Survey>> {
+        Survey::begin(Folder::new(&self.catalog, set, is_administrator, time_zone), self.observations()).await
     }
 
     fn past_of_folder(&self, name: &TableRef) -> Option<Past> {

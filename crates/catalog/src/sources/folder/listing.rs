@@ -12,7 +12,7 @@ use regex_automata::meta::Regex;
 use super::listings::{Depth, Listing, Listings, MAX_FILES, too_many};
 use crate::version::CONCURRENT_READS;
 
-const WILDCARDS: [char; 3] = ['*', '?', '['];
+pub(super) const WILDCARDS: [char; 3] = ['*', '?', '['];
 
 /// A local path is taken from the coordinator's working folder. The result has no final slash.
 pub(crate) fn absolute_url(given: &str) -> Result<String> {
@@ -82,7 +82,7 @@ async fn files_matching(
 ) -> Result<Vec<ListedFile>> {
     let base = fixed_part(pattern);
     let named =
-        if base == pattern && !is_folder { listings.find_file(storage, pattern).await? } else { None };
+        if base == pattern && !is_folder { file_named(storage, listings, pattern).await? } else { None };
     if named.as_ref().is_some_and(|file| file.id.bytes > 0) {
         return Ok(Vec::from_iter(named));
     }
@@ -120,6 +120,20 @@ async fn files_matching(
     }
     files.retain(|file| file.id.bytes > 0 && matcher.is_match(path_below(base, file)));
     Ok(if files.is_empty() { Vec::from_iter(named) } else { files })
+}
+
+/// Keys that may read only what is in a folder may not ask for an object of the folder's own name.
+pub(super) async fn file_named(
+    storage: &Storage,
+    listings: &Listings,
+    url: &str,
+) -> Result<Option<ListedFile>> {
+    match listings.find_file(storage, url).await {
+        Err(refusal) if refusal.kind == ErrorKind::Configuration => {
+            if storage.list_files(url, 1).await?.is_empty() { Err(refusal) } else { Ok(None) }
+        }
+        found => found,
+    }
 }
 
 /// Tells whether `pattern` looks into a folder below its fixed part, given the folder's depth there and its name.
@@ -169,7 +183,7 @@ async fn candidates(storage: &Storage, listings: &Listings, base: &str, wanted: 
     Ok(found)
 }
 
-fn matcher_of(pattern: &str) -> Result<Regex> {
+pub(super) fn matcher_of(pattern: &str) -> Result<Regex> {
     let mut expression = String::from("(?s)^");
     let mut rest = pattern;
     while let Some(first) = rest.chars().next() {

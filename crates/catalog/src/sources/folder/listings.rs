@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use crossdock_protocol::{Error, ErrorKind, FileVersion, Result};
-use crossdock_storage::{ListedFile, Storage};
+use crossdock_storage::{ListedFile, Listing as Found, PAGE_NAMES, Storage};
 use parking_lot::Mutex;
 
 /// Each query lists them anew, and holds the list. A larger table should be an Iceberg table.
@@ -52,9 +52,49 @@ impl Listings {
         if let Some(listing) = self.recall(service, folder, depth) {
             return Ok(listing);
         }
-        let listing = Arc::new(Listing::take(storage, folder, depth).await?);
+        let found = match depth {
+            Depth::OneLevel => storage.list_folder(folder).await?,
+            Depth::AllLevels => {
+                Found { files: storage.list_files(folder, MAX_FILES + 1).await?, ..Found::default() }
+            }
+        };
+        self.keep(storage, folder, depth, found).await
+    }
+
+    /// Lists one level. If that has no folders, it also serves as the listing of all levels.
+    pub(super) async fn list_level_or_leaf(&self, storage: &Storage, folder: &str) -> Result<Arc<Listing>> {
+        let listing = self.list(storage, folder, Depth::OneLevel).await?;
+        if listing.folders.is_empty() {
+            let mut services = self.0.lock();
+            let known = services.entry(storage.service_of(folder)).or_default();
+            known.of_all_levels.insert(folder.to_owned(), listing.clone());
+        }
+        Ok(listing)
+    }
+
+    /// Whether all that is under `folder` takes more than a page to list. If not, that listing is kept.
+    pub(super) async fn is_long(&self, storage: &Storage, folder: &str) -> Result<bool> {
+        if self.recall(storage.service_of(folder), folder, Depth::AllLevels).is_some() {
+            return Ok(false);
+        }
+        let files = storage.list_files(folder, PAGE_NAMES).await?;
+        if files.len() == PAGE_NAMES {
+            return Ok(true);
+        }
+        self.keep(storage, folder, Depth::AllLevels, Found { files, ..Found::default() }).await?;
+        Ok(false)
+    }
+
+    async fn keep(
+        &self,
+        storage: &Storage,
+        folder: &str,
+        depth: Depth,
+        found: Found,
+    ) -> Result<Arc<Listing>> {
+        let listing = Arc::new(Listing::complete(storage, folder, depth, found).await?);
         let mut services = self.0.lock();
-        let known = services.entry(service).or_default();
+        let known = services.entry(storage.service_of(folder)).or_default();
         known.held_names += listing.files.len() + listing.folders.len();
         if known.held_names > MAX_HELD_NAMES {
             let message = format!("a transaction may list at most {MAX_HELD_NAMES} files and folders");
@@ -133,16 +173,8 @@ impl Known {
 }
 
 impl Listing {
-    async fn take(storage: &Storage, folder: &str, depth: Depth) -> Result<Self> {
-        let mut listing = match depth {
-            Depth::OneLevel => {
-                let found = storage.list_folder(folder).await?;
-                Self { files: found.files, folders: found.folders, ..Self::default() }
-            }
-            Depth::AllLevels => {
-                Self { files: storage.list_files(folder, MAX_FILES + 1).await?, ..Self::default() }
-            }
-        };
+    async fn complete(storage: &Storage, folder: &str, depth: Depth, found: Found) -> Result<Self> {
+        let mut listing = Self { files: found.files, folders: found.folders, ..Self::default() };
         if depth == Depth::AllLevels && listing.files.len() > MAX_FILES {
             return Err(too_many(folder));
         }

@@ -9,6 +9,7 @@ mod listings;
 pub(crate) mod options;
 mod parquet_schema;
 mod shape;
+mod survey;
 mod table_formats;
 
 use std::collections::{HashMap, HashSet};
@@ -32,6 +33,7 @@ pub(crate) use listings::Listings;
 use options::{Given, format_to_read};
 pub use parquet_schema::ParquetSchema;
 use shape::Shape;
+pub use survey::Survey;
 pub use table_formats::refuse_table_formats;
 
 use super::export::{Exports, is_partitioned_by};
@@ -62,12 +64,15 @@ const OPTIONS: &[&str] = &[
 /// The column that the option of the same name adds.
 const FILENAME: &str = "filename";
 
+#[derive(Clone)]
 pub(crate) struct Folder {
     catalog: Catalog,
     set: Arc<FileSet>,
     is_administrator: bool,
     /// In which a folder's `timestamptz` that has no offset is read. `None` stands for UTC.
     time_zone: Option<String>,
+    /// Whether these are only some partitions of the folder that the query names. See [`Survey`].
+    is_part: bool,
 }
 
 impl Folder {
@@ -104,8 +109,12 @@ impl Folder {
                 ErrorKind::DuplicateColumn.with(format!("the files have a column \"{FILENAME}\" already"))
             );
         }
-        let manifest = manifest_of(listed, &shape, &columns, &from_paths, self.time_zone.as_deref())?;
+        let mut manifest = manifest_of(listed, &shape, &columns, &from_paths, self.time_zone.as_deref())?;
         for column in &mut columns {
+            // Nothing shows that the files which were not listed agree with their folders.
+            if self.is_part && shape.has(&column.name) {
+                manifest.columns.remove(&column.field_id);
+            }
             column.scan.is_pruned_by_folders = manifest.columns.contains_key(&column.field_id);
         }
         let statistics = statistics_of(&manifest, &shape, &columns);
@@ -140,7 +149,7 @@ impl Folder {
         is_administrator: bool,
         time_zone: Option<String>,
     ) -> Self {
-        Self { catalog: catalog.clone(), set, is_administrator, time_zone }
+        Self { catalog: catalog.clone(), set, is_administrator, time_zone, is_part: false }
     }
 
     /// Whether a file that is written at or under `url` could be one of the set's.
@@ -354,8 +363,7 @@ fn bounds_of(
     listed: &[ListedFile],
     shape: &Shape,
 ) -> Option<Bounds> {
-    let exact =
-        Bounds { may_have_values: BooleanBuffer::new_set(listed.len()), ..Bounds::exactly(values.clone()) };
+    let exact = exact_bounds(values);
     if !shape.has(&column.name) {
         return Some(exact);
     }
@@ -375,6 +383,25 @@ fn bounds_of(
     is_believed.then_some(exact)
 }
 
+fn exact_bounds(values: &ArrayRef) -> Bounds {
+    Bounds { may_have_values: BooleanBuffer::new_set(values.len()), ..Bounds::exactly(values.clone()) }
+}
+
+/// What the folders' names are as values of `column`.
+fn values_in(given: &PathColumn, column: &TableColumn, zone: Option<&str>) -> Result<ArrayRef> {
+    let written = match column.extension() {
+        Some(Extension::Uuid) => column.input_type(),
+        _ => column.data_type.clone(),
+    };
+    let values =
+        hive::values_of(given.keys.iter().map(Option::as_ref), &written, Conversion::Declared { zone });
+    values.and_then(|values| cast(&values, &column.data_type)).map_err(|error| {
+        error
+            .context(format_args!("the folders of column \"{}\"", column.name))
+            .with_hint("To ignore the folders, give hive_partitioning => false.")
+    })
+}
+
 fn manifest_of(
     listed: Vec<ListedFile>,
     shape: &Shape,
@@ -386,21 +413,7 @@ fn manifest_of(
     let mut constants = Vec::new();
     for column in columns {
         let Some(given) = from_paths.iter().find(|given| given.name == column.name) else { continue };
-        let values = hive::values_of(
-            given.keys.iter().map(Option::as_ref),
-            &if column.extension() == Some(Extension::Uuid) {
-                column.input_type()
-            } else {
-                column.data_type.clone()
-            },
-            Conversion::Declared { zone },
-        );
-        let values = values.and_then(|values| cast(&values, &column.data_type));
-        let values = values.map_err(|error| {
-            error
-                .context(format_args!("the folders of column \"{}\"", column.name))
-                .with_hint("To ignore the folders, give hive_partitioning => false.")
-        })?;
+        let values = values_in(given, column, zone)?;
         if let Some(bounds) = bounds_of(&values, column, &listed, shape) {
             bounded.insert(column.field_id, ManifestColumn { bounds, doubted: None, nulls: None, bytes: 0 });
         }

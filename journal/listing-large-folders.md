@@ -1,0 +1,22 @@
+# Listing large folders
+
+**The problem.** Every query listed all of a folder, one page after another, and one failed page began the listing again. With 100,000 files and 100 ms a page, one day
+took 12 s by `WHERE` and 0.2 s by its own URL.
+
+**Resuming.** `object_store`'s stream cannot be resumed, but its paginated call can. Each page is now retried alone.
+
+**Side by side.** Two ways were weighed.
+
+- Ranges of keys, by `start-after`, take the fewest requests. But they are exact only on a service that lists in byte order, and S3's directory buckets do not. Not built.
+- Prefixes are exact everywhere. They cost a request for each folder, so a listing is divided only if its first page spans at most 16 folders. A flat folder is still listed in turn.
+
+**Filters.** They are known after binding, and binding needs the columns, which come from files.
+
+- One lazy manifest for each partition would be the smallest change. But every query would then take its columns and the types of inner partitions from a few folders,
+  also one that reads them all. `firmware=1.1` and `firmware=1.10` could become one number again. Not built.
+- Chosen: bind once to the first and last partitions, let the scans' filters choose folders level by level, and use that part only if its columns are the same.
+  Anything unusual, such as a loose file or a name of another type, lists everything as before. It costs a second bind, and a few requests for a large folder that has no filter.
+
+A column that only other partitions have is missing from such a query's `*`. It would have been null in every row.
+
+In `tests/test_large_folders.py`, a query of one day lists 3 of 60 partitions. No times were measured.
