@@ -2,12 +2,14 @@
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 
+use crate::vectors::vectorized;
+
 const WORD_ROWS: usize = u64::BITS as usize;
 
 /// Tests every value, in a loop that can be vectorised.
 #[inline]
 pub fn flags_of<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer {
-    flags_of_pairs(values, values, |value, _| test(value))
+    flags_of_pairs(values, values, move |value, _| test(value))
 }
 
 /// Tests every pair of two equally long slices, in a loop that can be vectorised.
@@ -19,16 +21,56 @@ pub fn flags_of_pairs<L: Copy, R: Copy>(
 ) -> BooleanBuffer {
     let (left_words, left_rest) = left.as_chunks::<WORD_ROWS>();
     let (right_words, right_rest) = right[..left.len()].as_chunks::<WORD_ROWS>();
-    let mut words = Vec::with_capacity(left_words.len() + 1);
-    words.extend(left_words.iter().zip(right_words).map(|(left, right)| word_of(left, right, &test)));
-    words.push(word_of(left_rest, right_rest, &test));
+    let mut words = vec![0; left_words.len() + 1];
+    words[left_words.len()] = word_of(left_rest, right_rest, &test);
+    let whole_words = &mut words[..left_words.len()];
+    vectorized(
+        #[inline(always)]
+        move || {
+            for (index, word) in whole_words.iter_mut().enumerate() {
+                *word = word_of(&left_words[index], &right_words[index], &test);
+            }
+        },
+    );
     BooleanBuffer::new(words.into(), 0, left.len())
 }
 
 #[inline(always)]
-fn word_of<L: Copy, R: Copy>(left: &[L], right: &[R], test: impl Fn(L, R) -> bool) -> u64 {
-    let pairs = left.iter().zip(right).enumerate();
-    pairs.fold(0, |word, (bit, (&left, &right))| word | u64::from(test(left, right)) << bit)
+fn word_of<L: Copy, R: Copy>(left: &[L], right: &[R], test: &impl Fn(L, R) -> bool) -> u64 {
+    let mut word = 0;
+    for bit in 0..left.len().min(right.len()) {
+        word |= u64::from(test(left[bit], right[bit])) << bit;
+    }
+    word
+}
+
+/// Replaces each value by what `update` makes of it and its flag. The first value's flag is at `first_flag`.
+/// The loop is vectorised, so it takes as long whatever the flags are.
+#[inline]
+pub fn update_by_flags<T: Copy>(
+    values: &mut [T],
+    flags: &BooleanBuffer,
+    first_flag: usize,
+    update: impl Fn(T, bool) -> T,
+) {
+    let words = flags.inner().bit_chunks(flags.offset() + first_flag, values.len());
+    let (groups, rest) = values.as_chunks_mut::<WORD_ROWS>();
+    update_by_word(rest, words.remainder_bits(), &update);
+    vectorized(
+        #[inline(always)]
+        move || {
+            for (index, word) in words.iter().enumerate() {
+                update_by_word(&mut groups[index], word, &update);
+            }
+        },
+    );
+}
+
+#[inline(always)]
+fn update_by_word<T: Copy>(values: &mut [T], word: u64, update: &impl Fn(T, bool) -> T) {
+    for (bit, value) in values.iter_mut().enumerate() {
+        *value = update(*value, word & 1 << bit != 0);
+    }
 }
 
 /// The numbers of the rows whose flag is set, in ascending order.

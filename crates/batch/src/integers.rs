@@ -1,5 +1,6 @@
 //! Integers of 32 or 64 bits with known bounds, and the columns that consist of them.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray};
@@ -10,8 +11,9 @@ use arrow::datatypes::{
 };
 
 use crate::compress::{compress, filter_nulls};
-use crate::flags::{only_if_any, slice_nulls};
+use crate::flags::{only_if_any, slice_nulls, update_by_flags};
 use crate::take::{take_nulls, take_values};
+use crate::vectors::{map_values, vectorized};
 
 /// Whether a column of this type can be [`Narrow`].
 pub fn is_narrowable(data_type: &DataType) -> bool {
@@ -34,9 +36,33 @@ impl Bounds {
     /// The tightest bounds of `values`, or zero if there are none.
     pub fn of<T: Width>(values: &[T]) -> Self {
         let first = values.first().copied().unwrap_or_default();
-        let (min, max) =
-            values.iter().fold((first, first), |(min, max), &value| (min.min(value), max.max(value)));
-        Self { min: min.widen(), max: max.widen() }
+        vectorized(
+            #[inline(always)]
+            move || {
+                let mut min = first;
+                let mut max = first;
+                for &value in values {
+                    min = min.min(value);
+                    max = max.max(value);
+                }
+                Self { min: min.widen(), max: max.widen() }
+            },
+        )
+    }
+
+    /// The tightest bounds of the values that are not null, if there are any.
+    pub fn of_valid<T: Width>(values: &[T], nulls: Option<&NullBuffer>) -> Option<Self> {
+        const STEP_ROWS: usize = 1024;
+        let Some(nulls) = nulls else { return (!values.is_empty()).then(|| Self::of(values)) };
+        let filler = values[nulls.valid_indices().next()?];
+        let mut buffer = [filler; STEP_ROWS];
+        let steps = values.chunks(STEP_ROWS).enumerate().map(|(step, values)| {
+            let filled = &mut buffer[..values.len()];
+            filled.copy_from_slice(values);
+            fill_nulls(filled, nulls, step * STEP_ROWS, filler);
+            Self::of(filled)
+        });
+        steps.reduce(Self::union)
     }
 
     pub fn contains(self, value: i64) -> bool {
@@ -169,7 +195,7 @@ impl Integers {
         if let Some(nulls) = &nulls {
             let filler = nulls.valid_indices().next().map_or_else(T::default, |row| values[row]);
             let mut filled = Vec::from(values);
-            fill_nulls(&mut filled, nulls, filler);
+            fill_nulls(&mut filled, nulls, 0, filler);
             values = filled.into();
         }
         Self { bounds: Bounds::of(&values), values: values.into(), nulls }
@@ -239,7 +265,7 @@ impl Integers {
 
     pub fn to_i64(&self) -> ScalarBuffer<i64> {
         match &self.values {
-            Values::I32(values) => values.iter().map(|&value| i64::from(value)).collect(),
+            Values::I32(values) => map_values(values, i64::from).into(),
             Values::I64(values) => values.clone(),
         }
     }
@@ -248,7 +274,7 @@ impl Integers {
     pub fn to_i32(&self) -> ScalarBuffer<i32> {
         match &self.values {
             Values::I32(values) => values.clone(),
-            Values::I64(values) => values.iter().map(|&value| value as i32).collect(),
+            Values::I64(values) => map_values(values, |value| value as i32).into(),
         }
     }
 
@@ -292,20 +318,9 @@ impl Integers {
     }
 }
 
-/// The loop is vectorised, so many nulls take no longer than a few.
-fn fill_nulls<T: Width>(values: &mut [T], nulls: &NullBuffer, filler: T) {
-    let fill = |values: &mut [T], word: u64| {
-        for (bit, value) in values.iter_mut().enumerate() {
-            let keep = -i64::from(word & 1 << bit != 0);
-            *value = T::truncate(Width::widen(*value) & keep | Width::widen(filler) & !keep);
-        }
-    };
-    let words = nulls.inner().bit_chunks();
-    let (groups, rest) = values.as_chunks_mut::<64>();
-    for (group, word) in groups.iter_mut().zip(words.iter()).filter(|&(_, word)| word != u64::MAX) {
-        fill(group, word);
-    }
-    fill(rest, words.remainder_bits());
+fn fill_nulls<T: Width>(values: &mut [T], nulls: &NullBuffer, first_row: usize, filler: T) {
+    let fill = move |value, is_valid| select_unpredictable(is_valid, value, filler);
+    update_by_flags(values, nulls.inner(), first_row, fill);
 }
 
 /// What lies under a null need not fit.

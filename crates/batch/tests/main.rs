@@ -9,7 +9,9 @@ use arrow::compute::{concat, filter, filter_record_batch, take};
 use arrow::datatypes::DataType::{self, *};
 use arrow::datatypes::TimeUnit::Microsecond;
 use crossdock_batch::testing::Scrambler;
-use crossdock_batch::{Column, Template, Templated, column_bytes};
+use crossdock_batch::{
+    Column, Runs, Template, Templated, column_bytes, compress, compress_in_place, expand, extend_repeated,
+};
 use crossdock_plan::{batch_of, schema_of};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -144,4 +146,63 @@ fn strings_that_differ_in_more_than_a_window_of_digits_have_no_template() {
     for pair in pairs {
         assert!(Templated::of(&StringViewArray::from_iter_values(pair)).is_none(), "{pair:?}");
     }
+}
+
+#[test]
+fn values_move_by_their_flags_at_every_width_length_and_density() {
+    fn check<T: bytemuck::Pod + PartialEq + From<u16>>(flags: &[bool]) {
+        // The flags start within a byte.
+        let bitmap = BooleanBuffer::from([&[true; 3], flags].concat()).slice(3, flags.len());
+        let values: Vec<T> = (1..=flags.len() as u16).map(T::from).collect();
+        let rows = || values.iter().copied().zip(flags.iter().copied());
+        let kept: Vec<T> = rows().filter_map(|(value, flag)| flag.then_some(value)).collect();
+        assert!(compress(&values, &bitmap) == kept);
+        let mut in_place = values.clone();
+        compress_in_place(&mut in_place, &bitmap);
+        assert!(in_place == kept);
+
+        let zeroed = rows().map(|(value, flag)| if flag { value } else { T::from(0) });
+        assert!(zeroed.eq(expand(kept.clone(), &bitmap)));
+
+        let mut repeated = Vec::new();
+        extend_repeated(&mut repeated, &kept, BooleanBuffer::from(flags).values(), flags.len());
+        assert_eq!(repeated.len(), flags.len());
+        let mut next = 0;
+        for (&value, &flag) in repeated.iter().zip(flags) {
+            assert!(value == kept.get(next).or(kept.last()).copied().unwrap_or(T::from(0)));
+            next += usize::from(flag);
+        }
+    }
+    let mut random = StdRng::seed_from_u64(1);
+    for rows in (0..200).chain([1023, 1024, 5000]) {
+        for share in [0.0, 0.02, 0.3, 0.95, 1.0] {
+            let flags: Vec<_> = (0..rows).map(|_| random.random_bool(share)).collect();
+            check::<u32>(&flags);
+            check::<u64>(&flags);
+            check::<u128>(&flags);
+        }
+    }
+}
+
+#[test]
+fn one_row_of_each_run_stands_for_all_of_its_rows() {
+    let mut with_runs = 0;
+    for seed in 0..300 {
+        let mut scrambler = Scrambler::new(seed);
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut key = |data_type| {
+            let values = scrambler.values(&data_type, 600);
+            let rows = (0..600).flat_map(|row| vec![row; random.random_range(1..12)]);
+            scrambler.column(&values).take(&Vec::from_iter(rows.take(600))).unwrap()
+        };
+        let keys = [key(Int64), key(Utf8View)];
+        let Some(runs) = Runs::of(&keys) else { continue };
+        let collapsed = runs.collapse(&keys).unwrap();
+        let numbers = runs.expand(&Vec::from_iter(0..collapsed[0].len() as u32));
+        for (key, collapsed) in keys.iter().zip(collapsed) {
+            assert_eq!(&collapsed.take(&numbers).unwrap().flatten().unwrap(), &key.flatten().unwrap());
+        }
+        with_runs += 1;
+    }
+    assert!(with_runs > 100, "{with_runs}");
 }

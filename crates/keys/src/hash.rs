@@ -3,7 +3,7 @@
 use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowNativeType, ByteViewType, DataType, Decimal128Type, Float32Type, Float64Type};
-use crossdock_batch::{Column, with_values};
+use crossdock_batch::{Column, vectorized, with_values};
 use crossdock_protocol::Result;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -118,7 +118,10 @@ impl Target<'_> {
         let null_rows = nulls.map(|nulls| !nulls.inner());
         let null_rows = null_rows.iter().flat_map(|rows| rows.set_indices());
         let null_hashes: Vec<_> = null_rows.map(|row| (row, mix(hashes[row] ^ NULL))).collect();
-        hashes.iter_mut().zip(words).for_each(|(hash, word)| *hash = mix(*hash ^ word));
+        vectorized(
+            #[inline(always)]
+            || hashes.iter_mut().zip(words).for_each(|(hash, word)| *hash = mix(*hash ^ word)),
+        );
         null_hashes.into_iter().for_each(|(row, hash)| hashes[row] = hash);
     }
 

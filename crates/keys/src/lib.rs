@@ -10,11 +10,10 @@ mod dimensions;
 mod encoder;
 mod hash;
 mod jsonb;
-mod prefetch;
 mod variants;
 
+pub use crossdock_batch::prefetch;
 pub use encoder::KeyEncoder;
 pub use hash::{hash_columns, hash_encoded};
 pub use jsonb::jsonb_key;
-pub use prefetch::prefetch;
 pub use variants::{has_variants, normalize};

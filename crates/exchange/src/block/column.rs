@@ -6,18 +6,23 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, BooleanBufferBuilder, StructArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::DataType;
-use crossdock_batch::{Column, flags_of};
+use crossdock_batch::Column;
 use crossdock_plan::{Extension, Numeric};
 use crossdock_protocol::Result;
 
 use super::records::{FieldValues, Picked};
 use super::values::{BlockFields, Hints, Validity, ValueDecoder, ValueEncoder};
-use super::wire::{Input, damaged, digits_of, put_bitmap};
-use super::{ipc, numbers, strings};
+use super::wire::{Input, damaged, put_bitmap};
+use super::{booleans, ipc, numbers, strings};
 
 /// The type that is encoded. A [`Numeric`] travels as its bytes.
 fn encoded_type(data_type: &DataType) -> &DataType {
     if Numeric::of(data_type).is_some() { &DataType::BinaryView } else { data_type }
+}
+
+/// The bytes are null wherever the numbers are.
+fn bytes_of_numerics(numerics: &Column) -> Result<Column> {
+    Ok(numerics.flatten()?.as_struct().flatten().1.swap_remove(0).into())
 }
 
 /// A column's first field says whether a row has a value. The value's own fields follow.
@@ -32,7 +37,9 @@ impl ColumnEncoder {
     pub fn new(data_type: &DataType, hints: Hints) -> Self {
         let is_numeric = Numeric::of(data_type).is_some();
         let data_type = encoded_type(data_type);
-        let values = numbers::encoder(data_type, hints).or_else(|| strings::encoder(data_type, hints));
+        let values = booleans::encoder(data_type)
+            .or_else(|| numbers::encoder(data_type, hints))
+            .or_else(|| strings::encoder(data_type, hints));
         let keeps_validity = values.is_some();
         Self { values: values.unwrap_or_else(|| ipc::encoder(data_type)), keeps_validity, is_numeric }
     }
@@ -42,25 +49,17 @@ impl ColumnEncoder {
     }
 
     pub fn push(&mut self, column: &Column, fields: &mut Vec<FieldValues>) -> Result<()> {
-        let nulls = column.nulls().filter(|_| self.keeps_validity);
-        fields.push(match &nulls {
-            Some(nulls) => FieldValues::of(digits_of(nulls.inner()), None),
+        fields.push(match column.nulls().filter(|_| self.keeps_validity) {
+            Some(nulls) => FieldValues::Flags(nulls.into_inner()),
             None => FieldValues::Constant(1),
         });
-        if self.is_numeric {
-            let bytes = column.flatten()?.as_struct().column(0).clone();
-            return self.values.push(&bytes.into(), nulls.as_ref(), fields);
-        }
-        self.values.push(column, nulls.as_ref(), fields)
+        let column = if self.is_numeric { &bytes_of_numerics(column)? } else { column };
+        fields.extend(self.values.push(column)?);
+        Ok(())
     }
 
     pub fn write(&mut self, mut picked: Picked, buffer: &mut Vec<i64>, output: &mut Vec<u8>) -> Result<()> {
-        let flags = picked.split_off(1);
-        let mut validity = None;
-        if flags.constant(0) != Some(1) {
-            flags.read(0, buffer);
-            validity = buffer.contains(&0).then(|| flags_of(buffer, |flag| flag != 0));
-        }
+        let validity = picked.split_off(1).flags_unless_all_set(0);
         output.push(validity.is_some().into());
         if let Some(validity) = &validity {
             put_bitmap(output, validity);
@@ -81,7 +80,9 @@ impl ColumnDecoder {
     pub fn new(data_type: &DataType) -> Self {
         let numeric = Numeric::of(data_type);
         let data_type = encoded_type(data_type);
-        let values = numbers::decoder(data_type).or_else(|| strings::decoder(data_type));
+        let values = booleans::decoder(data_type)
+            .or_else(|| numbers::decoder(data_type))
+            .or_else(|| strings::decoder(data_type));
         let values = values.unwrap_or_else(|| ipc::decoder(data_type));
         Self { values, numeric, validity: BooleanBufferBuilder::new(0), rows: 0 }
     }

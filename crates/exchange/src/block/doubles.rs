@@ -5,6 +5,7 @@
 //! exponent: u8, the digits as `integers`, the number of exceptions: LEB128, each one's row: LEB128, and bits: u64
 //! ```
 
+use crossdock_batch::{extend_mapped, flags_of, map_values};
 use crossdock_protocol::Result;
 
 use super::integers;
@@ -30,16 +31,17 @@ impl Decimals {
     pub fn of(doubles: &[i64]) -> Option<Self> {
         let exponent = choose_exponent(doubles)?;
         let power = POWERS_OF_TEN[exponent];
-        let mut digits: Vec<i64> = doubles.iter().map(|&bits| digits_of(bits, power)).collect();
-        let misfits = doubles.iter().filter(|&&bits| !fits(bits, power)).count();
+        let mut digits = map_values(doubles, move |bits| digits_of(bits, power));
+        let fitting = flags_of(doubles, move |bits| fits(bits, power));
+        let misfits = doubles.len() - fitting.count_set_bits();
         if misfits * MIN_VALUES_FOR_EACH_EXCEPTION > doubles.len() {
             return None;
         }
         let mut exceptions = Vec::with_capacity(misfits);
         if misfits > 0 {
             // An exception takes another row's digits, so that it does not widen the lane.
-            let filler = digits[doubles.iter().position(|&bits| fits(bits, power))?];
-            exceptions.extend(doubles.iter().copied().enumerate().filter(|&(_, bits)| !fits(bits, power)));
+            let filler = digits[fitting.set_indices().next()?];
+            exceptions.extend((!&fitting).set_indices().map(|row| (row, doubles[row])));
             exceptions.iter().for_each(|&(row, _)| digits[row] = filler);
         }
         Some(Self { exponent, digits, exceptions })
@@ -66,7 +68,8 @@ pub fn read<T>(
     let power =
         *POWERS_OF_TEN.get(usize::from(input.byte()?)).ok_or_else(|| damaged("an exponent is too large"))?;
     let start = values.len();
-    values.extend(integers::read_new(input, count)?.iter().map(|&digits| convert(bits_of(digits, power))));
+    let convert = &convert;
+    extend_mapped(values, &integers::read_new(input, count)?, move |digits| convert(bits_of(digits, power)));
     for _ in 0..input.number()? {
         let value = values[start..].get_mut(input.number()? as usize);
         let bits = i64::from_le_bytes(input.take(8)?.try_into().expect("eight bytes"));

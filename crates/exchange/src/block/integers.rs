@@ -5,6 +5,7 @@
 //!    clock, a counter or a sorted key. A byte says whether it is used. If so, the first value follows.
 //! 3. A `lane` holds what is left.
 
+use crossdock_batch::map_pairs;
 use crossdock_protocol::Result;
 
 use super::lane::{self, Packing};
@@ -25,11 +26,8 @@ pub fn write(values: &mut Vec<i64>, output: &mut Vec<u8>) {
         return packing.write(values, output);
     }
     put_signed(output, values[0]);
-    for index in 0..values.len() - 1 {
-        values[index] = values[index + 1] - values[index];
-    }
-    values.pop();
-    packing.for_differences(values).write(values, output);
+    let mut deltas = map_pairs(&values[1..], values, i64::wrapping_sub);
+    packing.for_differences(&deltas).write(&mut deltas, output);
 }
 
 fn deltas_pay(values: &[i64], packing: &Packing) -> bool {
@@ -43,11 +41,11 @@ fn deltas_pay(values: &[i64], packing: &Packing) -> bool {
 }
 
 /// Appends `count` values.
-pub fn read<T: Copy>(
+pub fn read<T: bytemuck::Pod>(
     input: &mut Input,
     count: usize,
     values: &mut Vec<T>,
-    convert: impl Fn(i64) -> T,
+    convert: impl Fn(i64) -> T + Copy,
 ) -> Result<()> {
     runs::expand(input, count, values, |input, count, values| {
         if input.byte()? == 0 {

@@ -62,13 +62,13 @@ impl ValueEncoder for Arrays {
         1
     }
 
-    fn push(&mut self, column: &Column, _: Option<&NullBuffer>, fields: &mut Vec<FieldValues>) -> Result<()> {
+    fn push(&mut self, column: &Column) -> Result<Vec<FieldValues>> {
         let array = compact(&column.flatten()?)?;
-        fields.push(FieldValues::of(Vec::from_iter((self.rows as i64..).take(array.len())), None));
+        let rows = Vec::from_iter((self.rows as i64..).take(array.len()));
         self.rows += array.len();
         self.bytes += array.get_array_memory_size();
         self.arrays.push(array);
-        Ok(())
+        Ok(vec![FieldValues::of(rows, None)])
     }
 
     fn prepare(&mut self) -> Result<()> {

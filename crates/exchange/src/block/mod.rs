@@ -5,7 +5,7 @@
 //! those that cost a few instructions a value, since anything heavier takes longer than sending
 //! the bytes that it saves (`journal/the-block-format.md`):
 //!
-//! - nulls are a bitmap, and take no room among the values (`column`);
+//! - nulls are a bitmap, and take no room among the values (`column`). `booleans` are a bitmap too;
 //! - whatever has a fixed width (`numbers`) becomes `integers`: runs, deltas, and bit-packed offsets from the least
 //!   value (`lane`), which are of varying width if most are small (`skewed`). Partition keys first lose what their
 //!   partition implies (`quotients`), and `doubles` become the decimals that they were written as;
@@ -18,6 +18,8 @@
 //! narrow, dictionaries coded and serial numbers as numbers.
 //! The same rows, in the same batches, always give the same bytes, in whatever encoding their columns come.
 
+mod bits;
+mod booleans;
 mod column;
 mod doubles;
 mod encoder;

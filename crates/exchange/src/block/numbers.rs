@@ -2,18 +2,18 @@
 //! `quotients` or `doubles`. Values of 128 bits may have a second list for what the first does not imply, so a decimal
 //! that fits 64 bits costs no more than an integer.
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array};
+use arrow::array::{Array, ArrayData, ArrayRef, make_array};
 use arrow::buffer::{Buffer, NullBuffer};
-use arrow::datatypes::{ArrowNativeType, DataType};
-use crossdock_batch::{Column, Integers, Values, flags_of, is_narrowable};
+use arrow::datatypes::DataType;
+use crossdock_batch::{Column, Integers, Values, Width, is_narrowable};
 use crossdock_protocol::Result;
 
 use super::doubles::{self, Decimals};
 use super::integers;
 use super::quotients::{self, Partitioner};
 use super::records::FieldValues;
-use super::values::{BlockFields, Hints, Validity, ValueDecoder, ValueEncoder};
-use super::wire::{Growing, Input, damaged, digits_of};
+use super::values::{BlockFields, Hints, Validity, ValueDecoder, ValueEncoder, measure};
+use super::wire::{Growing, Input, damaged};
 
 const PLAIN: u8 = 0;
 const QUOTIENTS: u8 = 1;
@@ -22,7 +22,6 @@ const DOUBLES: u8 = 2;
 /// `None` for a type that is not ours. The same goes for [`decoder`].
 pub fn encoder(data_type: &DataType, hints: Hints) -> Option<Box<dyn ValueEncoder>> {
     let widen: Widen = match (width_of(data_type)?, data_type.is_unsigned_integer()) {
-        _ if *data_type == DataType::Boolean => |array| digits_of(array.as_boolean().values()).into(),
         (1, true) => widen::<u8>,
         (2, true) => widen::<u16>,
         (4, true) => widen::<u32>,
@@ -37,7 +36,7 @@ pub fn encoder(data_type: &DataType, hints: Hints) -> Option<Box<dyn ValueEncode
 }
 
 pub fn decoder(data_type: &DataType) -> Option<Box<dyn ValueDecoder>> {
-    fn of<T: ArrowNativeType + bytemuck::Pod>(data_type: &DataType) -> Box<dyn ValueDecoder> {
+    fn of<T: Width + bytemuck::Pod>(data_type: &DataType) -> Box<dyn ValueDecoder> {
         Box::new(NarrowDecoder::<T> { data_type: data_type.clone(), values: Growing::default() })
     }
     Some(match width_of(data_type)? {
@@ -50,11 +49,7 @@ pub fn decoder(data_type: &DataType) -> Option<Box<dyn ValueDecoder>> {
 }
 
 fn width_of(data_type: &DataType) -> Option<usize> {
-    if *data_type == DataType::Boolean {
-        Some(1)
-    } else {
-        data_type.primitive_width().filter(|&width| width <= 16)
-    }
+    data_type.primitive_width().filter(|&width| width <= 16)
 }
 
 type Widen = fn(&ArrayRef) -> Values;
@@ -70,16 +65,6 @@ fn bytes_of(data: &ArrayData, width: usize) -> &[u8] {
     &data.buffers()[0][data.offset() * width..][..data.len() * width]
 }
 
-/// The values of a column that is narrow, or could be.
-fn narrow_values(column: &Column, nulls: Option<&NullBuffer>) -> Option<FieldValues> {
-    let integers = column.integers()?;
-    Some(match column {
-        // These bounds have just been measured.
-        Column::Flat(_) => FieldValues::Varying(integers),
-        _ => FieldValues::of(integers.values().clone(), nulls),
-    })
-}
-
 struct NarrowEncoder {
     widen: Widen,
     is_double: bool,
@@ -91,17 +76,18 @@ impl ValueEncoder for NarrowEncoder {
         1
     }
 
-    fn push(
-        &mut self,
-        column: &Column,
-        nulls: Option<&NullBuffer>,
-        fields: &mut Vec<FieldValues>,
-    ) -> Result<()> {
-        fields.push(match narrow_values(column, nulls) {
-            Some(values) => values,
-            None => FieldValues::of((self.widen)(&column.flatten()?), nulls),
-        });
-        Ok(())
+    fn push(&mut self, column: &Column) -> Result<Vec<FieldValues>> {
+        let nulls = column.nulls();
+        let values = match column.integers() {
+            Some(integers) => integers.values().clone(),
+            None => (self.widen)(&column.flatten()?),
+        };
+        if self.partitioner.is_none() {
+            return Ok(vec![FieldValues::of(values, nulls.as_ref())]);
+        }
+        // Rows are sorted by their key's field, so even what it holds for a null must follow from the values.
+        let keys = Integers::measured(values, nulls);
+        Ok(vec![FieldValues::Varying(keys.values().clone(), keys.bounds())])
     }
 
     fn write(&mut self, mut fields: BlockFields, output: &mut Vec<u8>) -> Result<()> {
@@ -130,21 +116,14 @@ impl ValueEncoder for WideEncoder {
         2
     }
 
-    fn push(
-        &mut self,
-        column: &Column,
-        nulls: Option<&NullBuffer>,
-        fields: &mut Vec<FieldValues>,
-    ) -> Result<()> {
-        if let Some(low) = narrow_values(column, nulls) {
-            fields.extend([low, FieldValues::Constant(0)]);
-            return Ok(());
+    fn push(&mut self, column: &Column) -> Result<Vec<FieldValues>> {
+        if let Some(low) = column.integers() {
+            return Ok(vec![FieldValues::of(low.values().clone(), low.nulls()), FieldValues::Constant(0)]);
         }
         let data = column.flatten()?.to_data();
         let halves = bytes_of(&data, 16).as_chunks().0.iter().map(|&bytes| split(i128::from_ne_bytes(bytes)));
         let (low, high): (Vec<i64>, Vec<i64>) = halves.unzip();
-        fields.extend([low, high].map(|half| FieldValues::of(half, nulls)));
-        Ok(())
+        Ok([low, high].map(|half| FieldValues::of(half, data.nulls())).into())
     }
 
     fn write(&mut self, mut fields: BlockFields, output: &mut Vec<u8>) -> Result<()> {
@@ -168,38 +147,29 @@ struct NarrowDecoder<T> {
     values: Growing<T>,
 }
 
-impl<T: ArrowNativeType + bytemuck::Pod> ValueDecoder for NarrowDecoder<T> {
+impl<T: Width + bytemuck::Pod> ValueDecoder for NarrowDecoder<T> {
     fn push(&mut self, input: &mut Input, validity: Validity) -> Result<usize> {
-        let rows = validity.valid_rows;
-        let values = self.values.get();
-        let truncate = |value: i64| T::usize_as(value as usize);
-        match input.byte()? {
-            PLAIN => integers::read(input, rows, values, truncate)?,
-            QUOTIENTS => quotients::read(input, rows, values, truncate)?,
-            DOUBLES => doubles::read(input, rows, values, truncate)?,
-            _ => return Err(damaged("numbers have an unknown encoding")),
-        }
-        validity.spread(values);
+        validity.read(self.values.get(), |rows, values| match input.byte()? {
+            PLAIN => integers::read(input, rows, values, T::truncate),
+            QUOTIENTS => quotients::read(input, rows, values, T::truncate),
+            DOUBLES => doubles::read(input, rows, values, T::truncate),
+            _ => Err(damaged("numbers have an unknown encoding")),
+        })?;
         Ok(validity.rows * size_of::<T>())
     }
 
     fn finish(&mut self, nulls: Option<NullBuffer>) -> Result<Column> {
         let values = self.values.finish();
+        if is_narrowable(&self.data_type) {
+            return Ok(Column::narrow(self.data_type.clone(), measure(values, nulls)));
+        }
         let rows = values.len();
-        let buffer = match self.data_type {
-            DataType::Boolean => flags_of(&values, |value| value != T::default()).into_inner(),
-            DataType::Int8 | DataType::UInt8 => values.iter().map(|value| value.as_usize() as u8).collect(),
-            _ if width_of(&self.data_type) == Some(2) => {
-                values.iter().map(|value| value.as_usize() as u16).collect()
-            }
+        let buffer = match width_of(&self.data_type) {
+            Some(1) => values.iter().map(|value| value.as_usize() as u8).collect(),
+            Some(2) => values.iter().map(|value| value.as_usize() as u16).collect(),
             _ => Buffer::from_vec(values),
         };
-        if !is_narrowable(&self.data_type) {
-            return flat_column(&self.data_type, buffer, rows, nulls);
-        }
-        let values =
-            if size_of::<T>() == 4 { Values::I32(buffer.into()) } else { Values::I64(buffer.into()) };
-        Ok(Column::narrow(self.data_type.clone(), Integers::measured(values, nulls)))
+        flat_column(&self.data_type, buffer, rows, nulls)
     }
 }
 
@@ -213,8 +183,7 @@ struct WideDecoder {
 impl ValueDecoder for WideDecoder {
     fn push(&mut self, input: &mut Input, validity: Validity) -> Result<usize> {
         let read = |input: &mut Input, half: &mut Vec<i64>| {
-            integers::read(input, validity.valid_rows, half, std::convert::identity)
-                .map(|()| validity.spread(half))
+            validity.read(half, |rows, half| integers::read(input, rows, half, std::convert::identity))
         };
         let start = self.low.get().len();
         read(input, self.low.get())?;
@@ -226,7 +195,7 @@ impl ValueDecoder for WideDecoder {
     }
 
     fn finish(&mut self, nulls: Option<NullBuffer>) -> Result<Column> {
-        let low = Integers::measured(self.low.finish(), nulls.clone());
+        let low = measure(self.low.finish(), nulls.clone());
         let mut high = std::mem::take(&mut self.high);
         if let DataType::Decimal128(precision, _) = self.data_type
             && high.is_empty()

@@ -9,6 +9,7 @@
 //! count: LEB128, partition: LEB128, `runs`, the quotients as `integers`
 //! ```
 
+use crossdock_batch::{Bounds, Width, extend_mapped, map_values};
 use crossdock_protocol::Result;
 
 use super::wire::{Input, damaged, put_number};
@@ -16,6 +17,8 @@ use super::{integers, runs};
 
 /// Flipping this bit turns signed keys into unsigned ones in the same order.
 const SIGN: u64 = 1 << 63;
+/// A double holds a number of this many bits exactly, and its quotient to well within a half.
+const MAX_BITS_FOR_DOUBLES: u32 = 49;
 
 #[derive(Clone, Copy)]
 pub struct Partitioner {
@@ -36,18 +39,55 @@ impl Partitioner {
         let key = key as u64 ^ SIGN;
         // This is the quotient, or one less.
         let estimate = ((u128::from(key) * u128::from(self.reciprocal)) >> 64) as u64;
-        let rest = key - estimate * self.count;
+        self.correct(estimate, key - estimate * self.count)
+    }
+
+    /// Gives `finish` what [`Self::split`] gives for each key. The keys are within `bounds`.
+    pub fn split_all<T: Width, U>(
+        self,
+        keys: &[T],
+        bounds: Bounds,
+        finish: impl Fn((u32, u64)) -> U,
+    ) -> Vec<U> {
+        /// Adding this to a smaller number rounds it to an integer, which is then in the low bits.
+        const ROUNDER: f64 = (1u64 << 52) as f64;
+        if bounds.bits() > MAX_BITS_FOR_DOUBLES {
+            return keys.iter().map(|&key| finish(self.split(Width::widen(key)))).collect();
+        }
+        // No vector instruction gives the high half of a product, so keys that lie close together are divided as doubles.
+        let least_quotient = self.split(bounds.min).1;
+        let base = least_quotient * self.count;
+        let reciprocal = 1.0 / self.count as f64;
+        map_values(
+            keys,
+            #[inline(always)]
+            move |key| {
+                let offset = (Width::widen(key) as u64 ^ SIGN) - base;
+                let rounded = (f64::from_bits(ROUNDER.to_bits() | offset) - ROUNDER) * reciprocal + ROUNDER;
+                // This is the offset's quotient, or one more.
+                let estimate = rounded.to_bits() - ROUNDER.to_bits();
+                let rest = offset + self.count - estimate * self.count;
+                finish(self.correct((least_quotient + estimate).wrapping_sub(1), rest))
+            },
+        )
+    }
+
+    /// Finishes a split, given the quotient or one less, and what that leaves of the key.
+    #[inline(always)]
+    fn correct(self, estimate: u64, rest: u64) -> (u32, u64) {
         let remainder = self.wrap(rest);
-        let quotient = estimate + u64::from(remainder != rest);
+        let quotient = estimate.wrapping_add(u64::from(remainder != rest));
         (self.wrap(remainder + self.rotation(quotient)) as u32, quotient)
     }
 
+    #[inline(always)]
     fn join(self, partition: u32, quotient: u64) -> i64 {
         let remainder = self.wrap(u64::from(partition) + self.count - self.rotation(quotient));
         (quotient.wrapping_mul(self.count).wrapping_add(remainder) ^ SIGN) as i64
     }
 
     /// A hash of the quotient, below `count`. Every product is of two 32-bit numbers, which AVX2 can multiply.
+    #[inline(always)]
     fn rotation(self, quotient: u64) -> u64 {
         let product = |left: u64, right: u64| u64::from(left as u32) * u64::from(right as u32);
         let fold = |word: u64| word ^ word >> 32;
@@ -57,6 +97,7 @@ impl Partitioner {
     }
 
     /// The remainder of a number that is less than twice `count`.
+    #[inline(always)]
     fn wrap(self, number: u64) -> u64 {
         let less = number.wrapping_sub(self.count);
         if (less as i64) < 0 { number } else { less }
@@ -78,13 +119,13 @@ impl Partitioner {
         runs::collapse(keys, self.sampled_width(keys), |left, right| left == right, output);
         // Counting from the quotient of zero keeps the numbers in the lane's header short.
         let origin = self.split(0).1;
-        keys.iter_mut().for_each(|key| *key = self.split(*key).1.wrapping_sub(origin) as i64);
-        integers::write(keys, output);
+        let from_origin = move |(_, quotient): (u32, u64)| quotient.wrapping_sub(origin) as i64;
+        integers::write(&mut self.split_all(keys, Bounds::of(keys), from_origin), output);
     }
 }
 
 /// Appends `count` keys.
-pub fn read<T: Copy>(
+pub fn read<T: bytemuck::Pod>(
     input: &mut Input,
     count: usize,
     keys: &mut Vec<T>,
@@ -94,9 +135,13 @@ pub fn read<T: Copy>(
         Partitioner::new(input.number()? as u32).ok_or_else(|| damaged("it has no partitions"))?;
     let partition = input.number()? as u32;
     let origin = partitioner.split(0).1;
-    let key_of = |&quotient: &i64| convert(partitioner.join(partition, origin.wrapping_add(quotient as u64)));
     runs::expand(input, count, keys, |input, count, keys| {
-        keys.extend(integers::read_new(input, count)?.iter().map(key_of));
+        extend_mapped(
+            keys,
+            &integers::read_new(input, count)?,
+            #[inline(always)]
+            move |quotient| convert(partitioner.join(partition, origin.wrapping_add(quotient as u64))),
+        );
         Ok(())
     })
 }
@@ -114,6 +159,21 @@ mod tests {
                     let (partition, quotient) = partitioner.split(key);
                     assert!(partition < count);
                     assert_eq!(partitioner.join(partition, quotient), key);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_column_is_split_as_its_keys_are_one_by_one() {
+        for count in [2, 3, 197, 4096, 65_535, u32::MAX] {
+            let partitioner = Partitioner::new(count).unwrap();
+            for span in [9000, (1 << MAX_BITS_FOR_DOUBLES) - 1, 1 << MAX_BITS_FOR_DOUBLES, 1 << 60] {
+                for least in [i64::MIN, -span / 2, 12_345, i64::MAX - span] {
+                    let offsets = (0..9000).flat_map(|step| [step, span / 9000 * step, span - step]);
+                    let keys: Vec<i64> = offsets.map(|offset| least + offset).collect();
+                    let expected: Vec<_> = keys.iter().map(|&key| partitioner.split(key)).collect();
+                    assert!(partitioner.split_all(&keys, Bounds::of(&keys), |split| split) == expected);
                 }
             }
         }

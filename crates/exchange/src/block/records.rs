@@ -7,11 +7,9 @@
 //! A field keeps only the low bits of its values: as many as tell apart the chunk's least and greatest. When a value
 //! needs more, all records are packed again. Fields have bits to spare, so that is rare.
 
-use std::ops::Range;
-
-use arrow::buffer::NullBuffer;
-use crossdock_batch::{Bounds, Integers, Values, Width, with_values};
-use crossdock_keys::prefetch;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use crossdock_batch::records::{Field, Transposed};
+use crossdock_batch::{Bounds, Values, prefetch, update_values};
 
 use super::wire::capacity_bytes;
 
@@ -19,197 +17,143 @@ use super::wire::capacity_bytes;
 const SPARE_BITS: u32 = 2;
 /// A field that has outgrown its bits once is likely to be a clock or a counter, which goes on growing.
 const SPARE_BITS_AFTER_GROWTH: u32 = 9;
+/// A counter takes at least this many bits after one batch.
+const MIN_COUNTER_BITS: u32 = 12;
 /// Records are packed this many at a time, which keeps them in the nearest cache.
 const STEP_ROWS: usize = 256;
 /// A record is requested from memory this many rows before it is read.
 const PREFETCH_ROWS: usize = 96;
-/// One pass over the rows moves up to this many words of each.
-const GROUP_WORDS: usize = 4;
+/// These are the bounds of a field while the chunk has no rows.
+const NO_BOUNDS: Bounds = Bounds { min: i64::MAX, max: i64::MIN };
 
 /// One field of a batch's rows.
 pub enum FieldValues {
     Constant(i64),
-    Varying(Integers),
+    /// Zeros and ones.
+    Flags(BooleanBuffer),
+    /// The bounds need not hold under nulls, which are then stored as some other number.
+    Varying(Values, Bounds),
 }
 
 impl FieldValues {
     /// The bounds are measured anew. They decide where a chunk ends, and that must depend only on the values: neither
     /// on the encoding in which they came nor on what lies under a null.
     pub fn of(values: impl Into<Values>, nulls: Option<&NullBuffer>) -> Self {
-        Self::Varying(Integers::measured(values, nulls.cloned()))
+        let values = values.into();
+        let bounds = match &values {
+            Values::I32(values) => Bounds::of_valid(values, nulls),
+            Values::I64(values) => Bounds::of_valid(values, nulls),
+        };
+        Self::Varying(values, bounds.unwrap_or_default())
     }
 
     fn bounds(&self) -> Bounds {
         match self {
             &Self::Constant(value) => Bounds { min: value, max: value },
-            Self::Varying(integers) => integers.bounds(),
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Field {
-    least: i64,
-    /// It is below `least` while the chunk has no rows.
-    greatest: i64,
-    word: usize,
-    shift: u32,
-    /// It is zero if all values are equal.
-    width: u32,
-}
-
-impl Field {
-    const UNUSED: Self = Self { least: i64::MAX, greatest: i64::MIN, word: 0, shift: 0, width: 0 };
-
-    fn needed_width(self) -> u32 {
-        u64::BITS - self.greatest.abs_diff(self.least).leading_zeros()
-    }
-
-    fn mask(self) -> u64 {
-        u64::MAX.unbounded_shr(u64::BITS - self.width)
-    }
-
-    fn pack_rows(self, values: &FieldValues, rows: Range<usize>, words: &mut Words) {
-        match values {
-            _ if self.width == 0 => {}
-            &FieldValues::Constant(value) => self.pack(&[value; STEP_ROWS], words),
-            FieldValues::Varying(integers) => {
-                with_values!(integers, |values| self.pack(&values[rows], words))
+            Self::Flags(flags) => {
+                let ones = flags.count_set_bits();
+                Bounds { min: (ones == flags.len()).into(), max: (ones > 0).into() }
             }
+            &Self::Varying(_, bounds) => bounds,
         }
     }
 
-    fn pack(self, values: &[impl Width], words: &mut Words) {
-        let mask = self.mask();
-        for (word, &value) in words.get_mut(self.word).iter_mut().zip(values) {
-            *word |= (Width::widen(value) as u64 & mask) << self.shift;
-        }
-    }
-
-    fn unpack(self, words: &Words, values: &mut Vec<i64>) {
-        values.clear();
-        match self.width {
-            0 => values.resize(words.rows, self.least),
-            _ => values.extend(words.get(self.word).iter().map(self.reader())),
-        }
-    }
-
-    /// Only one value from `least` upward has the low bits that are stored.
-    fn reader(self) -> impl Fn(&u64) -> i64 {
-        let mask = self.mask();
-        move |word| {
-            self.least.wrapping_add_unsigned((word >> self.shift).wrapping_sub(self.least as u64) & mask)
+    fn pack(&self, field: Field, first_row: usize, records: &mut Transposed) {
+        match self {
+            _ if field.width == 0 => {}
+            &Self::Constant(value) => records.pack(field, &[value; STEP_ROWS]),
+            Self::Flags(flags) => records.pack_flags(field, flags, first_row),
+            Self::Varying(Values::I32(values), _) => records.pack(field, &values[first_row..]),
+            Self::Varying(Values::I64(values), _) => records.pack(field, &values[first_row..]),
         }
     }
 }
 
-/// Some records, transposed so that loops over a field are vectorised: all their first words, then all their second.
-#[derive(Default)]
-struct Words {
-    words: Vec<u64>,
-    rows: usize,
-}
-
-impl Words {
-    /// Returns all the words, with whatever they held before.
-    fn resize(&mut self, rows: usize, record_words: usize) -> &mut [u64] {
-        self.rows = rows;
-        let length = rows * record_words;
-        if self.words.len() < length {
-            self.words.reserve_exact(length - self.words.len());
-            self.words.resize(length, 0);
-        }
-        &mut self.words[..length]
-    }
-
-    fn get(&self, word: usize) -> &[u64] {
-        &self.words[word * self.rows..][..self.rows]
-    }
-
-    fn get_mut(&mut self, word: usize) -> &mut [u64] {
-        &mut self.words[word * self.rows..][..self.rows]
-    }
-
-    fn scatter(&self, pool: &mut [u64], record_words: usize, slots: &[u32]) {
-        for first in (0..record_words).step_by(GROUP_WORDS) {
-            let scatter = [scatter::<1>, scatter::<2>, scatter::<3>, scatter::<GROUP_WORDS>];
-            let scatter = scatter[(record_words - first).min(GROUP_WORDS) - 1];
-            scatter(&self.words[first * self.rows..], &mut pool[first..], record_words, slots);
-        }
-    }
-
-    fn gather(&mut self, pool: &[u64], record_words: usize, slots: &[u32]) {
-        let words = self.resize(slots.len(), record_words);
-        for first in (0..record_words).step_by(GROUP_WORDS).filter(|_| !slots.is_empty()) {
-            let gather = [gather::<1>, gather::<2>, gather::<3>, gather::<GROUP_WORDS>];
-            let gather = gather[(record_words - first).min(GROUP_WORDS) - 1];
-            gather(&mut words[first * slots.len()..], &pool[first..], record_words, slots);
-        }
-    }
-}
-
-fn scatter<const N: usize>(words: &[u64], pool: &mut [u64], record_words: usize, slots: &[u32]) {
-    let words: [&[u64]; N] = std::array::from_fn(|word| &words[word * slots.len()..][..slots.len()]);
-    for (row, &slot) in slots.iter().enumerate() {
-        pool[slot as usize * record_words..][..N].copy_from_slice(&words.map(|words| words[row]));
-    }
-}
-
-fn gather<const N: usize>(words: &mut [u64], pool: &[u64], record_words: usize, slots: &[u32]) {
-    let mut lists = words.chunks_exact_mut(slots.len());
-    let mut words: [&mut [u64]; N] = std::array::from_fn(|_| lists.next().expect("a list for each word"));
-    for (row, &slot) in slots.iter().enumerate() {
-        prefetch(pool, upcoming(slots, row) * record_words);
-        let record = &pool[slot as usize * record_words..][..N];
-        words.iter_mut().zip(record).for_each(|(words, &word)| words[row] = word);
-    }
-}
-
-/// The slot to prefetch while `row` is read.
-fn upcoming(slots: &[u32], row: usize) -> usize {
-    slots.get(row + PREFETCH_ROWS).map_or(0, |&slot| slot as usize)
+/// What a field has had to hold.
+#[derive(Clone)]
+struct Usage {
+    /// These cover the present chunk.
+    bounds: Bounds,
+    /// Whether the values have ever outgrown the field.
+    has_grown: bool,
 }
 
 pub struct Records {
     fields: Vec<Field>,
+    usages: Vec<Usage>,
     record_words: usize,
-    /// The records by slot. A slot that the caller has skipped holds zeros.
+    /// The records by slot. A slot that the caller has skipped holds anything. The pool is never shortened, so that it
+    /// is not zeroed again for each chunk.
     pool: Vec<u64>,
     slots: usize,
     /// The rows being added, or those that were picked last.
-    words: Words,
+    transposed: Transposed,
 }
 
 impl Records {
     pub fn new(fields: usize) -> Self {
-        let fields = vec![Field::UNUSED; fields];
-        Self { fields, record_words: 0, pool: Vec::new(), slots: 0, words: Words::default() }
+        Self {
+            fields: vec![Field::default(); fields],
+            usages: vec![Usage { bounds: NO_BOUNDS, has_grown: false }; fields],
+            record_words: 0,
+            pool: Vec::new(),
+            slots: 0,
+            transposed: Transposed::default(),
+        }
     }
 
     /// Stores one row at each of `slots`.
     pub fn add(&mut self, values: &[FieldValues], slots: &[u32]) {
-        let widened = self.fields.iter().zip(values).map(|(field, values)| {
-            let Bounds { min, max } = values.bounds();
-            Field { least: field.least.min(min), greatest: field.greatest.max(max), ..*field }
-        });
-        let mut fields: Vec<Field> = widened.collect();
-        if fields.iter().any(|field| field.needed_width() > field.width) {
-            let record_words = lay_out(&mut fields, self.record_words);
-            self.repack(&fields, record_words);
-        }
-        self.fields = fields;
-
+        self.widen_for(values);
         self.slots = self.slots.max(slots.iter().fold(0, |end, &slot| end.max(slot + 1)) as usize);
         self.grow_pool();
         for (slots, first) in slots.chunks(STEP_ROWS).zip((0..).step_by(STEP_ROWS)) {
             // The slots reach the cache while the records are being packed.
             self.prefetch(slots);
-            self.words.resize(slots.len(), self.record_words).fill(0);
-            for (field, values) in self.fields.iter().zip(values) {
-                field.pack_rows(values, first..first + slots.len(), &mut self.words);
+            self.transposed.reset(slots.len(), self.record_words);
+            for (&field, values) in self.fields.iter().zip(values) {
+                values.pack(field, first, &mut self.transposed);
             }
-            self.words.scatter(&mut self.pool, self.record_words, slots);
+            self.transposed.scatter(&mut self.pool, slots);
         }
+    }
+
+    fn widen_for(&mut self, values: &[FieldValues]) {
+        let mut all_fit = true;
+        for ((field, usage), values) in self.fields.iter().zip(&mut self.usages).zip(values) {
+            usage.bounds = usage.bounds.union(values.bounds());
+            if usage.bounds.bits() > field.width {
+                usage.has_grown |= field.width > 0;
+                all_fit = false;
+            }
+        }
+        if !all_fit {
+            let (fields, record_words) = self.choose_layout();
+            self.repack(&fields, record_words);
+            self.fields = fields;
+        }
+        self.fields.iter_mut().zip(&self.usages).for_each(|(field, usage)| field.least = usage.bounds.min);
+    }
+
+    /// Any field that could be a clock or a counter gets its room to grow at once, if the records are no longer for it.
+    fn choose_layout(&self) -> (Vec<Field>, usize) {
+        let tight = self.layout(|usage| usage.has_grown);
+        let roomy = self.layout(|usage| usage.has_grown || usage.bounds.bits() >= MIN_COUNTER_BITS);
+        std::cmp::min_by_key(roomy, tight, |&(_, record_words)| record_words)
+    }
+
+    fn layout(&self, may_grow: impl Fn(&Usage) -> bool) -> (Vec<Field>, usize) {
+        let field_for = |usage: &Usage| {
+            let width = match usage.bounds.bits() {
+                0 => 0,
+                bits if may_grow(usage) => bits + SPARE_BITS_AFTER_GROWTH,
+                bits => bits + SPARE_BITS,
+            };
+            Field::new(usage.bounds.min, width.min(u64::BITS))
+        };
+        let mut fields: Vec<_> = self.usages.iter().map(field_for).collect();
+        let record_words = Field::lay_out(&mut fields, self.record_words);
+        (fields, record_words)
     }
 
     /// Makes room for `slots` records of the present size, but in no more than `most_bytes`.
@@ -219,24 +163,25 @@ impl Records {
     }
 
     fn grow_pool(&mut self) {
-        self.pool.resize(self.slots * self.record_words, 0);
+        self.pool.resize(self.pool.len().max(self.slots * self.record_words), 0);
     }
 
     /// Records never shrink, so working from the last to the first overwrites none that has yet to move.
     fn repack(&mut self, fields: &[Field], record_words: usize) {
         let old_record_words = std::mem::replace(&mut self.record_words, record_words);
         self.grow_pool();
-        let mut old_words = Words::default();
-        let mut values = Vec::new();
+        let mut old_records = Transposed::default();
+        let mut values = Vec::<i64>::new();
         for start in (0..self.slots).step_by(STEP_ROWS).rev() {
             let slots = Vec::from_iter(start as u32..self.slots.min(start + STEP_ROWS) as u32);
-            old_words.gather(&self.pool, old_record_words, &slots);
-            self.words.resize(slots.len(), record_words).fill(0);
-            for (old, new) in self.fields.iter().zip(fields).filter(|(_, new)| new.width > 0) {
-                old.unpack(&old_words, &mut values);
-                new.pack(&values, &mut self.words);
+            old_records.gather(&self.pool, old_record_words, &slots, &[]);
+            self.transposed.reset(slots.len(), record_words);
+            for (&old, &new) in self.fields.iter().zip(fields).filter(|(_, new)| new.width > 0) {
+                values.clear();
+                old_records.unpack(old, &mut values);
+                self.transposed.pack(new, &values);
             }
-            self.words.scatter(&mut self.pool, record_words, &slots);
+            self.transposed.scatter(&mut self.pool, &slots);
         }
     }
 
@@ -247,14 +192,23 @@ impl Records {
         if field.width == 0 {
             return values.resize(slots.len(), field.least);
         }
-        self.prefetch(&slots[..slots.len().min(PREFETCH_ROWS)]);
-        let pool = &self.pool[field.word..];
+        let upcoming = self.start_prefetching(slots);
+        let pool = &self.pool[field.word()..];
         let record_words = self.record_words;
-        let value_in = field.reader();
-        values.extend(slots.iter().enumerate().map(move |(row, &slot)| {
-            prefetch(pool, upcoming(slots, row) * record_words);
-            value_in(&pool[slot as usize * record_words])
+        let word_at = move |&slot: &u32| pool[slot as usize * record_words] as i64;
+        values.extend(slots.iter().zip(upcoming).map(move |(slot, &upcoming)| {
+            prefetch(pool, upcoming as usize * record_words);
+            word_at(slot)
         }));
+        values.extend(slots[upcoming.len()..].iter().map(word_at));
+        update_values(values, move |word| field.value_in(word as u64));
+    }
+
+    /// Prefetches the first few slots, and returns the others.
+    fn start_prefetching<'a>(&self, slots: &'a [u32]) -> &'a [u32] {
+        let (first, others) = slots.split_at(slots.len().min(PREFETCH_ROWS));
+        self.prefetch(first);
+        others
     }
 
     fn prefetch(&self, slots: &[u32]) {
@@ -263,78 +217,61 @@ impl Records {
 
     /// Fetches the rows of a block.
     pub fn pick(&mut self, slots: &[u32]) -> Picked<'_> {
-        self.prefetch(&slots[..slots.len().min(PREFETCH_ROWS)]);
-        self.words.gather(&self.pool, self.record_words, slots);
-        Picked { fields: &self.fields, words: &self.words }
+        let upcoming = self.start_prefetching(slots);
+        self.transposed.gather(&self.pool, self.record_words, slots, upcoming);
+        Picked { records: self, first_field: 0, rows: slots.len() }
     }
 
     /// Forgets the rows. The next chunk is likely to be similar, so it starts with the same buffers and widths.
     pub fn clear(&mut self) {
-        for field in &mut self.fields {
-            *field = Field { least: i64::MAX, greatest: i64::MIN, ..*field };
-        }
-        self.pool.clear();
+        self.usages.iter_mut().for_each(|usage| usage.bounds = NO_BOUNDS);
         self.slots = 0;
     }
 
     pub fn staged_bytes(&self) -> usize {
-        size_of_val(&self.pool[..])
+        self.slots * self.record_words * size_of::<u64>()
     }
 
     pub fn memory_bytes(&self) -> usize {
-        capacity_bytes(&self.pool) + capacity_bytes(&self.words.words)
+        capacity_bytes(&self.pool) + self.transposed.memory_bytes()
     }
-}
-
-/// Gives each field a place, widest first, in the first word that has room. Returns the number of words.
-fn lay_out(fields: &mut [Field], min_words: usize) -> usize {
-    for field in fields.iter_mut() {
-        let needed = field.needed_width();
-        field.width = u64::BITS.min(match field.width {
-            0 if needed == 0 => 0,
-            0 => needed + SPARE_BITS,
-            width if needed > width => needed + SPARE_BITS_AFTER_GROWTH,
-            width => width,
-        });
-    }
-    let mut stored: Vec<&mut Field> = fields.iter_mut().filter(|field| field.width > 0).collect();
-    stored.sort_by_key(|field| std::cmp::Reverse(field.width));
-    let mut used_bits = vec![0; min_words];
-    for field in stored {
-        let with_room = used_bits.iter().position(|used| used + field.width <= u64::BITS);
-        field.word = with_room.unwrap_or(used_bits.len());
-        if with_room.is_none() {
-            used_bits.push(0);
-        }
-        field.shift = used_bits[field.word];
-        used_bits[field.word] += field.width;
-    }
-    used_bits.len()
 }
 
 /// Some fields of a block's rows.
 #[derive(Clone, Copy)]
 pub struct Picked<'a> {
-    fields: &'a [Field],
-    words: &'a Words,
+    records: &'a Records,
+    first_field: usize,
+    rows: usize,
 }
 
 impl Picked<'_> {
     /// Takes away the first `count` fields.
     pub fn split_off(&mut self, count: usize) -> Self {
-        let (fields, rest) = self.fields.split_at(count);
-        self.fields = rest;
-        Self { fields, words: self.words }
+        let first = *self;
+        self.first_field += count;
+        first
     }
 
     /// The field's value, if it is the same throughout the chunk.
     pub fn constant(self, field: usize) -> Option<i64> {
-        let field = self.fields[field];
-        (field.least == field.greatest).then_some(field.least)
+        let Bounds { min, max } = self.records.usages[self.first_field + field].bounds;
+        (min == max).then_some(min)
     }
 
     /// Replaces `values` by those of the field.
     pub fn read(self, field: usize, values: &mut Vec<i64>) {
-        self.fields[field].unpack(self.words, values);
+        values.clear();
+        self.records.transposed.unpack(self.records.fields[self.first_field + field], values);
+    }
+
+    /// Reads a field of zeros and ones.
+    pub fn flags_unless_all_set(self, field: usize) -> Option<BooleanBuffer> {
+        let flags = match self.constant(field) {
+            Some(0) => BooleanBuffer::new_unset(self.rows),
+            Some(_) => return None,
+            None => self.records.transposed.unpack_flags(self.records.fields[self.first_field + field]),
+        };
+        (flags.count_set_bits() < self.rows).then_some(flags)
     }
 }

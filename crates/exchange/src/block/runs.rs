@@ -3,10 +3,10 @@
 //! A byte says whether runs are used. If so, a bitmap follows that marks each value that differs from the next, and
 //! only those values and the last are stored after it.
 
-use crossdock_batch::{compress, flags_of_pairs};
+use crossdock_batch::{compress_in_place, extend_repeated, flags_of_pairs};
 use crossdock_protocol::Result;
 
-use super::wire::{Input, damaged, put_bitmap, words_of};
+use super::wire::{Input, damaged, put_bitmap};
 
 const MIN_VALUES: usize = 16;
 /// Runs are judged by this many pairs of neighbours, in `PROBE_GROUPS` places.
@@ -34,7 +34,8 @@ pub fn collapse<T: bytemuck::Pod>(
     let last_value = values[last];
     let ends = flags_of_pairs(&values[..last], &values[1..], |value, next| !are_equal(value, next));
     put_bitmap(output, &ends);
-    *values = compress(&values[..last], &ends);
+    values.truncate(last);
+    compress_in_place(values, &ends);
     values.push(last_value);
 }
 
@@ -47,7 +48,7 @@ fn count_repeats<T: Copy>(values: &[T], are_equal: impl Fn(T, T) -> bool) -> usi
 }
 
 /// Appends `rows` values. `read` appends as many as it is asked for, and each stands for a run.
-pub fn expand<T: Copy>(
+pub fn expand<T: bytemuck::Pod>(
     input: &mut Input,
     rows: usize,
     values: &mut Vec<T>,
@@ -61,18 +62,7 @@ pub fn expand<T: Copy>(
     let mut runs = Vec::new();
     read(input, ends + 1, &mut runs)?;
     values.reserve(rows);
-    let mut rest = runs.as_slice();
-    for (word, first_row) in words_of(bitmap).zip((0..).step_by(64)) {
-        let mut later = word;
-        let mut run = 0;
-        values.extend((0..(last - first_row).min(64)).map(move |_| {
-            let value = rest[run];
-            run += (later & 1) as usize;
-            later >>= 1;
-            value
-        }));
-        rest = &rest[word.count_ones() as usize..];
-    }
-    values.push(rest[0]);
+    extend_repeated(values, &runs, bitmap, last);
+    values.push(runs[ends]);
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! What the encodings of the different types have in common. They see only values, and `column` sees to the nulls.
 
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use crossdock_batch::{Column, compress, expand};
+use crossdock_batch::{Bounds, Column, Integers, Width, compress_in_place, expand, extend_repeated};
 use crossdock_protocol::Result;
 
 use super::quotients::Partitioner;
@@ -22,13 +22,8 @@ pub trait ValueEncoder: Send {
     /// How many fields a value has.
     fn fields(&self) -> usize;
 
-    /// Appends the fields of the column's rows. What lies under `nulls` need not be kept.
-    fn push(
-        &mut self,
-        column: &Column,
-        nulls: Option<&NullBuffer>,
-        fields: &mut Vec<FieldValues>,
-    ) -> Result<()>;
+    /// Returns the fields of the column's rows. What lies under a null need not be kept.
+    fn push(&mut self, column: &Column) -> Result<Vec<FieldValues>>;
 
     /// The caller calls this after a chunk's last push, and before its first write.
     fn prepare(&mut self) -> Result<()> {
@@ -65,7 +60,7 @@ impl BlockFields<'_> {
     pub fn get(&mut self, field: usize) -> &mut Vec<i64> {
         self.picked.read(field, self.buffer);
         if let Some(validity) = &self.validity {
-            *self.buffer = compress(self.buffer, validity);
+            compress_in_place(self.buffer, validity);
         }
         self.buffer
     }
@@ -103,6 +98,25 @@ pub struct Validity<'a> {
 }
 
 impl Validity<'_> {
+    /// Appends a value for each row, given a `read` that appends one for each valid row. A null gets the value of a
+    /// neighbour, so that it does not widen the bounds.
+    pub fn read<T: bytemuck::Pod>(
+        self,
+        values: &mut Vec<T>,
+        read: impl FnOnce(usize, &mut Vec<T>) -> Result<()>,
+    ) -> Result<()> {
+        if self.valid_rows == self.rows {
+            return read(self.rows, values);
+        }
+        let mut valid = Vec::new();
+        read(self.valid_rows, &mut valid)?;
+        if valid.is_empty() {
+            valid.extend(values.last());
+        }
+        extend_repeated(values, &valid, self.bitmap, self.rows);
+        Ok(())
+    }
+
     /// Moves the last `valid_rows` of `values` to their rows, and puts zeros between them.
     pub fn spread<T: bytemuck::Pod>(self, values: &mut Vec<T>) {
         if self.valid_rows < self.rows {
@@ -110,4 +124,15 @@ impl Validity<'_> {
             values.extend_from_slice(&expand(valid, &BooleanBuffer::new(self.bitmap.into(), 0, self.rows)));
         }
     }
+}
+
+/// Finds the tightest bounds of values that [`Validity::read`] has appended.
+pub fn measure<T: Width>(mut values: Vec<T>, nulls: Option<NullBuffer>) -> Integers {
+    // Only the nulls before the first value can have lacked a neighbour.
+    if let Some(first) = nulls.as_ref().and_then(|nulls| nulls.valid_indices().next()) {
+        let filler = values[first];
+        values[..first].fill(filler);
+    }
+    let bounds = Bounds::of(&values);
+    Integers::new(values, nulls, bounds)
 }

@@ -15,16 +15,6 @@ pub fn put_bitmap(output: &mut Vec<u8>, flags: &BooleanBuffer) {
     output.extend_from_slice(&flags.values()[..flags.len().div_ceil(8)]);
 }
 
-/// Each flag as a zero or a one.
-pub fn digits_of(flags: &BooleanBuffer) -> Vec<i32> {
-    let mut digits = Vec::with_capacity(flags.len() + 64);
-    for half in flags.bit_chunks().iter_padded().flat_map(|word| [word as u32, (word >> 32) as u32]) {
-        digits.extend((0..32).map(|bit| (half >> bit & 1) as i32));
-    }
-    digits.truncate(flags.len());
-    digits
-}
-
 /// LEB128.
 pub fn put_number(output: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
@@ -96,30 +86,34 @@ pub fn capacity_bytes<T>(vector: &Vec<T>) -> usize {
     vector.capacity() * size_of::<T>()
 }
 
-/// A buffer of the batch being decoded. Batches are much alike, so it starts at the last one's size.
+/// A buffer of the batch being decoded. It starts with the same capacity for each batch, so that the allocator can hand
+/// back the buffer of an earlier one, which is still in the cache.
 pub struct Growing<T> {
     values: Vec<T>,
-    last_length: usize,
+    capacity: usize,
 }
 
 impl<T> Default for Growing<T> {
     fn default() -> Self {
-        Self { values: Vec::new(), last_length: 0 }
+        Self { values: Vec::new(), capacity: 0 }
     }
 }
 
 impl<T> Growing<T> {
     pub fn get(&mut self) -> &mut Vec<T> {
         if self.values.capacity() == 0 {
-            self.values.reserve(self.last_length + self.last_length / 8);
+            self.values.reserve(self.capacity);
         }
         &mut self.values
     }
 
-    /// Nothing is left spare: an operator that holds on to a buffer copies it if it has much.
+    /// Shrinking a buffer copies it, so up to a quarter is left spare. An operator that keeps it can make that copy.
     pub fn finish(&mut self) -> Vec<T> {
-        self.last_length = self.values.len();
-        self.values.shrink_to_fit();
+        let length = self.values.len();
+        if length > self.capacity || length < self.values.capacity() / 4 * 3 {
+            self.capacity = length + length / 16;
+            self.values.shrink_to_fit();
+        }
         std::mem::take(&mut self.values)
     }
 }

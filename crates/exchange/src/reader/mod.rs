@@ -14,8 +14,9 @@ use crate::Exchange;
 use crate::block::Decoder;
 use crate::source::Source;
 
-/// A batch ends at the first block that takes it past this, or close to `BATCH_ROWS`.
+/// A batch ends at the first block that takes it past this, or when a block like the last would take it past `MAX_BATCH_ROWS`.
 const BATCH_BYTES: usize = 1 << 20;
+const MAX_BATCH_ROWS: usize = BATCH_ROWS * 9 / 8;
 
 /// Like [`read_encoded`], as flat arrays.
 pub fn read(source: Source, types: &[DataType], exchange: Exchange, resources: Resources) -> Batches {
@@ -58,6 +59,9 @@ impl Reader {
             let Some(block) = self.blocks.next()? else { break };
             self.decoder.push(&block.frame())?;
             bytes += block.len();
+            if self.decoder.rows() + block.frame().rows > MAX_BATCH_ROWS {
+                break;
+            }
         }
         if bytes == 0 {
             return Ok(None);

@@ -5,15 +5,15 @@
 //!
 //! Nothing promises an order within a hash partition. The sort is stable all the same, so each key's rows keep theirs.
 
-use crossdock_batch::Bounds;
+use crossdock_batch::{Bounds, compress, compress_in_place, extend_mapped, flags_of};
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 
 use super::pages::Chains;
 use crate::block::Encoder;
 
-/// Only a partition with a hot key has this many rows. They outgrow the cache, but sorting them all together gives
-/// that key blocks of its own, which are far smaller.
+/// Only a partition with a hot key has this many rows. That key is set apart before the sort.
+/// It gets blocks of its own, which are far smaller.
 pub const MAX_SORTED_ROWS: usize = 1 << ROW_BITS;
 const ROW_BITS: u32 = 18;
 /// Smaller partitions have too little to gain.
@@ -60,6 +60,7 @@ impl Clustering {
         chains.read(median, 0..rows.min(BATCH_ROWS), &mut slots);
         let unsorted_bytes = chunk.write_block(&slots, &mut blocks)?.len();
         blocks.clear();
+        chunk.read_ranks(&slots, &mut self.ranks);
         self.sort(&mut slots, chunk);
         let sorted_bytes = chunk.write_block(&slots, &mut blocks)?.len();
         self.is_worthwhile = sorted_bytes * 100 <= unsorted_bytes * (100 - MIN_SAVED_PERCENT);
@@ -67,11 +68,36 @@ impl Clustering {
         Ok(())
     }
 
-    /// Puts up to [`MAX_SORTED_ROWS`] rows in the order in which to write them.
-    pub fn arrange(&mut self, slots: &mut [u32], chunk: &Encoder) {
-        if self.is_worthwhile && slots.len() >= MIN_ROWS {
-            self.sort(slots, chunk);
+    /// Puts up to [`MAX_SORTED_ROWS`] rows in the order in which to write them. The rows of a hot key come first, and
+    /// their number is returned.
+    pub fn arrange(&mut self, slots: &mut Vec<u32>, chunk: &Encoder) -> usize {
+        if !self.is_worthwhile || slots.len() < MIN_ROWS {
+            return 0;
         }
+        chunk.read_ranks(slots, &mut self.ranks);
+        let hot_rows = self.set_hot_key_apart(slots);
+        if slots.len() - hot_rows >= MIN_ROWS {
+            self.sort(&mut slots[hot_rows..], chunk);
+        }
+        hot_rows
+    }
+
+    /// If one key has most of many rows, this moves them to the front and keeps only the ranks of the others.
+    fn set_hot_key_apart(&mut self, slots: &mut Vec<u32>) -> usize {
+        if slots.len() <= BATCH_ROWS {
+            return 0;
+        }
+        let mut sample: Vec<_> = self.ranks.iter().copied().step_by(slots.len() / CHECKED_ROWS).collect();
+        let median = *sample.select_nth_unstable(CHECKED_ROWS / 2).1;
+        let is_other = flags_of(&self.ranks, move |rank| rank != median);
+        if 2 * is_other.count_set_bits() > slots.len() {
+            return 0;
+        }
+        compress_in_place(&mut self.ranks, &is_other);
+        let others = compress(slots, &is_other);
+        compress_in_place(slots, &!&is_other);
+        slots.extend_from_slice(&others);
+        slots.len() - others.len()
     }
 
     /// What it takes now, or could take for a chunk of this many rows.
@@ -79,8 +105,8 @@ impl Clustering {
         self.ranks.capacity().max(rows.min(MAX_SORTED_ROWS)) * (size_of::<i64>() + 3 * size_of::<u32>())
     }
 
+    /// The rows' ranks must have been read.
     fn sort(&mut self, slots: &mut [u32], chunk: &Encoder) {
-        chunk.read_ranks(slots, &mut self.ranks);
         slots.clone_into(&mut self.unsorted);
         self.sort_by_leading_bits(slots);
 
@@ -101,8 +127,9 @@ impl Clustering {
         let bounds = Bounds::of(&self.ranks);
         let shift = bounds.bits().saturating_sub(2 * digit_bits);
         self.prefixes.clear();
-        self.prefixes
-            .extend(self.ranks.iter().map(|rank| (rank.wrapping_sub(bounds.min) as u64 >> shift) as u32));
+        extend_mapped(&mut self.prefixes, &self.ranks, move |rank| {
+            (rank.wrapping_sub(bounds.min) as u64 >> shift) as u32
+        });
 
         let mask = (1 << digit_bits) - 1;
         let mut counts = vec![0u32; 2 << digit_bits];

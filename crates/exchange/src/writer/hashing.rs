@@ -2,7 +2,7 @@
 
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
-use crossdock_batch::{Column, Integers, Width, with_values};
+use crossdock_batch::{Column, Integers, with_values};
 use crossdock_keys::hash_encoded;
 use crossdock_protocol::Result;
 
@@ -34,7 +34,7 @@ impl Hashing {
     }
 
     /// Sets the partition of each row, which starts out as zero. Returns some other bits of each row's hash, if it has one.
-    pub fn route(&mut self, columns: &[Column], partitions: &mut [u32]) -> Result<Option<Vec<i32>>> {
+    pub fn route(&mut self, columns: &[Column], partitions: &mut Vec<u32>) -> Result<Option<Vec<i32>>> {
         if self.count == 1 || self.columns.is_empty() {
             return Ok(None);
         }
@@ -52,16 +52,13 @@ impl Hashing {
     }
 }
 
-fn route_integers(keys: &Column, partitioner: Partitioner, partitions: &mut [u32]) -> Result<()> {
+fn route_integers(keys: &Column, partitioner: Partitioner, partitions: &mut Vec<u32>) -> Result<()> {
     let keys = match keys.integers() {
         Some(keys) => keys,
         None => Integers::of(&cast(&keys.flatten()?, &DataType::Int64)?).expect("integers of 64 bits"),
     };
-    with_values!(keys, |keys| {
-        for (partition, &key) in partitions.iter_mut().zip(keys) {
-            *partition = partitioner.split(Width::widen(key)).0;
-        }
-    });
+    *partitions =
+        with_values!(keys, |values| partitioner.split_all(values, keys.bounds(), |(partition, _)| partition));
     if let Some(nulls) = keys.nulls() {
         // Nulls go with an arbitrary key.
         let partition = partitioner.split(-1).0;

@@ -151,10 +151,12 @@ impl Router {
             // These rows are read from memory once, and then sorted and encoded within the cache.
             for window in even_parts(chains.rows(partition), MAX_SORTED_ROWS) {
                 chains.read(partition, window, &mut slots);
-                self.clustering.arrange(&mut slots, chunk);
-                for block in even_parts(slots.len(), block_rows) {
-                    blocks.labels.push(Label { partition: partition as u32, rows: block.len() });
-                    blocks.spans.push(chunk.write_block(&slots[block], &mut blocks.bytes)?);
+                let hot_rows = self.clustering.arrange(&mut slots, chunk);
+                for slots in [&slots[..hot_rows], &slots[hot_rows..]] {
+                    for block in even_parts(slots.len(), block_rows) {
+                        blocks.labels.push(Label { partition: partition as u32, rows: block.len() });
+                        blocks.spans.push(chunk.write_block(&slots[block], &mut blocks.bytes)?);
+                    }
                 }
             }
         }

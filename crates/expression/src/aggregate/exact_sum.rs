@@ -4,6 +4,7 @@
 //! always fits one 128-bit integer times one power. Terms that do not fit go to a longer number on
 //! the heap, which covers only the powers that have been seen.
 
+use std::hint::select_unpredictable;
 use std::ops::{Mul, Sub};
 
 use arrow::datatypes::i256;
@@ -13,6 +14,9 @@ use num_bigint::{BigInt, Sign};
 const POSITIVE_INFINITY: u8 = 1;
 const NEGATIVE_INFINITY: u8 = 2;
 const NAN: u8 = POSITIVE_INFINITY | NEGATIVE_INFINITY;
+
+/// A new sum has room for values this many powers of two below its first, so that it seldom has to be shifted.
+const SPARE_LOW_BITS: i32 = 24;
 
 #[derive(Default)]
 pub(super) struct ExactSum {
@@ -29,15 +33,21 @@ struct Digits {
     digits: Vec<i128>,
 }
 
+/// A finite double as an integer and a power of two.
+#[inline]
+fn mantissa_and_exponent(value: f64) -> (i64, i32) {
+    let bits = value.to_bits();
+    let biased = (bits >> 52 & 0x7ff) as i32;
+    let magnitude = ((bits & ((1 << 52) - 1)) | u64::from(biased != 0) << 52) as i64;
+    (select_unpredictable(value.is_sign_negative(), -magnitude, magnitude), biased.max(1) - 1075)
+}
+
 /// A finite double as an odd integer, or zero, and a power of two.
 #[inline]
 fn split(value: f64) -> (i64, i32) {
-    let bits = value.to_bits();
-    let biased = (bits >> 52 & 0x7ff) as i32;
-    let magnitude = (bits & ((1 << 52) - 1)) | u64::from(biased != 0) << 52;
-    let zeros = magnitude.trailing_zeros() & 63;
-    let odd = (magnitude >> zeros) as i64;
-    (if value < 0.0 { -odd } else { odd }, biased.max(1) - 1075 + zeros as i32)
+    let (integer, exponent) = mantissa_and_exponent(value);
+    let zeros = integer.trailing_zeros() & 63;
+    (integer >> zeros, exponent + zeros as i32)
 }
 
 #[inline]
@@ -49,6 +59,23 @@ impl ExactSum {
     /// Like the other ways to add, this returns how much the sum's heap grew.
     #[inline]
     pub fn add(&mut self, value: f64) -> usize {
+        // Neither an empty sum nor a value of zero takes a branch, since with many groups they come at random.
+        let (integer, own_exponent) = mantissa_and_exponent(value);
+        let exponent = select_unpredictable(self.value == 0, own_exponent - SPARE_LOW_BITS, self.exponent);
+        let shift = select_unpredictable(integer == 0, 0, own_exponent - exponent);
+        if (0..63).contains(&shift)
+            && value.is_finite()
+            && let Some(sum) = self.value.checked_add(i128::from(integer) * i128::from(1_i64 << shift))
+        {
+            self.value = sum;
+            self.exponent = exponent;
+            return 0;
+        }
+        self.add_unusual(value)
+    }
+
+    #[inline(never)]
+    fn add_unusual(&mut self, value: f64) -> usize {
         if !value.is_finite() {
             self.special |= u8::from(value != f64::NEG_INFINITY) | u8::from(value != f64::INFINITY) << 1;
             return 0;
@@ -95,10 +122,15 @@ impl ExactSum {
         self.rest.as_ref().map_or(0, |rest| size_of::<Digits>() + size_of::<i128>() * rest.digits.capacity())
     }
 
+    /// The part of the sum that is not on the heap, without its spare bits.
+    fn shortest_term(&self) -> (i128, i32) {
+        let zeros = self.value.trailing_zeros();
+        if self.value == 0 { (0, 0) } else { (self.value >> zeros, self.exponent + zeros as i32) }
+    }
+
     fn terms(&self) -> impl Iterator<Item = (i128, i32)> {
         let rest = self.rest.iter().flat_map(|rest| rest.digits.iter().zip(rest.lowest..));
-        let terms =
-            rest.map(|(&digit, position)| (digit, 64 * position)).chain([(self.value, self.exponent)]);
+        let terms = rest.map(|(&digit, position)| (digit, 64 * position)).chain([self.shortest_term()]);
         terms.filter(|&(integer, _)| integer != 0)
     }
 
@@ -170,15 +202,16 @@ pub(super) fn narrow_variance(
         return None;
     }
     let divisor = u128::from(u64::try_from(count.checked_mul(count - i64::from(sample))?).ok()?);
-    let exponent = squares.exponent.min(2 * values.exponent);
+    let (sum, sum_exponent) = values.shortest_term();
+    let exponent = squares.exponent.min(2 * sum_exponent);
     let aligned = |integer: i256, own_exponent: i32| {
         let shift = u8::try_from(own_exponent - exponent).ok()?;
         (u32::from(shift) < integer.leading_zeros()).then(|| integer << shift)
     };
     let scaled_squares =
         aligned(i256::from_i128(squares.value).wrapping_mul(count.into()), squares.exponent)?;
-    let sum = i256::from_i128(values.value);
-    let dividend = scaled_squares.checked_sub(aligned(sum.wrapping_mul(sum), 2 * values.exponent)?)?;
+    let sum = i256::from_i128(sum);
+    let dividend = scaled_squares.checked_sub(aligned(sum.wrapping_mul(sum), 2 * sum_exponent)?)?;
     if dividend <= i256::ZERO {
         return (dividend == i256::ZERO).then_some(0.0);
     }

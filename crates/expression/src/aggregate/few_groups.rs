@@ -17,7 +17,8 @@ const MIN_ROWS: usize = 512;
 
 /// Does what [`terms::apply`] does, and leaves it to that function if the batch does not suit this method.
 pub(super) fn apply(mut words: Words, terms: &[Term], groups: &[u32], overflows: &mut Vec<Overflow>) {
-    let group_count = words.group_count();
+    let only_group = only_group(groups);
+    let group_count = if only_group.is_some() { 1 } else { words.group_count() };
     if group_count > MAX_GROUPS || groups.len() < MIN_ROWS || terms.iter().any(may_overflow) {
         return terms::apply(words, terms, groups, overflows);
     }
@@ -36,7 +37,7 @@ pub(super) fn apply(mut words: Words, terms: &[Term], groups: &[u32], overflows:
     let mut table = table.starting_at(0);
     for copy in 0..table.group_count() {
         let totals = table.several(copy, distinct.len());
-        let group = copy / COPIES;
+        let group = only_group.unwrap_or(copy / COPIES);
         for (term, &(total, count)) in terms.iter().zip(&sources) {
             if count.is_none_or(|count| totals[count] > 0)
                 && let Some(amount) =
@@ -46,6 +47,12 @@ pub(super) fn apply(mut words: Words, terms: &[Term], groups: &[u32], overflows:
             }
         }
     }
+}
+
+/// The group of all the rows, if they have the same. The rows of a hot key come in such batches.
+pub(super) fn only_group(groups: &[u32]) -> Option<usize> {
+    let first = *groups.first().filter(|&first| groups.last() == Some(first))?;
+    groups.iter().fold(true, |all, &group| all & (group == first)).then_some(first as usize)
 }
 
 fn may_overflow(term: &Term) -> bool {

@@ -16,6 +16,7 @@ use num_bigint::Sign;
 use super::bulk_sum::{add_products, add_values};
 use super::count::Count;
 use super::exact_sum::{Exact, ExactSum, narrow_variance};
+use super::few_groups::only_group;
 use super::numeric_sum::{self, exact_statistic};
 use super::words::{Words, prefetch_states};
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
@@ -105,7 +106,12 @@ impl Moments {
         Self { statistic, count: Count { arguments }, sums, heap_bytes: 0 }
     }
 
-    fn add_to_the_only_group(&mut self, inputs: &[ArrayRef], wanted: Option<BooleanBuffer>) -> Result<()> {
+    fn add_to_one_group(
+        &mut self,
+        group: usize,
+        inputs: &[ArrayRef],
+        wanted: Option<BooleanBuffer>,
+    ) -> Result<()> {
         let wanted = wanted.map(BooleanArray::from);
         let only_wanted =
             |input: &ArrayRef| wanted.as_ref().map_or(Ok(input.clone()), |wanted| filter(input, wanted));
@@ -113,8 +119,8 @@ impl Moments {
         let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];
         for (sums, (left, right)) in self.sums.iter_mut().zip(TERMS) {
             self.heap_bytes += match right {
-                None => add_values(&mut sums[0], values(left)),
-                Some(right) => add_products(&mut sums[0], values(left), values(right)),
+                None => add_values(&mut sums[group], values(left)),
+                Some(right) => add_products(&mut sums[group], values(left), values(right)),
             };
         }
         Ok(())
@@ -211,8 +217,8 @@ impl Function for Moments {
         let inputs = inputs[..self.count.arguments].iter().map(|input| cast(input, &DataType::Float64));
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
         let wanted = wanted_rows(&inputs, filter);
-        if self.sums[0].len() == 1 && groups.len() >= BULK_ROWS {
-            self.add_to_the_only_group(&inputs, wanted)?;
+        if let Some(group) = only_group(groups).filter(|_| groups.len() >= BULK_ROWS) {
+            self.add_to_one_group(group, &inputs, wanted)?;
             return self.count.update(words, &inputs, groups, filter);
         }
         let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];

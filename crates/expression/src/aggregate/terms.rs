@@ -4,8 +4,10 @@
 //! next one's groups, writes each term's operands with a neutral value for the rows that do not count, and updates
 //! several words of a group at a time. So no branch depends on a row, and a group's cache line is fetched only once.
 
+use std::hint::select_unpredictable;
+
 use arrow::buffer::BooleanBuffer;
-use crossdock_batch::{Integers, Width, set_rows, with_values};
+use crossdock_batch::{Integers, Width, set_rows, update_by_flags, with_values};
 
 use super::words::Words;
 
@@ -17,8 +19,6 @@ const MAX_FUSED_TERMS: usize = 4;
 
 /// If fewer than one row in this many counts, it is quicker to visit only those.
 const SPARSE_ROWS: usize = 4;
-
-const FLAG_BITS: usize = u64::BITS as usize;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Operation {
@@ -110,13 +110,9 @@ impl Term {
         }
         let Some(wanted) = &self.wanted else { return };
         let neutral = self.operation.neutral();
-        let flags = wanted.inner().bit_chunks(wanted.offset() + first, operands.len());
-        for (operands, flags) in operands.chunks_mut(FLAG_BITS).zip(flags.iter_padded()) {
-            for (bit, operand) in operands.iter_mut().enumerate() {
-                let mask = ((flags >> bit & 1) as i64).wrapping_neg();
-                *operand = *operand & mask | neutral & !mask;
-            }
-        }
+        update_by_flags(operands, wanted, first, move |operand, counts| {
+            select_unpredictable(counts, operand, neutral)
+        });
     }
 
     fn sparse_rows(&self) -> Option<Vec<u32>> {

@@ -152,9 +152,13 @@ impl<'a> Strings<'a> {
 #[inline]
 fn same_bytes(left: &[u8], right: &[u8]) -> bool {
     match left.len() {
-        16..=32 => {
-            (left.first_chunk::<16>() == right.first_chunk())
-                & (left.last_chunk::<16>() == right.last_chunk())
+        length @ 16..=64 => {
+            // The last pieces overlap, so that no branch depends on the length.
+            let same_at = |start: usize| {
+                let start = start.min(length - 16);
+                left[start..start + 16] == right[..length][start..start + 16]
+            };
+            same_at(0) & same_at(16) & same_at(32) & same_at(48)
         }
         _ => left == right,
     }

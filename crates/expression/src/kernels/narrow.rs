@@ -8,7 +8,9 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
-use crossdock_batch::{Bounds, Column, Integers, Values, Width, flags_of, flags_of_pairs, with_values};
+use crossdock_batch::{
+    Bounds, Column, Integers, Values, Width, flags_of, flags_of_pairs, map_pairs, map_values, with_values,
+};
 use crossdock_plan::BinaryOperator::{self, *};
 
 enum Operand {
@@ -147,7 +149,7 @@ fn affine(values: &Integers, factor: i64, term: i64) -> Option<Integers> {
 /// `bounds` must hold for the results.
 fn map(integers: &Integers, bounds: Bounds, kernel: impl Fn(i64) -> i64) -> Integers {
     fn each<T: Width, Out: Width>(values: &[T], kernel: impl Fn(i64) -> i64) -> Values {
-        values.iter().map(move |&value| Out::truncate(kernel(Width::widen(value)))).collect::<Vec<_>>().into()
+        map_values(values, move |value| Out::truncate(kernel(Width::widen(value)))).into()
     }
     let results = with_values!(integers, |values| match bounds.fits_i32() {
         true => each::<_, i32>(values, kernel),
@@ -168,8 +170,8 @@ fn combine(
         right: &[R],
         kernel: impl Fn(i64, i64) -> i64,
     ) -> Values {
-        let result = |(&left, &right)| Out::truncate(kernel(L::widen(left), R::widen(right)));
-        left.iter().zip(right).map(result).collect::<Vec<_>>().into()
+        map_pairs(left, right, move |left, right| Out::truncate(kernel(L::widen(left), R::widen(right))))
+            .into()
     }
     let corners =
         |left| Some(Bounds::of(&[checked(left, right.bounds().min)?, checked(left, right.bounds().max)?]));
@@ -268,6 +270,9 @@ pub fn choose(
     }
     let data_type = chosen.data_type().clone();
     let chosen = chosen.integers()?;
+    if matches!(other, Column::Constant(constant) if constant.value().is_null(0)) {
+        return Some(Column::narrow(data_type, chosen.with_nulls(nulls)));
+    }
     let other = other.integers()?;
     let bounds = chosen.bounds().union(other.bounds());
     let values = match bounds.fits_i32() {

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use arrow::datatypes::DataType;
-use crossdock_batch::Column;
+use crossdock_batch::{Column, Runs};
 use crossdock_keys::{has_variants, prefetch};
 use crossdock_protocol::Result;
 
@@ -99,6 +99,13 @@ impl KeyTable {
 
     /// Sets `groups` to the number of each row's key. There must be room for every row to be new.
     pub fn find_or_add(&mut self, columns: &[Column], groups: &mut Vec<u32>) -> Result<()> {
+        let Some(runs) = Runs::of(columns) else { return self.find_or_add_each(columns, groups) };
+        self.find_or_add_each(&runs.collapse(columns)?, groups)?;
+        *groups = runs.expand(groups);
+        Ok(())
+    }
+
+    fn find_or_add_each(&mut self, columns: &[Column], groups: &mut Vec<u32>) -> Result<()> {
         if self.layout.lacks_room_for_nulls(columns) {
             self.add_null_words();
         }

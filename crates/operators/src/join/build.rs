@@ -223,10 +223,10 @@ impl BuildRows {
         let gathered = columns.into_iter().filter(|(index, _)| own.gathered.contains(index));
         let (mut integers, mut whole): (Vec<_>, Vec<_>) =
             gathered.partition(|(_, column)| column.bounds().is_some());
-        let bounds: Vec<_> = integers.iter().filter_map(|(_, column)| column.bounds()).collect();
-        let needed_bytes = self.set_aside_bytes + column_bytes + self.rows * Records::record_bytes(&bounds);
-        if bounds.len() > 1 && memory.try_resize(needed_bytes.max(memory.bytes())) {
-            payload.store_as_records(integers, &bounds, self.rows, resources)?;
+        let records = Records::new(integers.iter().filter_map(|(_, column)| column.bounds()).collect());
+        let needed_bytes = self.set_aside_bytes + column_bytes + self.rows * records.record_bytes();
+        if integers.len() > 1 && memory.try_resize(needed_bytes.max(memory.bytes())) {
+            payload.store_as_records(integers, records, self.rows, resources)?;
         } else {
             whole.append(&mut integers);
         }

@@ -6,7 +6,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use crossdock_batch::prefetch;
+
 use super::index::{Groups, Hits};
+use crate::gather::PREFETCH_DISTANCE;
+
+const SMALL_GROUP_ROWS: usize = 8;
 
 /// How many of its key's rows a probe row tries first, when one match is enough. Each further round
 /// tries this many times more.
@@ -53,6 +58,12 @@ impl Candidates {
         }
         let mut pairs = Pairs { probe: Vec::with_capacity(limit), build: Vec::with_capacity(limit) };
         while !self.is_at_end() && pairs.build.len() < limit {
+            if matches!(wanted, Wanted::All)
+                && self.next_member == 0
+                && self.list_small_groups(groups, &mut pairs, limit)
+            {
+                continue;
+            }
             let first = self.hits.first[self.next_hit];
             let end = self.round.end.min(self.next_member + limit - pairs.build.len());
             if let Wanted::OfUnmatchedBuildRows(matched) = wanted {
@@ -67,6 +78,32 @@ impl Candidates {
             }
         }
         Some(pairs)
+    }
+
+    /// Lists the pairs of the next hits for as long as their groups are small, and returns whether there were any.
+    fn list_small_groups(&mut self, groups: &Groups, pairs: &mut Pairs, limit: usize) -> bool {
+        let firsts = &self.hits.first[self.next_hit..];
+        let mut listed = 0;
+        for (&first, &probe_row) in firsts.iter().zip(&self.hits.probe[self.next_hit..]) {
+            if let Some(&later) = firsts.get(listed + PREFETCH_DISTANCE) {
+                prefetch(&groups.spans, later as usize);
+                let sooner = firsts[listed + PREFETCH_DISTANCE / 2];
+                prefetch(&groups.members, groups.spans[sooner as usize].start as usize);
+            }
+            let span = &groups.spans[first as usize];
+            let fits = span.len() <= SMALL_GROUP_ROWS && pairs.build.len() + SMALL_GROUP_ROWS <= limit;
+            let members = groups.members[span.start as usize..].first_chunk::<SMALL_GROUP_ROWS>();
+            let Some(members) = members.filter(|_| fits) else { break };
+            // Too many pairs are written and then cut off, so that no branch depends on the group's size.
+            let end = pairs.build.len() + span.len();
+            pairs.build.extend_from_slice(members);
+            pairs.build.truncate(end);
+            pairs.probe.extend_from_slice(&[probe_row; SMALL_GROUP_ROWS]);
+            pairs.probe.truncate(end);
+            listed += 1;
+        }
+        self.next_hit += listed;
+        listed > 0
     }
 
     fn is_at_end(&self) -> bool {

@@ -10,7 +10,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, DynComparator, MAX_INLINE_VIEW_LEN, StringViewArray, make_comparator,
 };
 use arrow::compute::SortOptions;
-use crossdock_batch::{Column, flags_of, flatten_all, set_rows, take_values};
+use crossdock_batch::{Column, Runs, flags_of, flatten_all, set_rows, take_values};
 use crossdock_keys::{hash_columns, normalize, prefetch};
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
@@ -111,6 +111,12 @@ impl Index {
         {
             return Ok(take_values(&self.find(std::slice::from_ref(entries), entries.len())?, key.codes()));
         }
+        let Some(runs) = Runs::of(keys) else { return self.find_each(keys, rows) };
+        let keys = runs.collapse(keys)?;
+        Ok(runs.expand(&self.find_each(&keys, keys[0].len())?))
+    }
+
+    fn find_each(&mut self, keys: &[Column], rows: usize) -> Result<Vec<u32>> {
         let Some(fallback) = self.fallback else { return Ok(vec![NO_ROW; rows]) };
         Ok(match &*self.table {
             Table::Direct { packing, rows: places } => {

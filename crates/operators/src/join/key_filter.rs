@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use arrow::array::{Array, ArrayRef, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
-use crossdock_batch::Width;
+use crossdock_batch::{Bounds, Width};
 use crossdock_expression::trimmed;
 use crossdock_keys::{hash_columns, prefetch};
 use crossdock_plan::{BATCH_ROWS, KeyFilter};
@@ -19,7 +19,6 @@ use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use datafusion_common::ScalarValue;
 
-use super::words::tightest_bounds;
 use crate::batch::{BATCH_BYTES, column_bytes};
 use crate::buckets::hash_words;
 use crate::gather::PREFETCH_DISTANCE;
@@ -67,7 +66,7 @@ impl BuildKeys {
 
     /// `None` if it would take more than `room_bytes`.
     pub fn new(keys: &ArrayRef, room_bytes: usize, resources: &Resources) -> Result<Option<Self>> {
-        let tightest = integers(keys).and_then(|values| tightest_bounds(&values, keys.nulls()));
+        let tightest = integers(keys).and_then(|values| Bounds::of_valid(&values, keys.nulls()));
         let range = tightest.map(|bounds| bounds.min..=bounds.max);
         let most_bits = 8 * Self::most_bytes(keys.len()).min(room_bytes) as u64;
         let narrow = range.clone().filter(|range| range.end().abs_diff(*range.start()) < most_bits);

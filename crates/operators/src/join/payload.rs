@@ -3,7 +3,7 @@
 use arrow::array::new_null_array;
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::SchemaRef;
-use crossdock_batch::{Batch, Bounds, Column, Integers, concat_nulls, take_nulls};
+use crossdock_batch::{Batch, Column, Integers, concat_nulls, take_nulls};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
@@ -42,15 +42,16 @@ impl Payload {
         self.columns[index] = Stored::Whole(column);
     }
 
-    /// Each of `columns` comes with its index, and is held as integers within `bounds`. Call this at most once.
+    /// Each of `columns` comes with its index, and has a field in the empty `records`. Call this at most once.
     pub fn store_as_records(
         &mut self,
         columns: Vec<(usize, HeldColumn)>,
-        bounds: &[Bounds],
+        records: Records,
         rows: usize,
         resources: &Resources,
     ) -> Result<()> {
-        self.records = Records::with_capacity(bounds, rows);
+        self.records = records;
+        self.records.reserve(rows);
         let mut unwritten = Vec::new();
         for (field, (index, mut column)) in columns.into_iter().enumerate() {
             let (encoding, parts) = column.take_encoded().expect("the column has bounds");

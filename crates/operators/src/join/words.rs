@@ -5,7 +5,9 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Decimal128Type};
-use crossdock_batch::{Bounds, Column, Integers, Template, Templated, Width, set_rows, with_values};
+use crossdock_batch::{
+    Bounds, Column, Integers, Template, Templated, Width, set_rows, vectorized, with_values,
+};
 use crossdock_protocol::{ErrorKind, Result};
 
 /// Stands for a key that can match nothing: it has a null, or lies outside the build side's range.
@@ -36,7 +38,7 @@ impl Packing {
                 Column::Templated(text) => (text.numbers().clone(), Some(text.template().clone())),
                 _ => (integers_of(column)?, None),
             };
-            let bounds = with_values!(integers, |values| tightest_bounds(values, integers.nulls()))
+            let bounds = with_values!(integers, |values| Bounds::of_valid(values, integers.nulls()))
                 .unwrap_or_default();
             let values = bounds.max.abs_diff(bounds.min).checked_add(1)?;
             packing.words = packing.words.checked_mul(values.checked_add(nulls_match.into())?)?;
@@ -54,7 +56,7 @@ impl Packing {
                 0 => digit.append(column, words, |_, value| value)?,
                 _ => {
                     let base = digit.values + u64::from(digit.nulls_match);
-                    digit.append(column, words, |word, value| {
+                    digit.append(column, words, move |word, value| {
                         if word == NO_WORD { NO_WORD } else { word * base + value }
                     })?;
                 }
@@ -66,20 +68,29 @@ impl Packing {
 
 impl Digit {
     fn append(&self, column: &Column, words: &mut [u64], combine: impl Fn(u64, u64) -> u64) -> Result<()> {
-        let Self { least, values: count, .. } = *self;
         let numbers = self.numbers(column)?;
         let null_rows =
             |nulls: Option<&NullBuffer>| nulls.map_or(Vec::new(), |nulls| set_rows(&!nulls.inner()));
         let matching_nulls = null_rows(column.nulls().filter(|_| self.nulls_match).as_ref());
         let null_words: Vec<_> =
-            matching_nulls.iter().map(|&row| combine(words[row as usize], count)).collect();
-        with_values!(numbers, |numbers| for (word, &number) in words.iter_mut().zip(numbers) {
-            let offset = Width::widen(number).wrapping_sub(least) as u64;
-            *word = if offset < count { combine(*word, offset) } else { NO_WORD };
-        });
+            matching_nulls.iter().map(|&row| combine(words[row as usize], self.values)).collect();
+        with_values!(numbers, |numbers| self.append_numbers(numbers, words, combine));
         null_rows(numbers.nulls()).into_iter().for_each(|row| words[row as usize] = NO_WORD);
         matching_nulls.into_iter().zip(null_words).for_each(|(row, word)| words[row as usize] = word);
         Ok(())
+    }
+
+    fn append_numbers<T: Width>(&self, numbers: &[T], words: &mut [u64], combine: impl Fn(u64, u64) -> u64) {
+        let Self { least, values: count, .. } = *self;
+        vectorized(
+            #[inline(always)]
+            move || {
+                for row in 0..words.len().min(numbers.len()) {
+                    let offset = Width::widen(numbers[row]).wrapping_sub(least) as u64;
+                    words[row] = if offset < count { combine(words[row], offset) } else { NO_WORD };
+                }
+            },
+        );
     }
 
     /// A value that has no number, and so is not on the build side, becomes a null.
@@ -118,15 +129,5 @@ fn integers_of(column: &Column) -> Option<Integers> {
             Integers::of(&arrow::compute::cast(&column.flatten().ok()?, &DataType::Int32).ok()?)
         }
         _ => column.integers(),
-    }
-}
-
-/// The least and the greatest value. `None` if all are null.
-pub(super) fn tightest_bounds<T: Width>(values: &[T], nulls: Option<&NullBuffer>) -> Option<Bounds> {
-    match nulls {
-        None => (!values.is_empty()).then(|| Bounds::of(values)),
-        Some(nulls) => {
-            nulls.valid_slices().map(|(start, end)| Bounds::of(&values[start..end])).reduce(Bounds::union)
-        }
     }
 }

@@ -14,7 +14,7 @@ use super::list::ListDecoder;
 use super::views::{Text, check_size, flat_bytes};
 use super::{Form, uuids};
 use crate::block::ipc::own_strings;
-use crate::block::values::{Validity, ValueDecoder};
+use crate::block::values::{Validity, ValueDecoder, measure};
 use crate::block::wire::{Growing, Input, damaged};
 use crate::block::{integers, runs};
 
@@ -78,8 +78,8 @@ impl StringDecoder {
         };
         let numbers = self.numbers.get();
         check_size((numbers.len() + validity.rows) * template.length())?;
-        integers::read(input, validity.valid_rows, numbers, std::convert::identity)?;
-        validity.spread(numbers);
+        validity
+            .read(numbers, |rows, numbers| integers::read(input, rows, numbers, std::convert::identity))?;
         let bytes = validity.rows * flat_bytes(template.length() as u128);
         self.add_stretch(Encoding::Templated(template), validity.rows);
         Ok(bytes)
@@ -116,7 +116,7 @@ impl StringDecoder {
                 nulls,
             )),
             Encoding::Templated(template) => {
-                let numbers = Integers::measured(self.numbers.finish(), nulls);
+                let numbers = measure(self.numbers.finish(), nulls);
                 Ok(self.serials(template, numbers))
             }
             Encoding::Flat => Ok(self.text.finish(self.views.finish(), nulls, self.is_text)?.into()),

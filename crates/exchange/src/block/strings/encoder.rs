@@ -170,12 +170,9 @@ impl ValueEncoder for StringEncoder {
         3
     }
 
-    fn push(
-        &mut self,
-        column: &Column,
-        nulls: Option<&NullBuffer>,
-        fields: &mut Vec<FieldValues>,
-    ) -> Result<()> {
+    fn push(&mut self, column: &Column) -> Result<Vec<FieldValues>> {
+        let nulls = column.nulls();
+        let nulls = nulls.as_ref();
         let (first, second) = loop {
             match self.try_add(column, nulls)? {
                 Some(numbers) => break numbers,
@@ -183,10 +180,8 @@ impl ValueEncoder for StringEncoder {
                 None => self.form = Form::ALL[self.form as usize + 1],
             }
         };
-        fields.push(FieldValues::Constant(self.form as i64));
-        fields.push(FieldValues::of(first, nulls));
-        fields.push(second.map_or(FieldValues::Constant(0), |second| FieldValues::of(second, nulls)));
-        Ok(())
+        let second = second.map_or(FieldValues::Constant(0), |second| FieldValues::of(second, nulls));
+        Ok(vec![FieldValues::Constant(self.form as i64), FieldValues::of(first, nulls), second])
     }
 
     fn prepare(&mut self) -> Result<()> {

@@ -11,6 +11,7 @@ use fsst::{Compressor, ESCAPE_CODE};
 use super::list::List;
 use crate::block::wire::{Input, damaged, put_number};
 
+const LANES: usize = Compressor::DEFAULT_BULK_LANES;
 const SYMBOL_BYTES: usize = 8;
 /// Learning takes a few milliseconds, so it waits until a column has had this much text.
 const MIN_TEXT_BYTES: usize = 1 << 20;
@@ -56,7 +57,10 @@ impl Symbols {
         if text.len() < 2 * table.len() {
             return false;
         }
-        let codes = compressor.compress(text);
+        // Each symbol's place depends on the one before, so several pieces are compressed side by side.
+        let pieces: Vec<_> = text.chunks(text.len().div_ceil(LANES)).collect();
+        let mut codes = Vec::new();
+        compressor.compress_bulk_into::<LANES>(&pieces, &mut codes, &mut Vec::new());
         if table.len() + codes.len() >= text.len() {
             return false;
         }

@@ -4,6 +4,7 @@
 //! the letter that stands for ten: u8, `runs`, the first halves as `integers`, and then the second halves
 //! ```
 
+use crossdock_batch::vectorized;
 use crossdock_protocol::Result;
 
 use super::hexadecimal::{TENS, digit_of};
@@ -77,21 +78,31 @@ pub fn spell(numbers: &[[i64; 2]], ten: u8, bytes: &mut Vec<u8>) {
 /// Two digits to a byte, the first above the second, so that a counter's numbers are close together.
 /// Returns whether all were digits.
 fn pack(digits: &[u8], ten: u8, packed: &mut [u8]) -> bool {
-    for (packed, &pair) in packed.iter_mut().zip(digits.as_chunks().0) {
-        let pair = u16::from_le_bytes(pair);
-        // Letters have bit 6 set, and their low bits count from one.
-        let values = (pair & 0x0f0f) + (pair >> 6 & 0x0101) * 9;
-        *packed = (values << 4 | values >> 8) as u8;
-    }
-    let is_digit = |byte: u8| (byte.wrapping_sub(b'0') < 10) | (byte.wrapping_sub(ten) < 6);
-    digits.iter().fold(true, |all, &byte| all & is_digit(byte))
+    vectorized(
+        #[inline(always)]
+        move || {
+            for (packed, &pair) in packed.iter_mut().zip(digits.as_chunks().0) {
+                let pair = u16::from_le_bytes(pair);
+                // Letters have bit 6 set, and their low bits count from one.
+                let values = (pair & 0x0f0f) + (pair >> 6 & 0x0101) * 9;
+                *packed = (values << 4 | values >> 8) as u8;
+            }
+            let is_digit = |byte: u8| (byte.wrapping_sub(b'0') < 10) | (byte.wrapping_sub(ten) < 6);
+            digits.iter().fold(true, |all, &byte| all & is_digit(byte))
+        },
+    )
 }
 
 fn unpack(packed: &[u8], ten: u8, digits: &mut [u8]) {
-    for (pair, &byte) in digits.as_chunks_mut().0.iter_mut().zip(packed) {
-        *pair = ((u16::from(byte) >> 4 | u16::from(byte) << 8) & 0x0f0f).to_le_bytes();
-    }
-    digits.iter_mut().for_each(|digit| *digit = digit_of(*digit, ten));
+    vectorized(
+        #[inline(always)]
+        move || {
+            for (pair, &byte) in digits.as_chunks_mut().0.iter_mut().zip(packed) {
+                *pair = ((u16::from(byte) >> 4 | u16::from(byte) << 8) & 0x0f0f).to_le_bytes();
+            }
+            digits.iter_mut().for_each(|digit| *digit = digit_of(*digit, ten));
+        },
+    );
 }
 
 pub fn write(mut numbers: Vec<[i64; 2]>, ten: u8, output: &mut Vec<u8>) {
