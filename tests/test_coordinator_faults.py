@@ -8,6 +8,7 @@ import pytest
 
 from harness import Reading, Running, wait_until
 from harness.clients import message
+from harness.exchange import ANSWER, JOIN, kill_and_resume, paused_in_the_first_stage, tasks
 
 # Far more than the sockets between the coordinator and its client can hold.
 ROWS = 3_000_000
@@ -64,6 +65,20 @@ def test_a_pause_that_outlasts_every_lease_costs_only_time(start_cluster):
     wait_until(lambda: all("lease lapsed" in worker.log() for worker in cluster.workers), "every lease to lapse")
     cluster.coordinator.resume()
     assert client.read_all().complete and [n for n, _ in client.rows] == list(range(1, ROWS + 1))
+
+
+def test_a_pause_that_outlasts_every_lease_loses_no_finished_task(start_cluster):
+    cluster = start_cluster(workers=3)
+    workers = cluster.query("SELECT worker_id FROM system.workers ORDER BY 1")
+    job = paused_in_the_first_stage(cluster, JOIN)
+    cluster.coordinator.pause()
+    kill_and_resume(cluster, [])
+    wait_until(lambda: all("lease lapsed" in worker.log() for worker in cluster.workers), "every lease to lapse")
+    wait_until(lambda: not any(worker.attempt_threads() for worker in cluster.workers), "every attempt to stop")
+    cluster.coordinator.resume()
+    assert job.rows() == ANSWER
+    assert cluster.query("SELECT worker_id FROM system.workers ORDER BY 1") == workers
+    assert tasks(cluster, "cause = 'recomputation'") == 0
 
 
 @pytest.mark.long

@@ -179,7 +179,10 @@ impl Control {
         state.send_peer_changes(worker);
         state.send_excluded_stores(worker, &self.storage);
         let must_stay = draining && state.scheduler.is_needed_as_source(worker);
-        state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number, must_stay }));
+        state.send(
+            worker,
+            Outgoing::Message(ToWorker::Lease { heartbeat: number, must_stay, unclaimed: Vec::new() }),
+        );
         let is_over =
             |stage: &StageId| !state.runs.get(&stage.query).is_some_and(|run| run.needs_copies_of(*stage));
         let stages: Vec<_> = kept_stages.into_iter().filter(is_over).collect();

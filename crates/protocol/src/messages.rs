@@ -16,14 +16,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, Checkpoint, CopyOrder, Error, Holding, Input, Layout, Manifest, Profile, StageId, Winner,
-    WinnerSet, WorkerId,
+    AttemptId, Checkpoint, CopyOrder, Error, Holding, Input, Layout, Manifest, Profile, QueryId, StageId,
+    Winner, WinnerSet, WorkerId,
 };
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Counted on the worker's clock, from when it *sent* the heartbeat that was answered.
 pub const LEASE: Duration = Duration::from_secs(3);
+/// How long exchange data outlasts the last lease under which a query claimed it.
+pub const GRACE_PERIOD: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToCoordinator {
@@ -85,6 +87,8 @@ pub enum ToWorker {
         heartbeat: u64,
         /// Set for a draining worker while some output may still have to be copied from it.
         must_stay: bool,
+        /// The queries of earlier coordinators whose copies are being kept only in case somebody adopts them.
+        unclaimed: Vec<QueryId>,
     },
     /// The next bytes of a large message, which is sent in parts so that leases and stops can pass it.
     Part {

@@ -69,6 +69,12 @@ impl<'a> Dialer<'a> {
     }
 }
 
+/// Resolves once any coordinator answers a new connection, even with a refusal.
+pub(crate) async fn until_one_answers(config: &WorkerConfig) {
+    let mut dialer = Dialer::new(config);
+    while dialer.next().await.is_err_and(|error| error.kind == ErrorKind::Io) {}
+}
+
 /// Keeps asking at every address but `connected` for a later coordinator. One that has lost only its way to the store
 /// cannot learn that it was replaced, and would keep its workers for ever.
 pub(crate) async fn look_for_successor(

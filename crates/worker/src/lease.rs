@@ -3,6 +3,9 @@
 //! A lease is counted on this worker's clock from when the answered heartbeat was *sent*, and is
 //! checked before anything is read. So a worker that is cut off stops by itself, and one that wakes
 //! from a pause stops before it obeys any order that waited in its socket.
+//!
+//! A lapse stops every attempt, but does not end the registration. A coordinator that was only paused renews the lease
+//! on the same connection, and finds the worker with its id and all its copies.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,14 +13,21 @@ use std::time::Duration;
 
 use crossdock_exchange::Inquiry;
 use crossdock_link::{MAX_PARTS_UNDER_WAY, Receiver, Sender};
-use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, Vitals};
-use crossdock_protocol::{CopyOrder, ErrorKind, Holding, Result, StageId, WinnerSet};
-use tokio::sync::{mpsc, oneshot};
+use crossdock_protocol::messages::{
+    GRACE_PERIOD, HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, Usage, Vitals,
+};
+use crossdock_protocol::{
+    AttemptId, CopyOrder, Error, ErrorKind, Holding, Profile, Result, StageId, WinnerSet,
+};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use crate::send_queue::SendQueue;
-use crate::{Worker, memory, registration::Registered, stages::Stages, stalls::Stalls, stores::Stores};
+use crate::{
+    Worker, coordinators, memory, registration::Registered, stages::Stages, stages::Work, stalls::Stalls,
+    stores::Stores,
+};
 
 /// Far more than a worker's attempts and a lease's heartbeats can fill.
 const OUTBOX_MESSAGES: usize = 4096;
@@ -25,13 +35,20 @@ const OUTBOX_MESSAGES: usize = 4096;
 /// How long running attempts get before a restart, when a thread that should have stopped is still running.
 const RESTART_LIMIT: Duration = Duration::from_secs(2);
 
+/// A coordinator that answers a new connection gets this long to renew a lapsed lease on the old one.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
+const LAPSED: &str = "the lease lapsed";
+
 /// Returns `Ok` only once the worker has drained.
 pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Stores) -> Result<()> {
     let Registered { connection, asked_at, .. } = registered;
     let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
     let (receipts, incoming_receipts) = mpsc::channel(MAX_PARTS_UNDER_WAY);
     let holds_reports = AtomicBool::new(false);
+    let has_lapsed = watch::Sender::new(false);
     let lease = Lease {
+        has_lapsed: has_lapsed.clone(),
+        deferred: Vec::new(),
         worker,
         stores,
         outbox,
@@ -53,6 +70,25 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
         biased;
         outcome = lease.run(connection.receiver) => outcome,
         failure = send(outgoing, incoming_receipts, connection.sender, &holds_reports) => failure,
+        error = until_abandoned(worker, has_lapsed.subscribe()) => Err(error),
+    }
+}
+
+/// Resolves once a lapsed lease is no longer worth waiting for. A connection that was cut may not say so for minutes.
+async fn until_abandoned(worker: &Worker, mut has_lapsed: watch::Receiver<bool>) -> Error {
+    loop {
+        has_lapsed.wait_for(|&has_lapsed| has_lapsed).await.ok();
+        let is_ignored = async {
+            coordinators::until_one_answers(&worker.config).await;
+            sleep(RENEWAL_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            _ = has_lapsed.wait_for(|&has_lapsed| !has_lapsed) => {}
+            _ = timeout(GRACE_PERIOD, worker.drain.run_until_cancelled(is_ignored)) => {
+                return ErrorKind::Io.with("the lease was not renewed");
+            }
+        }
     }
 }
 
@@ -84,8 +120,11 @@ struct Lease<'a> {
     /// Whether the sender has taken reports from the outbox that a heartbeat would pass.
     holds_reports: &'a AtomicBool,
     expires_at: Instant,
+    has_lapsed: watch::Sender<bool>,
+    /// The attempts that were assigned during a lapse. They start when the lease is renewed.
+    deferred: Vec<Work>,
     next_heartbeat: u64,
-    /// Oldest first. Bounded, since the lease lapses if they stay unanswered.
+    /// Oldest first. It is bounded, since no more are sent once the lease has lapsed.
     unanswered: VecDeque<SentHeartbeat>,
     draining_since: Option<Instant>,
     /// Each gives its report. The coordinator orders only a few at a time.
@@ -115,7 +154,7 @@ impl Lease<'_> {
         loop {
             let message = tokio::select! {
                 biased;
-                () = sleep_until(self.expires_at) => None,
+                () = sleep_until(self.expires_at), if !self.has_lapsed() => None,
                 _ = ticks.tick() => None,
                 () = self.worker.drain.cancelled(), if self.draining_since.is_none() => None,
                 Some(report) = self.copy_orders.join_next() => {
@@ -128,10 +167,13 @@ impl Lease<'_> {
                 }
                 message = receiver.receive() => Some(message?),
             };
-            if Instant::now() >= self.expires_at {
-                return Err(ErrorKind::Io.with("the lease lapsed"));
+            if Instant::now() >= self.expires_at && !self.has_lapsed() {
+                tracing::warn!("{LAPSED}: stopping every attempt");
+                self.worker.attempts.stop_all(LAPSED);
+                self.has_lapsed.send_replace(true);
             }
             let has_drained = match message {
+                None if self.has_lapsed() && !self.unanswered.is_empty() => false,
                 None => self.beat()?,
                 Some(message) => self.obey(message)?,
             };
@@ -139,6 +181,35 @@ impl Lease<'_> {
                 return Ok(());
             }
         }
+    }
+
+    fn has_lapsed(&self) -> bool {
+        *self.has_lapsed.borrow()
+    }
+
+    /// Starts the attempts that have been assigned, unless the lease has lapsed.
+    fn start_deferred(&mut self) -> Result<()> {
+        if self.has_lapsed() {
+            return Ok(());
+        }
+        for work in self.deferred.drain(..) {
+            self.worker.attempts.start(work, self.stores.clients(), self.outbox.clone())?;
+        }
+        Ok(())
+    }
+
+    fn stop(&mut self, attempt: AttemptId) -> Result<()> {
+        self.worker.attempts.stop(attempt);
+        if self.deferred.extract_if(.., |work| work.assignment.attempt == attempt).count() == 0 {
+            return Ok(());
+        }
+        self.send(ToCoordinator::Finished {
+            attempt,
+            outcome: Err(ErrorKind::Cancelled.with(LAPSED)),
+            usage: Usage::default(),
+            profile: Profile::new(),
+            unreadable_input: None,
+        })
     }
 
     /// Returns whether the time allowed for draining is over.
@@ -150,7 +221,11 @@ impl Lease<'_> {
         self.unanswered.push_back(SentHeartbeat {
             number,
             at: now,
-            is_farewell: draining && attempts.is_idle() && self.copy_orders.is_empty() && self.has_sent_all(),
+            is_farewell: draining
+                && attempts.is_idle()
+                && self.deferred.is_empty()
+                && self.copy_orders.is_empty()
+                && self.has_sent_all(),
         });
         let heartbeat = Heartbeat {
             number,
@@ -164,10 +239,10 @@ impl Lease<'_> {
             suspect_files: self.stores.clients().storage.take_suspects(),
             reaches_peers: self.worker.port.is_some() && self.stores.membership.peers.are_reachable(),
             draining,
-            is_short_of_room: self.stores.membership.copies.is_short_of_room(),
+            is_short_of_room: self.worker.copies.is_short_of_room(),
             spooled_bytes: attempts.spooled_bytes(),
             stalled: self.stalls.find(attempts),
-            kept_stages: self.stores.membership.copies.stages(),
+            kept_stages: self.worker.copies.stages(),
             known_stages: self.stages.ids(),
         };
         self.send(ToCoordinator::Heartbeat(heartbeat))?;
@@ -186,8 +261,14 @@ impl Lease<'_> {
     /// Returns whether the coordinator has let a draining worker go.
     fn obey(&mut self, message: ToWorker) -> Result<bool> {
         match message {
-            ToWorker::Lease { heartbeat, must_stay } => {
+            ToWorker::Lease { heartbeat, must_stay, unclaimed } => {
                 let is_farewell = self.renew(heartbeat);
+                self.worker.retention.lock().note_lease(self.expires_at, &unclaimed);
+                if self.has_lapsed() && Instant::now() < self.expires_at {
+                    tracing::info!("the lease was renewed");
+                    self.has_lapsed.send_replace(false);
+                    self.start_deferred()?;
+                }
                 return Ok(is_farewell && !must_stay);
             }
             ToWorker::Part { bytes, is_last } => {
@@ -204,11 +285,11 @@ impl Lease<'_> {
             ToWorker::Winners { stage, first, winners } => self.stages.extend_log(stage, first, winners)?,
             ToWorker::Forget { stages } => self.stages.forget(&stages),
             ToWorker::Start(assignment) => {
-                let work = self.stages.work_for(assignment);
+                self.deferred.push(self.stages.work_for(assignment));
                 self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);
-                self.worker.attempts.start(work, self.stores.clients(), self.outbox.clone())?;
+                self.start_deferred()?;
             }
-            ToWorker::Stop { attempt } => self.worker.attempts.stop(attempt),
+            ToWorker::Stop { attempt } => self.stop(attempt)?,
             ToWorker::Holdings { number, holdings } => {
                 // The reader may have been stopped meanwhile.
                 _ = self.inquirers.remove(&number).map(|inquirer| inquirer.send(holdings));
@@ -220,7 +301,7 @@ impl Lease<'_> {
                 self.send(ToCoordinator::Remembered { round })?;
             }
             ToWorker::Peers(changes) => self.stores.membership.peers.update(&changes),
-            ToWorker::Discard { stages } => self.stores.membership.discard(&stages),
+            ToWorker::Discard { stages } => self.worker.discard(&stages),
             ToWorker::ExcludedStores(positions) => self.stores.exclude_only(&positions),
             ToWorker::Refused(error) => return Err(error),
             ToWorker::Welcome(_) => return Err(ErrorKind::Protocol.with("a second welcome")),
@@ -248,7 +329,7 @@ impl Lease<'_> {
 
     /// This goes through all of the stage's copies, which would take too long for the control thread.
     fn mark_saved(&self, stage: StageId, winners: WinnerSet) {
-        let copies = self.stores.membership.copies.clone();
+        let copies = self.worker.copies.clone();
         let log = self.stages.log(stage);
         self.worker.io.spawn_blocking(move || copies.mark_saved(stage, &log, &winners, 0..u32::MAX));
     }

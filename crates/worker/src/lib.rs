@@ -24,6 +24,7 @@ mod lease;
 mod memory;
 mod peers;
 mod registration;
+mod retention;
 mod send_queue;
 mod stages;
 mod stalls;
@@ -39,15 +40,16 @@ use std::time::Duration;
 
 pub use crashes::wait_until_stuck_after_a_crash;
 use crossdock_datafile::{CachedColumns, ColumnCache, TableCache};
-use crossdock_exchange::RegionStore;
-use crossdock_protocol::{Checkpoint, Error, Result, Secret};
+use crossdock_exchange::{Copies, RegionStore};
+use crossdock_protocol::{Checkpoint, Error, Result, Secret, StageId};
 use crossdock_resources::Scratch;
 pub use memory::{Allocator, MINIMUM_MEMORY_BYTES};
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use crate::{attempts::Attempts, memory::Budget, peers::Port};
+use crate::{attempts::Attempts, memory::Budget, peers::Port, retention::Retention};
 
 #[derive(Clone, Debug)]
 pub struct WorkerConfig {
@@ -97,6 +99,8 @@ struct Worker {
     attempts: Arc<Attempts>,
     scratch: Arc<Scratch>,
     regions: Arc<RegionStore>,
+    copies: Arc<Copies>,
+    retention: Mutex<Retention>,
     port: Option<Port>,
     cache: TableCache,
     column_cache: Arc<ColumnCache>,
@@ -106,6 +110,14 @@ struct Worker {
     checkpoint: watch::Sender<Option<Checkpoint>>,
     /// Cancelled when the worker should finish what it has and leave.
     drain: CancellationToken,
+}
+
+impl Worker {
+    /// Frees the disk in the background, since this is called on the control thread.
+    fn discard(&self, stages: &[StageId]) {
+        let files = self.copies.discard(stages);
+        self.io.spawn_blocking(move || drop(files));
+    }
 }
 
 /// Serves the coordinator and its successors until `drain` is cancelled. The calling thread becomes
@@ -136,14 +148,17 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let cached_columns =
         cache_filler::start(column_cache.clone(), &budget, scratch.clone(), io.handle().clone())?;
     let attempts = Attempts::new(scratch.clone(), io.handle().clone());
+    let regions = RegionStore::new(scratch.clone());
     let worker = Worker {
+        copies: Copies::new(regions.clone(), budget.transfer_bytes, budget.index_bytes),
+        retention: Mutex::new(Retention::new(tokio::time::Instant::now())),
         config,
         budget,
         attempts,
         cache,
         column_cache,
         cached_columns,
-        regions: RegionStore::new(scratch.clone()),
+        regions,
         scratch,
         port,
         io: io.handle().clone(),

@@ -1,15 +1,13 @@
 //! This worker's part in the exchange: the port at which others reach it, and the copies that it holds.
 //!
-//! Copies belong to one registration. A worker that loses its lease has been written off by the
-//! coordinator, so it drops them all and comes back under a new id.
+//! Peers belong to one registration. Copies belong to the worker, and `retention` says how long they last.
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use crossdock_exchange::{Copies, Exchange, Inquiry, Peers};
+use crossdock_exchange::{Exchange, Inquiry, Peers};
 use crossdock_link::bulk::{BulkLinks, send_unpaced};
-use crossdock_protocol::StageId;
 use crossdock_protocol::messages::Welcome;
 use crossdock_resources::{AbortOnDropHandle, essential};
 use crossdock_storage::{Priority, Storage};
@@ -52,10 +50,8 @@ impl Port {
 pub(crate) struct Membership {
     pub(crate) exchange: Exchange,
     pub(crate) peers: Arc<Peers>,
-    pub(crate) copies: Arc<Copies>,
     /// The lease takes these, and passes them to the coordinator.
     pub(crate) inquiries: Mutex<mpsc::Receiver<Inquiry>>,
-    io: Handle,
     _watching: AbortOnDropHandle<()>,
     _serving: Option<AbortOnDropHandle<()>>,
 }
@@ -64,12 +60,11 @@ impl Membership {
     pub(crate) fn begin(worker: &Worker, welcome: &Welcome, storage: Storage) -> Self {
         let links = BulkLinks::new(&worker.config.secret, welcome.encrypts_exchange);
         let peers = Peers::new(links, welcome.checkpoint.epoch, Some(welcome.worker));
-        let copies =
-            Copies::new(worker.regions.clone(), worker.budget.transfer_bytes, worker.budget.index_bytes);
+
         let (inquirer, inquiries) = mpsc::channel(1);
         let exchange = Exchange::new(storage)
             .with_peers(peers.clone())
-            .with_copies(copies.clone())
+            .with_copies(worker.copies.clone())
             .with_inquiries(inquirer);
         let serve = |port: &Port| {
             let serving =
@@ -79,23 +74,9 @@ impl Membership {
         Self {
             _serving: worker.port.as_ref().map(serve),
             _watching: AbortOnDropHandle::new(worker.io.spawn(essential(peers.clone().watch()))),
-            io: worker.io.clone(),
             inquiries: Mutex::new(inquiries),
             exchange,
             peers,
-            copies,
         }
-    }
-
-    /// Frees the disk in the background, since this is called on the control thread.
-    pub(crate) fn discard(&self, stages: &[StageId]) {
-        let files = self.copies.discard(stages);
-        self.io.spawn_blocking(move || drop(files));
-    }
-}
-
-impl Drop for Membership {
-    fn drop(&mut self) {
-        self.discard(&self.copies.stages());
     }
 }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::coordinators::{self, Dialer};
 use crate::witness::{self, Connection};
-use crate::{Ending, Worker, lease, stores::Stores};
+use crate::{Ending, Worker, lease, retention, stores::Stores};
 
 /// Each failure is logged once, unless there are more kinds than this.
 const MAX_REMEMBERED_FAILURES: usize = 16;
@@ -30,6 +30,7 @@ pub(crate) async fn serve(worker: &Worker) -> Result<Ending> {
     let registrar = Registrar::new(worker, port.address());
     tokio::select! {
         ending = serve_coordinators(worker, &registrar) => ending,
+        never = retention::keep_deleting_expired_copies(worker) => match never {},
         never = port.serve(worker, || registrar.registration()) => match never {},
     }
 }

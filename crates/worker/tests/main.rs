@@ -61,8 +61,14 @@ impl Rig {
 
     /// The worker is told of a store that does not exist. Small outputs never need one.
     async fn welcome(&mut self) -> (Link, Registration) {
-        let mut link = Link(self.listener.accept().await);
-        let Ok(ToCoordinator::Register(registration)) = link.0.receiver.receive().await else { panic!() };
+        // A worker whose lease has lapsed first connects only to see whether anybody answers.
+        let (mut link, registration) = loop {
+            let mut link = Link(self.listener.accept().await);
+            if let Ok(message) = link.0.receiver.receive().await {
+                let ToCoordinator::Register(registration) = message else { panic!() };
+                break (link, registration);
+            }
+        };
         let stores = Stores { urls: vec!["http://127.0.0.1:1".into()], identities: vec![None] };
         link.send(ToWorker::Welcome(Welcome {
             worker: WorkerId(1),
@@ -93,7 +99,10 @@ impl Link {
     async fn serve(&mut self) -> Result<ToCoordinator> {
         let message = self.0.receiver.receive().await?;
         if let ToCoordinator::Heartbeat(Heartbeat { number, .. }) = message {
-            self.0.sender.send(&ToWorker::Lease { heartbeat: number, must_stay: false }).await?;
+            self.0
+                .sender
+                .send(&ToWorker::Lease { heartbeat: number, must_stay: false, unclaimed: Vec::new() })
+                .await?;
         }
         Ok(message)
     }
@@ -205,12 +214,19 @@ async fn old_leases_renew_nothing_and_the_next_registration_hears_of_no_old_atte
     link.start(1, endless()).await;
     let lapse = async {
         while let Ok(message) = link.0.receiver.receive().await {
-            assert!(matches!(message, ToCoordinator::Heartbeat(_)));
-            let _ = link.0.sender.send(&ToWorker::Lease { heartbeat: 0, must_stay: false }).await;
+            assert!(matches!(
+                message,
+                ToCoordinator::Heartbeat(_) | ToCoordinator::Finished { outcome: Err(_), .. }
+            ));
+            let _ = link
+                .0
+                .sender
+                .send(&ToWorker::Lease { heartbeat: 0, must_stay: false, unclaimed: Vec::new() })
+                .await;
         }
-        rig.welcome().await
     };
-    let returned = tokio::time::timeout(std::time::Duration::from_secs(50), lapse).await;
+    let returned = async { tokio::join!(lapse, rig.welcome()).1 };
+    let returned = tokio::time::timeout(std::time::Duration::from_secs(50), returned).await;
     let (mut link, second) = returned.expect("the worker stops its attempt and registers again");
     assert_eq!((first.checkpoint, second.checkpoint), (None, Some(CHECKPOINT)));
     assert_eq!(first.incarnation, second.incarnation);
@@ -238,4 +254,28 @@ async fn a_draining_worker_leaves_only_after_its_last_report() {
     assert_eq!(link.outcome_of(1).await.unwrap_err().kind, ErrorKind::Cancelled);
     while link.serve().await.is_ok() {}
     assert_eq!(rig.worker.join().unwrap(), Ok(Ending::Drained));
+}
+
+#[tokio::test]
+async fn a_lapse_stops_attempts_and_a_renewal_on_the_same_connection_starts_the_next() {
+    let mut rig = Rig::start().await;
+    let (mut link, _) = rig.welcome().await;
+    link.start(1, endless()).await;
+    let mut latest = 0;
+    let stopped = loop {
+        match link.0.receiver.receive().await.unwrap() {
+            ToCoordinator::Heartbeat(heartbeat) => latest = heartbeat.number,
+            ToCoordinator::Finished { outcome, .. } => break outcome,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(stopped.unwrap_err().kind, ErrorKind::Cancelled);
+
+    // This task would fail with another error if it were started.
+    link.start(2, Bytes::from_static(&[0xff; 9])).await;
+    link.start(3, encode(series(10))).await;
+    link.send(ToWorker::Stop { attempt: attempt(2) }).await;
+    assert_eq!(link.outcome_of(2).await.unwrap_err().kind, ErrorKind::Cancelled);
+    link.send(ToWorker::Lease { heartbeat: latest, must_stay: false, unclaimed: Vec::new() }).await;
+    assert_eq!(link.outcome_of(3).await.unwrap().rows, 10);
 }
