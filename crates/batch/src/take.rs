@@ -19,13 +19,20 @@ pub fn take<T: ArrowPrimitiveType>(
     values: &dyn Array,
     indices: &PrimitiveArray<T>,
 ) -> Result<ArrayRef, ArrowError> {
-    if !values.data_type().is_nested() || indices.is_empty() {
+    if !has_lists(values.data_type()) || indices.is_empty() {
         return arrow::compute::take(values, indices, None);
     }
     let picks: Vec<_> = indices.iter().map(|row| row.map_or((1, 0), |row| (0, row.as_usize()))).collect();
     match indices.null_count() {
         0 => interleave(&[values], &picks),
         _ => interleave(&[values, &new_null_array(values.data_type(), 1)], &picks),
+    }
+}
+
+fn has_lists(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Struct(members) => members.iter().any(|member| has_lists(member.data_type())),
+        other => other.is_nested(),
     }
 }
 

@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, BooleanBufferBuilder};
+use arrow::array::{AsArray, BooleanArray, BooleanBufferBuilder};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use crossdock_batch::{Batch, Column, Entries, set_rows};
@@ -176,6 +176,9 @@ impl<'a> Evaluation<'a> {
     #[inline(never)]
     fn apply_in_any_encoding(&mut self, node: &Node, mut operands: Vec<Column>) -> Result<Column> {
         stop::check()?;
+        if let Operation::OverElements(query) = &node.operation {
+            return query.run(&operands, self.rows, self.room);
+        }
         for operand in &mut operands {
             if matches!(operand, Column::Dictionary(codes) if is_narrow(codes.entries().column())) {
                 *operand = operand.without_dictionary()?;
@@ -258,6 +261,9 @@ impl<'a> Evaluation<'a> {
                 let value = quotient_use.apply(dividend, divisor, data_type)?;
                 self.room.take(measured_bytes(&value.array), "arithmetic")?;
                 Ok(value)
+            }
+            (&Operation::Member(position), [structs]) => {
+                structs.map(|array| Ok(array.as_struct().column(position).clone()))
             }
             (Operation::InSet(set), [operand]) => operand.map(|array| set.contains(array)),
             (Operation::Like { ignore_case }, [text, pattern]) => {

@@ -12,14 +12,12 @@ use datafusion_common::ScalarValue;
 
 use crate::dictionaries::Verdicts;
 use crate::evaluation::Evaluation;
-use crate::kernels::Room;
 use crate::kernels::text::variable_bytes;
+use crate::kernels::{Room, UNRESERVED_BYTES};
 use crate::program::{NodeId, Operation, Program};
 use crate::value::Value;
 
-/// What an [`Evaluator`] may allocate for growing values without reserving it.
-const UNRESERVED_BYTES: usize = 8 << 20;
-/// The same for one row, where there is no share to reserve from: a statement's constants, and rows that a client sends.
+/// What one row may allocate where there is no share to reserve from: a statement's constants, and rows that a client sends.
 const LONE_ROW_BYTES: usize = 64 << 20;
 
 /// A value is copied on its way out of a function, and again by whoever sends or stores it.

@@ -12,6 +12,7 @@
 pub mod aggregate;
 mod cast;
 mod dictionaries;
+mod elements;
 mod evaluation;
 mod evaluator;
 mod functions;

@@ -6,13 +6,14 @@ use arrow::array::Array;
 use arrow::datatypes::DataType;
 use crossdock_plan::number::Rounding;
 use crossdock_plan::{
-    BinaryOperator, Expression, ExpressionKind, Numeric, UnaryOperator, is_decimal_or_numeric,
+    BinaryOperator, Expression, ExpressionKind, Extension, Numeric, UnaryOperator, is_decimal_or_numeric,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use crate::cast::cast;
-use crate::functions::Call;
+use crate::elements::CompiledQuery;
+use crate::functions::{Call, JSON_MEMBERS, JSON_MEMBERS_OF_TEXT, JSONB_MEMBERS_OF_TEXT, members_type};
 use crate::kernels::membership::{ValueSet, constants_of_list};
 use crate::kernels::quotients::QuotientUse;
 use crate::value::Value;
@@ -22,6 +23,9 @@ pub const HOLDS_OR_FAILS: &str = "_holds_or_fails";
 
 /// Up to this many constants, comparing with each is faster than a hash lookup.
 const SHORT_LIST: usize = 6;
+
+/// The most members that one pass over a JSON value looks for.
+const MEMBERS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct NodeId(pub usize);
@@ -81,6 +85,9 @@ pub(crate) enum Operation {
         ignore_case: bool,
     },
     Call(Call),
+    OverElements(Box<CompiledQuery>),
+    /// A member of a struct that is never null, by its position.
+    Member(usize),
 }
 
 pub(crate) struct Program {
@@ -103,6 +110,8 @@ impl Program {
 struct Compiler<'a> {
     nodes: Vec<Node>,
     known: HashMap<(&'a ExpressionKind, &'a DataType, Vec<NodeId>), NodeId>,
+    /// For some JSON text and the function that reads it, the node that finds its members.
+    member_readers: HashMap<(NodeId, &'static str), NodeId>,
 }
 
 impl<'a> Compiler<'a> {
@@ -118,6 +127,12 @@ impl<'a> Compiler<'a> {
         }
         let id = match expression.kind {
             ExpressionKind::InList => self.in_list(expression, &operands)?,
+            ExpressionKind::Call { ref function, .. }
+                if function == "json.get"
+                    && let Some(ScalarValue::Utf8View(Some(_))) = expression.operands[1].as_literal() =>
+            {
+                self.json_member(operands[0], operands[1])?
+            }
             _ if let Some(division) = operands.first().and_then(|&first| self.exact_division(first))
                 && let Some(quotient_use) = self.quotient_use(expression, &operands) =>
             {
@@ -129,6 +144,46 @@ impl<'a> Compiler<'a> {
             self.known.insert(key, id);
         }
         Ok(id)
+    }
+
+    /// All the members that are taken from one value are found in one pass, which also does the value's cast from text.
+    fn json_member(&mut self, object: NodeId, key: NodeId) -> Result<NodeId> {
+        let source @ (text, function) = self.cast_to_json(object).unwrap_or((object, JSON_MEMBERS));
+        let earlier = self.member_readers.get(&source).copied();
+        let earlier = earlier.filter(|reader| self.nodes[reader.0].operands.len() <= MEMBERS_AT_ONCE);
+        let position = earlier.map_or(0, |reader| self.nodes[reader.0].operands.len() - 1);
+        let data_type = members_type(position + 1);
+        let call = Operation::Call(Call::new(function, &vec![DataType::Utf8View; position + 2], &data_type)?);
+        let reader = match earlier {
+            None => self.add(call, vec![text, key], data_type),
+            Some(reader) => {
+                self.nodes[key.0].uses += 1;
+                let node = &mut self.nodes[reader.0];
+                node.operands.push(key);
+                node.operation = call;
+                node.data_type = data_type;
+                reader
+            }
+        };
+        self.member_readers.insert(source, reader);
+        Ok(self.add(Operation::Member(position), vec![reader], DataType::Utf8View))
+    }
+
+    /// If a node casts text to `json` or `jsonb` and back: that text, and the function that finds its members.
+    fn cast_to_json(&self, id: NodeId) -> Option<(NodeId, &'static str)> {
+        let operand_of_cast = |id: NodeId| match self.nodes[id.0] {
+            Node { operation: Operation::Cast { null_on_failure: false }, ref operands, .. } => {
+                Some(operands[0])
+            }
+            _ => None,
+        };
+        let json = operand_of_cast(id)?;
+        let text = operand_of_cast(json).filter(|text| self.nodes[text.0].data_type == DataType::Utf8View)?;
+        match Extension::of(&self.nodes[json.0].data_type)? {
+            Extension::Json => Some((text, JSON_MEMBERS_OF_TEXT)),
+            Extension::Jsonb => Some((text, JSONB_MEMBERS_OF_TEXT)),
+            _ => None,
+        }
     }
 
     /// The dividend and the divisor, if a node is their quotient as a [`Numeric`].
@@ -201,7 +256,7 @@ impl<'a> Compiler<'a> {
         let mut cheap = match &operation {
             Operation::Binary(Divide | Remainder | Concatenate) => false,
             Operation::InSet(_) | Operation::Like { .. } | Operation::Call(_) => false,
-            Operation::HoldsOrFails => false,
+            Operation::HoldsOrFails | Operation::OverElements(_) => false,
             Operation::Cast { .. } => {
                 data_type.is_primitive()
                     && operands.iter().all(|id| self.nodes[id.0].data_type.is_primitive())
@@ -259,12 +314,19 @@ fn operation(expression: &Expression) -> Result<Operation> {
             HOLDS_OR_FAILS => Operation::HoldsOrFails,
             "greatest" => Operation::Extreme(BinaryOperator::Greater),
             "least" => Operation::Extreme(BinaryOperator::Less),
-            _ => Operation::Call(Call::new(function, expression)?),
+            _ => {
+                let types: Vec<_> =
+                    expression.operands.iter().map(|operand| operand.data_type.clone()).collect();
+                Operation::Call(Call::new(function, &types, &expression.data_type)?)
+            }
         },
         ExpressionKind::InSet(list) => match (&expression.operands[..], list.elements()) {
             ([needle], Some(values)) => Operation::InSet(ValueSet::new(&needle.data_type, &values)?),
             _ => return Err(ErrorKind::Internal.with("IN needs one operand and a list")),
         },
+        ExpressionKind::OverElements(query) => {
+            Operation::OverElements(Box::new(CompiledQuery::new(query, &expression.operands)?))
+        }
         ExpressionKind::InList => return Err(ErrorKind::Internal.with("IN is not one operation")),
     })
 }

@@ -4,10 +4,12 @@
 //! kernels are called through a library's interface that has no place for it.
 
 use std::cell::RefCell;
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
 use crossdock_protocol::Result;
+use itertools::Itertools;
 
 use crate::value::Value;
 
@@ -62,4 +64,23 @@ pub(crate) fn in_slices(
         in_slices(&operands.iter().map(slice).collect::<Vec<_>>(), rows, steps, kernel)?.into_array(rows)
     };
     Ok(Value::column(arrow::compute::concat(&[&part(0, rows / 2)?, &part(rows / 2, rows - rows / 2)?])?))
+}
+
+/// A stable sort. It gives up if the work is stopped, so the caller must check that again.
+pub(crate) fn sort_by<T: Copy>(items: &mut Vec<T>, order: impl Fn(&T, &T) -> Ordering) {
+    const ITEMS_BETWEEN_CHECKS: usize = 1 << 16;
+    if items.len() <= ITEMS_BETWEEN_CHECKS {
+        return items.sort_by(order);
+    }
+    let chunks = items.chunks_mut(ITEMS_BETWEEN_CHECKS).take_while(|_| check().is_ok());
+    chunks.for_each(|chunk| chunk.sort_by(&order));
+    let runs = items.chunks(ITEMS_BETWEEN_CHECKS).enumerate();
+    let runs = runs.map(|(run, chunk)| chunk.iter().map(move |item| (item, run)));
+    let merged = runs.kmerge_by(|left, right| order(left.0, right.0).then(left.1.cmp(&right.1)).is_lt());
+    let merged = merged
+        .enumerate()
+        .take_while(|(position, _)| position % ITEMS_BETWEEN_CHECKS != 0 || check().is_ok());
+    let mut sorted = Vec::with_capacity(items.len());
+    sorted.extend(merged.map(|(_, (item, _))| *item));
+    *items = sorted;
 }

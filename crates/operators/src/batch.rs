@@ -37,18 +37,22 @@ pub(crate) fn bytes_of_each_row(batch: &RecordBatch) -> Vec<usize> {
             .zip(lengths)
             .for_each(|(bytes, length)| *bytes += size_of::<u128>() + length as usize);
     }
-    let widths = batch.columns().iter().filter_map(|column| column.data_type().primitive_width());
-    let mut bytes = vec![widths.sum::<usize>() + batch.num_columns().div_ceil(4); batch.num_rows()];
-    for column in batch.columns() {
+    let mut bytes = vec![batch.num_columns().div_ceil(4); batch.num_rows()];
+    let mut columns = Vec::from_iter(batch.columns());
+    let mut width = 0;
+    while let Some(column) = columns.pop() {
+        width += column.data_type().primitive_width().unwrap_or(0);
         match column.data_type() {
             DataType::Utf8View => add_long_strings(&mut bytes, column.as_string_view().views()),
             DataType::BinaryView => add_long_strings(&mut bytes, column.as_binary_view().views()),
+            DataType::Struct(_) => columns.extend(column.as_struct().columns()),
             other if other.is_primitive() || matches!(other, DataType::Boolean | DataType::Null) => {}
             _ => bytes.iter_mut().enumerate().for_each(|(row, bytes)| {
                 *bytes += column_bytes(&column.slice(row, 1)) - ARRAY_OVERHEAD_BYTES;
             }),
         }
     }
+    bytes.iter_mut().for_each(|bytes| *bytes += width);
     bytes
 }
 

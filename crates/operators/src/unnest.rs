@@ -9,11 +9,12 @@ use arrow::array::{
     Array, ArrayRef, AsArray, Int64Array, ListArray, RecordBatch, UInt32Array, new_null_array,
 };
 use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
 use crossdock_expression::{Evaluator, SERIES_PART, SERIES_PART_VALUES, take};
 use crossdock_plan::{BATCH_ROWS, Batches, Expression, ExpressionKind, SeriesColumns, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 
-use crate::batch::{BATCH_BYTES, column_bytes};
+use crate::batch::{BATCH_BYTES, bytes_of_each_row};
 use crate::pipeline::stream;
 
 pub(crate) fn open(
@@ -62,6 +63,8 @@ struct Cursor {
     /// For each column, its lists if it is being unnested.
     lists: Vec<Option<Lists>>,
     series: Vec<SeriesColumns>,
+    /// For each row, the size of the values that are repeated for its elements.
+    repeated_bytes: Vec<usize>,
     /// How many elements the earlier parts of the row had.
     earlier: usize,
     row: usize,
@@ -85,6 +88,17 @@ impl Lists {
         (element < self.length(row))
             .then(|| self.array.offsets()[row] as u32 + (self.skipped + element) as u32)
     }
+
+    /// The elements of whole rows usually lie together, and are not copied then.
+    fn elements_at(&self, positions: &[(usize, usize)]) -> Result<ArrayRef, ArrowError> {
+        let indices = positions.iter().map(|&(row, element)| self.index(row, element));
+        match indices.clone().next() {
+            Some(Some(first)) if indices.clone().zip(first..).all(|(index, next)| index == Some(next)) => {
+                Ok(self.array.values().slice(first as usize, positions.len()))
+            }
+            _ => take(self.array.values(), &indices.collect::<UInt32Array>()),
+        }
+    }
 }
 
 impl Cursor {
@@ -96,13 +110,15 @@ impl Cursor {
             let skipped = if series.iter().any(|series| series.list == column) { 0 } else { earlier };
             lists[column] = Some(Lists { array, skipped });
         }
-        Ok(Self { batch, lists, series: series.to_vec(), earlier, row: 0, element: 0 })
+        let repeated: Vec<_> = (0..lists.len()).filter(|&column| lists[column].is_none()).collect();
+        let repeated_bytes = bytes_of_each_row(&batch.project(&repeated)?);
+        Ok(Self { batch, lists, series: series.to_vec(), repeated_bytes, earlier, row: 0, element: 0 })
     }
 
     /// The rows and elements of the next batch, which is short if it repeats wide values. If its last row is
     /// to be continued by another part, that row is returned too.
     fn advance(&mut self) -> (Vec<(usize, usize)>, Option<usize>) {
-        let (mut positions, mut bytes) = (Vec::new(), 0);
+        let (mut positions, mut bytes) = (Vec::with_capacity(self.batch.num_rows()), 0);
         while self.row < self.batch.num_rows() && positions.len() < BATCH_ROWS && bytes < BATCH_BYTES {
             let row = self.row;
             let goes_on = self.series.iter().any(|series| self.next_start(series, row).is_some());
@@ -110,9 +126,11 @@ impl Cursor {
                 true => SERIES_PART_VALUES,
                 false => self.lists.iter().flatten().map(|lists| lists.length(row)).max().unwrap_or(0),
             };
-            let row_bytes = if longest > 1 { self.repeated_bytes() } else { 0 };
-            let room = (BATCH_BYTES - bytes).div_ceil(row_bytes.max(1)).min(BATCH_ROWS - positions.len());
-            let end = longest.min(self.element + room);
+            let row_bytes = if longest > 1 { self.repeated_bytes[row] } else { 0 };
+            let mut end = longest.min(self.element + BATCH_ROWS - positions.len());
+            if (end - self.element) * row_bytes > BATCH_BYTES - bytes {
+                end = self.element + (BATCH_BYTES - bytes).div_ceil(row_bytes);
+            }
             positions.extend((self.element..end).map(|element| (row, element)));
             bytes += (end - self.element) * row_bytes;
             (self.row, self.element) = if end == longest { (row + 1, 0) } else { (row, end) };
@@ -154,21 +172,11 @@ impl Cursor {
         batch_of(self.batch.schema_ref(), columns, 1)
     }
 
-    fn repeated_bytes(&self) -> usize {
-        let repeated = self.batch.columns().iter().zip(&self.lists).filter(|(_, lists)| lists.is_none());
-        let bytes = |(column, _): (&ArrayRef, _)| {
-            column.data_type().primitive_width().unwrap_or_else(|| column_bytes(&column.slice(self.row, 1)))
-        };
-        repeated.map(bytes).sum()
-    }
-
     fn columns_at(&self, positions: &[(usize, usize)]) -> Result<Vec<ArrayRef>> {
         let rows: UInt32Array = positions.iter().map(|&(row, _)| row as u32).collect();
-        let column = |(column, lists): (&ArrayRef, &Option<Lists>)| {
-            let Some(lists) = lists else { return take(column, &rows) };
-            let indices: UInt32Array =
-                positions.iter().map(|&(row, element)| lists.index(row, element)).collect();
-            take(lists.array.values(), &indices)
+        let column = |(column, lists): (&ArrayRef, &Option<Lists>)| match lists {
+            Some(lists) => lists.elements_at(positions),
+            None => take(column, &rows),
         };
         Ok(self.batch.columns().iter().zip(&self.lists).map(column).collect::<Result<_, _>>()?)
     }

@@ -10,8 +10,9 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use crate::{
-    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Expression, ExpressionKind, Join, JoinKind,
-    Relation, Scan, Side, SortKey, SourceId, UnaryOperator, Window, WindowFunction,
+    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, ElementQuery, ElementResult, ElementStep,
+    Expression, ExpressionKind, Join, JoinKind, Relation, Scan, Side, SortKey, SourceId, UnaryOperator,
+    Window, WindowFunction,
 };
 
 const LONGEST_LITERAL: usize = 60;
@@ -290,7 +291,36 @@ impl Names {
                 format!("{} {} {}", operand(0), if *ignore_case { "ILIKE" } else { "LIKE" }, operand(1))
             }
             ExpressionKind::Call { function, .. } => format!("{function}({})", self.list(operands)),
+            ExpressionKind::OverElements(query) => self.element_query(query, operands),
         }
+    }
+
+    fn element_query(&self, query: &ElementQuery, operands: &[Expression]) -> String {
+        let (lists, repeated) = operands.split_at(query.lists.min(operands.len()));
+        let elements = lists.iter().map(|list| format!("{}[*]", self.operand(list)));
+        let repeated = repeated.iter().map(|value| self.operand(value));
+        let mut names = Self::default().extended(elements.chain(repeated).collect());
+        let mut clauses = String::new();
+        for step in &query.steps {
+            match step {
+                ElementStep::Number => names.0.push(Some("ordinality".to_owned())),
+                ElementStep::Compute(value) => names.0.push(Some(names.name_for(value))),
+                ElementStep::Filter(condition) => {
+                    clauses += &format!(" WHERE {}", names.expression(condition))
+                }
+                ElementStep::Sort(keys) => clauses += &format!(" ORDER BY {}", names.order(keys)),
+                ElementStep::Distinct(keys) => clauses += &format!(" GROUP BY {}", names.columns(keys)),
+                ElementStep::Limit { skip, fetch } => {
+                    clauses += &clause(" LIMIT ", fetch.map(|rows| rows.to_string()));
+                    clauses += &clause(" OFFSET ", (*skip > 0).then(|| skip.to_string()));
+                }
+            }
+        }
+        let result = match &query.result {
+            ElementResult::Aggregate(call) => names.call(call),
+            ElementResult::Only(column) => names.column(*column),
+        };
+        format!("(SELECT {result} FROM unnest({}){clauses})", self.list(lists))
     }
 }
 

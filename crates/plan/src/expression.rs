@@ -4,12 +4,13 @@
 //! `crossdock_expression` names them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
-use crate::Literal;
+use crate::{ElementQuery, Literal};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Expression {
@@ -44,6 +45,7 @@ pub enum ExpressionKind {
         function: String,
         volatile: bool,
     },
+    OverElements(Arc<ElementQuery>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

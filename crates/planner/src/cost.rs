@@ -74,7 +74,7 @@ fn expression_cost(expression: &Expression) -> f64 {
     let own = match &expression.kind {
         ExpressionKind::Column(_) | ExpressionKind::Literal(_) => 0.0,
         ExpressionKind::Call { function, .. }
-            if ["regexp", "md5", "sha"].iter().any(|name| function.starts_with(name)) =>
+            if ["regexp", "md5", "sha", "json."].iter().any(|name| function.starts_with(name)) =>
         {
             150.0
         }
@@ -84,6 +84,7 @@ fn expression_cost(expression: &Expression) -> f64 {
             25.0
         }
         ExpressionKind::Call { .. } => 5.0,
+        ExpressionKind::OverElements(_) => 50.0,
         _ => 0.5,
     };
     own + expression.operands.iter().map(expression_cost).sum::<f64>()

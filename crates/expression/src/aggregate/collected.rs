@@ -13,7 +13,6 @@ use arrow::row::{RowConverter, SortField};
 use crossdock_keys::{KeyEncoder, has_variants};
 use crossdock_plan::{AggregateCall, SortKey};
 use crossdock_protocol::Result;
-use itertools::Itertools;
 
 use super::finish::{Finish, Members, join};
 use super::words::Words;
@@ -31,8 +30,6 @@ const CHUNK_BYTES: usize = 256 << 10;
 
 /// A larger group grows by an eighth at a time, since it may be most of the attempt's memory.
 const LARGE_GROUP_BYTES: usize = 1 << 20;
-
-const ENTRIES_BETWEEN_CHECKS: usize = 1 << 17;
 
 /// Encodes the columns that follow a call's arguments among its inputs.
 pub(super) fn order_encoder(call: &AggregateCall, types: &[DataType]) -> Result<Option<KeyEncoder>> {
@@ -123,23 +120,8 @@ fn entries(mut bytes: &[u8], have_keys: bool) -> impl Iterator<Item = Entry<'_>>
     })
 }
 
-/// A stable sort. It gives up if the work is stopped, so the caller must check that again.
 fn sort<'a, Key: Ord>(entries: &mut Vec<Entry<'a>>, key: impl Fn(&Entry<'a>) -> Key) {
-    if entries.len() <= ENTRIES_BETWEEN_CHECKS {
-        return entries.sort_by_key(key);
-    }
-    let chunks = entries.chunks_mut(ENTRIES_BETWEEN_CHECKS).take_while(|_| stop::check().is_ok());
-    chunks.for_each(|chunk| chunk.sort_by_key(&key));
-    let runs = entries
-        .chunks(ENTRIES_BETWEEN_CHECKS)
-        .enumerate()
-        .map(|(run, chunk)| chunk.iter().map(move |entry| (entry, run)));
-    let merged = runs.kmerge_by(|left, right| (key(left.0), left.1) < (key(right.0), right.1)).enumerate();
-    let merged =
-        merged.take_while(|(position, _)| position % ENTRIES_BETWEEN_CHECKS != 0 || stop::check().is_ok());
-    let mut sorted = Vec::with_capacity(entries.len());
-    sorted.extend(merged.map(|(_, (entry, _))| *entry));
-    *entries = sorted;
+    stop::sort_by(entries, |left, right| key(left).cmp(&key(right)));
 }
 
 fn distinct_entries(bytes: &[u8], have_keys: bool) -> Vec<Entry<'_>> {
@@ -314,9 +296,12 @@ impl Function for Collected {
 
     fn largest_group_bytes(&self) -> usize {
         let largest = self.groups.iter().max_by_key(|bytes| bytes.len());
-        largest.map_or(0, |bytes| {
-            (1 + COPIES_TO_FINISH) * bytes.len()
-                + INDEX_BYTES * entries(bytes, self.compared.is_some()).count()
-        })
+        largest
+            .map_or(0, |bytes| bytes_to_finish(bytes.len(), entries(bytes, self.compared.is_some()).count()))
     }
+}
+
+/// The memory in which so many rows, of so many bytes in all, are kept and finished.
+pub(super) fn bytes_to_finish(bytes: usize, rows: usize) -> usize {
+    (1 + COPIES_TO_FINISH) * bytes + INDEX_BYTES * rows
 }

@@ -84,7 +84,9 @@ impl Finish {
             Self::List => {
                 list(members.groups().map(|rows| rows.len()), members.arguments[0].clone(), members)
             }
-            Self::Join => unreachable!("texts are joined a chunk at a time"),
+            Self::Join => {
+                join([Ok(members.arguments.clone())].into_iter(), members.groups().map(|rows| rows.len()), 0)
+            }
             Self::Mode => mode(members),
             Self::Percentile { interpolate } => percentiles(members, interpolate),
             Self::Replay => {

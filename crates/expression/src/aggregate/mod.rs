@@ -23,15 +23,16 @@ use arrow::array::{Array, ArrayRef};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use crossdock_batch::{Column, flatten_all};
-use crossdock_plan::{AggregateCall, Expression, type_name};
+use crossdock_plan::{AggregateCall, Expression, SortKey, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 
 use self::collected::Collected;
-use self::finish::Finish;
+use self::finish::{Finish, Members};
 pub use self::sum::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_BITS};
 use self::terms::{Overflow, Term};
 use self::words::{WordTable, Words};
 use crate::cast::cast;
+use crate::kernels::Room;
 
 /// The states of some calls, for groups numbered from zero. A call is named by its position.
 /// Each honours its `distinct` and its `order`. Evaluating its `filter` is left to the caller.
@@ -245,6 +246,42 @@ trait Function: Send {
     fn largest_group_bytes(&self) -> usize {
         0
     }
+}
+
+/// A call's result for each of `count` groups, given its [`inputs`] for all their rows. `groups` is ascending.
+pub(crate) fn of_runs(
+    call: &AggregateCall,
+    inputs: Vec<Column>,
+    groups: &[u32],
+    count: usize,
+    room: &Room,
+) -> Result<ArrayRef> {
+    let finish = Finish::of(call)?;
+    if let Some(finish @ (Finish::List | Finish::Join)) = finish
+        && !call.distinct
+        && call.order.is_empty()
+        && !(finish.skips_nulls() && inputs[0].nulls().is_some())
+    {
+        let mut offsets = vec![0; count + 1];
+        groups.iter().for_each(|&group| offsets[group as usize + 1] += 1);
+        (0..count).for_each(|group| offsets[group + 1] += offsets[group]);
+        return finish.apply(call, &Members { arguments: flatten_all(&inputs)?, offsets });
+    }
+    if finish.is_some() {
+        room.take(
+            collected::bytes_to_finish(inputs.iter().map(Column::flat_bytes).sum(), groups.len()),
+            &call.function,
+        )?;
+    }
+    let types: Vec<_> = inputs.iter().map(|input| input.data_type().clone()).collect();
+    let order = call.order.iter().zip(call.arguments.len()..).map(|(key, column)| SortKey { column, ..*key });
+    let mut accumulators =
+        Accumulators::new(&[AggregateCall { order: order.collect(), ..call.clone() }], &types)?;
+    accumulators.grow(count);
+    if !groups.is_empty() {
+        accumulators.add(&[CallInput { columns: inputs, filter: None, holds_states: false }], groups)?;
+    }
+    accumulators.results(0, 0..count)
 }
 
 /// What [`Accumulators::update`] takes: the call's arguments, then the columns that order its rows.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, StringViewArray, StringViewBuilder, StructArray, make_array,
 };
+use arrow::compute::nullif;
 use arrow::datatypes::DataType;
 use crossdock_plan::{Extension, is_number, type_name, with_strings_as};
 use crossdock_protocol::{ErrorKind, Result};
@@ -92,11 +93,11 @@ pub(super) fn to_extension(array: &ArrayRef, target: Extension, on_failure: OnFa
         Extension::Uuid => Arc::new(valid.map(|text| parse_uuid(text?)).collect::<BinaryViewArray>()),
         Extension::Numeric(_) => unreachable!("a number is not held as text"),
         Extension::TimeTz => return convert(array, &target.data_type(), on_failure),
-        Extension::Json => Arc::new(valid.collect::<StringViewArray>()),
+        Extension::Json => nullif(texts, &valid.map(|text| Some(text.is_none())).collect())?,
         Extension::Jsonb => {
             let canonical = |text: &str| {
-                let mut out = String::with_capacity(text.len());
-                match json::write_canonical(text, 0, &mut out) {
+                let mut out = String::with_capacity(text.len() + text.len().min(1024) * 2);
+                match json::write_canonical(text, &mut out) {
                     Err(error)
                         if on_failure == OnFailure::Null && error.kind.sqlstate().starts_with("22") =>
                     {

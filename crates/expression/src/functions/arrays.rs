@@ -9,6 +9,8 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Int32Array, ListArray, make_comparator, new_empty_array};
 use arrow::compute::{SortOptions, interleave};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use crossdock_batch::flags_of;
+use crossdock_plan::BinaryOperator::IsNotDistinctFrom;
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -17,7 +19,7 @@ use super::arguments::Arguments;
 use super::signature::Parameter::{Any, Integer, List, Rest, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::shown;
-use crate::kernels::out_of_range;
+use crate::kernels::{self, Room};
 use crate::stop;
 use crate::value::Value;
 
@@ -28,9 +30,6 @@ const TEST: Returns = Returns::Always(DataType::Boolean);
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const LIST_OF_FIRST: Returns =
     Returns::Computed(|types, _| DataType::new_list(types.first().cloned().unwrap_or(DataType::Null), true));
-
-/// Between checks for a stop.
-const SORTED_AT_ONCE: usize = 1 << 16;
 
 pub(super) fn all() -> Vec<Function> {
     let positions = Returns::Always(DataType::new_list(DataType::Int32, true));
@@ -206,20 +205,12 @@ fn trim(arguments: &Arguments) -> Result<ArrayRef> {
 fn sort(arguments: &Arguments) -> Result<ArrayRef> {
     let lists = &arguments.values[0];
     let order = order(elements(lists), elements(lists))?;
-    let order = |left: &usize, right: &usize| order(*left, *right).then(left.cmp(right));
+    let mut indices = Vec::new();
     assemble(arguments, &[elements(lists)], |row, picked| {
-        let (all, mut runs) = (span(lists, row), Vec::new());
-        for first in all.clone().step_by(SORTED_AT_ONCE) {
-            stop::check()?;
-            runs.push((first..all.end).take(SORTED_AT_ONCE).sorted_unstable_by(order));
-        }
-        for index in runs.into_iter().kmerge_by(|left, right| order(left, right).is_lt()) {
-            picked.push((0, index));
-            if picked.len() % SORTED_AT_ONCE == 0 {
-                stop::check()?;
-            }
-        }
-        Ok(true)
+        indices.extend(span(lists, row));
+        stop::sort_by(&mut indices, |&left, &right| order(left, right));
+        picked.extend(indices.drain(..).map(|index| (0, index)));
+        stop::check().map(|()| true)
     })
 }
 
@@ -260,26 +251,52 @@ fn substitute(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
-/// The positions of the elements that equal the second argument.
-fn search(arguments: &Arguments) -> Result<impl Fn(usize) -> Vec<i32>> {
+/// Calls `visit` with the row and the position of each element that equals the second argument, in their order.
+fn search(arguments: &Arguments, mut visit: impl FnMut(usize, i32)) -> Result<()> {
     let (lists, wanted) = (&arguments.values[0], &arguments.values[1]);
-    let order = order(elements(lists), &wanted.array)?;
-    Ok(move |row| {
-        let found = span(lists, row).zip(1..).filter(|(index, _)| order(*index, wanted.index(row)).is_eq());
-        found.map(|(_, position)| position).collect()
-    })
+    if lists.constant || !wanted.constant || wanted.data_type().is_nested() {
+        let order = order(elements(lists), &wanted.array)?;
+        for row in 0..arguments.rows {
+            let found =
+                span(lists, row).zip(1..).filter(|(index, _)| order(*index, wanted.index(row)).is_eq());
+            found.for_each(|(_, position)| visit(row, position));
+        }
+        return Ok(());
+    }
+    let all = Value::column(elements(lists).clone());
+    let equal = kernels::binary(IsNotDistinctFrom, &all, wanted, &DataType::Boolean, &Room::new(0))?;
+    let offsets = lists.array.as_list::<i32>().value_offsets();
+    let mut row = 0;
+    for index in equal.rows_that_are(true, all.array.len())?.set_indices() {
+        while offsets[row + 1] as usize <= index {
+            row += 1;
+        }
+        if !arguments.is_null(row) {
+            visit(row, index as i32 - offsets[row] + 1);
+        }
+    }
+    Ok(())
 }
 
 fn position(arguments: &Arguments) -> Result<ArrayRef> {
-    let (search, start) = (search(arguments)?, arguments.read::<Int64Type>(2));
-    arguments
-        .collect::<_, Int32Array>(|row| Ok(search(row).into_iter().find(|&at| i64::from(at) >= start(row))))
+    let start = arguments.read::<Int64Type>(2);
+    let mut firsts = vec![0; arguments.rows];
+    search(arguments, |row, position| {
+        if firsts[row] == 0 && i64::from(position) >= start(row) {
+            firsts[row] = position;
+        }
+    })?;
+    let is_found = flags_of(&firsts, |position| position > 0);
+    Ok(Arc::new(Int32Array::new(firsts.into(), Some(is_found.into()))))
 }
 
 fn all_positions(arguments: &Arguments) -> Result<ArrayRef> {
-    let search = search(arguments)?;
+    let mut found = Vec::new();
+    search(arguments, |row, position| found.push((row as u32, position)))?;
+    let mut found = found.into_iter().peekable();
     let add = |row, positions: &mut Vec<i32>| {
-        positions.extend(search(row));
+        let own = found.peeking_take_while(|&(owner, _)| owner as usize == row);
+        positions.extend(own.map(|(_, position)| position));
         Ok(true)
     };
     arguments.map_lists(add, |positions| Ok(Arc::new(Int32Array::from(positions))))
@@ -330,8 +347,9 @@ fn to_string(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn cardinality(arguments: &Arguments) -> Result<ArrayRef> {
-    let count = |row| span(&arguments.values[0], row).len().try_into();
-    arguments.map::<Int32Type>(|row| count(row).map_err(|_| out_of_range(&DataType::Int32)))
+    let lists = &arguments.values[0];
+    let array = lists.array.as_list::<i32>();
+    arguments.map::<Int32Type>(|row| Ok(array.value_length(lists.index(row))))
 }
 
 /// The length of each dimension. An empty array has no dimensions.

@@ -5,7 +5,6 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Field, FieldRef};
-use crossdock_plan::Expression;
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use datafusion_common::config::ConfigOptions;
@@ -34,13 +33,12 @@ fn field(data_type: DataType) -> FieldRef {
 }
 
 impl Call {
-    pub fn new(name: &str, call: &Expression) -> Result<Self> {
+    pub fn new(name: &str, types: &[DataType], result: &DataType) -> Result<Self> {
         let unknown = || ErrorKind::UndefinedFunction.with(format!("function {name} does not exist"));
         let function = functions().scalar.get(name).ok_or_else(unknown)?;
-        let types: Vec<_> = call.operands.iter().map(|operand| operand.data_type.clone()).collect();
-        let resolved = function.resolve(&types).ok_or_else(unknown)?;
+        let resolved = function.resolve(types).ok_or_else(unknown)?;
         let mut parameters: Vec<_> = resolved.parameters.into_iter().map(field).collect();
-        let mut result = field(call.data_type.clone());
+        let mut result = field(result.clone());
         // The library may want other types than the engine's canonical ones, such as `Utf8`.
         if let Kernel::Library(library) = &resolved.overload.kernel {
             parameters = fields_with_udf(&parameters, library.as_ref())?;

@@ -92,7 +92,9 @@ pub(super) fn map_elements(
 ) -> Result<ArrayRef> {
     let Some(lists) = values.as_list_opt::<i32>() else { return apply(values) };
     let (field, offsets, values, nulls) = lists.clone().into_parts();
-    Ok(Arc::new(ListArray::try_new(field, offsets, map_elements(&values, apply)?, nulls)?))
+    let values = map_elements(&values, apply)?;
+    let field = Arc::unwrap_or_clone(field).with_data_type(values.data_type().clone());
+    Ok(Arc::new(ListArray::try_new(Arc::new(field), offsets, values, nulls)?))
 }
 
 /// Fits values to a column's modifier. Times are rounded and trailing spaces cut off. Any other misfit is an error.

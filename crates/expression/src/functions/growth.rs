@@ -86,7 +86,13 @@ pub(super) fn result_bytes(
         // Each character is first kept with whether it was escaped.
         ("like_escape", _) => all_arguments() * ELEMENT_BYTES,
         ("json.pretty", [value]) => total(&|row| json::pretty_bytes(string(value, row)) as i128),
-        ("json.elements" | "json.keys" | "json.values", _) => all_arguments() * ELEMENT_BYTES,
+        ("json.elements" | "json.keys" | "json.values", [value, ..]) => {
+            let parts = |row| 1 + memchr::memchr_iter(b',', string(value, row).as_bytes()).count() as i128;
+            all_arguments() + 2 * ELEMENT_BYTES * total(&parts)
+        }
+        (super::JSONB_MEMBERS_OF_TEXT, [text, ..]) => {
+            cast_bytes(&text.array, &Extension::Jsonb.data_type()) as i128
+        }
         ("translate" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => all_arguments() * 2,
         (
             "concat"

@@ -20,6 +20,7 @@ mod greed;
 mod growth;
 mod internal;
 mod json;
+mod json_members;
 mod matching;
 mod math;
 mod number_format;
@@ -47,6 +48,7 @@ pub use draws::seed_draws;
 pub use fractions::{NEAR_FRACTION, RANK_MARGIN};
 pub(crate) use growth::measured_bytes;
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
+pub(crate) use json_members::{JSON_MEMBERS, JSON_MEMBERS_OF_TEXT, JSONB_MEMBERS_OF_TEXT, members_type};
 pub(crate) use pattern::Pattern;
 pub use series::{SERIES_PART, SERIES_PART_VALUES};
 pub(crate) use strings::in_case;
@@ -74,6 +76,7 @@ pub fn functions() -> &'static Functions {
             fractions::all,
             internal::all,
             json::all,
+            json_members::all,
             matching::all,
             math::all,
             series::all,

@@ -6,11 +6,12 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListArray, MapArray, 
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::nullif;
 use arrow::datatypes::{DataType, Field};
-use crossdock_plan::{Extension, map_of, map_parts, unnamed_member_name};
+use crossdock_plan::{Extension, innermost, map_of, map_parts, unnamed_member_name};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::arguments::Arguments;
+use super::conversions::map_elements;
 use super::signature::Parameter::{Any, List, Map, Rest, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::{cast, check_map_keys, wrapped};
@@ -20,7 +21,7 @@ pub(super) fn all() -> Vec<Function> {
     vec![
         builtin("struct", [overload(&[Any, Rest], Returns::Computed(row_type), make)]),
         builtin("get_field", [overload(&[Any, Text], Returns::Computed(field_type), field)]),
-        // The binder gives this call its type. It takes stored text or bytes for a value of that type, unchecked.
+        // The binder gives this call its type. It takes stored text or bytes, or an array of them, for that type, unchecked.
         builtin("extension", [overload(&[Any], Returns::SameAs(0), extension)]),
         // The binder gives this call its type too. It is a cast that fails where another would round.
         builtin("map", [overload(&[List, List], Returns::Computed(map_type), make_map)]),
@@ -72,14 +73,17 @@ fn field(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn extension(arguments: &Arguments) -> Result<ArrayRef> {
-    let stored = arguments.values[0].clone().into_array(arguments.rows)?;
-    let extension =
-        Extension::of(&arguments.result).filter(|extension| extension.storage() == *stored.data_type());
-    match extension.ok_or_else(|| ErrorKind::UndefinedFunction.with("function extension does not exist"))? {
-        // It is stored without its padding.
-        Extension::Char(_) => cast(&stored, &arguments.result),
-        extension => wrapped(stored, extension),
-    }
+    map_elements(&arguments.first()?, &|stored| {
+        let target = innermost(&arguments.result);
+        let extension = Extension::of(target).filter(|extension| extension.storage() == *stored.data_type());
+        match extension
+            .ok_or_else(|| ErrorKind::UndefinedFunction.with("function extension does not exist"))?
+        {
+            // It is stored without its padding.
+            Extension::Char(_) => cast(stored, target),
+            extension => wrapped(stored.clone(), extension),
+        }
+    })
 }
 
 fn map_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {

@@ -3,20 +3,23 @@
 //! A value is a slice of text that is known to be valid. A table's column is trusted to be so, but another
 //! program may have written it, so nothing here panics on any text.
 
+mod canonical;
 mod conversion;
+mod scanner;
 
 use std::borrow::Cow;
 
 pub use conversion::to_json;
 use crossdock_keys::jsonb_key;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result};
 
+pub(crate) use self::canonical::{most_canonical_bytes, write_canonical};
+use self::scanner::plain_text_end;
+pub(crate) use self::scanner::visit_if_ordinary;
 use crate::stop;
 
 /// Arrays and objects inside each other, which are walked by recursion.
 const MAX_DEPTH: usize = 200;
-/// `jsonb` writes a number out in full, so a short text could otherwise ask for any amount of memory.
-const MAX_EXPONENT: u32 = 400;
 
 /// In the order in which `jsonb` sorts them.
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
@@ -47,7 +50,7 @@ impl Kind {
 }
 
 pub fn is_valid(text: &str) -> bool {
-    serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok()
+    visit_if_ordinary(text, |_, _| {}) || serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok()
 }
 
 /// The length of the value with which `text` begins.
@@ -67,16 +70,22 @@ fn value_length(text: &[u8]) -> usize {
     text.len()
 }
 
+#[inline(always)]
 fn string_length(text: &[u8]) -> usize {
-    let mut index = 1;
-    while let Some(found) = text.get(index..).and_then(|rest| memchr::memchr2(b'"', b'\\', rest)) {
-        index += found + 1;
-        if text[index - 1] == b'"' {
-            return index;
+    let mut index = plain_text_end(text, 1);
+    while let Some(&byte) = text.get(index) {
+        if byte == b'"' {
+            return index + 1;
         }
-        index += 1;
+        index = plain_text_end(text, index + 1 + usize::from(byte == b'\\'));
     }
     text.len()
+}
+
+/// Whether a string in its quotes may have an escape.
+#[inline(always)]
+fn has_escape(string: &str) -> bool {
+    plain_text_end(string.as_bytes(), 1) + 1 < string.len()
 }
 
 /// What lies between the commas and colons of a value of this `kind`. A value of another kind has nothing.
@@ -123,14 +132,19 @@ pub fn as_text(value: &str) -> Option<Cow<'_, str>> {
     let value = value.trim_ascii();
     match Kind::of(value) {
         Kind::Null => None,
-        Kind::String if value.contains('\\') => serde_json::from_str(value).ok().map(Cow::Owned),
+        Kind::String if has_escape(value) => serde_json::from_str(value).ok().map(Cow::Owned),
         Kind::String => value.get(1..value.len() - 1).map(Cow::Borrowed),
         _ => Some(value.into()),
     }
 }
 
 pub fn write_string(text: &str, out: &mut String) {
-    out.push_str(&serde_json::Value::from(text).to_string());
+    if plain_text_end(text.as_bytes(), 0) < text.len() {
+        return out.push_str(&serde_json::Value::from(text).to_string());
+    }
+    out.push('"');
+    out.push_str(text);
+    out.push('"');
 }
 
 /// Writes each of `items`, with `separator` between them and `brackets` around them.
@@ -158,59 +172,10 @@ fn deeper(depth: usize) -> Result<usize> {
     }
 }
 
-/// About the most that [`write_canonical`] makes of any text. What looks like an exponent in a string counts too.
-pub(crate) fn most_canonical_bytes(text: &str) -> usize {
-    let zeros = |place: usize| {
-        let digits = text[place + 1..].trim_start_matches(['+', '-']);
-        let (digits, rest) = digits.split_at(digits.bytes().take_while(u8::is_ascii_digit).count());
-        let ends_number = rest.trim_ascii_start().bytes().next().is_none_or(|next| b",]}".contains(&next));
-        digits
-            .parse::<u32>()
-            .ok()
-            .filter(|_| ends_number)
-            .map_or(0, |exponent| exponent.min(MAX_EXPONENT) as usize)
-    };
-    // Each comma and colon gains a space.
-    text.len() * 3 / 2 + memchr::memchr2_iter(b'e', b'E', text.as_bytes()).map(zeros).sum::<usize>()
-}
-
-/// Writes a value as `jsonb` holds it.
-pub(crate) fn write_canonical(value: &str, depth: usize, out: &mut String) -> Result<()> {
-    let value = value.trim_ascii();
-    match Kind::of(value) {
-        Kind::Array => {
-            let depth = deeper(depth)?;
-            write_all(elements(value), ["[", ", ", "]"], out, |element, out| {
-                write_canonical(element, depth, out)
-            })?;
-        }
-        Kind::Object => {
-            let depth = deeper(depth)?;
-            let mut parts = parts(value, Kind::Object);
-            let mut members = Vec::new();
-            while let (Some(key), Some(member)) = (parts.next(), parts.next()) {
-                members.push((checked_text(key)?, member));
-            }
-            // The sort is stable, so the last of equal keys is the one that stays.
-            members.reverse();
-            members.sort_by(|(left, _), (right, _)| (left.len(), left).cmp(&(right.len(), right)));
-            members.dedup_by(|(left, _), (right, _)| left == right);
-            write_all(members, ["{", ", ", "}"], out, |(key, member), out| {
-                write_string(&key, out);
-                out.push_str(": ");
-                write_canonical(member, depth, out)
-            })?;
-        }
-        Kind::String if value.contains('\\') => write_string(&checked_text(value)?, out),
-        Kind::Number => Number::of(value)?.write(out),
-        _ => out.push_str(value),
-    }
-    Ok(())
-}
-
 /// `json` may hold an escape that stands for no text, such as half a surrogate pair. Such a value cannot be taken apart.
 pub(crate) fn check_escapes(value: &str) -> Result<()> {
-    let mut rest = if value.contains("\\u") { value } else { "" };
+    let mut rest =
+        if memchr::memchr(b'\\', value.as_bytes()).is_some() && value.contains("\\u") { value } else { "" };
     while let Some(start) = rest.find('"') {
         let (string, after) = rest[start..].split_at(string_length(&rest.as_bytes()[start..]));
         checked_text(string)?;
@@ -222,48 +187,6 @@ pub(crate) fn check_escapes(value: &str) -> Result<()> {
 fn checked_text(string: &str) -> Result<Cow<'_, str>> {
     let text = as_text(string).filter(|text| !text.contains('\0'));
     text.ok_or_else(|| ErrorKind::InvalidText.with("unsupported Unicode escape sequence"))
-}
-
-/// The value `0.digits` times ten to the power of `point`.
-struct Number {
-    is_negative: bool,
-    /// With no zeros at the start, but with those that were written at the end.
-    digits: String,
-    point: i64,
-}
-
-impl Number {
-    fn of(text: &str) -> Result<Self> {
-        let too_large =
-            || -> Error { ErrorKind::OutOfRange.with(format!("the JSON number {text:.50} is out of range")) };
-        let (mantissa, exponent) =
-            text.trim_ascii().split_once(['e', 'E']).unwrap_or((text.trim_ascii(), "0"));
-        let exponent =
-            exponent.parse::<i32>().ok().filter(|exponent| exponent.unsigned_abs() <= MAX_EXPONENT);
-        let unsigned = mantissa.trim_start_matches('-');
-        let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
-        let digits: String = whole
-            .chars()
-            .chain(fraction.chars())
-            .filter(char::is_ascii_digit)
-            .skip_while(|&digit| digit == '0')
-            .collect();
-        let point = digits.len() as i64 - fraction.len() as i64 + i64::from(exponent.ok_or_else(too_large)?);
-        Ok(Self { is_negative: unsigned.len() < mantissa.len() && !digits.is_empty(), digits, point })
-    }
-
-    fn write(&self, out: &mut String) {
-        let zeros = |count: i64| std::iter::repeat_n('0', count.max(0) as usize);
-        let (whole, fraction) = self.digits.split_at(self.point.clamp(0, self.digits.len() as i64) as usize);
-        out.extend(self.is_negative.then_some('-'));
-        out.push_str(whole);
-        out.extend(zeros(if whole.is_empty() { 1 } else { self.point - whole.len() as i64 }));
-        if self.point < self.digits.len() as i64 {
-            out.push('.');
-            out.extend(zeros(-self.point));
-            out.push_str(fraction);
-        }
-    }
 }
 
 /// `@>`. At the top, an array also contains each of its own scalars.

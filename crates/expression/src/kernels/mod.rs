@@ -25,6 +25,9 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crate::cast::cast;
 use crate::value::{Pair, Value};
 
+/// What an evaluation may allocate for growing values without reserving it.
+pub(crate) const UNRESERVED_BYTES: usize = 8 << 20;
+
 /// How much may still be allocated, in one evaluation, for results that outgrow their operands.
 pub(crate) struct Room {
     limit_bytes: usize,
@@ -34,6 +37,15 @@ pub(crate) struct Room {
 impl Room {
     pub fn new(limit_bytes: usize) -> Self {
         Self { limit_bytes, used_bytes: Cell::new(0) }
+    }
+
+    pub fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    /// Room for the values that one kernel frees before it returns.
+    pub fn for_scratch(&self) -> Self {
+        Self::new(self.limit_bytes.max(UNRESERVED_BYTES))
     }
 
     /// Call this before allocating.

@@ -48,6 +48,7 @@ pub fn step_cannot_fail(value: &Expression) -> bool {
         ExpressionKind::Binary(operator) => matches!(operator, And | Or) || negated(*operator).is_some(),
         ExpressionKind::Cast { .. } => cast_cannot_fail(&value.operands[0].data_type, &value.data_type),
         ExpressionKind::Call { function, .. } => INFALLIBLE_FUNCTIONS.contains(&function.as_str()),
+        ExpressionKind::OverElements(_) => false,
     }
 }
 

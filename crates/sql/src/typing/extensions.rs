@@ -6,7 +6,7 @@ use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, 
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::calls::{scalar_call, undefined};
-use super::{TEXT, convert, is_compound, is_untyped, list_of, operators, settled, strings};
+use super::{TEXT, arrays, convert, is_compound, is_untyped, list_of, operators, settled, strings};
 use crate::tree::scalar;
 
 /// Takes text or bytes that are known to be in the right form for a value of the type.
@@ -59,8 +59,24 @@ fn texts(value: &Expression) -> Result<Expression> {
 fn part(value: Expression, step: Expression, flavour: Extension, as_text: bool) -> Result<Expression> {
     let function =
         if flavour == Jsonb && step.data_type.is_integer() { "json.element_or_scalar" } else { "json.get" };
-    let found = scalar_call(function, vec![value, step])?;
+    let found = match keys_of_path(&step) {
+        Some(keys) => {
+            keys.into_iter().try_fold(value, |object, key| scalar_call(function, vec![object, key]))?
+        }
+        None => scalar_call(function, vec![value, step])?,
+    };
     if as_text { scalar_call("json.text", vec![found]) } else { Ok(wrap(found, flavour)) }
+}
+
+/// The steps of a short constant path, if none could be an index. Such keys are all looked for in one pass.
+fn keys_of_path(path: &Expression) -> Option<Vec<Expression>> {
+    const MAX_KEYS: usize = 8;
+    let is_key = |step: &Expression| {
+        let text = step.as_literal().and_then(|literal| literal.try_as_str()?);
+        text.is_some_and(|text| text.trim_ascii_start().parse::<i64>().is_err())
+    };
+    let steps = arrays::constant_elements(path).ok()??;
+    ((1..=MAX_KEYS).contains(&steps.len()) && steps.iter().all(is_key)).then_some(steps)
 }
 
 /// `None` unless the operator is one of JSON's.
@@ -173,7 +189,7 @@ pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expre
     let as_text = action.ends_with("_text");
     let parts = |function| -> Result<Expression> {
         let parts = scalar_call(function, vec![value()?, scalar::boolean(as_text)])?;
-        Ok(if as_text { parts } else { scalar::cast(parts, &list_of(flavour.data_type())) })
+        Ok(if as_text { parts } else { scalar::call("extension", vec![parts], list_of(flavour.data_type())) })
     };
     Ok(Some(match action.trim_end_matches("_text") {
         "array_elements" => vec![parts("json.elements")?],

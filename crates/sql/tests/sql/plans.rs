@@ -269,3 +269,20 @@ fn a_probe_for_column_names_reads_no_table() {
         assert_eq!(plan(sql).scans().count(), 0);
     }
 }
+
+#[test]
+fn a_subquery_over_a_rows_own_array_is_no_join() {
+    let words = "unnest(string_to_array(name, ' ')) w";
+    for value in [
+        format!("(SELECT max(w) FROM {words} WHERE length(w) > store)"),
+        format!("ARRAY(SELECT DISTINCT upper(w) FROM {words} ORDER BY 1 LIMIT 3)"),
+        format!("(SELECT w FROM {words} ORDER BY w LIMIT 1)"),
+        format!("EXISTS (SELECT FROM {words} WHERE w LIKE 'a%')"),
+        "name < ALL (string_to_array(name, ' '))".to_owned(),
+    ] {
+        let query = plan(&format!("SELECT {value} FROM sales"));
+        assert!(joins(&query).is_empty() && aggregations(&query).is_empty(), "{}", query.root);
+    }
+    let shared = plan("SELECT (SELECT count(*) FROM unnest(ARRAY[1, 2]) n WHERE n = store) FROM sales");
+    assert_eq!(joins(&shared).len(), 1);
+}
