@@ -159,7 +159,9 @@ fn functions_agree_on_every_encoding() {
     let mut signatures: Vec<_> =
         (1..=3).flat_map(|count| vec![TYPES; count].into_iter().multi_cartesian_product()).collect();
     let stable = functions().scalar.iter().filter(|(_, function)| !function.is_volatile);
-    for (seed, (name, function)) in (0..).zip(stable.sorted_by_key(|(name, _)| *name)) {
+    for (seed, (name, function)) in
+        (0..).zip(stable.sorted_by_key(|(name, _)| *name).flat_map(|function| [function; 3]))
+    {
         let mut fuzzer = Fuzzer::new(seed, 24);
         // The binder, and not the registry, checks a parameter that takes any type. The logic tests cover those.
         let takes_anything = |types: &Vec<DataType>| {
