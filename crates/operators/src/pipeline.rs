@@ -102,7 +102,7 @@ impl Pipeline {
                 expand::open(below.open(input)?, projections, schema, resources)
             }
             Relation::Unnest { input, lists, series, ordinal } => {
-                unnest::open(below.open_flat(input)?, lists, series, *ordinal, schema).map(from_flat)
+                unnest::open(below.open_flat(input)?, lists, series, *ordinal, schema)
             }
             Relation::Join(plan) => join::open(plan, filters, false, self),
             Relation::Aggregate(plan) => {

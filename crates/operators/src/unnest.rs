@@ -3,13 +3,15 @@
 //! A series arrives as its first part. Each later part is made only when the one before has been used up, so a
 //! series need not fit in memory, and a limit can end it.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, Int64Array, ListArray, RecordBatch, UInt32Array, new_null_array,
 };
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use arrow::error::ArrowError;
+use crossdock_batch::{Batch, BatchStream, Column, Entries};
 use crossdock_expression::{Evaluator, SERIES_PART, SERIES_PART_VALUES, take};
 use crossdock_plan::{BATCH_ROWS, Batches, Expression, ExpressionKind, SeriesColumns, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
@@ -23,7 +25,7 @@ pub(crate) fn open(
     series: &[SeriesColumns],
     ordinal: Option<usize>,
     schema: SchemaRef,
-) -> Result<Batches> {
+) -> Result<BatchStream> {
     let (lists, series) = (lists.to_vec(), series.to_vec());
     // The cursor of a batch, and above it perhaps that of the next part of one of its rows.
     let mut cursors: Vec<Cursor> = Vec::new();
@@ -35,11 +37,15 @@ pub(crate) fn open(
                 Cursor::new(batch, &lists, &series, 0)?
             }
         };
-        let (positions, unfinished_row) = cursor.advance();
-        let mut columns = cursor.columns_at(&positions)?;
+        let (runs, unfinished_row) = cursor.advance();
+        let count = runs.iter().map(|run| run.elements.len()).sum();
+        let mut columns = cursor.columns_at(&runs, count)?;
         if let Some(ordinal) = ordinal {
-            let places = positions.iter().map(|&(_, element)| (cursor.earlier + element + 1) as i64);
-            columns[ordinal] = Arc::new(Int64Array::from_iter_values(places));
+            let places = runs
+                .iter()
+                .flat_map(|run| run.elements.clone())
+                .map(|element| (cursor.earlier + element + 1) as i64);
+            columns[ordinal] = Column::Flat(Arc::new(Int64Array::from(places.collect::<Vec<_>>())));
         }
         let next_part = match unfinished_row {
             Some(row) => Some(Cursor::new(
@@ -54,7 +60,7 @@ pub(crate) fn open(
             cursors.push(cursor);
         }
         cursors.extend(next_part);
-        batch_of(&schema, columns, positions.len()).map(Some)
+        Ok(Some(Batch::new(&schema, columns, count)))
     }))
 }
 
@@ -69,6 +75,12 @@ struct Cursor {
     earlier: usize,
     row: usize,
     element: usize,
+}
+
+/// Some elements of one row. There is at least one.
+struct Run {
+    row: usize,
+    elements: Range<usize>,
 }
 
 #[derive(Clone)]
@@ -90,14 +102,18 @@ impl Lists {
     }
 
     /// The elements of whole rows usually lie together, and are not copied then.
-    fn elements_at(&self, positions: &[(usize, usize)]) -> Result<ArrayRef, ArrowError> {
-        let indices = positions.iter().map(|&(row, element)| self.index(row, element));
-        match indices.clone().next() {
-            Some(Some(first)) if indices.clone().zip(first..).all(|(index, next)| index == Some(next)) => {
-                Ok(self.array.values().slice(first as usize, positions.len()))
-            }
-            _ => take(self.array.values(), &indices.collect::<UInt32Array>()),
+    fn elements_at(&self, runs: &[Run], count: usize) -> Result<ArrayRef, ArrowError> {
+        let first = runs.first().and_then(|run| self.index(run.row, run.elements.start));
+        let end_if_next = |next: u32, run: &Run| {
+            let last = self.index(run.row, run.elements.end - 1)?;
+            (last + 1 == next + run.elements.len() as u32).then_some(last + 1)
+        };
+        if let Some(first) = first.filter(|&first| runs.iter().try_fold(first, end_if_next).is_some()) {
+            return Ok(self.array.values().slice(first as usize, count));
         }
+        let indices =
+            runs.iter().flat_map(|run| run.elements.clone().map(|element| self.index(run.row, element)));
+        take(self.array.values(), &indices.collect::<UInt32Array>())
     }
 }
 
@@ -117,9 +133,11 @@ impl Cursor {
 
     /// The rows and elements of the next batch, which is short if it repeats wide values. If its last row is
     /// to be continued by another part, that row is returned too.
-    fn advance(&mut self) -> (Vec<(usize, usize)>, Option<usize>) {
-        let (mut positions, mut bytes) = (Vec::with_capacity(self.batch.num_rows()), 0);
-        while self.row < self.batch.num_rows() && positions.len() < BATCH_ROWS && bytes < BATCH_BYTES {
+    fn advance(&mut self) -> (Vec<Run>, Option<usize>) {
+        let mut runs = Vec::new();
+        let mut count = 0;
+        let mut bytes = 0;
+        while self.row < self.batch.num_rows() && count < BATCH_ROWS && bytes < BATCH_BYTES {
             let row = self.row;
             let goes_on = self.series.iter().any(|series| self.next_start(series, row).is_some());
             let longest = match goes_on {
@@ -127,18 +145,21 @@ impl Cursor {
                 false => self.lists.iter().flatten().map(|lists| lists.length(row)).max().unwrap_or(0),
             };
             let row_bytes = if longest > 1 { self.repeated_bytes[row] } else { 0 };
-            let mut end = longest.min(self.element + BATCH_ROWS - positions.len());
+            let mut end = longest.min(self.element + BATCH_ROWS - count);
             if (end - self.element) * row_bytes > BATCH_BYTES - bytes {
                 end = self.element + (BATCH_BYTES - bytes).div_ceil(row_bytes);
             }
-            positions.extend((self.element..end).map(|element| (row, element)));
+            if end > self.element {
+                runs.push(Run { row, elements: self.element..end });
+            }
+            count += end - self.element;
             bytes += (end - self.element) * row_bytes;
             (self.row, self.element) = if end == longest { (row + 1, 0) } else { (row, end) };
             if goes_on && end == longest {
-                return (positions, Some(row));
+                return (runs, Some(row));
             }
         }
-        (positions, None)
+        (runs, None)
     }
 
     fn next_start(&self, series: &SeriesColumns, row: usize) -> Option<ArrayRef> {
@@ -172,12 +193,24 @@ impl Cursor {
         batch_of(self.batch.schema_ref(), columns, 1)
     }
 
-    fn columns_at(&self, positions: &[(usize, usize)]) -> Result<Vec<ArrayRef>> {
-        let rows: UInt32Array = positions.iter().map(|&(row, _)| row as u32).collect();
-        let column = |(column, lists): (&ArrayRef, &Option<Lists>)| match lists {
-            Some(lists) => lists.elements_at(positions),
-            None => take(column, &rows),
+    /// A repeated string or struct is dictionary-encoded, so that what is computed from it is computed once for its row.
+    fn columns_at(&self, runs: &[Run], count: usize) -> Result<Vec<Column>> {
+        let first = runs.first().map_or(0, |run| run.row);
+        let spanned = runs.last().map_or(0, |run| run.row + 1 - first);
+        let mut owners = Vec::with_capacity(count);
+        runs.iter()
+            .for_each(|run| owners.extend(std::iter::repeat_n((run.row - first) as u32, run.elements.len())));
+        let column = |(column, lists): (&ArrayRef, &Option<Lists>)| {
+            if let Some(lists) = lists {
+                return Ok(lists.elements_at(runs, count)?.into());
+            }
+            let values = Column::Flat(column.slice(first, spanned));
+            let may_be_encoded = matches!(column.data_type(), DataType::Utf8View | DataType::Struct(_));
+            match may_be_encoded && count > 2 * spanned {
+                true => Ok(Column::dictionary(Entries::new(values), owners.clone().into(), None)),
+                false => values.take(&owners),
+            }
         };
-        Ok(self.batch.columns().iter().zip(&self.lists).map(column).collect::<Result<_, _>>()?)
+        self.batch.columns().iter().zip(&self.lists).map(column).collect()
     }
 }

@@ -170,6 +170,12 @@ impl ExactSum {
         Ok(grown)
     }
 
+    /// The sum as an integer and a power of two, if it is finite and has nothing on the heap.
+    pub fn narrow(&self) -> Option<(i256, i32)> {
+        let (integer, exponent) = self.shortest_term();
+        (self.special == 0 && self.rest.is_none()).then(|| (i256::from_i128(integer), exponent))
+    }
+
     /// `None` if a term was not finite.
     pub fn exact(&self) -> Option<Exact> {
         let exponent = self.terms().map(|(_, exponent)| exponent).min().unwrap_or(0);
@@ -198,20 +204,8 @@ pub(super) fn narrow_variance(
     count: i64,
     sample: bool,
 ) -> Option<f64> {
-    if [values, squares].iter().any(|sum| sum.special != 0 || sum.rest.is_some()) {
-        return None;
-    }
     let divisor = u128::from(u64::try_from(count.checked_mul(count - i64::from(sample))?).ok()?);
-    let (sum, sum_exponent) = values.shortest_term();
-    let exponent = squares.exponent.min(2 * sum_exponent);
-    let aligned = |integer: i256, own_exponent: i32| {
-        let shift = u8::try_from(own_exponent - exponent).ok()?;
-        (u32::from(shift) < integer.leading_zeros()).then(|| integer << shift)
-    };
-    let scaled_squares =
-        aligned(i256::from_i128(squares.value).wrapping_mul(count.into()), squares.exponent)?;
-    let sum = i256::from_i128(sum);
-    let dividend = scaled_squares.checked_sub(aligned(sum.wrapping_mul(sum), 2 * sum_exponent)?)?;
+    let (dividend, exponent) = narrow_centred(squares, values, values, count)?;
     if dividend <= i256::ZERO {
         return (dividend == i256::ZERO).then_some(0.0);
     }
@@ -223,6 +217,66 @@ pub(super) fn narrow_variance(
     let is_inexact = dropped != 0 || !first.is_multiple_of(divisor);
     let quotient = (first / divisor) | u128::from(is_inexact);
     Some(times_power_of_two(quotient as f64, exponent + 128 - zeros as i32))
+}
+
+/// `count * products - left * right`, as an integer and a power of two. `None` if the sums are too wide for that.
+pub(super) fn narrow_centred(
+    products: &ExactSum,
+    left: &ExactSum,
+    right: &ExactSum,
+    count: i64,
+) -> Option<(i256, i32)> {
+    let [products, left, right] = [products.narrow()?, left.narrow()?, right.narrow()?];
+    let exponent = products.1.min(left.1 + right.1);
+    let aligned = |integer: i256, own_exponent: i32| {
+        let shift = u8::try_from(own_exponent - exponent).ok()?;
+        (u32::from(shift) < integer.wrapping_abs().leading_zeros()).then(|| integer << shift)
+    };
+    let scaled_products = aligned(products.0.wrapping_mul(count.into()), products.1)?;
+    Some((scaled_products.checked_sub(aligned(left.0.wrapping_mul(right.0), left.1 + right.1)?)?, exponent))
+}
+
+/// About the first 128 bits of a number that is not zero.
+#[derive(Clone, Copy)]
+pub(super) struct Leading {
+    /// 1 or -1.
+    pub sign: f64,
+    bits: u128,
+    exponent: i32,
+}
+
+impl Leading {
+    pub fn of((integer, exponent): (i256, i32)) -> Option<Self> {
+        let magnitude = integer.checked_abs()?;
+        let zeros = u8::try_from(magnitude.leading_zeros()).ok()?;
+        let sign = if integer.is_negative() { -1.0 } else { 1.0 };
+        Some(Self {
+            sign,
+            bits: (magnitude << zeros).to_parts().1 as u128,
+            exponent: exponent + 128 - i32::from(zeros),
+        })
+    }
+
+    /// The double nearest to the quotient of the whole numbers, unless the bits that are missing could change it.
+    /// Each side may be one product.
+    pub fn over(self, divisor: Self) -> Option<f64> {
+        // The divisor keeps 63 bits or more, so a quotient of up to 66 is off by less than this.
+        const ERROR: u128 = 32;
+        let quotient = self.bits / (divisor.bits >> 64);
+        let rounded = (quotient + ERROR) as f64;
+        let result = times_power_of_two(rounded, self.exponent - divisor.exponent - 64);
+        (rounded == (quotient - ERROR) as f64 && result.is_normal())
+            .then_some(result * self.sign * divisor.sign)
+    }
+}
+
+impl Mul for Leading {
+    type Output = Self;
+
+    fn mul(self, other: Self) -> Self {
+        let (_, bits) = self.bits.carrying_mul(other.bits, 0);
+        Self { sign: self.sign * other.sign, bits, exponent: self.exponent + other.exponent + 128 }
+    }
 }
 
 impl Digits {

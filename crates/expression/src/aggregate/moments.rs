@@ -9,13 +9,13 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder, BooleanArray, Float64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter;
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::datatypes::{DataType, Float64Type, i256};
 use crossdock_protocol::Result;
 use num_bigint::Sign;
 
 use super::bulk_sum::{add_products, add_values};
 use super::count::Count;
-use super::exact_sum::{Exact, ExactSum, narrow_variance};
+use super::exact_sum::{Exact, ExactSum, Leading, narrow_centred, narrow_variance};
 use super::few_groups::only_group;
 use super::numeric_sum::{self, exact_statistic};
 use super::words::{Words, prefetch_states};
@@ -47,8 +47,23 @@ enum Paired {
     Products,
 }
 
-/// What is summed: an argument, or the product of two. Each statistic needs the first few.
+/// What is summed: an argument, or the product of two. [`Statistic::terms`] says which are needed.
 const TERMS: [(usize, Option<usize>); 5] = [(0, None), (0, Some(0)), (1, None), (1, Some(1)), (0, Some(1))];
+
+impl Statistic {
+    /// The places in [`TERMS`] of the sums that this is computed from.
+    fn terms(self) -> &'static [usize] {
+        match self {
+            Self::Sum | Self::Average | Self::Paired(Paired::AverageY) => &[0],
+            Self::Variance { .. } | Self::Paired(Paired::SquaresY) => &[0, 1],
+            Self::Paired(Paired::AverageX) => &[2],
+            Self::Paired(Paired::SquaresX) => &[2, 3],
+            Self::Paired(Paired::Covariance { .. } | Paired::Products) => &[0, 2, 4],
+            Self::Paired(Paired::Slope | Paired::Intercept) => &[0, 2, 3, 4],
+            Self::Paired(Paired::Correlation | Paired::Determination) => &[0, 1, 2, 3, 4],
+        }
+    }
+}
 
 /// Fewer rows than this are added one by one.
 const BULK_ROWS: usize = 256;
@@ -90,19 +105,15 @@ pub(super) fn statistic(function: &str, argument: &DataType) -> Option<Box<dyn F
 struct Moments {
     statistic: Statistic,
     count: Count,
-    /// For each of the first few [`TERMS`], each group's sum.
+    /// For each of the statistic's terms, each group's sum.
     sums: Vec<Vec<ExactSum>>,
     heap_bytes: usize,
 }
 
 impl Moments {
     fn new(statistic: Statistic) -> Self {
-        let (arguments, terms) = match statistic {
-            Statistic::Sum | Statistic::Average => (1, 1),
-            Statistic::Variance { .. } => (1, 2),
-            Statistic::Paired(_) => (2, 5),
-        };
-        let sums = (0..terms).map(|_| Vec::new()).collect();
+        let arguments = if matches!(statistic, Statistic::Paired(_)) { 2 } else { 1 };
+        let sums = statistic.terms().iter().map(|_| Vec::new()).collect();
         Self { statistic, count: Count { arguments }, sums, heap_bytes: 0 }
     }
 
@@ -117,7 +128,9 @@ impl Moments {
             |input: &ArrayRef| wanted.as_ref().map_or(Ok(input.clone()), |wanted| filter(input, wanted));
         let inputs = inputs.iter().map(only_wanted).collect::<Result<Vec<_>, _>>()?;
         let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];
-        for (sums, (left, right)) in self.sums.iter_mut().zip(TERMS) {
+        for (sums, (left, right)) in
+            self.sums.iter_mut().zip(self.statistic.terms().iter().map(|&term| TERMS[term]))
+        {
             self.heap_bytes += match right {
                 None => add_values(&mut sums[group], values(left)),
                 Some(right) => add_products(&mut sums[group], values(left), values(right)),
@@ -149,13 +162,42 @@ impl Moments {
                 Some(if root { variance.sqrt() } else { variance })
             }
             Statistic::Paired(statistic) => {
-                paired(statistic, count, std::array::from_fn(|term| &self.sums[term][group]))
+                let unneeded = ExactSum::default();
+                let mut sums = [&unneeded; TERMS.len()];
+                for (&term, groups) in self.statistic.terms().iter().zip(&self.sums) {
+                    sums[term] = &groups[group];
+                }
+                narrow_paired(statistic, count, sums).or_else(|| paired(statistic, count, sums))
             }
         };
         // An average lies among the values, so it is infinite only if one of them is.
         let is_average = matches!(self.statistic, Statistic::Paired(Paired::AverageX | Paired::AverageY));
         let has_overflowed = result.is_some_and(f64::is_infinite) && !is_average;
         if has_overflowed { Err(out_of_range(&DataType::Float64)) } else { Ok(result) }
+    }
+}
+
+/// What [`paired`] gives, without allocating. `None` for wide sums, for zeros, and for a result too near a tie.
+fn narrow_paired(statistic: Paired, count: i64, [y, yy, x, xx, xy]: [&ExactSum; 5]) -> Option<f64> {
+    let centred = |products, left, right| Leading::of(narrow_centred(products, left, right, count)?);
+    let whole = |number: i128| Leading::of((i256::from_i128(number), 0));
+    let n = i128::from(count);
+    match statistic {
+        Paired::Covariance { sample } => centred(xy, x, y)?.over(whole(n * (n - i128::from(sample)))?),
+        Paired::AverageX => Leading::of(x.narrow()?)?.over(whole(n)?),
+        Paired::AverageY => Leading::of(y.narrow()?)?.over(whole(n)?),
+        Paired::SquaresX => centred(xx, x, x)?.over(whole(n)?),
+        Paired::SquaresY => centred(yy, y, y)?.over(whole(n)?),
+        Paired::Products => centred(xy, x, y)?.over(whole(n)?),
+        Paired::Slope => centred(xy, x, y)?.over(centred(xx, x, x)?),
+        // Its difference can cancel any number of leading bits.
+        Paired::Intercept => None,
+        Paired::Determination | Paired::Correlation => {
+            let products = centred(xy, x, y)?;
+            let determination = (products * products).over(centred(xx, x, x)? * centred(yy, y, y)?)?;
+            let is_squared = matches!(statistic, Paired::Determination);
+            Some(if is_squared { determination } else { determination.sqrt() * products.sign })
+        }
     }
 }
 
@@ -223,7 +265,9 @@ impl Function for Moments {
         }
         let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];
         let mut grown = 0;
-        for (sums, (left, right)) in self.sums.iter_mut().zip(TERMS) {
+        for (sums, (left, right)) in
+            self.sums.iter_mut().zip(self.statistic.terms().iter().map(|&term| TERMS[term]))
+        {
             let (sums, left) = (sums.as_mut_slice(), values(left));
             prefetch_states(sums, groups);
             match right.map(values) {
@@ -275,5 +319,47 @@ impl Function for Moments {
 
     fn memory_bytes(&self) -> usize {
         self.sums.iter().map(capacity_bytes).sum::<usize>() + self.heap_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+    use super::Paired::*;
+    use super::*;
+
+    #[test]
+    fn a_narrow_statistic_is_the_one_that_big_integers_give() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let statistics = [
+            Covariance { sample: true },
+            Correlation,
+            Slope,
+            Determination,
+            AverageX,
+            AverageY,
+            SquaresX,
+            SquaresY,
+            Products,
+        ];
+        let mut answered = 0;
+        for _ in 0..30_000 {
+            let count = random.random_range(2..9);
+            let unit = [1.0, 0.01, 1e-170].choose(random).unwrap() * 2_f64.powi(random.random_range(-60..60));
+            let limit = *[2, 3000].choose(random).unwrap();
+            let mut sums: [ExactSum; 5] = Default::default();
+            for _ in 0..count {
+                let pair = [(); 2].map(|()| f64::from(random.random_range(-limit..limit)) * unit);
+                for (sum, (left, right)) in sums.iter_mut().zip(TERMS) {
+                    sum.add_product(pair[left], right.map_or(1.0, |right| pair[right]));
+                }
+            }
+            let statistic = *statistics.choose(random).unwrap();
+            let Some(narrow) = narrow_paired(statistic, count, sums.each_ref()) else { continue };
+            assert_eq!(Some(narrow), paired(statistic, count, sums.each_ref()));
+            answered += 1;
+        }
+        assert!(answered > 15_000, "{answered}");
     }
 }

@@ -106,7 +106,12 @@ impl Totals {
         {
             return self.add(group as usize, Some(sum), || sum.into());
         }
-        for_each_row(groups, wanted, |row, group| self.add(group, small(row), || general(row)));
+        for_each_row(
+            groups,
+            wanted,
+            #[inline(always)]
+            |row, group| self.add(group, small(row), || general(row)),
+        );
     }
 
     fn states(&self, groups: Range<usize>) -> ArrayRef {
@@ -137,7 +142,23 @@ fn small_sum(
 }
 
 impl NumericSum {
+    /// A variance or its root, if it is not zero and every step fits 128 bits.
+    fn small_variance(&self, group: usize, rows: i64) -> Option<Small> {
+        let Statistic::Variance { sample, root } = self.statistic else { return None };
+        let total =
+            |power: usize| Some(&self.totals[power].groups[group]).filter(|total| total.set_aside.is_none());
+        let whole = |units: i64| Small { units: units.into(), scale: 0 };
+        let sum = total(0)?.small();
+        let deviations =
+            total(1)?.small().times(whole(rows))?.minus(sum.times(sum)?).filter(|sum| sum.units != 0)?;
+        let variance = deviations.quotient(whole(rows).times(whole(rows - i64::from(sample)))?)?;
+        if root { variance.root(variance.scale) } else { Some(variance) }
+    }
+
     fn result(&self, group: usize, rows: i64) -> Result<Option<Number>> {
+        if let Some(variance) = self.small_variance(group, rows) {
+            return Ok(Some(variance.into()));
+        }
         let sum = self.totals[0].groups[group].number();
         let count = Number::whole(rows);
         let result = match self.statistic {

@@ -10,6 +10,7 @@ use arrow::datatypes::DataType;
 use crossdock_plan::{Extension, is_number, type_name, with_strings_as};
 use crossdock_protocol::{ErrorKind, Result};
 use uuid::Uuid;
+use uuid::fmt::Hyphenated;
 
 use super::{OnFailure, convert};
 use crate::json::{self, Kind};
@@ -149,8 +150,12 @@ pub(crate) fn with_padding(array: &ArrayRef) -> Result<ArrayRef> {
 
 /// As in PostgreSQL, there may be braces around it, and a hyphen after any four digits.
 fn parse_uuid(text: &str) -> Option<[u8; 16]> {
+    if text.len() == Hyphenated::LENGTH
+        && let Ok(usual) = Uuid::try_parse(text)
+    {
+        return Some(usual.into_bytes());
+    }
     let text = text.strip_prefix('{').and_then(|inner| inner.strip_suffix('}')).unwrap_or(text);
     let is_grouped = text.split('-').all(|group| !group.is_empty() && group.len().is_multiple_of(4));
-    let mut bytes = [0; 16];
-    hex::decode_to_slice(text.replace('-', ""), &mut bytes).ok().filter(|()| is_grouped).map(|()| bytes)
+    Some(Uuid::try_parse(&text.replace('-', "")).ok().filter(|_| is_grouped)?.into_bytes())
 }

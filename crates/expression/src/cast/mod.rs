@@ -37,6 +37,7 @@ pub(crate) use numeric::nearest_double;
 pub use numeric::parse_numeric;
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use text::shown;
+pub(crate) use text::{write_hex, write_padded};
 pub(crate) use zone::{Zone, offset_text};
 pub use zone::{zone_abbreviation, zone_label, zone_spelling};
 

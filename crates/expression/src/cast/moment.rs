@@ -229,10 +229,49 @@ pub(super) enum Reading {
 
 /// Microseconds since 1970.
 pub(super) fn parse_timestamp(text: &str, reading: Reading) -> Result<i64, Failure> {
+    if let Some((midnight, time)) = iso_timestamp(text.as_bytes()) {
+        return Ok(match reading {
+            Reading::Date => midnight,
+            Reading::Time => time,
+            Reading::Local => midnight + time,
+            Reading::Instant(zone) => zone.instant(midnight + time),
+        });
+    }
     match usual_timestamp(text, reading, false) {
         Err(Malformed | OutOfRange) if let Some(outcome) = unusual_timestamp(text, reading) => outcome,
         outcome => outcome,
     }
+}
+
+/// The midnight and the time of `2024-01-31`, or of `2024-01-31 23:59:59` with up to six more digits. Nearly all text
+/// in tables has this form, whose fields are in fixed places.
+#[inline]
+fn iso_timestamp(text: &[u8]) -> Option<(i64, i64)> {
+    let number = |digits: &[u8]| {
+        let add = |sum: u32, digit: &u8| digit.is_ascii_digit().then(|| sum * 10 + u32::from(digit - b'0'));
+        digits.iter().try_fold(0, add)
+    };
+    let (day @ [_, _, _, _, b'-', _, _, b'-', _, _], rest) = text.split_first_chunk()? else { return None };
+    let year = number(&day[..4]).filter(|&year| year > 0)?;
+    let date = NaiveDate::from_ymd_opt(year as i32, number(&day[5..7])?, number(&day[8..])?)?;
+    let midnight = i64::from(date.to_epoch_days()) * DAY_MICROSECONDS;
+    if rest.is_empty() {
+        return Some((midnight, 0));
+    }
+    let (clock @ [b' ' | b'T', _, _, b':', _, _, b':', _, _], rest) = rest.split_first_chunk()? else {
+        return None;
+    };
+    let [hours @ ..24, minutes @ ..60, seconds @ ..60] =
+        [number(&clock[1..3])?, number(&clock[4..6])?, number(&clock[7..])?]
+    else {
+        return None;
+    };
+    let fraction = match rest {
+        [] => 0,
+        [b'.', digits @ ..] if digits.len() <= 6 => number(digits)? * 10_u32.pow(6 - digits.len() as u32),
+        _ => return None,
+    };
+    Some((midnight, i64::from((hours * 60 + minutes) * 60 + seconds) * SECOND + i64::from(fraction)))
 }
 
 /// `None` if the text is in none of the rarer spellings.
@@ -425,12 +464,46 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
             }
             span.add(amount, if is_days { "days" } else { unit })?;
         }
-        if !is_iso && !span.units.iter().all_unique() {
+        if !is_iso && span.units.iter().tuple_combinations().any(|(one, other)| one == other) {
             return Err(Malformed);
         }
         scanner.take(|byte| b" ,@".contains(&byte));
         if scanner.0.is_empty() {
             return span.finish(direction);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+    use super::*;
+
+    #[test]
+    fn fixed_places_are_read_as_the_general_code_reads_them() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let zone = Zone::named("Europe/Berlin").unwrap();
+        let samples = ["2024-03-31 02:30:00.123456", "2024-10-27T02:00:59.9999995", "0001-02-28 23:59:50"];
+        let mut answered = 0;
+        for _ in 0..100_000 {
+            let mut text = samples.choose(random).unwrap().as_bytes().to_vec();
+            text.truncate(*[10, 16, 19, 20, 21, 23, 26, 27].choose(random).unwrap());
+            let place = random.random_range(0..text.len());
+            text[place] = *b"01234567890123456789 -:.T".choose(random).unwrap();
+            if iso_timestamp(&text).is_none() {
+                continue;
+            }
+            answered += 1;
+            let text = str::from_utf8(&text).unwrap();
+            for reading in [Reading::Date, Reading::Time, Reading::Local, Reading::Instant(zone)] {
+                assert_eq!(
+                    parse_timestamp(text, reading).ok(),
+                    usual_timestamp(text, reading, false).ok(),
+                    "{text}"
+                );
+            }
+        }
+        assert!(answered > 20_000, "{answered}");
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, downcast_integer_array};
-use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, i256};
-use crossdock_plan::number::power_of_ten;
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int64Type, i256};
+use crossdock_plan::number::{Rounding, Small, power_of_ten};
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::parse::parse_decimal;
@@ -31,16 +31,28 @@ pub(super) fn convert(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
             let decimals = array.as_primitive::<Decimal128Type>();
             Arc::new(decimals.unary::<_, Float32Type>(|value| decimal_to_real(value, (*scale).into())))
         }
-        (Decimal128(..), _) => by_arrow(&rescale(array.as_primitive(), &Decimal128(38, 0))?)?,
+        (Decimal128(..), _) => {
+            let whole = rescale(array.as_primitive(), &Decimal128(38, 0))?;
+            if !target.is_signed_integer() {
+                return by_arrow(&whole);
+            }
+            // Arrow would divide each value by one, in 128 bits.
+            by_arrow(
+                &whole
+                    .as_primitive::<Decimal128Type>()
+                    .unary_opt::<_, Int64Type>(|value| value.try_into().ok()),
+            )?
+        }
         (Float32, Decimal128(..)) => {
             let (floats, shape) = (array.as_primitive::<Float32Type>(), Shape::of(target)?);
-            let decimals =
-                floats.unary_opt::<_, Decimal128Type>(|value| parse_decimal(&format!("{value:.5e}"), shape));
+            let decimals = floats
+                .unary_opt::<_, Decimal128Type>(|value| float_to_decimal(value.into(), f32::DIGITS, shape));
             Arc::new(decimals.with_data_type(target.clone()))
         }
         (Float64, Decimal128(..)) => {
             let (floats, shape) = (array.as_primitive::<Float64Type>(), Shape::of(target)?);
-            let decimals = floats.unary_opt::<_, Decimal128Type>(|value| float_to_decimal(value, shape));
+            let decimals =
+                floats.unary_opt::<_, Decimal128Type>(|value| float_to_decimal(value, f64::DIGITS, shape));
             Arc::new(decimals.with_data_type(target.clone()))
         }
         (Float64, Float32) => {
@@ -121,23 +133,73 @@ pub(super) fn decimal_to_float(value: i128, scale: i32) -> f64 {
     }
 }
 
-/// Rounds to 15 digits first, as PostgreSQL does, so that a sum which fell just short of 1.005 becomes 1.01.
-fn float_to_decimal(value: f64, shape: Shape) -> Option<i128> {
-    let Some((digits, scale)) = fifteen_digits(value) else {
-        return parse_decimal(&format!("{value:.14e}"), shape);
-    };
-    scaled_quotient(digits.into(), shape.scale - scale, 1).filter(|&value| shape.holds(value))
+/// Rounds to the float's sure `digits` first, as PostgreSQL does, so that a sum which fell just short of 1.005 becomes 1.01.
+#[inline]
+fn float_to_decimal(value: f64, digits: u32, shape: Shape) -> Option<i128> {
+    // Far from a half, rounding twice gives the same as rounding once.
+    let scaled = value * EXACT_POWERS.get(shape.scale as usize).unwrap_or(&f64::NAN);
+    let nearest = scaled.round_ties_even();
+    if scaled.abs() < EXACT_POWERS[digits as usize - 3] && (scaled - nearest).abs() < 0.499 {
+        return Some((nearest as i64).into()).filter(|&units| shape.holds(units));
+    }
+    match leading_digits(value, digits)
+        .and_then(|number| number.rounded(shape.scale.into(), Rounding::Nearest))
+    {
+        Some(rounded) => Some(rounded.units).filter(|&units| shape.holds(units)),
+        None => parse_decimal(&in_scientific_form(value, digits), shape),
+    }
 }
 
-/// The leading digits, rounded, and how many of them follow the point. `None` where only text can tell.
-pub(super) fn fifteen_digits(value: f64) -> Option<(i64, i32)> {
+pub(super) fn in_scientific_form(value: f64, digits: u32) -> String {
+    format!("{value:.*e}", digits as usize - 1)
+}
+
+/// A float that is rounded to at most 15 significant `digits`. `None` where only text can tell.
+#[inline]
+pub(super) fn leading_digits(value: f64, digits: u32) -> Option<Small> {
     if value == 0.0 {
-        return Some((0, 0));
+        return Some(Small::default());
     }
-    let scale = EXACT_POWERS.partition_point(|power| value.abs() * power < 1e14);
-    let scaled = value * EXACT_POWERS.get(scale)?;
+    let least = EXACT_POWERS[digits as usize - 1];
+    let scale = EXACT_POWERS.iter().filter(|&power| value.abs() * power < least).count();
+    let power = *EXACT_POWERS.get(scale)?;
+    let scaled = value * power;
+    let mut nearest = scaled.round_ties_even();
     // A product below 2^50 is rounded to a multiple of an eighth or finer, so never past a half, only onto it.
-    let halves = (scaled * 2.0) as i64;
-    let is_tie = halves % 2 != 0 && halves as f64 == scaled * 2.0;
-    (scaled.abs() < 1e15 && !is_tie).then(|| ((halves + halves.signum()) / 2, scale as i32))
+    let lost = value.mul_add(power, -scaled);
+    if (scaled - nearest).abs() == 0.5 && lost != 0.0 {
+        nearest = scaled + 0.5_f64.copysign(lost);
+    }
+    (scaled.abs() < 10.0 * least).then(|| Small { units: (nearest as i64).into(), scale: scale as u32 })
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+    use super::*;
+
+    #[test]
+    fn a_float_becomes_the_decimal_that_its_text_does() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for _ in 0..300_000 {
+            let whole = (random.random::<i64>() >> random.random_range(8..64)) as f64;
+            let unit = [2_f64, 10.0].choose(random).unwrap().powi(random.random_range(0..20));
+            let half = (whole + 0.5) / unit;
+            let double =
+                *[whole / unit, half, half.next_down(), f64::NAN, f64::INFINITY].choose(random).unwrap();
+            let shape = Shape { precision: random.random_range(12..=38), scale: random.random_range(0..12) };
+            for (value, digits) in [(double, f64::DIGITS), (f64::from(double as f32), f32::DIGITS)] {
+                let expected = parse_decimal(&in_scientific_form(value, digits), shape);
+                assert_eq!(
+                    float_to_decimal(value, digits, shape),
+                    expected,
+                    "{value} to {} places",
+                    shape.scale
+                );
+            }
+            let text = format!("{double:.*}", random.random_range(0..8));
+            assert_eq!(parse_decimal(&text, shape), parse_decimal(&format!("{text}e0"), shape), "{text}");
+        }
+    }
 }

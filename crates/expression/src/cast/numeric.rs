@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
-use crossdock_plan::number::{Number, Numbers, Rounding, Small};
+use crossdock_plan::number::{Number, Numbers, NumbersBuilder, Rounding, Small};
 use crossdock_plan::{Exactness, Extension, Numeric, PLAIN_SCALE};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
-use super::number::{decimal_to_float, fifteen_digits};
+use super::number::{decimal_to_float, in_scientific_form, leading_digits};
 use super::{OnFailure, convert, parse, text, unfit, unwrapped, wrapped};
 use crate::kernels::decimal::Shape;
 use crate::kernels::numeric::{collect, map_values};
@@ -64,23 +65,21 @@ fn units_at(numbers: Numbers, row: usize, scale: i64) -> Option<i128> {
 
 pub(super) fn to_numeric(array: &ArrayRef, numeric: Numeric, on_failure: OnFailure) -> Result<ArrayRef> {
     let target = &numeric.data_type();
-    let each = |read: &dyn Fn(usize) -> Option<Number>| {
-        collect((0..array.len()).map(|row| Ok(array.is_valid(row).then(|| read(row)).flatten())), numeric)
-    };
     // As in PostgreSQL, a float stands for the digits that it is sure of.
     let converted = match array.data_type() {
         DataType::Decimal128(..) => map_values(array, target, Some, |number| number)?,
         DataType::Float32 => {
             let floats = array.as_primitive::<Float32Type>();
-            each(&|row| Number::parse(&format!("{:.5e}", floats.value(row))).map(Number::trimmed))?
+            of_floats(array, numeric, f32::DIGITS, |row| floats.value(row).into())
         }
         DataType::Float64 => {
             let doubles = array.as_primitive::<Float64Type>();
-            each(&|row| number_of_double(doubles.value(row)))?
+            of_floats(array, numeric, f64::DIGITS, |row| doubles.value(row))
         }
         DataType::Utf8View => {
             let texts = array.as_string_view();
-            let numbers = each(&|row| Number::parse(texts.value(row)))?;
+            let quick = |row| parse::parse_short_number(texts.value(row));
+            let numbers = read_each(array, numeric, quick, |row| Number::parse(texts.value(row)));
             return on_failure
                 .check(array, numbers, |row| parse::invalid(texts.value(row).trim_ascii(), target));
         }
@@ -89,13 +88,31 @@ pub(super) fn to_numeric(array: &ArrayRef, numeric: Numeric, on_failure: OnFailu
     on_failure.check(array, converted, |row| unfit(&array.slice(row, 1), &numeric.fixed_type()))
 }
 
-fn number_of_double(value: f64) -> Option<Number> {
-    match fifteen_digits(value) {
-        Some((digits, scale)) => {
-            Small { units: digits.into(), scale: scale as u32 }.trimmed().map(Number::from)
+fn of_floats(array: &ArrayRef, numeric: Numeric, digits: u32, value: impl Fn(usize) -> f64) -> ArrayRef {
+    let general = |row| Number::parse(&in_scientific_form(value(row), digits)).map(Number::trimmed);
+    read_each(array, numeric, |row| leading_digits(value(row), digits)?.trimmed(), general)
+}
+
+/// A row has what `quick` gives, or else what `general` does, or else a null.
+fn read_each(
+    array: &ArrayRef,
+    numeric: Numeric,
+    quick: impl Fn(usize) -> Option<Small>,
+    general: impl Fn(usize) -> Option<Number>,
+) -> ArrayRef {
+    let mut builder = NumbersBuilder::with_capacity(array.len());
+    let nulls = array.nulls();
+    let is_read = BooleanBuffer::collect_bool(array.len(), |row| {
+        let row = Some(row).filter(|&row| nulls.is_none_or(|nulls| nulls.is_valid(row)));
+        if let Some(small) = row.and_then(&quick) {
+            builder.push_small(small);
+            return true;
         }
-        None => Number::parse(&format!("{value:.14e}")).map(Number::trimmed),
-    }
+        let number = row.and_then(&general);
+        builder.push(number.as_ref().unwrap_or(&Number::default()));
+        number.is_some()
+    });
+    builder.finish(numeric, Some(NullBuffer::new(is_read)).filter(|nulls| nulls.null_count() > 0))
 }
 
 /// Finds the first of the `given` numbers that lost digits to become one of `decimals`, though it was exact.

@@ -8,6 +8,7 @@ use arrow::array::{
     TimestampMicrosecondArray,
 };
 use arrow::datatypes::DataType;
+use crossdock_plan::number::{Rounding, Small};
 use crossdock_plan::{is_decimal_or_numeric, is_number, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
@@ -128,7 +129,34 @@ fn parse_float<T: std::str::FromStr + Copy + Into<f64>>(text: &str) -> Option<T>
         .filter(|&value: &T| !(value.into().is_infinite() || value.into() == 0.0) || !has_digits())
 }
 
+/// A number of up to 18 digits, with no exponent and no spaces. `None` says nothing of other text.
+#[inline]
+pub(super) fn parse_short_number(text: &str) -> Option<Small> {
+    let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    if digits.len() > 18 || !digits.first()?.is_ascii_digit() {
+        return None;
+    }
+    let mut units = 0;
+    let mut scale = None;
+    for (index, &byte) in digits.iter().enumerate() {
+        match byte {
+            b'0'..=b'9' => units = units * 10 + i64::from(byte - b'0'),
+            b'.' if scale.is_none() => scale = Some(digits.len() - index - 1),
+            _ => return None,
+        }
+    }
+    Some(Small {
+        units: if text.starts_with('-') { -units } else { units }.into(),
+        scale: scale.unwrap_or(0) as u32,
+    })
+}
+
 pub(super) fn parse_decimal(text: &str, shape: Shape) -> Option<i128> {
+    if let Some(short) =
+        parse_short_number(text).and_then(|short| short.rounded(shape.scale.into(), Rounding::Nearest))
+    {
+        return Some(short.units).filter(|&units| shape.holds(units));
+    }
     let (number, exponent) = match text.split_once(['e', 'E']) {
         Some((number, exponent)) => (number, exponent.parse::<i16>().ok()?),
         None => (text, 0),
@@ -156,8 +184,10 @@ fn parse_bytes(text: &str) -> Option<Vec<u8>> {
 }
 
 pub(crate) fn parse_hex(digits: &str) -> Option<Vec<u8>> {
-    let runs = digits.split_ascii_whitespace().map(|pairs| hex::decode(pairs).ok());
-    runs.collect::<Option<Vec<_>>>().map(|runs| runs.concat())
+    let decode = |pairs: &str| hex_simd::decode_to_vec(pairs).ok();
+    let in_runs =
+        || digits.split_ascii_whitespace().map(decode).collect::<Option<Vec<_>>>().map(|runs| runs.concat());
+    decode(digits).or_else(in_runs)
 }
 
 /// A backslash comes before another, or before three octal digits.

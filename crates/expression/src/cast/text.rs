@@ -11,7 +11,6 @@ use arrow::datatypes::{
 };
 use crossdock_plan::Interval;
 use crossdock_protocol::Result;
-use itertools::Itertools;
 
 use super::{OnFailure, by_arrow, cast, check_escapes, with_padding, write_date, write_timestamp};
 use crate::stop;
@@ -22,6 +21,24 @@ pub fn shown(array: &ArrayRef) -> Result<StringViewArray> {
         Some(booleans) => booleans.iter().map(|value| Some(if value? { "t" } else { "f" })).collect(),
         None => cast(&with_padding(array)?, &DataType::Utf8View)?.as_string_view().clone(),
     })
+}
+
+/// Writes a number with zeros before its digits, so that it takes at least `width` characters with its sign.
+#[inline]
+pub(crate) fn write_padded(number: i64, width: usize, text: &mut String) {
+    if let (0..100, 2) = (number, width) {
+        text.push(char::from(b'0' + number as u8 / 10));
+        return text.push(char::from(b'0' + number as u8 % 10));
+    }
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(number.unsigned_abs());
+    text.extend((number < 0).then_some('-'));
+    (digits.len() + usize::from(number < 0)..width).for_each(|_| text.push('0'));
+    text.push_str(digits);
+}
+
+pub(crate) fn write_hex(bytes: &[u8], text: &mut String) {
+    hex_simd::encode_append(bytes, text, hex_simd::AsciiCase::Lower);
 }
 
 pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
@@ -68,17 +85,22 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
             write_interval(array.as_primitive::<IntervalMonthDayNanoType>().value(row).into(), text)
         }),
         DataType::BinaryView => {
-            each(array, |row, text| write!(text, "\\x{}", hex::encode(array.as_binary_view().value(row))))
+            let bytes = array.as_binary_view();
+            each(array, |row, text| text.write_str("\\x").map(|()| write_hex(bytes.value(row), text)))
         }
         DataType::List(_) => lists_to_text(array),
         // A row value, whose members have no names of their own.
         row if crossdock_plan::is_row(row) => {
             let fields = array.as_struct().columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
             each(array, |row, text| {
-                let fields = fields.iter().map(|field| {
-                    if field.is_valid(row) { quoted_field(field.value(row)) } else { String::new() }
-                });
-                write!(text, "({})", fields.format(","))
+                text.push('(');
+                for (position, field) in fields.iter().enumerate() {
+                    text.extend((position > 0).then_some(','));
+                    if field.is_valid(row) {
+                        write_field(field.value(row), text);
+                    }
+                }
+                text.write_char(')')
             })
         }
         // PostgreSQL has no maps, and its spelling of a record would lose the members' names.
@@ -132,6 +154,18 @@ fn each_in_ascii(array: &ArrayRef, write: impl Fn(usize, &mut Vec<u8>)) -> Resul
 
 /// The shortest text that reads back exactly, with an exponent if the number is far from one.
 fn write_float<T>(value: T, plain_digits: u32, bits: u32, text: &mut String) -> std::fmt::Result
+where
+    T: Into<f64> + LowerExp + FromStr + ryu::Float,
+{
+    if !(1e-4..10_u64.pow(plain_digits) as f64).contains(&value.into().abs()) {
+        return write_any_float(value, plain_digits, bits, text);
+    }
+    let mut buffer = ryu::Buffer::new();
+    let digits = buffer.format_finite(value);
+    text.write_str(digits.strip_suffix(".0").unwrap_or(digits))
+}
+
+fn write_any_float<T>(value: T, plain_digits: u32, bits: u32, text: &mut String) -> std::fmt::Result
 where
     T: Into<f64> + LowerExp + FromStr + Copy,
 {
@@ -188,9 +222,14 @@ fn is_halfway(scientific: &str, bits: u32) -> bool {
 
 fn write_time(microseconds: u64, text: &mut String) -> std::fmt::Result {
     let (seconds, fraction) = (microseconds / 1_000_000, microseconds % 1_000_000);
-    write!(text, "{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60)?;
+    write_padded((seconds / 3600) as i64, 2, text);
+    for part in [seconds / 60 % 60, seconds % 60] {
+        text.push(':');
+        write_padded(part as i64, 2, text);
+    }
     if fraction > 0 {
-        write!(text, ".{fraction:06}")?;
+        text.push('.');
+        write_padded(fraction as i64, 6, text);
         text.truncate(text.trim_end_matches('0').len());
     }
     Ok(())
@@ -226,11 +265,42 @@ fn write_element(element: &str, text: &mut String) {
     text.push('"');
 }
 
-fn quoted_field(field: &str) -> String {
-    match field.is_empty()
-        || field.contains(|letter: char| letter.is_ascii_whitespace() || "(),\"\\".contains(letter))
-    {
-        true => format!("\"{}\"", field.replace('\\', "\\\\").replace('"', "\"\"")),
-        false => field.to_owned(),
+fn write_field(field: &str, text: &mut String) {
+    let is_special =
+        |byte: u8| byte.is_ascii_whitespace() || matches!(byte, b'(' | b')' | b',' | b'"' | b'\\');
+    if !field.is_empty() && !field.bytes().any(is_special) {
+        return text.push_str(field);
+    }
+    text.push('"');
+    match memchr::memchr2(b'"', b'\\', field.as_bytes()) {
+        Some(_) => text.push_str(&field.replace('\\', "\\\\").replace('"', "\"\"")),
+        None => text.push_str(field),
+    }
+    text.push('"');
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    fn check<T: Into<f64> + LowerExp + FromStr + ryu::Float>(value: T, plain_digits: u32, bits: u32) {
+        let [mut quick, mut general] = [String::new(), String::new()];
+        write_float(value, plain_digits, bits, &mut quick).unwrap();
+        write_any_float(value, plain_digits, bits, &mut general).unwrap();
+        assert_eq!(quick, general);
+    }
+
+    #[test]
+    fn the_library_writes_floats_as_the_general_code_does() {
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..200_000 {
+            // Only a float with few bits can lie just between two texts.
+            let mantissa = random.random::<i64>() >> random.random_range(10..64);
+            let value = mantissa as f64 * 2_f64.powi(random.random_range(-60..10));
+            check(value, f64::DIGITS, f64::MANTISSA_DIGITS);
+            check(value as f32, f32::DIGITS, f32::MANTISSA_DIGITS);
+        }
     }
 }

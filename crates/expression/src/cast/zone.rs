@@ -1,8 +1,12 @@
 //! Time zones, by the names that PostgreSQL knows them by.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use arrow::datatypes::DataType;
 use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
 use chrono_tz::{TZ_VARIANTS, Tz};
+
+use crate::kernels::temporal::DAY_MICROSECONDS;
 
 /// The commonest, by their minutes east of Greenwich. None of them moves in summer.
 const ABBREVIATIONS: [(i64, &str); 23] = [
@@ -42,6 +46,19 @@ const REFUSED_ABBREVIATIONS: &str = "\
     yekst yekt";
 /// The library's tables of summer time end soon after this year.
 const MAX_TABULATED_YEAR: i32 = 2095;
+
+/// The offsets of days on which a place's clocks did not change. The library searches the place's rules for each value.
+/// An entry has its [`Clock`], place and day above the offset, so threads may replace each other's at any moment.
+static STEADY_DAYS: [AtomicU64; 1 << 16] = [const { AtomicU64::new(0) }; _];
+/// The bits of an entry that hold an offset, in seconds and with a sign.
+const OFFSET_BITS: u32 = 20;
+
+/// The clock that a time was read from. Neither is zero, which marks an empty entry.
+#[derive(Clone, Copy)]
+enum Clock {
+    Universal = 1,
+    Local = 2,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Zone {
@@ -108,23 +125,49 @@ impl Zone {
     /// What clocks here show at an instant. Both are in microseconds.
     #[inline]
     pub fn local(self, instant: i64) -> i64 {
-        instant.saturating_add(self.offset(instant, Self::offset_at) * 1_000_000)
+        instant.saturating_add(self.offset(instant, Clock::Universal) * 1_000_000)
     }
 
     /// The instant at which clocks here show a time.
     #[inline]
     pub fn instant(self, local: i64) -> i64 {
-        local.saturating_sub(self.offset(local, Self::offset_of_local_time) * 1_000_000)
+        local.saturating_sub(self.offset(local, Clock::Local) * 1_000_000)
     }
 
     #[inline]
-    fn offset(self, microseconds: i64, look_up: fn(Self, NaiveDateTime) -> i64) -> i64 {
-        match self {
-            _ if super::is_infinite_timestamp(microseconds) => 0,
-            Self::Fixed(seconds) => seconds,
-            Self::Place(_) => DateTime::from_timestamp_micros(microseconds)
-                .map_or(0, |moment| look_up(self, moment.naive_utc())),
+    fn offset(self, microseconds: i64, clock: Clock) -> i64 {
+        let place = match self {
+            _ if super::is_infinite_timestamp(microseconds) => return 0,
+            Self::Fixed(seconds) => return seconds,
+            Self::Place(place) => (place as u64) << 2 | clock as u64,
+        };
+        let day = microseconds.div_euclid(DAY_MICROSECONDS) as u32;
+        let key = place << 32 | u64::from(day);
+        let slot = &STEADY_DAYS[(day as usize + place as usize * 40_503) % STEADY_DAYS.len()];
+        let entry = slot.load(Ordering::Relaxed);
+        if entry >> OFFSET_BITS == key {
+            return (entry << (64 - OFFSET_BITS)) as i64 >> (64 - OFFSET_BITS);
         }
+        self.offset_to_remember(microseconds, clock, slot, key)
+    }
+
+    /// No place has changed its clocks and changed them back within a day.
+    #[cold]
+    fn offset_to_remember(self, microseconds: i64, clock: Clock, slot: &AtomicU64, key: u64) -> i64 {
+        let first = microseconds.saturating_sub(microseconds.rem_euclid(DAY_MICROSECONDS));
+        let offset = self.offset_by_rules(first, clock);
+        if offset != self.offset_by_rules(first.saturating_add(DAY_MICROSECONDS - 1), clock) {
+            return self.offset_by_rules(microseconds, clock);
+        }
+        slot.store(key << OFFSET_BITS | offset as u64 & ((1 << OFFSET_BITS) - 1), Ordering::Relaxed);
+        offset
+    }
+
+    fn offset_by_rules(self, microseconds: i64, clock: Clock) -> i64 {
+        DateTime::from_timestamp_micros(microseconds).map_or(0, |moment| match clock {
+            Clock::Universal => self.offset_at(moment.naive_utc()),
+            Clock::Local => self.offset_of_local_time(moment.naive_utc()),
+        })
     }
 
     /// Such as `CEST`.
@@ -207,6 +250,40 @@ fn tabulated(moment: NaiveDateTime) -> NaiveDateTime {
 pub(crate) fn offset_text(seconds: i64) -> String {
     let parts = [seconds.abs() / 3600, seconds.abs() / 60 % 60, seconds.abs() % 60];
     let shown = parts.iter().rposition(|&part| part != 0).unwrap_or(0);
-    let parts: Vec<_> = parts[..=shown].iter().map(|part| format!("{part:02}")).collect();
-    format!("{}{}", if seconds < 0 { '-' } else { '+' }, parts.join(":"))
+    let mut text = String::from(if seconds < 0 { "-" } else { "+" });
+    for (index, &part) in parts[..=shown].iter().enumerate() {
+        text.extend((index > 0).then_some(':'));
+        super::write_padded(part, 2, &mut text);
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn remembered_offsets_are_those_of_the_rules() {
+        // Apia skipped a day, Sao Paulo changed at midnight, and Cairo changed twice within three weeks.
+        let places = [
+            Tz::Europe__Berlin,
+            Tz::Pacific__Apia,
+            Tz::America__Sao_Paulo,
+            Tz::Africa__Cairo,
+            Tz::Australia__Lord_Howe,
+        ];
+        let moments = (-30_000 * DAY_MICROSECONDS..48_000 * DAY_MICROSECONDS)
+            .step_by(DAY_MICROSECONDS as usize / 97 * 20);
+        for moment in moments.chain([i64::MIN + 2, i64::MAX - 1, -1, 0]) {
+            for zone in places.map(Zone::Place) {
+                for clock in [Clock::Universal, Clock::Local] {
+                    assert_eq!(
+                        zone.offset(moment, clock),
+                        zone.offset_by_rules(moment, clock),
+                        "at {moment}"
+                    );
+                }
+            }
+        }
+    }
 }

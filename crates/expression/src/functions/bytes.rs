@@ -8,10 +8,10 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-use super::arguments::Arguments;
+use super::arguments::{Arguments, Compiled};
 use super::signature::Parameter::{Bytes, Text};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::{parse_escaped_bytes, parse_hex};
+use crate::cast::{parse_escaped_bytes, parse_hex, write_hex};
 
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const BYTES: Returns = Returns::Always(DataType::BinaryView);
@@ -37,9 +37,10 @@ fn unknown_format(name: &str) -> Error {
 
 fn encode(arguments: &Arguments) -> Result<ArrayRef> {
     let format = arguments.text(1);
+    let mut formats = Compiled::new();
     arguments.map_text(|row, text| {
-        match format(row).to_ascii_lowercase().as_str() {
-            "hex" => *text = hex::encode(bytes(arguments, row)),
+        match formats.get(format(row), |name| Ok(name.to_ascii_lowercase()))?.as_str() {
+            "hex" => write_hex(bytes(arguments, row), text),
             "base64" => bytes(arguments, row).chunks(BASE64_LINE_BYTES).for_each(|line| {
                 STANDARD.encode_string(line, text);
                 text.extend((line.len() == BASE64_LINE_BYTES).then_some('\n'));
@@ -57,8 +58,9 @@ fn encode(arguments: &Arguments) -> Result<ArrayRef> {
 
 fn decode(arguments: &Arguments) -> Result<ArrayRef> {
     let [text, format] = [0, 1].map(|index| arguments.text(index));
+    let mut formats = Compiled::new();
     arguments.collect::<_, BinaryViewArray>(|row| {
-        let decoded = match format(row).to_ascii_lowercase().as_str() {
+        let decoded = match formats.get(format(row), |name| Ok(name.to_ascii_lowercase()))?.as_str() {
             "hex" => parse_hex(text(row)),
             "base64" => STANDARD.decode(text(row).split_ascii_whitespace().collect::<String>()).ok(),
             "escape" => parse_escaped_bytes(text(row)),

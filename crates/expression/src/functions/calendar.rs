@@ -169,6 +169,7 @@ fn make_timestamp(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map::<TimestampMicrosecondType>(|row| Ok(zone.instant(midnight(date(row)?) + time(row)?)))
 }
 
+#[inline]
 fn interval(months: i128, days: i128, microseconds: i128) -> Result<IntervalMonthDayNano> {
     Interval::new(months, days, microseconds).and_then(Interval::packed).ok_or_else(overflow)
 }
@@ -179,7 +180,9 @@ fn make_interval(arguments: &Arguments) -> Result<ArrayRef> {
         arguments.read::<Float64Type>(6),
     );
     arguments.map::<IntervalMonthDayNanoType>(|row| {
-        let [years, months, weeks, days, hours, minutes] = parts.each_ref().map(|part| i128::from(part(row)));
+        let part = |index: usize| i128::from(parts[index](row));
+        let [years, months, weeks, days, hours, minutes] =
+            [part(0), part(1), part(2), part(3), part(4), part(5)];
         if seconds(row).is_nan() || seconds(row).abs() * 1e6 >= i64::MAX as f64 {
             return Err(overflow());
         }
@@ -273,19 +276,23 @@ fn other_kind(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
 fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
     let value = arguments.read::<TimestampMicrosecondType>(1);
     let mut zones = zones_in(arguments);
+    let is_to_local = arguments.result == TIMESTAMP;
     arguments.map::<TimestampMicrosecondType>(|row| {
         let zone = zones(row)?;
-        Ok(if arguments.result == TIMESTAMP { zone.local(value(row)) } else { zone.instant(value(row)) })
+        Ok(if is_to_local { zone.local(value(row)) } else { zone.instant(value(row)) })
     })
 }
 
 /// The zone that the first argument names in each row, by its text or as an interval.
 pub(super) fn zones_in(arguments: &Arguments) -> impl FnMut(usize) -> Result<Zone> {
     let mut zones = Compiled::new();
-    move |row| match arguments.values[0].data_type() {
+    let mut read = move |row| match arguments.values[0].data_type() {
         DataType::Utf8View => zones.get(arguments.text(0)(row), named_zone).map(|zone| *zone),
         _ => fixed_zone(arguments.read::<IntervalMonthDayNanoType>(0)(row)),
-    }
+    };
+    let constant = arguments.values[0].constant.then(|| read(0).ok()).flatten();
+    #[inline(always)]
+    move |row| constant.map_or_else(|| read(row), Ok)
 }
 
 fn fixed_zone(offset: IntervalMonthDayNano) -> Result<Zone> {

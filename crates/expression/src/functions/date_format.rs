@@ -16,7 +16,7 @@ use super::number_format;
 use super::signature::Parameter::{Exact, Float, Interval, Real, Text, Time, Timestamp};
 use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::cast;
-use crate::cast::{Zone, offset_text};
+use crate::cast::{Zone, offset_text, write_padded};
 use crate::kernels::temporal::{DAY_MICROSECONDS, INTERVAL};
 
 /// `(moment, template, abbreviation)`: `to_char`, in a zone whose abbreviation the moment's type does not tell.
@@ -180,49 +180,80 @@ struct Parts<'a> {
     abbreviation: Option<&'a str>,
 }
 
+/// Gives the number that a code stands for, or `None` if an interval has no such part.
+type Reader = fn(&Parts) -> Option<i64>;
+
+fn reader_of(code: &str) -> Reader {
+    match code {
+        "YYYY" | "Y,YYY" => |parts| Some(parts.year),
+        "YYY" => |parts| Some(parts.year % 1000),
+        "YY" => |parts| Some(parts.year % 100),
+        "Y" => |parts| Some(parts.year % 10),
+        "IYYY" => |parts| parts.iso_year(),
+        "IYY" => |parts| Some(parts.iso_year()? % 1000),
+        "IY" => |parts| Some(parts.iso_year()? % 100),
+        "I" => |parts| Some(parts.iso_year()? % 10),
+        "CC" => |parts| match parts.date {
+            Some(date) if date.year_ce().0 => Some((parts.year + 99) / 100),
+            Some(_) => Some(-((parts.year + 99) / 100)),
+            None => Some(parts.year / 100),
+        },
+        "J" => |parts| Some((parts.date?.num_days_from_ce() + JULIAN_OFFSET).into()),
+        "IDDD" => |parts| {
+            parts.date.map(|date| (date.iso_week().week0() * 7 + date.weekday().number_from_monday()).into())
+        },
+        "TZM" => |parts| parts.date.map(|_| parts.offset_seconds().abs() / 60 % 60),
+        "FF1" => |parts| parts.fraction(1),
+        "FF2" => |parts| parts.fraction(2),
+        "FF3" | "MS" => |parts| parts.fraction(3),
+        "FF4" => |parts| parts.fraction(4),
+        "FF5" => |parts| parts.fraction(5),
+        "FF6" | "US" => |parts| parts.fraction(6),
+        "Q" => |parts| Some(parts.date?.quarter().into()),
+        "MM" => |parts| Some(parts.month),
+        "DD" => |parts| Some(parts.day),
+        "W" => |parts| Some(parts.date?.day().div_ceil(7).into()),
+        "HH24" => |parts| Some(parts.seconds() / 3600),
+        "HH" | "HH12" => |parts| Some(parts.seconds() / 3600 % 12).filter(|&hours| hours != 0).or(Some(12)),
+        "MI" => |parts| Some(parts.seconds() / 60 % 60),
+        "SS" => |parts| Some(parts.seconds() % 60),
+        "SSSS" | "SSSSS" => |parts| Some(parts.seconds()),
+        "IW" => |parts| Some(parts.date?.iso_week().week().into()),
+        "WW" => |parts| Some(parts.date?.ordinal().div_ceil(7).into()),
+        "DDD" => |parts| Some(parts.date?.ordinal().into()),
+        "ID" => |parts| Some(parts.date?.weekday().number_from_monday().into()),
+        _ => |parts| Some(parts.date?.weekday().number_from_sunday().into()),
+    }
+}
+
+/// A template's tokens, each with its reader, so that no row looks a code up by its name.
+fn tokens_to_write(template: &str) -> Result<Vec<(Token<'_>, Reader)>> {
+    let with_reader = |token| match token {
+        Token::Code { code, .. } => (token, reader_of(code)),
+        _ => (token, reader_of("")),
+    };
+    Ok(tokens(template)?.into_iter().map(with_reader).collect())
+}
+
 impl Parts<'_> {
     fn offset_seconds(&self) -> i64 {
         self.zone.map_or(0, |(zone, instant)| (zone.local(instant) - instant) / 1_000_000)
     }
 
-    fn number(&self, code: &str) -> Option<i64> {
-        let seconds = self.microseconds / 1_000_000;
-        Some(match code {
-            "YYYY" | "Y,YYY" => self.year,
-            "YYY" | "YY" | "Y" => self.year % 10_i64.pow(code.len() as u32),
-            "IYY" | "IY" | "I" => self.number("IYYY")? % 10_i64.pow(code.len() as u32),
-            "CC" => match self.date {
-                Some(date) if date.year_ce().0 => (self.year + 99) / 100,
-                Some(_) => -((self.year + 99) / 100),
-                None => self.year / 100,
-            },
-            "J" => (self.date?.num_days_from_ce() + JULIAN_OFFSET).into(),
-            "IDDD" => (self.number("IW")? - 1) * 7 + self.number("ID")?,
-            "TZM" => self.date.map(|_| self.offset_seconds().abs() / 60 % 60)?,
-            _ if let Some(digits) = code.strip_prefix("FF") => {
-                self.microseconds % 1_000_000 / 10_i64.pow(6 - digits.parse::<u32>().ok()?)
-            }
-            "Q" => self.date?.quarter().into(),
-            "MM" => self.month,
-            "DD" => self.day,
-            "W" => self.date?.day().div_ceil(7).into(),
-            "HH24" => seconds / 3600,
-            "HH" | "HH12" => Some(seconds / 3600 % 12).filter(|&hours| hours != 0).unwrap_or(12),
-            "MI" => seconds / 60 % 60,
-            "SS" => seconds % 60,
-            "SSSS" | "SSSSS" => seconds,
-            "MS" => self.microseconds / 1000 % 1000,
-            "US" => self.microseconds % 1_000_000,
-            "IYYY" => match self.date?.iso_week().year() {
-                year @ 1.. => year.into(),
-                before_christ => (1 - before_christ).into(),
-            },
-            "IW" => self.date?.iso_week().week().into(),
-            "WW" => self.date?.ordinal().div_ceil(7).into(),
-            "DDD" => self.date?.ordinal().into(),
-            "ID" => self.date?.weekday().number_from_monday().into(),
-            _ => self.date?.weekday().number_from_sunday().into(),
+    fn seconds(&self) -> i64 {
+        self.microseconds / 1_000_000
+    }
+
+    fn iso_year(&self) -> Option<i64> {
+        Some(match self.date?.iso_week().year() {
+            year @ 1.. => year.into(),
+            before_christ => (1 - before_christ).into(),
         })
+    }
+
+    /// The first digits after the point in the seconds.
+    fn fraction(&self, digits: u32) -> Option<i64> {
+        Some(self.microseconds % 1_000_000 / 10_i64.pow(6 - digits))
     }
 
     fn word(&self, code: &str) -> Option<String> {
@@ -251,8 +282,8 @@ impl Parts<'_> {
         }))
     }
 
-    fn write(&self, tokens: &[Token], text: &mut String) -> Option<()> {
-        for token in tokens {
+    fn write(&self, tokens: &[(Token, Reader)], text: &mut String) -> Option<()> {
+        for (token, read) in tokens {
             match *token {
                 Token::Letter(letter) => text.push(letter),
                 Token::Exact => {}
@@ -269,8 +300,9 @@ impl Parts<'_> {
                     write!(text, "{:width$}", in_case_of(spelling, &self.word(code)?)).ok()?;
                 }
                 Token::Code { code, digits, padded, ordinal, .. } => {
-                    let number = self.number(code)?;
-                    let is_negative = self.number(if code.starts_with("HH") { "HH24" } else { code })? < 0;
+                    let number = read(self)?;
+                    let is_negative =
+                        if code.starts_with("HH") { self.seconds() <= -3600 } else { number < 0 };
                     // The zeros that begin a fraction are not padding.
                     let is_fraction = ["MS", "US"].contains(&code) || code.starts_with("FF");
                     let padded = padded || is_fraction || code == "TZM";
@@ -281,7 +313,7 @@ impl Parts<'_> {
                     };
                     match code {
                         "Y,YYY" => write!(text, "{},{:03}", number / 1000, number % 1000).ok()?,
-                        _ => write!(text, "{number:0width$}").ok()?,
+                        _ => write_padded(number, width, text),
                     }
                     text.extend(ordinal.map(|spelling| in_case_of(spelling, ordinal_suffix(number))));
                 }
@@ -313,7 +345,7 @@ fn format<'a>(arguments: &Arguments, parts: impl Fn(usize) -> Result<Parts<'a>>)
     let (template, mut templates) = (arguments.text(1), Compiled::new());
 
     arguments.map_text(|row, text| {
-        let written = parts(row)?.write(templates.get(template(row), tokens)?, text);
+        let written = parts(row)?.write(templates.get(template(row), tokens_to_write)?, text);
         written.ok_or_else(|| {
             ErrorKind::Unsupported
                 .with(format!("the format \"{}\" is not supported for an interval", template(row)))

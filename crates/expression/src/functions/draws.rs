@@ -43,7 +43,11 @@ fn fractions(arguments: &Arguments) -> Result<ArrayRef> {
 
 fn uuids(arguments: &Arguments) -> Result<ArrayRef> {
     GENERATOR.with_borrow_mut(|generator| {
-        let draw = |_| uuid::Builder::from_random_bytes(generator.random()).into_uuid().into_bytes();
+        let draw = |_| {
+            uuid::Builder::from_random_bytes(generator.random::<u128>().to_le_bytes())
+                .into_uuid()
+                .into_bytes()
+        };
         wrapped(Arc::new(BinaryViewArray::from_iter_values((0..arguments.rows).map(draw))), Extension::Uuid)
     })
 }

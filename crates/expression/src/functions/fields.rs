@@ -22,6 +22,9 @@ use crate::repeats::Repeats;
 use crate::value::Value;
 
 const SECOND: i64 = 1_000_000;
+const HOUR: i64 = 3600 * SECOND;
+/// A timestamp within this distance of 1970 has a date, so that need not be computed to check its range.
+const SURELY_IN_CALENDAR: u64 = 1 << 62;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Field {
@@ -83,7 +86,7 @@ impl Field {
             "month" | "mon" => Self::Month,
             "week" | "w" => Self::Week,
             "day" | "d" => Self::Day,
-            "hour" | "hr" | "h" => Self::Clock(3600 * SECOND),
+            "hour" | "hr" | "h" => Self::Clock(HOUR),
             "minute" | "min" | "m" => Self::Clock(60 * SECOND),
             "second" | "sec" | "s" => Self::Clock(SECOND),
             "millisecond" | "msec" | "ms" => Self::Clock(1000),
@@ -111,6 +114,7 @@ impl Field {
         }
     }
 
+    #[inline(always)]
     fn of_time(self, microseconds: i64) -> Option<i64> {
         match self {
             Self::Clock(..=SECOND) => Some(microseconds % (60 * SECOND)),
@@ -121,8 +125,15 @@ impl Field {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn of_timestamp(self, instant: i64, zone: Zone) -> Result<Option<i64>> {
+        if instant.unsigned_abs() < SURELY_IN_CALENDAR {
+            match self {
+                Self::Epoch => return Ok(Some(instant)),
+                Self::Clock(_) => return Ok(self.of_time(zone.local(instant).rem_euclid(DAY_MICROSECONDS))),
+                _ => {}
+            }
+        }
         let timestamp = zone.local(instant);
         let date = date_of(timestamp)?;
         // There is no year zero: the one before 1 is -1.
@@ -160,6 +171,15 @@ impl Field {
             _ => self.of_time(microseconds).map(i128::from),
         }
     }
+}
+
+/// The field that the first argument names in each row.
+fn fields_in(arguments: &Arguments) -> impl FnMut(usize) -> Result<Field> {
+    let name = arguments.text(0);
+    let constant = arguments.values[0].constant.then(|| Field::parse(name(0)).ok()).flatten();
+    let mut fields = Compiled::new();
+    #[inline(always)]
+    move |row| constant.map_or_else(|| fields.get(name(row), Field::parse).copied(), Ok)
 }
 
 fn unsupported(name: &str, source: &DataType) -> Error {
@@ -202,21 +222,21 @@ fn once_for_each_day(arguments: &Arguments, kernel: fn(&Arguments) -> Result<Arr
 }
 
 fn extract(arguments: &Arguments) -> Result<ArrayRef> {
-    once_for_each_day(arguments, extract_from_each)
-}
-
-fn extract_from_each(arguments: &Arguments) -> Result<ArrayRef> {
     match arguments.values[1].data_type() {
         DataType::Date32 => {
             let date = arguments.read::<Date32Type>(1);
-            extract_with(arguments, |field, row| match field {
-                _ if is_infinite_date(date(row)) => Err(infinite_moment()),
-                Field::Epoch => Ok(Some(i128::from(date(row)) * 86_400)),
-                Field::Clock(_) | Field::Zone(_) => Ok(None),
-                _ => Ok(field
-                    .of_timestamp(i64::from(date(row)).saturating_mul(DAY_MICROSECONDS), Zone::UTC)?
-                    .map(i128::from)),
-            })
+            extract_with(
+                arguments,
+                #[inline(always)]
+                |field, row| match field {
+                    _ if is_infinite_date(date(row)) => Err(infinite_moment()),
+                    Field::Epoch => Ok(Some(i128::from(date(row)) * 86_400)),
+                    Field::Clock(_) | Field::Zone(_) => Ok(None),
+                    _ => Ok(field
+                        .of_timestamp(i64::from(date(row)).saturating_mul(DAY_MICROSECONDS), Zone::UTC)?
+                        .map(i128::from)),
+                },
+            )
         }
         DataType::Time64(_) => {
             let time = arguments.read::<Time64MicrosecondType>(1);
@@ -230,10 +250,14 @@ fn extract_from_each(arguments: &Arguments) -> Result<ArrayRef> {
             let timestamp = arguments.read::<TimestampMicrosecondType>(1);
             let zone = Zone::of(arguments.values[1].data_type());
             let has_zone = matches!(arguments.values[1].data_type(), DataType::Timestamp(_, Some(_)));
-            extract_with(arguments, |field, row| match field {
-                Field::Zone(_) if !has_zone => Ok(None),
-                _ => Ok(field.of_timestamp(timestamp(row), zone)?.map(i128::from)),
-            })
+            extract_with(
+                arguments,
+                #[inline(always)]
+                |field, row| match field {
+                    Field::Zone(_) if !has_zone => Ok(None),
+                    _ => Ok(field.of_timestamp(timestamp(row), zone)?.map(i128::from)),
+                },
+            )
         }
     }
 }
@@ -252,14 +276,25 @@ fn extract_with(
     );
     let exact =
         Arguments { values: Vec::new(), rows: arguments.rows, nulls: arguments.nulls.clone(), result };
-    let values = exact.map::<Decimal128Type>(|row| {
-        let field = match constant {
-            Some(field) => field,
-            None => *fields.get(name(row), Field::parse)?,
+    // Each of the commonest fields gets a loop of its own, which neither branches on the field nor divides by a variable.
+    macro_rules! of_field {
+        ($field:expr) => {
+            exact
+                .map::<Decimal128Type>(|row| read($field, row)?.ok_or_else(|| unsupported(name(row), source)))
         };
-        let value = read(field, row)?.ok_or_else(|| unsupported(name(row), source))?;
-        Ok(if constant.is_some() { value } else { value * 10i128.pow((scale - field.scale(source)) as u32) })
-    })?;
+    }
+    let values = match constant {
+        Some(Field::Years(1)) => of_field!(Field::Years(1)),
+        Some(Field::Month) => of_field!(Field::Month),
+        Some(Field::Clock(HOUR)) => of_field!(Field::Clock(HOUR)),
+        Some(Field::Epoch) => of_field!(Field::Epoch),
+        Some(field) => of_field!(field),
+        None => exact.map::<Decimal128Type>(|row| {
+            let field = *fields.get(name(row), Field::parse)?;
+            let value = read(field, row)?.ok_or_else(|| unsupported(name(row), source))?;
+            Ok(value * 10i128.pow((scale - field.scale(source)) as u32))
+        }),
+    }?;
     cast(&values, &arguments.result)
 }
 
@@ -272,7 +307,7 @@ fn truncate_each_timestamp(arguments: &Arguments) -> Result<ArrayRef> {
     let [name, zone_name] = [0, 2].map(|index| arguments.text(index));
     let value = arguments.read::<TimestampMicrosecondType>(1);
     let own_zone = (arguments.values.len() == 2).then(|| Zone::of(&arguments.result));
-    let mut fields = Compiled::new();
+    let mut fields = fields_in(arguments);
     let mut zones = Compiled::new();
     let first_of = |year, month| NaiveDate::from_ymd_opt(year, month, 1).map(midnight).ok_or_else(overflow);
     arguments.map::<TimestampMicrosecondType>(|row| {
@@ -282,7 +317,7 @@ fn truncate_each_timestamp(arguments: &Arguments) -> Result<ArrayRef> {
         };
         let local = zone.local(value(row));
         let date = date_of(local)?;
-        Ok(zone.instant(match *fields.get(name(row), Field::parse)? {
+        Ok(zone.instant(match fields(row)? {
             // The offset stays as it was, so the hour that comes twice each autumn makes two results.
             Field::Clock(unit) => return Ok(value(row) - local.rem_euclid(unit)),
             Field::Day => midnight(date),
@@ -303,9 +338,9 @@ fn difference(arguments: &Arguments) -> Result<ArrayRef> {
     let name = arguments.text(0);
     let instants = [1, 2].map(|index| arguments.read::<TimestampMicrosecondType>(index));
     let zones = [1, 2].map(|index| Zone::of(arguments.values[index].data_type()));
-    let mut fields = Compiled::new();
+    let mut fields = fields_in(arguments);
     arguments.map::<Int64Type>(|row| {
-        let field = *fields.get(name(row), Field::parse)?;
+        let field = fields(row)?;
         let count = |side: usize| {
             let local = zones[side].local(instants[side](row));
             let date = date_of(local)?;

@@ -151,7 +151,10 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
         }
         ("array_to_string", [list, rest @ ..]) => {
             let between = |row| rest.iter().map(|text| length(text, row)).sum::<i128>();
-            total(&|row| length(list, row) * 3 + length(list, row) * between(row))
+            match rest.iter().all(|text| text.constant) {
+                true => variable_bytes(list, rows) as i128 * (3 + between(0)),
+                false => total(&|row| length(list, row) * (3 + between(row))),
+            }
         }
         // Any element may be replaced. A string is not copied then, but will be by whoever stores it.
         ("array_replace", [list, _, new]) if matches!(list.data_type(), DataType::List(_)) => {

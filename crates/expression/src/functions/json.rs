@@ -211,7 +211,11 @@ fn sort_key(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn as_json(arguments: &Arguments) -> Result<Vec<StringViewArray>> {
-    arguments.values.iter().map(|value| json::to_json(&value.clone().into_array(arguments.rows)?)).collect()
+    let convert = |value: &Value| {
+        let texts = value.map(|array| Ok(Arc::new(json::to_json(array)?)))?;
+        Ok(texts.into_array(arguments.rows)?.as_string_view().clone())
+    };
+    arguments.values.iter().map(convert).collect()
 }
 
 fn or_null(values: &StringViewArray, row: usize) -> &str {

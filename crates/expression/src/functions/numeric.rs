@@ -61,7 +61,10 @@ pub(super) fn factorial(arguments: &Arguments) -> Result<ArrayRef> {
         count => (1..=count)
             .try_fold(Number::whole(1), |product, next| product.times(&Number::whole(next)).bounded()),
     };
-    map_rows(arguments.rows, arguments.nulls.clone(), &arguments.result, |_| None, product)
+    // The factorial of 34 has over 128 bits.
+    let small: Vec<i128> = (0..34).map(|count| (1..=count).product()).collect();
+    let quick = |row| Some(Small { units: *small.get(count(row) as usize)?, scale: 0 });
+    map_rows(arguments.rows, arguments.nulls.clone(), &arguments.result, quick, product)
 }
 
 /// As a double, a value on the edge between two buckets could fall into either.

@@ -56,10 +56,7 @@ static TABLES: LazyLock<Tables> = LazyLock::new(|| {
 });
 
 pub(super) fn sqrt(value: Small) -> Option<Small> {
-    let scale = scale_for(2 * size(value)?.div_euclid(4) + 1, value.scale);
-    // The root gets one more digit, by which it is rounded.
-    let square = value.rounded(2 * (i64::from(scale) + 1), Rounding::Nearest)?;
-    Some(Small { units: (square.units.checked_isqrt()? + 5) / 10, scale })
+    value.root(scale_for(2 * size(value)?.div_euclid(4) + 1, value.scale))
 }
 
 pub(super) fn ln(value: Small) -> Option<Small> {

@@ -153,14 +153,29 @@ fn change_case<Letters: ExactSizeIterator<Item = char>>(
 ) -> Result<ArrayRef> {
     let text = arguments.text(0);
     arguments.map_text(|row, result| {
-        if text(row).is_ascii() {
-            result.push_str(text(row));
-            change_ascii(result);
-        } else {
-            result.extend(text(row).chars().map(|letter| in_case(letter, &change)));
-        }
+        write_in_case(text(row), &change_ascii, &change, result);
         Ok(true)
     })
+}
+
+/// Writes to an empty `result`. Runs of ASCII are copied whole, and changed together at the end.
+#[inline]
+pub(crate) fn write_in_case<Letters: ExactSizeIterator<Item = char>>(
+    mut text: &str,
+    change_ascii: impl Fn(&mut str),
+    change: impl Fn(char) -> Letters,
+    result: &mut String,
+) {
+    if !text.is_ascii() {
+        while let Some(start) = text.bytes().position(|byte| !byte.is_ascii()) {
+            result.push_str(&text[..start]);
+            let mut rest = text[start..].chars();
+            result.extend(rest.next().map(|letter| in_case(letter, &change)));
+            text = rest.as_str();
+        }
+    }
+    result.push_str(text);
+    change_ascii(result);
 }
 
 fn count_bytes(arguments: &Arguments, each: i32) -> Result<ArrayRef> {

@@ -55,6 +55,7 @@ pub fn to_json(array: &ArrayRef) -> Result<StringViewArray> {
                 })
             })
         }
+        exact if exact.is_integer() || exact.is_decimal() => texts(array),
         data_type => {
             let texts = texts(array)?;
             each(array, |row, out| {

@@ -262,25 +262,35 @@ pub(crate) fn pretty_bytes(value: &str) -> usize {
 /// Writes each element and member on a line of its own.
 pub(crate) fn write_pretty(value: &str, depth: usize, out: &mut String) -> Result<()> {
     let below = deeper(depth)?;
-    let line = |depth| format!("\n{}", "    ".repeat(depth));
-    match Kind::of(value) {
-        Kind::Array => write_all(elements(value), ["[", ",", &(line(depth) + "]")], out, |element, out| {
-            out.push_str(&line(below));
-            write_pretty(element, below, out)
-        }),
+    let new_line = |depth, out: &mut String| {
+        out.push('\n');
+        (0..depth).for_each(|_| out.push_str("    "));
+    };
+    let close = match Kind::of(value) {
+        Kind::Array => {
+            write_all(elements(value), ["[", ",", ""], out, |element, out| {
+                new_line(below, out);
+                write_pretty(element, below, out)
+            })?;
+            ']'
+        }
         Kind::Object => {
-            write_all(members(value), ["{", ",", &(line(depth) + "}")], out, |(key, member), out| {
-                out.push_str(&line(below));
+            write_all(members(value), ["{", ",", ""], out, |(key, member), out| {
+                new_line(below, out);
                 write_string(&key, out);
                 out.push_str(": ");
                 write_pretty(member, below, out)
-            })
+            })?;
+            '}'
         }
         _ => {
             out.push_str(value.trim_ascii());
-            Ok(())
+            return Ok(());
         }
-    }
+    };
+    new_line(depth, out);
+    out.push(close);
+    Ok(())
 }
 
 /// The value with what is at `path` replaced by `new`, or taken out if there is no `new`. The last step may add

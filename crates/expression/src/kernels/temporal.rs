@@ -7,7 +7,7 @@ use arrow::datatypes::{
     DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
-use chrono::{DateTime, Months};
+use chrono::{Months, NaiveDate};
 use crossdock_plan::BinaryOperator::{self, *};
 use crossdock_plan::Interval;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -159,11 +159,14 @@ pub(crate) fn later_by(mut instant: i64, step: Interval, zone: Zone) -> Option<i
         return Some(instant);
     }
     if step.months != 0 {
-        let local = DateTime::from_timestamp_micros(zone.local(instant))?;
+        let moment = zone.local(instant);
+        let local = NaiveDate::from_epoch_days(moment.div_euclid(DAY_MICROSECONDS) as i32)?;
         let months = Months::new(step.months.unsigned_abs());
         let moved =
             if step.months < 0 { local.checked_sub_months(months) } else { local.checked_add_months(months) };
-        instant = zone.instant(moved?.timestamp_micros());
+        instant = zone.instant(
+            i64::from(moved?.to_epoch_days()) * DAY_MICROSECONDS + moment.rem_euclid(DAY_MICROSECONDS),
+        );
     }
     if step.days != 0 {
         instant = zone
@@ -186,6 +189,10 @@ pub fn scale_interval(interval: Interval, scale: impl Fn(f64) -> f64) -> Option<
 
 /// A fraction of a month becomes days, and a fraction of a day becomes time.
 pub fn interval_of_fractions([months, days, microseconds]: [f64; 3]) -> Option<Interval> {
+    let whole = [months as i64, days as i64, microseconds as i64];
+    if whole.map(|part| part as f64) == [months, days, microseconds] && whole[2] < i64::MAX {
+        return Interval::new(whole[0].into(), whole[1].into(), whole[2].into());
+    }
     let spilled_days = (months.fract() * 30.0 * 1e6).round() / 1e6;
     let spilled_time = ((days.fract() + spilled_days.fract()) * DAY_MICROSECONDS as f64).round();
     let days = days.trunc() + spilled_days.trunc() + (spilled_time / DAY_MICROSECONDS as f64).trunc();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, GenericByteViewArray, GenericByteViewBuilder, StringViewArray,
+    Array, ArrayRef, AsArray, BooleanArray, GenericByteViewArray, GenericByteViewBuilder, StringViewBuilder,
 };
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::comparison;
@@ -12,7 +12,7 @@ use crossdock_protocol::Result;
 
 use super::Room;
 use crate::cast::cast;
-use crate::functions::{Pattern, in_case};
+use crate::functions::{Pattern, write_in_case};
 use crate::stop::{self, MAX_UNCHECKED_STEPS};
 use crate::value::{Pair, Value};
 
@@ -127,10 +127,15 @@ pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
 }
 
 fn lowered(texts: &ArrayRef) -> Result<ArrayRef> {
-    let lower =
-        |text: &str| text.chars().map(|letter| in_case(letter, char::to_lowercase)).collect::<String>();
-    let texts = texts.as_string_view().iter().map(|text| stop::check().map(|()| text.map(lower)));
-    Ok(Arc::new(texts.collect::<Result<StringViewArray>>()?))
+    let mut builder = StringViewBuilder::with_capacity(texts.len());
+    let mut lower = String::new();
+    for text in texts.as_string_view() {
+        stop::check()?;
+        lower.clear();
+        write_in_case(text.unwrap_or_default(), str::make_ascii_lowercase, char::to_lowercase, &mut lower);
+        builder.append_option(text.and(Some(&lower)));
+    }
+    Ok(Arc::new(builder.finish()))
 }
 
 fn like_row_by_row(text: &Value, pattern: &Value, ignore_case: bool, rows: usize) -> BooleanArray {

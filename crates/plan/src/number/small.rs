@@ -118,6 +118,12 @@ impl Small {
         Some(Self { units: if is_negative { -magnitude } else { magnitude }, scale })
     }
 
+    /// See [`Number::root`].
+    pub fn root(self, scale: u32) -> Option<Self> {
+        let square = self.rounded(2 * (i64::from(scale) + 1), Rounding::Nearest)?;
+        Some(Self { units: (square.units.checked_isqrt()? + 5) / 10, scale })
+    }
+
     /// See [`Number::first_digit`].
     #[inline(always)]
     fn first_digit(self) -> (i64, u32) {

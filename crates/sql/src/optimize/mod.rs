@@ -13,6 +13,7 @@ mod filters;
 mod first_rows;
 mod inner_limits;
 mod join_order;
+mod json_members;
 mod large_partitions;
 mod long_inputs;
 mod ordered_sets;
@@ -72,6 +73,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     join_order::order_joins(tree);
     alternatives::split_joins(tree);
     each_output(tree, sorts::drop_needless_sorts);
+    each_output(tree, json_members::find_before_filters);
     each_output(tree, sorts::collect_in_arrival_order);
     prune::prune(tree);
     sharing::compact(tree);

@@ -286,3 +286,12 @@ fn a_subquery_over_a_rows_own_array_is_no_join() {
     let shared = plan("SELECT (SELECT count(*) FROM unnest(ARRAY[1, 2]) n WHERE n = store) FROM sales");
     assert_eq!(joins(&shared).len(), 1);
 }
+
+#[test]
+fn a_filter_and_the_select_list_read_json_in_one_operator() {
+    let query = plan("SELECT name::json ->> 'a' FROM sales WHERE store = 7 AND name::json ->> 'b' = 'c'");
+    assert_eq!(scan(&query, "sales").filter.as_ref().unwrap().conjuncts().len(), 1, "{}", query.root);
+    let is_member = |value: &&crossdock_plan::Expression| matches!(&value.kind, ExpressionKind::Call { function, .. } if function == "json.get");
+    let reads_both = |node: &Relation| matches!(node, Relation::Project { columns, .. } if columns.iter().filter(is_member).count() == 2);
+    assert!(query.nodes().any(reads_both), "{}", query.root);
+}
