@@ -27,9 +27,19 @@ def test_distinct_lists_are_merged_in_order(cluster, reference):
     reference.check(query, cluster.query(query))
 
 
-def test_approximate_functions_give_exact_answers(cluster):
-    assert cluster.query("SELECT approx_distinct(order_id), approx_median(depot_id) FROM events") == cluster.query(
-        "SELECT count(DISTINCT order_id), percentile_cont(0.5) WITHIN GROUP (ORDER BY depot_id) FROM events")
+def test_approximate_answers_are_close_and_the_same_however_rows_are_divided(cluster):
+    query = "SELECT approx_count_distinct(order_id), approx_median(order_id), approx_quantile(depot_id, 0.9) FROM events"
+    answers = set()
+    with cluster.connect() as connection:
+        for task_bytes in (10_000, 1_000_000_000):
+            connection.execute(f"SET crossdock.task_bytes = {task_bytes}")
+            answers.add(connection.execute(query).fetchone())
+        answers.add(connection.execute(query.replace("events", "(SELECT * FROM events ORDER BY random() LIMIT 9999999) t")).fetchone())
+        assert "sketch.percentile" in str(connection.execute(f"EXPLAIN {query}").fetchall())
+    (answer,) = answers
+    [exact] = cluster.query("SELECT count(DISTINCT order_id), median(order_id), quantile_cont(depot_id, 0.9) FROM events")
+    assert exact[0] > 2048
+    assert answer == pytest.approx(exact, rel=0.03)
 
 
 def test_a_group_larger_than_a_worker_has_a_median_but_not_a_list(start_cluster):

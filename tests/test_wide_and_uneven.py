@@ -442,6 +442,19 @@ def test_generated_rows_need_not_fit_in_memory(watched, sql, expected):
     check_answered(cluster, sql, [(expected,)])
 
 
+@pytest.mark.parametrize("value, expected", [
+    ("(SELECT sum(n * 2) FROM unnest(long) n WHERE n % 2 = 0)", 200_000 * 100_001),
+    ("(SELECT n FROM unnest(long) n ORDER BY n DESC LIMIT 1)", 200_000),
+    ("(SELECT sum(length(upper(wide || n))) FROM unnest(short) n)", 3000 * 100_000 + len("".join(map(str, range(1, 3001))))),
+    ("(SELECT sum(long[n]) FROM unnest(short[:400]) n)", 200 * 401),
+], ids=["long_array", "sorted", "wide_text_for_each_element", "long_array_for_each_element"])
+def test_a_subquery_over_one_rows_elements_stays_within_memory(watched, value, expected):
+    cluster = watched(memory_mib=256)
+    cluster.query("CREATE TABLE one AS SELECT array_agg(n ORDER BY n) AS long, array_agg(n ORDER BY n) FILTER (WHERE n <= 3000) AS short,"
+                  " repeat('x', 100000) AS wide FROM generate_series(1, 200000) s(n)")
+    check_answered(cluster, f"SELECT {value} FROM one", [(expected,)])
+
+
 def test_the_parts_of_a_long_series_follow_each_other(cluster):
     sql = "SELECT n, place FROM generate_series(200000, (SELECT 0), -2) WITH ORDINALITY s(n, place)"
     assert cluster.query(sql) == [(200_000 - 2 * place, place + 1) for place in range(100_001)]

@@ -54,7 +54,9 @@ impl Members {
 impl Finish {
     /// `None` if the call can do without keeping its rows.
     pub fn of(call: &AggregateCall) -> Result<Option<Self>> {
-        if [super::SUM_LOW_BITS, super::SUM_CARRY].contains(&call.function.as_str()) {
+        if [super::SUM_LOW_BITS, super::SUM_CARRY, super::SKETCH_DISTINCT, super::SKETCH_PERCENTILE]
+            .contains(&call.function.as_str())
+        {
             return Ok(None);
         }
         let unknown =
@@ -279,9 +281,11 @@ fn interpolated(values: &ArrayRef, wanted: &[Option<Position>]) -> Result<ArrayR
     }
     let values = cast(values, &DataType::Float64)?;
     let values = values.as_primitive::<Float64Type>().values();
-    let between = |Position { low, high, share }| match share > 0.0 {
-        true => values[low] + share * (values[high] - values[low]),
-        false => values[low],
-    };
+    let between = |Position { low, high, share }| interpolate(values[low], values[high], share);
     Ok(Arc::new(wanted.iter().map(|found| found.map(between)).collect::<Float64Array>()))
+}
+
+/// The value that lies this `share` of the way from one to the next.
+pub(super) fn interpolate(low: f64, high: f64, share: f64) -> f64 {
+    if share > 0.0 { low + share * (high - low) } else { low }
 }

@@ -13,6 +13,7 @@ mod finish;
 mod fold;
 mod moments;
 mod numeric_sum;
+mod sketch;
 mod sum;
 mod terms;
 mod words;
@@ -28,6 +29,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use self::collected::Collected;
 use self::finish::{Finish, Members};
+pub use self::sketch::{SKETCH_DISTINCT, SKETCH_PERCENTILE};
 pub use self::sum::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_BITS};
 use self::terms::{Overflow, Term};
 use self::words::{WordTable, Words};
@@ -308,6 +310,7 @@ fn streaming(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Functio
     let accumulator = match (function, call.arguments.first().map(|first| &first.data_type)) {
         ("count", _) => Some(Box::new(count::Count { arguments: call.arguments.len() }) as _),
         (_, None) => None,
+        (SKETCH_DISTINCT | SKETCH_PERCENTILE, _) => sketch::named(function),
         (SUM_LOW_BITS | SUM_CARRY, _) => sum::in_halves(function, &call.arguments),
         ("sum", _) if call.arguments.len() == 2 => sum::in_halves(function, &call.arguments),
         ("sum" | "avg" | "mean", Some(argument)) => sum::sum_or_average(function, argument),

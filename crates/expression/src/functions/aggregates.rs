@@ -18,8 +18,7 @@ fn declare(functions: &'static str, overloads: &[(&'static [Parameter], Returns)
     functions.split(", ").map(|names| builtin(names, overloads().collect::<Vec<_>>())).collect()
 }
 
-/// An approximation would depend on how rows were divided, so each `approx_` function gives the exact answer.
-/// The binder makes `approx_distinct` count distinct values.
+/// An `approx_` function has the signature of the exact one. The binder then puts a sketch in its place if one suits it.
 pub(super) fn aggregates() -> impl Iterator<Item = Function> {
     const PAIRED: &str = "corr, covar_samp covar, covar_pop, regr_slope, regr_intercept, regr_r2, regr_avgx, \
         regr_avgy, regr_sxx, regr_syy, regr_sxy";

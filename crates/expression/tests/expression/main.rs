@@ -6,6 +6,7 @@ mod decimals;
 mod encodings;
 mod long_calls;
 mod numerics;
+mod sketches;
 mod sums;
 
 use arrow::array::{ArrayRef, RecordBatch};

@@ -1,8 +1,11 @@
 //! Calls of aggregate functions and of `GROUPING`, and the query that each belongs to.
 
 use arrow::datatypes::DataType;
+use crossdock_expression::aggregate::{SKETCH_DISTINCT, SKETCH_PERCENTILE};
+use crossdock_expression::fold;
 use crossdock_plan::{AggregateCall, Expression};
 use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, Expr};
 
 use super::calls::{Call, not_allowed};
@@ -211,6 +214,32 @@ impl Binder<'_> {
             filter: Some(filter),
             ..call
         })
+    }
+}
+
+/// Puts a sketch in the place of the exact call that the function `name` was bound as, if that is approximate.
+pub(super) fn sketched(name: &str, call: AggregateCall) -> AggregateCall {
+    if !name.starts_with("approx_") || call.arguments.is_empty() {
+        return call;
+    }
+    let sketch = |function: &str, arguments| AggregateCall {
+        filter: call.filter.clone(),
+        ..scalar::aggregate(function, arguments, call.data_type.clone())
+    };
+    if call.function == "count" {
+        return sketch(SKETCH_DISTINCT, call.arguments.clone());
+    }
+    if call.data_type != DataType::Float64 || call.distinct || call.order.iter().any(|key| key.descending) {
+        return call;
+    }
+    let double = |value: &Expression| scalar::cast(value.clone(), &DataType::Float64);
+    let fraction =
+        call.arguments.get(1).map_or(Expression::literal(0.5.into()), |given| fold(&double(given)));
+    match fraction.as_literal() {
+        Some(ScalarValue::Float64(Some(0.0..=1.0))) => {
+            sketch(SKETCH_PERCENTILE, vec![double(&call.arguments[0]), fraction])
+        }
+        _ => call,
     }
 }
 

@@ -8,6 +8,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
 
+use super::aggregates::sketched;
 use super::scope::Clause;
 
 use super::table_functions::lists_of;
@@ -147,7 +148,8 @@ impl Binder<'_> {
             return finish_aggregate(&call.name, self.window_call(&call, window)?);
         }
         if calls::is_aggregate(&call.name) && call.name != "grouping" {
-            return finish_aggregate(&call.name, self.aggregate(|binder| binder.aggregate_call(&call))?);
+            let result = self.aggregate(|binder| Ok(sketched(&call.name, binder.aggregate_call(&call)?)))?;
+            return finish_aggregate(&call.name, result);
         }
         refuse([(call.ignore_nulls, &format!("IGNORE NULLS in {} without OVER", call.name))])?;
         if hypothetical::FUNCTIONS.contains(&call.name.as_str()) && !call.within_group.is_empty() {

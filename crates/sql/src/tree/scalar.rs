@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
+use crossdock_expression::aggregate::SKETCH_DISTINCT;
 use crossdock_expression::check_for_stop;
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, UnaryOperator};
 use datafusion_common::ScalarValue;
@@ -256,7 +257,7 @@ pub fn aggregate(function: &str, arguments: Vec<Expression>, data_type: DataType
 
 /// What a call gives for no rows, if that is not null.
 pub fn result_of_no_rows(call: &AggregateCall) -> Option<Expression> {
-    let counts = ["count", "regr_count"].contains(&call.function.as_str());
+    let counts = ["count", "regr_count", SKETCH_DISTINCT].contains(&call.function.as_str());
     counts.then(|| cast(bigint(0), &call.data_type))
 }
 

@@ -1,0 +1,118 @@
+//! Counts distinct values: exactly while they are few, and then with a standard error of 0.8%.
+
+use std::f64::consts::LN_2;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
+use crossdock_keys::hash_columns;
+use crossdock_protocol::Result;
+use hashbrown::HashTable;
+
+use super::Sketch;
+
+const SEED: u64 = 0xa54f_f53a_5f1d_36f1;
+const INDEX_BITS: u32 = 14;
+const REGISTERS: usize = 1 << INDEX_BITS;
+/// These take fewer bytes than the registers, so an encoded sketch's length tells which it holds.
+const MAX_HASHES: usize = 1500;
+
+pub(super) enum HyperLogLog {
+    Hashes(HashTable<u64>),
+    /// The first bits of a hash pick a register, which keeps one more than the most leading zeros of the other bits.
+    Registers(Box<[u8; REGISTERS]>),
+}
+
+impl Default for HyperLogLog {
+    fn default() -> Self {
+        Self::Hashes(HashTable::new())
+    }
+}
+
+impl HyperLogLog {
+    fn registers(&mut self) -> &mut [u8; REGISTERS] {
+        if let Self::Hashes(hashes) = self {
+            let hashes = std::mem::take(hashes);
+            *self = Self::Registers(Box::new([0; REGISTERS]));
+            hashes.into_iter().for_each(|hash| self.add(hash));
+        }
+        let Self::Registers(registers) = self else { unreachable!("the hashes have just been replaced") };
+        registers
+    }
+
+    /// Ertl's improved estimator, which needs no table of biases. Its term for full registers is left out, since
+    /// that takes 2^50 values.
+    fn count(&self) -> i64 {
+        let registers = match self {
+            Self::Hashes(hashes) => return hashes.len() as i64,
+            Self::Registers(registers) => registers,
+        };
+        let mut counts = [0_u32; 256];
+        registers.iter().for_each(|&register| counts[usize::from(register)] += 1);
+        let of_others = counts[1..].iter().rev().fold(0.0, |sum, &count| (sum + f64::from(count)) / 2.0);
+        let all = REGISTERS as f64;
+        let mut power = f64::from(counts[0]) / all;
+        let mut of_empty = power;
+        for doublings in 0..32 {
+            power *= power;
+            of_empty += power * f64::from(1_u32 << doublings);
+        }
+        (all * all / (2.0 * LN_2) / (of_others + all * of_empty)).round() as i64
+    }
+}
+
+impl Sketch for HyperLogLog {
+    type Item = u64;
+
+    fn items(inputs: &[ArrayRef]) -> Result<Vec<u64>> {
+        let mut hashes = Vec::new();
+        hash_columns(&inputs[..1], SEED, &mut hashes).map(|()| hashes)
+    }
+
+    #[inline]
+    fn add(&mut self, hash: u64) {
+        match self {
+            Self::Registers(registers) => {
+                let register = &mut registers[(hash >> (64 - INDEX_BITS)) as usize];
+                *register = ((hash << INDEX_BITS).leading_zeros() as u8 + 1).max(*register);
+            }
+            Self::Hashes(hashes) => {
+                hashes.entry(hash, |&other| other == hash, |&other| other).or_insert(hash);
+                if hashes.len() > MAX_HASHES {
+                    self.registers();
+                }
+            }
+        }
+    }
+
+    fn encode(&self, bytes: &mut Vec<u8>) {
+        match self {
+            Self::Hashes(hashes) => hashes.iter().for_each(|hash| bytes.extend(hash.to_le_bytes())),
+            Self::Registers(registers) => bytes.extend_from_slice(&registers[..]),
+        }
+    }
+
+    fn add_encoded(&mut self, bytes: &[u8]) -> Option<()> {
+        if bytes.len() == REGISTERS {
+            self.registers().iter_mut().zip(bytes).for_each(|(own, &other)| *own = other.max(*own));
+            return Some(());
+        }
+        let (hashes, []) = bytes.as_chunks() else { return None };
+        if let Self::Hashes(own) = self {
+            own.reserve(hashes.len().saturating_sub(own.len()), |&hash| hash);
+        }
+        hashes.iter().for_each(|&hash| self.add(u64::from_le_bytes(hash)));
+        Some(())
+    }
+
+    fn results(sketches: &[Self]) -> ArrayRef {
+        Arc::new(Int64Array::from_iter_values(sketches.iter().map(Self::count)))
+    }
+
+    #[inline]
+    fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Hashes(hashes) => hashes.allocation_size(),
+            Self::Registers(_) => REGISTERS,
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Approximate aggregates, which keep a summary of bounded size for each group.
+//!
+//! A summary depends only on which values were added, and not on their order or on how they were divided. So neither
+//! the plan nor a retry can change an answer. `journal/sketches.md` has the reasons for these two.
+
+mod histogram;
+mod hyperloglog;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder};
+use arrow::buffer::BooleanBuffer;
+use crossdock_protocol::{ErrorKind, Result};
+
+use super::words::{Words, prefetch_states};
+use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+
+/// `(value)`: about how many distinct values there are.
+pub const SKETCH_DISTINCT: &str = "sketch.count_distinct";
+/// `(double, fraction)`: about what `percentile_cont` gives. The fraction is a constant between 0 and 1.
+pub const SKETCH_PERCENTILE: &str = "sketch.percentile";
+
+pub(super) fn named(function: &str) -> Option<Box<dyn Function>> {
+    match function {
+        SKETCH_DISTINCT => Some(Box::new(Sketches::<hyperloglog::HyperLogLog>::default())),
+        SKETCH_PERCENTILE => Some(Box::new(Sketches::<histogram::Histogram>::default())),
+        _ => None,
+    }
+}
+
+trait Sketch: Default + Send {
+    type Item: Copy;
+
+    /// What each row adds.
+    fn items(inputs: &[ArrayRef]) -> Result<Vec<Self::Item>>;
+
+    fn add(&mut self, item: Self::Item);
+
+    fn encode(&self, bytes: &mut Vec<u8>);
+
+    /// `None` if the bytes are damaged.
+    fn add_encoded(&mut self, bytes: &[u8]) -> Option<()>;
+
+    fn results(sketches: &[Self]) -> ArrayRef;
+
+    fn heap_bytes(&self) -> usize;
+}
+
+#[derive(Default)]
+struct Sketches<S> {
+    groups: Vec<S>,
+    heap_bytes: usize,
+}
+
+impl<S: Sketch> Sketches<S> {
+    #[inline(always)]
+    fn change<T>(&mut self, group: usize, change: impl FnOnce(&mut S) -> T) -> T {
+        let sketch = &mut self.groups[group];
+        self.heap_bytes -= sketch.heap_bytes();
+        let outcome = change(sketch);
+        self.heap_bytes += sketch.heap_bytes();
+        outcome
+    }
+}
+
+impl<S: Sketch> Function for Sketches<S> {
+    fn reserve(&mut self, groups: usize) {
+        reserve_for(&mut self.groups, groups);
+    }
+
+    fn grow(&mut self, groups: usize) {
+        grow_to(&mut self.groups, groups, S::default);
+    }
+
+    fn update(
+        &mut self,
+        _: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
+        let items = S::items(inputs)?;
+        prefetch_states(&self.groups, groups);
+        for_each_row(groups, wanted_rows(&inputs[..1], filter).as_ref(), |row, group| {
+            self.change(group, |sketch| sketch.add(items[row]));
+        });
+        Ok(())
+    }
+
+    fn merge(&mut self, _: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        for (&group, state) in groups.iter().zip(states[0].as_binary_view()) {
+            let Some(state) = state else { continue };
+            let outcome = self.change(group as usize, |sketch| sketch.add_encoded(state));
+            outcome.ok_or_else(|| ErrorKind::Corrupt.with("a partial sketch is damaged"))?;
+        }
+        Ok(())
+    }
+
+    fn states(&mut self, _: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        let mut builder = BinaryViewBuilder::with_capacity(groups.len());
+        let mut encoded = Vec::new();
+        for sketch in &self.groups[groups] {
+            encoded.clear();
+            sketch.encode(&mut encoded);
+            builder.try_append_value(&encoded)?;
+        }
+        Ok(vec![Arc::new(builder.finish())])
+    }
+
+    fn results(&mut self, _: Words, groups: Range<usize>) -> Result<ArrayRef> {
+        Ok(S::results(&self.groups[groups]))
+    }
+
+    fn clear(&mut self) {
+        *self = Self::default();
+    }
+
+    fn memory_bytes(&self) -> usize {
+        capacity_bytes(&self.groups) + self.heap_bytes
+    }
+
+    fn variable_bytes(&self, groups: Range<usize>) -> usize {
+        self.groups[groups].iter().map(S::heap_bytes).sum()
+    }
+}
