@@ -52,6 +52,7 @@ pub(crate) fn evaluate(
     };
     let codes: ScalarBuffer<u32> = slots.iter().map(position).collect();
     let inputs = entries_at(input, &used)?;
+    let used_bytes = room.used_bytes();
     let results = match compute(inputs.clone())? {
         Column::Constant(constant) => return Ok(Column::constant(constant.value().clone(), codes.len())),
         results => Entries::new(results.without_dictionary()?),
@@ -60,7 +61,8 @@ pub(crate) fn evaluate(
     if !column.data_type().is_primitive() {
         // Rows share their values here, but whoever stores them will make copies.
         let input_bytes = Column::dictionary(Entries::new(inputs), codes, None).flat_bytes();
-        room.take(column.flat_bytes().saturating_sub(input_bytes), "an expression")?;
+        let counted_bytes = input_bytes.max(room.used_bytes() - used_bytes);
+        room.take(column.flat_bytes().saturating_sub(counted_bytes), "an expression")?;
     }
     if column.data_type().is_string() { Ok(column) } else { column.without_dictionary() }
 }

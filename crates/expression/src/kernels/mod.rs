@@ -43,6 +43,10 @@ impl Room {
         self.limit_bytes
     }
 
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes.get()
+    }
+
     /// Room for the values that one kernel frees before it returns.
     pub fn for_scratch(&self) -> Self {
         Self::new(self.limit_bytes.max(UNRESERVED_BYTES))
