@@ -42,6 +42,7 @@ def latest(cluster, table):
 
 
 def test_only_the_files_that_hold_changed_rows_are_rewritten(cluster, t):
+    cluster.query(f"ALTER TABLE {t} SET (update_mode = 'copy-on-write')")
     assert tag(cluster, f"UPDATE public.{t} SET n = %s, note = DEFAULT WHERE public.{t}.id %% 100 = %s", [5, 13]) == "UPDATE 1"
     assert latest(cluster, t) == ("overwrite", 10, 3)
     assert cluster.query(f"SELECT * FROM {t} WHERE n > 0") == [(13, 5, "new")]

@@ -12,7 +12,7 @@ from lake.histories import History
 from lake.metadata import check_kept, state_of
 from lake.spark import attach, attach_crossdock, java_table, start_spark
 from test_clocks import with_a_table_dated_tomorrow
-from test_iceberg import catalog_of
+from test_iceberg import catalog_of, rows_of
 
 SEEDS = range(*map(int, os.environ.get("HISTORIES", "0:4").split(":")))
 HISTORIES_AT_ONCE = 4
@@ -86,6 +86,37 @@ def test_spark_reads_what_we_append_in_other_format_versions(spark, start_cluste
         java_table(spark, table).updateSchema().addColumn("note", iceberg.types.Types.StringType.get(), iceberg.expressions.Expressions.lit("it's")).commit()
         cluster.query("INSERT INTO t (id) VALUES (3)")
         assert cluster.query("SELECT note, count(*) FROM t GROUP BY 1") == [("it's", 4)]
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_spark_and_we_take_turns_at_deleting_from_the_same_files(spark, start_cluster, version, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = start_cluster(workers=1)
+    table = f"{attach_crossdock(spark, cluster)}.public.t"
+    spark.sql(f"""CREATE TABLE {table} USING iceberg PARTITIONED BY (part)
+                  TBLPROPERTIES ('format-version'='{version}', 'write.delete.mode'='merge-on-read')
+                  AS SELECT id, id % 2 AS part, 0 AS n FROM range(200)""")
+    theirs = lambda columns="*": sorted(map(tuple, spark.sql(f"SELECT {columns} FROM {table}").collect()))
+    lineage = "id, _row_id, _last_updated_sequence_number" if version == 3 else "id"
+    untouched = lambda: [row for row in theirs(lineage) if 100 <= row[0] < 200]
+    before = untouched()
+    for is_ours, change, count in [
+        (True, "DELETE FROM {} WHERE id IN (0, 1)", 198),
+        (False, "DELETE FROM {} WHERE id IN (2, 3)", 196),
+        (True, "UPDATE {} SET n = 1 WHERE id = 4", 196),
+        (False, "DELETE FROM {} WHERE id = 5", 195),
+        *[(True, f"INSERT INTO {{}} VALUES ({200 + number}, 0, 0)", 196 + number) for number in range(8)],
+        (True, "UPDATE {} SET n = 2 WHERE part = 0 AND id < 100", 203),
+        (True, "OPTIMIZE {}", 203),
+        (True, "OPTIMIZE {} ORDER BY id DESC", 203),
+    ]:
+        cluster.query(change.format("t")) if is_ours else spark.sql(change.format(table))
+        if not change.startswith("INSERT"):
+            ours = cluster.query("SELECT * FROM t ORDER BY id")
+            assert len(ours) == count and ours == theirs() == rows_of(catalog_of(cluster).load_table("public.t"))
+            assert untouched() == before
+            formats = [row[0] for row in spark.sql(f"SELECT file_format FROM {table}.delete_files").collect()]
+            assert formats == ["PUFFIN" if version == 3 else "PARQUET"] * (0 if "OPTIMIZE" in change else 1 if count == 203 else 2)
 
 
 def test_spark_reads_a_loaded_file_as_we_do_whatever_its_types(spark, cluster, tmp_path):

@@ -14,10 +14,10 @@ use iceberg::spec::{DataFile, FormatVersion, Struct, TableMetadata};
 use uuid::Uuid;
 
 use crate::draft::{Batch, Draft};
+use crate::file_changes::{NewFiles, Reading, Rewrite};
 use crate::layout::{NewColumn, TableDefinition, columns_of};
 use crate::names::{check_name, missing_schema, not_a_table};
 use crate::root::{Entry, Pointer, Root};
-use crate::snapshot::Reading;
 use crate::sweep::Writer;
 use crate::transaction::Change;
 use crate::{Catalog, Object, Privilege, TableChange, TableLock, Transaction, fit};
@@ -32,7 +32,7 @@ pub struct Append {
     writer: Arc<Writer>,
     /// `None` until a load has defined its new table.
     layout: Option<Layout>,
-    files: Vec<DataFile>,
+    files: NewFiles,
     /// Loaded files are not cut up, so they belong to no partition.
     has_loaded_files: bool,
     has_files_without_ids: bool,
@@ -44,18 +44,6 @@ struct Layout {
     columns: Vec<TableColumn>,
     /// What the transaction had done to the table when the append began.
     draft: Draft,
-}
-
-/// Why files are replaced, which decides what the change conflicts with.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rewrite {
-    /// The rows stay the same.
-    Compaction,
-    /// Some rows of the removed files are changed or deleted.
-    Rows,
-    /// The change also relies on there being no other rows, as when it overwrites a table, or inserts
-    /// the rows that matched none. Of two such changes to one table, the second to commit conflicts.
-    Exclusive,
 }
 
 impl Catalog {
@@ -95,20 +83,23 @@ impl Transaction {
 
     /// Adds the files to the table. Returns the number of their rows.
     pub fn add(&mut self, append: Append) -> Result<u64> {
-        let (mut draft, rows) = self.draft_with(append)?;
-        draft.changes_rows = true;
+        let rows = append.rows();
+        let (mut draft, batch) = self.draft_for(append)?;
+        draft.batches.push(Arc::new(batch));
+        Arc::make_mut(&mut draft.removals).changes_rows = true;
         self.keep(draft).map(|()| rows)
     }
 
     /// Puts the append's files in the place of those with the `removed` URLs, which must have been read
-    /// in the snapshot that the append began in. Returns the number of rows added.
+    /// in the snapshot that the append began in, like the files that it has deletes for. Returns the number of rows added.
     pub fn replace(&mut self, append: Append, removed: HashSet<Arc<str>>, rewrite: Rewrite) -> Result<u64> {
         let metadata = &append.layout.as_ref().ok_or_else(undefined)?.metadata;
         check_changeable(metadata)?;
         self.check_means_what_was_read(&append.name)?;
         let reading = Reading::of(metadata);
-        let (mut draft, rows) = self.draft_with(append)?;
-        draft.remove(removed, rewrite, reading);
+        let rows = append.rows();
+        let (mut draft, batch) = self.draft_for(append)?;
+        draft.replace(Some(batch), removed, rewrite, reading);
         self.keep(draft).map(|()| rows)
     }
 
@@ -124,7 +115,7 @@ impl Transaction {
         check_changeable(&base)?;
         self.check_means_what_was_read(name)?;
         self.note_write(name, &draft.folder)?;
-        draft.remove(removed, rewrite, Reading::of(&base));
+        draft.replace(None, removed, rewrite, Reading::of(&base));
         self.keep(draft)
     }
 
@@ -135,7 +126,7 @@ impl Transaction {
         Ok(self.catalog.shared.rewrites.lock(&folder).await)
     }
 
-    fn draft_with(&mut self, append: Append) -> Result<(Draft, u64)> {
+    fn draft_for(&mut self, append: Append) -> Result<(Draft, Batch)> {
         let Append { name, writer, layout, mut files, has_loaded_files, has_files_without_ids, .. } = append;
         let layout = layout.ok_or_else(undefined)?;
         self.note_write(&name, writer.table_folder())?;
@@ -143,19 +134,17 @@ impl Transaction {
             Some(draft) => draft.check_same_layout(&layout.draft, &name).map(|()| Draft::clone(draft))?,
             None => layout.draft,
         };
-        let is_partitioned =
-            !has_loaded_files || layout.metadata.default_partition_spec().fields().is_empty();
+        files.is_unpartitioned =
+            has_loaded_files && !layout.metadata.default_partition_spec().fields().is_empty();
         if has_files_without_ids && !matches!(draft.changes.last(), Some(TableChange::MapNames)) {
             draft.changes.push(TableChange::MapNames);
         }
-        if !is_partitioned {
+        if files.is_unpartitioned {
             draft.changes.push(TableChange::AllowUnpartitioned);
         }
-        files.retain(|file| file.record_count() > 0);
-        let rows = files.iter().map(DataFile::record_count).sum();
-        draft.batches.push(Arc::new(Batch { writer, files, is_partitioned }));
+        files.data.retain(|file| file.record_count() > 0);
         draft.has_snapshot = true;
-        Ok((draft, rows))
+        Ok((draft, Batch { writer, files }))
     }
 }
 
@@ -166,7 +155,7 @@ impl Append {
             name: name.clone(),
             writer,
             layout: None,
-            files: Vec::new(),
+            files: NewFiles::default(),
             has_loaded_files: false,
             has_files_without_ids: false,
         }
@@ -183,7 +172,11 @@ impl Append {
     }
 
     pub fn file_count(&self) -> usize {
-        self.files.len()
+        self.files.data.len()
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.files.data.iter().map(DataFile::record_count).sum()
     }
 
     /// How a query should write the files for [`Self::add_written_files`].
@@ -225,7 +218,7 @@ impl Append {
             let error = ErrorKind::BadFile.with("other engines would not read the file as it is encoded");
             return Err(error.with_hint("`crossdock load` of this version encodes such a file again."));
         }
-        self.files.push(description);
+        self.files.data.push(description);
         Ok(())
     }
 
@@ -233,8 +226,22 @@ impl Append {
         let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
         let paths = self.paths_of(&written);
         match fit::describe_written(&self.catalog.shared.files, written, metadata, columns).await {
-            Ok(described) => self.files.extend(described),
+            Ok(described) => self.files.data.extend(described),
             Err(error) => return Err(self.catalog.shared.ledger.explain_by_loss(error, &paths).await),
+        }
+        Ok(())
+    }
+
+    /// How a query should write the positions for [`Self::add_deletes`].
+    pub fn target_of_deletes(&self) -> Result<WriteTarget> {
+        Ok(fit::target_of_deletes(self.target()?, &self.layout.as_ref().ok_or_else(undefined)?.metadata))
+    }
+
+    /// Takes delete files, each of which has all the positions that one data file has lost.
+    pub async fn add_deletes(&mut self, written: &[WrittenFile]) -> Result<()> {
+        match fit::describe_deletes(&self.catalog.shared.files, written).await {
+            Ok(described) => self.files.deletes.extend(described),
+            Err(error) => return Err(self.explain_by_loss(error, written).await),
         }
         Ok(())
     }
@@ -289,12 +296,11 @@ fn undefined() -> Error {
     ErrorKind::InvalidArgument.with("a new table needs at least one file")
 }
 
-/// Version 1 has no sequence numbers to find conflicts by, and version 3 wants rows to keep their ids.
+/// Version 1 has no sequence numbers to find conflicts by.
 fn check_changeable(metadata: &TableMetadata) -> Result<()> {
-    if metadata.format_version() != FormatVersion::V2 {
-        return Err(
-            ErrorKind::Unsupported.with("rows can be changed only in tables of Iceberg's format version 2")
-        );
+    if metadata.format_version() == FormatVersion::V1 {
+        let message = "rows can be changed only in tables of Iceberg's format version 2 or 3";
+        return Err(ErrorKind::Unsupported.with(message));
     }
     Ok(())
 }

@@ -11,6 +11,7 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 
 use crate::commit_dates::{CommitDate, TableKey};
 use crate::definitions::check_size_of_views;
@@ -178,12 +179,12 @@ impl Catalog {
         let files = &self.shared.files.noting_writes();
         let applied =
             draft.apply(files, base.as_deref(), &name, writers[0].folder(), may_expire, date_ms).await;
-        let data = draft.batches.iter().flat_map(|batch| &batch.files);
+        let data = draft.batches.iter().flat_map(|batch| batch.files.urls()).unique();
         let mut new_files = files.written_paths();
         let metadata_urls = new_files.iter().map(|path| files.storage.url_of(path)).collect();
         // An outline is only a cache, and its write may have been given up.
         new_files.retain(|path| !path.ends_with(crate::outline::SUFFIX));
-        new_files.extend(data.filter_map(|file| files.own_path(file.file_path())).map(str::to_owned));
+        new_files.extend(data.filter_map(|url| files.own_path(url)).map(str::to_owned));
         match applied {
             Ok(applied) => Ok(Prepared { name, folder, base, applied, writers, new_files, metadata_urls }),
             Err(error) => Err(self.shared.ledger.explain_by_loss(error, &new_files).await),

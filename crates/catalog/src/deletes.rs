@@ -16,8 +16,18 @@ use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use crate::manifest::{Content, Erasure, Manifest};
+use crate::provenance::Provenance;
 use crate::table::{Entry, Table};
 use crate::version::ListedManifest;
+
+/// The rows that delete files have taken from a data file.
+#[derive(Clone, Copy, Debug)]
+pub struct DeletedRows {
+    /// No more than this many are deleted by their position.
+    pub by_position: u64,
+    /// Whether exactly that many are deleted, and no others.
+    pub is_exact: bool,
+}
 
 #[derive(Default)]
 pub(crate) struct DeleteIndex<'a> {
@@ -50,9 +60,8 @@ impl<'a> DeleteIndex<'a> {
                 let entry = Entry { listed, manifest, position };
                 let file = entry.file();
                 let place = match &file.content {
-                    Content::Vector { data_file, .. } => index.of_file.entry(data_file).or_default(),
-                    Content::Positions { first: Some(first), last: Some(last) } if first == last => {
-                        index.of_file.entry(first).or_default()
+                    content if let Some(url) = content.only_data_file() => {
+                        index.of_file.entry(url).or_default()
                     }
                     Content::Equality { .. } if manifest.is_unpartitioned => &mut index.of_table,
                     _ => index.of_partition.entry((listed.spec_id, &file.partition)).or_default(),
@@ -87,6 +96,22 @@ impl<'a> DeleteIndex<'a> {
             DeleteFile::Equality { .. } => 0,
             _ => rows.saturating_sub(delete.entry.file().rows),
         })
+    }
+
+    /// What is known of the rows that the data file has lost.
+    pub fn deleted_rows(&self, data: Entry) -> DeletedRows {
+        let files: Vec<_> = self.applying_to(data).into_iter().map(|delete| delete.entry.file()).collect();
+        let is_exact = match files[..] {
+            [] => true,
+            // Another program's list may name a row twice.
+            [only] => {
+                matches!(only.content, Content::Vector { .. }) || only.provenance == Provenance::Checked
+            }
+            _ => false,
+        };
+        let positional = files.iter().filter(|file| file.content.is_positional());
+        let by_position = positional.map(|file| file.rows).fold(0, u64::saturating_add).min(data.file().rows);
+        DeletedRows { by_position, is_exact }
     }
 
     fn applying_to<'s>(&'s self, data: Entry<'s>) -> Vec<&'s Delete<'s>> {

@@ -9,22 +9,24 @@ use std::sync::Arc;
 
 use crossdock_plan::{TableRef, TypeModifier};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use iceberg::spec::{DataFile, PartitionSpecRef, SchemaRef, TableMetadata};
+use iceberg::spec::{PartitionSpecRef, SchemaRef, TableMetadata};
 use parking_lot::Mutex;
 use serde_json::Value;
 
+use crate::file_changes::{NewFiles, Reading, Removals};
 use crate::files::{Files, METADATA_SUFFIX};
 use crate::history::{Retention, now_ms};
 use crate::names::{changed_meanwhile, quoted};
 use crate::past_types::DatedColumns;
 use crate::root::Pointer;
-use crate::snapshot::{NewSnapshot, Reading};
+use crate::snapshot::NewSnapshot;
 use crate::sweep::Writer;
 use crate::version::Version;
 use crate::{Catalog, ColumnChange, Rewrite, Table, TableChange, Transaction, column_types};
 
 /// Each has a folder, which is noted in the root.
 const MAX_BATCHES: usize = 2000;
+const MANY_BATCHES: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct Draft {
@@ -42,24 +44,16 @@ pub(crate) struct Draft {
     /// Whether the draft makes a new version, which a change of layout alone does not.
     pub has_snapshot: bool,
     pub batches: Vec<Arc<Batch>>,
-    /// The URLs of committed files.
-    pub removed: Arc<HashSet<Arc<str>>>,
-    /// The versions whose rows were read in order to change them, oldest first.
-    pub readings: Vec<Reading>,
-    /// Whether any row is added, changed or deleted, as opposed to moved by a compaction.
-    pub changes_rows: bool,
-    /// Whether the draft relied on the absence of rows. See [`crate::Rewrite::Exclusive`].
-    pub is_exclusive: bool,
+    pub removals: Arc<Removals>,
     preview: Arc<Mutex<Option<Preview>>>,
 }
 
 /// The files of one statement.
+#[derive(Clone)]
 pub(crate) struct Batch {
     /// The sweeper deletes the files when the last holder lets go of this, unless they were committed.
     pub writer: Arc<Writer>,
-    pub files: Vec<DataFile>,
-    /// Loaded files are not cut up, so they belong to no partition.
-    pub is_partitioned: bool,
+    pub files: NewFiles,
 }
 
 struct Preview {
@@ -90,6 +84,12 @@ impl Transaction {
         Ok((Draft::new(folder, &base), base))
     }
 
+    /// Whether so many statements have files of their own in the table that the next should merge those it touches.
+    pub fn has_many_writes_to(&self, name: &TableRef) -> bool {
+        let draft = self.folder_of(name).and_then(|folder| self.changes.drafts.get(&folder));
+        draft.is_some_and(|draft| draft.batches.len() >= MANY_BATCHES)
+    }
+
     pub(crate) fn keep(&mut self, mut draft: Draft) -> Result<()> {
         if draft.batches.len() > MAX_BATCHES {
             let message = format!("a table may have at most {MAX_BATCHES} writes that are not committed");
@@ -115,10 +115,7 @@ impl Draft {
             changes: Vec::new(),
             has_snapshot: false,
             batches: Vec::new(),
-            removed: Arc::default(),
-            readings: Vec::new(),
-            changes_rows: false,
-            is_exclusive: false,
+            removals: Arc::default(),
             preview: Arc::default(),
         }
     }
@@ -150,26 +147,35 @@ impl Draft {
         })
     }
 
-    /// Takes files out of the table, whether they were committed or are this draft's own.
-    pub fn remove(&mut self, mut urls: HashSet<Arc<str>>, rewrite: Rewrite, reading: Reading) {
+    /// Adds the files of `batch`, and takes out those that are `removed`, whether they were committed or are this draft's own.
+    pub fn replace(
+        &mut self,
+        batch: Option<Batch>,
+        mut removed: HashSet<Arc<str>>,
+        rewrite: Rewrite,
+        reading: Reading,
+    ) {
         self.has_snapshot = true;
-        if self.readings.last() != Some(&reading) {
-            self.readings.push(reading);
-        }
-        self.changes_rows |= rewrite != Rewrite::Compaction;
-        self.is_exclusive |= rewrite == Rewrite::Exclusive;
-        for batch in &mut self.batches {
-            if batch.files.iter().any(|file| urls.contains(file.file_path())) {
-                let mut files = batch.files.clone();
-                files.retain(|file| !urls.remove(file.file_path()));
-                *batch = Arc::new(Batch { writer: batch.writer.clone(), files, ..**batch });
+        let mut deleted_from = batch.as_ref().map_or_else(HashSet::new, |batch| batch.files.deleted_from());
+        let touched: HashSet<_> = removed.union(&deleted_from).cloned().collect();
+        for earlier in &mut self.batches {
+            let NewFiles { data, deletes, .. } = &earlier.files;
+            if data.iter().any(|file| touched.contains(file.file_path()))
+                || deletes.iter().any(|deletes| touched.contains(&deletes.data_file))
+            {
+                let files = &mut Arc::make_mut(earlier).files;
+                files.deletes.retain(|deletes| !touched.contains(&deletes.data_file));
+                files.data.retain(|file| !removed.remove(file.file_path()));
+                for file in &files.data {
+                    deleted_from.remove(file.file_path());
+                }
             }
         }
         // The last one's folder can take the metadata, which saves opening another.
-        let last = self.batches.pop();
-        self.batches.retain(|batch| !batch.files.is_empty());
+        let last = batch.map(Arc::new).or_else(|| self.batches.pop());
+        self.batches.retain(|batch| batch.files.urls().next().is_some());
         self.batches.extend(last);
-        Arc::make_mut(&mut self.removed).extend(urls);
+        Arc::make_mut(&mut self.removals).add(removed, deleted_from, rewrite, reading);
     }
 
     /// The metadata that the draft applies to, given the table's committed pointer, and its stored JSON.
@@ -232,8 +238,11 @@ impl Draft {
         let date_ms = date_ms.max(base.last_updated_ms());
         let columns_before = DatedColumns::of(&base);
         let layout = columns_before.note_change(self.layout_on(base)?, date_ms)?;
+        let added: Vec<_> = self.batches.iter().map(|batch| &batch.files).collect();
         let snapshot = match self.has_snapshot {
-            true => Some(NewSnapshot::of_draft(files, self, &layout, name, folder, date_ms).await?),
+            true => {
+                Some(NewSnapshot::new(files, &added, &self.removals, &layout, name, folder, date_ms).await?)
+            }
             false => None,
         };
         let retention = Retention::of(&layout).filter(|_| may_expire && self.has_snapshot);

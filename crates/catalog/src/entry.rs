@@ -1,6 +1,7 @@
 //! Reads the entries of a manifest from its Avro, borrowing their values instead of building them.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::check_blocking_room;
@@ -8,6 +9,7 @@ use iceberg::spec::{ManifestStatus, PartitionField};
 use serde_json::Value;
 
 use crate::avro::{Container, Input, Shape, damaged};
+use crate::lineage::FirstRowId;
 
 /// One file's entry, with its values still in Iceberg's binary form.
 #[derive(Default)]
@@ -33,6 +35,10 @@ pub(crate) struct RawEntry<'a> {
     /// Where a deletion vector is in its file.
     pub content_offset: Option<u64>,
     pub content_bytes: Option<u64>,
+    pub first_row_id: Option<i64>,
+    /// Where these fields lie in `encoded`.
+    pub partition_range: Range<usize>,
+    pub first_row_id_range: Option<Range<usize>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -74,6 +80,20 @@ pub(crate) fn entries<'a>(container: &'a Container, ids: &[i64]) -> Result<Vec<R
     if input.0.is_empty() { Ok(entries) } else { Err(damaged()) }
 }
 
+/// Returns one for each of a manifest's `live` entries.
+pub(crate) fn first_row_ids(live: &[RawEntry]) -> Vec<FirstRowId> {
+    let mut next = 0u64;
+    let ids = live.iter().map(|entry| {
+        if let Some(id) = entry.first_row_id {
+            return FirstRowId::Stated(id);
+        }
+        let offset = next;
+        next = next.saturating_add(entry.rows.unwrap_or(0));
+        FirstRowId::Inherited(offset)
+    });
+    ids.collect()
+}
+
 /// Where each field of `spec` is among an entry's partition values. They go by their ids, if the writer gave those.
 pub(crate) fn partition_places(container: &Container, spec: &[PartitionField]) -> Result<Vec<usize>> {
     fn members_of<'a>(fields: &'a Value, name: &str) -> Option<&'a Value> {
@@ -100,7 +120,9 @@ impl<'a> RawEntry<'a> {
         let mut entry = Self { columns: vec![Metrics::default(); ids.len()], ..Self::default() };
         let start = input.0;
         for (name, shape) in shape.fields()? {
+            let offset = start.len() - input.0.len();
             match (name.as_str(), input.branch(shape)?) {
+                ("first_row_id", Shape::Long) => entry.first_row_id = Some(input.long()?),
                 ("file_path", Shape::Bytes) => entry.url = Some(input.bytes()?),
                 ("content", Shape::Int) => entry.content = input.long()?,
                 ("referenced_data_file", Shape::Bytes) => entry.referenced_data_file = Some(input.bytes()?),
@@ -135,6 +157,11 @@ impl<'a> RawEntry<'a> {
                     entry.read_counts(input, shape, ids, |metrics| &mut metrics.bytes)?
                 }
                 (_, shape) => input.skip(shape)?,
+            }
+            match name.as_str() {
+                "partition" => entry.partition_range = offset..start.len() - input.0.len(),
+                "first_row_id" => entry.first_row_id_range = Some(offset..start.len() - input.0.len()),
+                _ => {}
             }
         }
         entry.encoded = &start[..start.len() - input.0.len()];

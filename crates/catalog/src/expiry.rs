@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, FileTag, Result};
 use iceberg::spec::ManifestFile;
 
 use crate::files::{Files, METADATA_SUFFIX, beside};
@@ -67,6 +67,10 @@ impl Expired {
             manifests: manifests.keys().filter_map(|url| path_of(url)).collect(),
             lists,
         })
+    }
+
+    pub fn data_files(&self) -> impl Iterator<Item = FileTag> {
+        self.data.iter().map(|path| FileTag::of(path))
     }
 
     pub fn paths(&self) -> impl Iterator<Item = &str> {

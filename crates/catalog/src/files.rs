@@ -160,12 +160,18 @@ impl Files {
         store.put(path, bytes).await
     }
 
-    pub async fn footer_of(&self, file: &WrittenFile) -> Result<Arc<Footer>> {
+    pub fn url_in(&self, folder: &str, name: &str) -> String {
+        self.storage.url_of(&format!("{folder}/{name}"))
+    }
+
+    pub fn id_of(&self, file: &WrittenFile) -> FileId {
         // With several stores, the URL of a folder need not begin as those of its files do.
         let url = self.own_path(&file.url).map_or_else(|| file.url.clone(), |path| self.storage.url_of(path));
-        self.reader
-            .footer(&FileId { url: url.into(), bytes: file.bytes, version: self.version.clone() })
-            .await
+        FileId { url: url.into(), bytes: file.bytes, version: self.version.clone() }
+    }
+
+    pub async fn footer_of(&self, file: &WrittenFile) -> Result<Arc<Footer>> {
+        self.reader.footer(&self.id_of(file)).await
     }
 
     /// Tells the file at `url` from others that have had that URL. `added_by` is the snapshot that added it

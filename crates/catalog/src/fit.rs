@@ -4,17 +4,20 @@ use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
 use crossdock_datafile::{Footer, WrittenFile};
-use crossdock_plan::{FileFormat, TableColumn, TableFiles, WriteTarget};
+use crossdock_plan::{DeleteFile, FileFormat, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
-    DataContentType, DataFile, DataFileBuilder, DataFileFormat, Literal, Schema, Struct, TableMetadata,
+    DataContentType, DataFile, DataFileBuilder, DataFileFormat, FormatVersion, Literal, Schema, Struct,
+    TableMetadata,
 };
 
+use crate::file_changes::PositionDeletes;
 use crate::files::Files;
 use crate::layout::{columns_of, partitioning_of};
+use crate::lineage;
 use crate::types::{from_iceberg, to_datum, to_iceberg};
 use crate::version::CONCURRENT_READS;
 
@@ -25,6 +28,9 @@ const LONGEST_BOUND_BYTES: usize = 64;
 fn check(footer: &Footer, schema: &Schema, columns: &[TableColumn]) -> Result<()> {
     let fields = footer.fields();
     for (index, field) in fields.iter().enumerate() {
+        if footer.field_id(index).is_some_and(lineage::is_stored_in) {
+            continue;
+        }
         let name = field.name();
         let column = columns.iter().find(|column| column.name == *name || column.stored_names.contains(name));
         let column = column.ok_or_else(|| misfit(format!("the table has no column \"{name}\"")))?;
@@ -89,6 +95,38 @@ pub(crate) fn target(folder: String, files: &Files, table: &TableMetadata) -> Re
         partitioning: partitioning_of(table.default_partition_spec(), &columns)?,
         columns,
     })
+}
+
+/// How a query should write deleted positions of `table`, beside the files of `data`.
+pub(crate) fn target_of_deletes(data: WriteTarget, table: &TableMetadata) -> WriteTarget {
+    let has_vectors = table.format_version() >= FormatVersion::V3;
+    let format = if has_vectors { FileFormat::DeletionVectors } else { FileFormat::DeletedPositions };
+    let required = |column| TableColumn { is_required: true, ..column };
+    WriteTarget {
+        files: TableFiles { format, ..data.files },
+        columns: DeleteFile::position_columns().into_iter().map(required).collect(),
+        partitioning: vec![PartitionKey { column: 0, transform: Transform::Identity }],
+        ..data
+    }
+}
+
+/// Reads the end of each file back, which proves that it is there.
+pub(crate) async fn describe_deletes(files: &Files, written: &[WrittenFile]) -> Result<Vec<PositionDeletes>> {
+    let descriptions = written.iter().map(|file| async move {
+        let [crossdock_plan::Literal(ScalarValue::Utf8View(Some(data_file)))] = &file.partition[..] else {
+            return Err(ErrorKind::Internal.with("a delete file belongs to no data file"));
+        };
+        let id = files.id_of(file);
+        files.storage.read_file_checked(&id, id.bytes.saturating_sub(1)..id.bytes, &|_| Ok(())).await?;
+        Ok(PositionDeletes {
+            data_file: data_file.as_str().into(),
+            url: id.url.to_string(),
+            bytes: file.bytes,
+            rows: file.rows,
+            vector: file.vector.clone(),
+        })
+    });
+    stream::iter(descriptions.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
 }
 
 /// Reading each footer back gives its statistics, and proves that the file is there.

@@ -18,6 +18,7 @@ use crate::metadata::references;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::past_types::DatedColumns;
 use crate::root::{Pointer, Root};
+use crate::snapshot::TOTAL_POSITION_DELETES;
 use crate::{Catalog, TableChange, Transaction};
 
 /// A table with this property forgets its older versions as it is written to, down to about this many.
@@ -164,7 +165,8 @@ impl Catalog {
                 committed: UNIX_EPOCH + Duration::from_millis(snapshot.timestamp_ms().max(0) as u64),
                 operation: snapshot.summary().operation.as_str().to_owned(),
                 added_rows: count("added-records"),
-                total_rows: count("total-records"),
+                total_rows: count("total-records")
+                    .map(|rows: u64| rows.saturating_sub(count(TOTAL_POSITION_DELETES).unwrap_or(0))),
                 total_files: count("total-data-files"),
             }
         });

@@ -24,10 +24,12 @@ mod commit;
 mod commit_dates;
 mod copies;
 mod definitions;
+mod deleted_files;
 mod deletes;
 mod draft;
 mod entry;
 mod expiry;
+mod file_changes;
 mod files;
 mod fit;
 mod foreign;
@@ -39,8 +41,10 @@ mod late_files;
 mod layout;
 mod leadership;
 mod ledger;
+mod lineage;
 mod locks;
 mod manifest;
+mod manifest_fields;
 mod manifest_list;
 mod manifest_schema;
 mod manifest_writer;
@@ -61,6 +65,7 @@ mod root_base;
 mod root_slot;
 mod root_store;
 mod snapshot;
+mod snapshot_manifests;
 mod sources;
 mod stores;
 mod subset;
@@ -79,28 +84,31 @@ mod view;
 use std::sync::Arc;
 
 pub use alter::{ColumnChange, TableChange};
-pub use append::{Append, Rewrite};
+pub use append::Append;
 pub use bootstrap::{bootstrap, recover};
 pub use crossdock_commit::errors::may_have_landed;
 use crossdock_datafile::{Cache, Reader};
 use crossdock_plan::{AsOf, TableRef};
-use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Result};
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, FileTag, Result};
 use crossdock_resources::{AbortOnDropHandle, essential};
 use crossdock_storage::Storage;
 pub use crossdock_storage::TABLES_FOLDER;
 pub use definitions::Kind;
+pub use deletes::DeletedRows;
+pub use file_changes::Rewrite;
 use files::Files;
 pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
 use foreign_files::FileSet;
 pub use foreign_files::PARTS_FOLDER;
-use futures::FutureExt;
 use futures::future::{BoxFuture, join};
+use futures::{FutureExt, Stream};
 pub use history::{KEEP_SECONDS, KEEP_VERSIONS, PastVersion};
 pub use interruption::commit_unless;
 pub use layout::{NewColumn, TableDefinition};
 pub use leadership::Leadership;
 use ledger::Ledger;
 pub use ledger::explained_by;
+pub use lineage::Lineage;
 pub use locks::TableLock;
 pub use outline::SUFFIX as OUTLINE_SUFFIX;
 use requester::Reliances;
@@ -148,6 +156,7 @@ struct Shared {
     /// By the metadata file from before an expiry: the files that it will delete.
     expired_files: Cache<String, Arc<FileSet>>,
     writers: sweep::Writers,
+    deleted_files: deleted_files::DeletedFiles,
     crowded_out: late_files::CrowdedOut,
     stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
@@ -181,6 +190,7 @@ impl Catalog {
             expired_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
             writers: sweep::Writers::default(),
             crowded_out: late_files::CrowdedOut::default(),
+            deleted_files: Default::default(),
             stagings: Default::default(),
             rewrites: locks::TableLocks::default(),
             commit_dates: Default::default(),
@@ -257,6 +267,11 @@ impl Catalog {
     /// Looks now at every place where there may be waste, as happens by itself at intervals.
     pub async fn sweep(&self) -> Result<()> {
         sweep::Sweeper::new(self.shared.clone()).pass().await
+    }
+
+    /// The data files that have been deleted lately, and those that are deleted from now on.
+    pub fn deleted_files(&self) -> impl Stream<Item = Vec<FileTag>> + use<> {
+        self.shared.deleted_files.follow()
     }
 
     /// A small value that is kept with the catalog, from memory.

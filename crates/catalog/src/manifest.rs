@@ -14,8 +14,9 @@ use datafusion_common::ScalarValue;
 use iceberg::spec::{ManifestStatus, NestedFieldRef, PartitionField, PrimitiveType, Type};
 
 use crate::avro::{Container, damaged};
-use crate::entry::{RawEntry, entries, partition_places};
+use crate::entry::{RawEntry, entries, first_row_ids, partition_places};
 use crate::layout::from_iceberg_transform;
+use crate::lineage::FirstRowId;
 use crate::manifest_schema::ManifestSchema;
 use crate::partitions::PartitionBounds;
 use crate::provenance::{CHECKED_PROPERTY, Provenance, TRUNCATED_BOUND_BYTES, allowing_for_truncation};
@@ -38,6 +39,9 @@ pub(crate) struct File {
     pub rows: u64,
     /// `None` if it is that of the manifest.
     pub sequence: Option<i64>,
+    /// The sequence number of the snapshot that added the file. If it is `None`, the manifest's is no less.
+    pub file_sequence: Option<i64>,
+    pub first_row_id: FirstRowId,
     /// The snapshot that added the file. `None` if it is that of the manifest.
     pub added_by: Option<i64>,
     /// Equal for two files of one partition spec exactly when they are in the same partition.
@@ -72,6 +76,21 @@ pub(crate) enum Content {
     Equality {
         field_ids: Vec<i32>,
     },
+}
+
+impl Content {
+    /// Returns the URL of the one data file that a delete file applies to, if it names one.
+    pub fn only_data_file(&self) -> Option<&Arc<str>> {
+        match self {
+            Self::Vector { data_file, .. } => Some(data_file),
+            Self::Positions { first, last } if first == last => first.as_ref(),
+            _ => None,
+        }
+    }
+
+    pub fn is_positional(&self) -> bool {
+        matches!(self, Self::Positions { .. } | Self::Vector { .. })
+    }
 }
 
 pub(crate) struct ManifestColumn {
@@ -109,9 +128,10 @@ impl Manifest {
             entries.iter_mut().map(|entry| restore_partition(entry, spec, fields)).collect();
         let is_lost: BooleanBuffer = erasures.iter().map(|&erasure| erasure == Some(Erasure::Lost)).collect();
         let is_checked = container.properties.contains_key(CHECKED_PROPERTY);
-        let files = entries.iter().zip(erasures);
-        let files =
-            files.map(|(entry, erasure)| File::of(entry, erasure, &schema.partition_types, is_checked));
+        let files = entries.iter().zip(erasures).zip(first_row_ids(&entries));
+        let files = files.map(|((entry, erasure), first_row_id)| {
+            File::of(entry, erasure, first_row_id, &schema.partition_types, is_checked)
+        });
         let files = files.collect::<Result<Vec<_>>>()?;
         let columns = fields.iter().enumerate();
         let columns = columns
@@ -196,6 +216,7 @@ impl File {
     fn of(
         entry: &RawEntry,
         erasure: Option<Erasure>,
+        first_row_id: FirstRowId,
         partition_types: &[Option<Type>],
         is_checked: bool,
     ) -> Result<Self> {
@@ -228,6 +249,8 @@ impl File {
             rows: entry.rows.ok_or_else(damaged)?,
             version: None,
             sequence: entry.sequence,
+            file_sequence: entry.file_sequence,
+            first_row_id,
             added_by: entry.snapshot_id,
             partition: partition_key(entry, partition_types),
             erasure,

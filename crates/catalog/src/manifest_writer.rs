@@ -4,18 +4,22 @@
 //! file are copied, under the Avro schema that they were written with. So whatever another engine recorded
 //! there comes out as it went in, whether or not we understand it.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
+use crossdock_plan::DeleteFile;
 use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{
-    DataFile, Datum, FieldSummary, FormatVersion, ManifestFile, ManifestStatus, PartitionField,
-    PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema, Type, UNASSIGNED_SEQUENCE_NUMBER,
+    DataFile, Datum, FieldSummary, FormatVersion, ManifestContentType, ManifestFile, ManifestStatus,
+    PartitionField, PartitionSpec, PrimitiveLiteral, PrimitiveType, Schema, Type, UNASSIGNED_SEQUENCE_NUMBER,
 };
 use serde_json::{Value, json};
 
 use crate::avro::{Container, Input, Output, Shape, damaged};
-use crate::entry::{RawEntry, entries, partition_places};
+use crate::entry::{RawEntry, entries, first_row_ids, partition_places};
+use crate::file_changes::PositionDeletes;
 use crate::files::refused;
+use crate::manifest_fields::{avro_type, field, file_fields, name_for_avro, optional};
 use crate::manifest_list;
 use crate::provenance::CHECKED_PROPERTY;
 
@@ -29,6 +33,7 @@ pub(crate) struct Header {
     schema: Schema,
     spec: Vec<PartitionField>,
     spec_id: i32,
+    content: ManifestContentType,
 }
 
 #[derive(Clone)]
@@ -42,6 +47,8 @@ pub(crate) struct Entry {
     file_sequence: Option<i64>,
     /// The encoded `data_file` record.
     file: Vec<u8>,
+    /// The encoded `partition` record, which `file` holds too.
+    partition: Vec<u8>,
 }
 
 /// The live entries of a stored manifest, with what they inherit from `listed` filled in. `schema` and `spec`
@@ -68,8 +75,20 @@ pub(crate) fn existing_entries(
             name_for_avro(members);
         }
     }
-    let live = entries(&container, &[])?.into_iter().filter(|raw| !raw.is(ManifestStatus::Deleted));
-    let live = live.map(|raw| {
+    let mut live = entries(&container, &[])?;
+    live.retain(|raw| !raw.is(ManifestStatus::Deleted));
+    // An entry that moves can no longer inherit the id of its first row, and must state it.
+    let has_row_ids = listed.content == ManifestContentType::Data && listed.first_row_id.is_some();
+    let row_id_branch = if has_row_ids { row_id_branch(fields) } else { None };
+    let live = live.iter().zip(first_row_ids(&live)).map(|(raw, first_row_id)| {
+        let mut file = raw.encoded.to_vec();
+        if let Some(branch) = row_id_branch {
+            let id = first_row_id.resolve(listed.first_row_id).ok_or_else(damaged)?;
+            state_first_row_id(&mut file, raw.first_row_id_range.clone(), branch, id);
+        }
+        if lacks_content {
+            file.insert(0, 0);
+        }
         let inherits = raw.is(ManifestStatus::Added) || listed.sequence_number == 0;
         Ok(Entry {
             status: ManifestStatus::Existing,
@@ -78,7 +97,8 @@ pub(crate) fn existing_entries(
             snapshot_id: raw.snapshot_id.or(Some(listed.added_snapshot_id)),
             sequence: raw.sequence.or(Some(listed.sequence_number)),
             file_sequence: raw.file_sequence.or(inherits.then_some(listed.sequence_number)),
-            file: [if lacks_content { &[0][..] } else { &[] }, raw.encoded].concat(),
+            file,
+            partition: raw.encoded[raw.partition_range.clone()].to_vec(),
         })
     });
     let live = live.collect::<Result<_>>()?;
@@ -87,10 +107,26 @@ pub(crate) fn existing_entries(
     properties.retain(|name, _| {
         !name.starts_with("avro.") && !matches!(&**name, "iceberg.schema" | "crossdock.crc32")
     });
-    Ok((
-        Header { file_schema, properties, schema: schema.clone(), spec, spec_id: listed.partition_spec_id },
-        live,
-    ))
+    let ManifestFile { partition_spec_id: spec_id, content, .. } = *listed;
+    Ok((Header { file_schema, properties, schema: schema.clone(), spec, spec_id, content }, live))
+}
+
+/// Adds `first_row_id` to the `fields` of a file if they lack it. Returns the branch of its union that is a number,
+/// or `None` if it is no union, so that every entry has one already.
+fn row_id_branch(fields: &mut Vec<Value>) -> Option<usize> {
+    let is_row_id = |field: &&Value| field["name"] == "first_row_id";
+    if !fields.iter().any(|field| is_row_id(&field)) {
+        fields.push(optional("first_row_id", 142, json!("long")));
+    }
+    fields.iter().find(is_row_id)?["type"].as_array()?.iter().position(|branch| branch != "null")
+}
+
+/// `place` is where the encoded `file` has that field. Without one it goes last.
+fn state_first_row_id(file: &mut Vec<u8>, place: Option<Range<usize>>, branch: usize, id: i64) {
+    let mut encoded = Output::default();
+    encoded.long(branch as i64);
+    encoded.long(id);
+    file.splice(place.unwrap_or(file.len()..file.len()), encoded.0);
 }
 
 /// Entries for files of ours, which take their sequence number from whichever snapshot adds the manifest.
@@ -108,51 +144,85 @@ pub(crate) fn added_entries<'a>(
     name_for_avro(&mut partition);
     let partition = json!({"type": "record", "name": "r102", "fields": partition});
     let partition_shape = Shape::of(&partition).ok_or_else(damaged)?;
-    let fields = [
-        match format {
-            FormatVersion::V1 => field("block_size_in_bytes", 105, json!("long")),
-            _ => field("content", 134, json!("int")),
-        },
-        field("file_path", 100, json!("string")),
-        field("file_format", 101, json!("string")),
-        field("partition", 102, partition),
-        field("record_count", 103, json!("long")),
-        field("file_size_in_bytes", 104, json!("long")),
-        map("column_sizes", 108, 117, "long"),
-        map("value_counts", 109, 119, "long"),
-        map("null_value_counts", 110, 121, "long"),
-        map("nan_value_counts", 137, 138, "long"),
-        map("lower_bounds", 125, 126, "bytes"),
-        map("upper_bounds", 128, 129, "bytes"),
-    ];
     let header = Header {
-        file_schema: json!({"type": "record", "name": "r2", "fields": fields}),
+        file_schema: json!({"type": "record", "name": "r2", "fields": file_fields(format, partition)}),
         properties: [(CHECKED_PROPERTY.into(), "true".into())].into(),
         schema: schema.clone(),
         spec: spec.fields().to_vec(),
         spec_id: spec.spec_id(),
+        content: ManifestContentType::Data,
     };
     let entries = files.into_iter().map(|file| {
-        Ok(Entry {
-            status: ManifestStatus::Added,
-            url: file.file_path().to_owned(),
-            rows: file.record_count(),
-            snapshot_id: None,
-            sequence: None,
-            file_sequence: None,
-            file: encode_file(file, &partition_shape)?,
-        })
+        let partition = encode_partition(file, &partition_shape)?;
+        Ok(Entry::added(file.file_path(), file.record_count(), encode_file(file, &partition)?, partition))
     });
     Ok((header, entries.collect::<Result<_>>()?))
 }
 
-/// In the order of the fields in [`added_entries`].
-fn encode_file(file: &DataFile, partition: &Shape) -> Result<Vec<u8>> {
+/// Returns entries for the `deletes`, by their data files' URLs, of those data files that are among `data`.
+pub(crate) fn delete_entries(
+    (data_header, data): &(Header, Vec<Entry>),
+    deletes: &HashMap<&str, &PositionDeletes>,
+    format: FormatVersion,
+) -> Result<(Header, Vec<Entry>)> {
+    let mut data_fields = data_header.file_schema["fields"].as_array().into_iter().flatten();
+    let partition = data_fields.find(|field| field["name"] == "partition").ok_or_else(damaged)?;
+    let mut fields = file_fields(format, partition["type"].clone());
+    fields.push(optional("referenced_data_file", 143, json!("string")));
+    if format >= FormatVersion::V3 {
+        fields.push(optional("content_offset", 144, json!("long")));
+        fields.push(optional("content_size_in_bytes", 145, json!("long")));
+    }
+    let header = Header {
+        file_schema: json!({"type": "record", "name": "r2", "fields": fields}),
+        properties: [(CHECKED_PROPERTY.into(), "true".into())].into(),
+        content: ManifestContentType::Deletes,
+        ..data_header.clone()
+    };
+    let mut entries = Vec::new();
+    for entry in data {
+        if let Some(deletes) = deletes.get(entry.url.as_str()) {
+            let file = encode_deletes(deletes, &entry.partition)?;
+            entries.push(Entry::added(&deletes.url, deletes.rows, file, entry.partition.clone()));
+        }
+    }
+    Ok((header, entries))
+}
+
+/// Follows the order of the fields in [`delete_entries`].
+fn encode_deletes(deletes: &PositionDeletes, partition: &[u8]) -> Result<Vec<u8>> {
+    const POSITION_DELETES: i64 = 1;
+    const NULL_BRANCH: i64 = 0;
+    const VALUE_BRANCH: i64 = 1;
     let mut output = Output::default();
-    output.long(0);
-    output.bytes(file.file_path().as_bytes());
-    output.bytes(b"PARQUET");
-    let fields = partition.fields()?;
+    output.long(POSITION_DELETES);
+    output.bytes(deletes.url.as_bytes());
+    output.bytes(if deletes.vector.is_some() { b"PUFFIN" } else { b"PARQUET" });
+    output.0.extend(partition);
+    output.long(deletes.rows as i64);
+    output.long(deletes.bytes as i64);
+    // The four maps of counts are left out.
+    (0..4).for_each(|_| output.long(NULL_BRANCH));
+    // Older readers find the data file by the two bounds of its URL.
+    let bound = HashMap::from([(DeleteFile::PATH_FIELD_ID, deletes.data_file.as_bytes())]);
+    for _ in 0..2 {
+        encode_map(&bound, &mut output, |url, output| {
+            output.bytes(url);
+            Ok(())
+        })?;
+    }
+    output.long(VALUE_BRANCH);
+    output.bytes(deletes.data_file.as_bytes());
+    for number in deletes.vector.iter().flat_map(|range| [range.start, range.end - range.start]) {
+        output.long(VALUE_BRANCH);
+        output.long(number as i64);
+    }
+    Ok(output.0)
+}
+
+fn encode_partition(file: &DataFile, shape: &Shape) -> Result<Vec<u8>> {
+    let mut output = Output::default();
+    let fields = shape.fields()?;
     if fields.len() != file.partition().iter().len() {
         return Err(ErrorKind::Internal.with("a file's partition is not of its manifest's spec"));
     }
@@ -161,6 +231,16 @@ fn encode_file(file: &DataFile, partition: &Shape) -> Result<Vec<u8>> {
         output.long(value.is_some().into());
         value.map_or(Ok(()), |value| encode_partition_value(value, shape, &mut output))?;
     }
+    Ok(output.0)
+}
+
+/// Follows the order of [`file_fields`].
+fn encode_file(file: &DataFile, partition: &[u8]) -> Result<Vec<u8>> {
+    let mut output = Output::default();
+    output.long(0);
+    output.bytes(file.file_path().as_bytes());
+    output.bytes(b"PARQUET");
+    output.0.extend(partition);
     output.long(file.record_count() as i64);
     output.long(file.file_size_in_bytes() as i64);
     for counts in
@@ -222,6 +302,20 @@ fn encode_map<T>(
 }
 
 impl Entry {
+    fn added(url: &str, rows: u64, file: Vec<u8>, partition: Vec<u8>) -> Self {
+        let status = ManifestStatus::Added;
+        Self {
+            status,
+            url: url.to_owned(),
+            rows,
+            snapshot_id: None,
+            sequence: None,
+            file_sequence: None,
+            file,
+            partition,
+        }
+    }
+
     /// In the order of the fields in [`Header::encode`].
     fn encode(&self, format: FormatVersion, snapshot_id: i64) -> Output {
         let mut record = Output::default();
@@ -243,7 +337,9 @@ impl Entry {
 
 impl Header {
     pub fn agrees_with(&self, other: &Self) -> bool {
-        self.file_schema == other.file_schema
+        self.content == other.content
+            && self.spec_id == other.spec_id
+            && self.file_schema == other.file_schema
             && self.properties.get(CHECKED_PROPERTY) == other.properties.get(CHECKED_PROPERTY)
     }
 
@@ -263,7 +359,7 @@ impl Header {
         } else {
             let numbers = [("snapshot_id", 1), ("sequence_number", 3), ("file_sequence_number", 4)];
             fields.extend(numbers.map(|(name, id)| optional(name, id, json!("long"))));
-            properties.insert("content".into(), "data".into());
+            properties.insert("content".into(), self.content.to_string().into());
         }
         fields.push(field("data_file", 2, self.file_schema.clone()));
         let schema = json!({"type": "record", "name": "manifest_entry", "fields": fields});
@@ -294,6 +390,7 @@ impl Header {
         let mut listed = ManifestFile {
             manifest_path: url,
             partition_spec_id: self.spec_id,
+            content: self.content,
             sequence_number: UNASSIGNED_SEQUENCE_NUMBER,
             min_sequence_number: oldest.unwrap_or(UNASSIGNED_SEQUENCE_NUMBER),
             added_snapshot_id: snapshot_id,
@@ -340,75 +437,4 @@ pub(crate) fn count(entries: &[RawEntry], listed: &mut ManifestFile) {
     (listed.added_files_count, listed.added_rows_count) = totals(ManifestStatus::Added);
     (listed.existing_files_count, listed.existing_rows_count) = totals(ManifestStatus::Existing);
     (listed.deleted_files_count, listed.deleted_rows_count) = totals(ManifestStatus::Deleted);
-}
-
-fn field(name: &str, id: i32, kind: Value) -> Value {
-    json!({"name": name, "type": kind, "field-id": id})
-}
-
-fn optional(name: &str, id: i32, kind: Value) -> Value {
-    json!({"name": name, "type": ["null", kind], "default": null, "field-id": id})
-}
-
-/// Iceberg writes a map by field id as an array of pairs. The value's id follows the key's.
-fn map(name: &str, id: i32, key_id: i32, value: &str) -> Value {
-    let fields = [field("key", key_id, json!("int")), field("value", key_id + 1, json!(value))];
-    let pair = json!({"type": "record", "name": format!("k{key_id}_v{}", key_id + 1), "fields": fields});
-    optional(name, id, json!({"type": "array", "items": pair, "logicalType": "map"}))
-}
-
-/// Avro lets a name be defined only once, so each fixed type is named after its field's `id`.
-fn avro_type(kind: &Type, id: i32) -> Result<Value> {
-    let fixed = |size: u64| json!({"type": "fixed", "name": format!("fixed_{id}"), "size": size});
-    let timestamp = |has_zone: bool| json!({"type": "long", "logicalType": "timestamp-micros", "adjust-to-utc": has_zone});
-    Ok(match kind.as_primitive_type() {
-        Some(PrimitiveType::Boolean) => json!("boolean"),
-        Some(PrimitiveType::Int) => json!("int"),
-        Some(PrimitiveType::Long) => json!("long"),
-        Some(PrimitiveType::Float) => json!("float"),
-        Some(PrimitiveType::Double) => json!("double"),
-        Some(PrimitiveType::String) => json!("string"),
-        Some(PrimitiveType::Binary) => json!("bytes"),
-        Some(PrimitiveType::Date) => json!({"type": "int", "logicalType": "date"}),
-        Some(PrimitiveType::Time) => json!({"type": "long", "logicalType": "time-micros"}),
-        Some(PrimitiveType::Timestamp) => timestamp(false),
-        Some(PrimitiveType::Timestamptz) => timestamp(true),
-        Some(&PrimitiveType::Fixed(size)) => fixed(size),
-        Some(PrimitiveType::Uuid) => {
-            let mut uuid = fixed(16);
-            uuid["logicalType"] = "uuid".into();
-            uuid
-        }
-        Some(&PrimitiveType::Decimal { precision, scale }) => {
-            let mut decimal = fixed(Type::decimal_required_bytes(precision).map_err(refused)?.into());
-            decimal["logicalType"] = "decimal".into();
-            decimal["precision"] = precision.into();
-            decimal["scale"] = scale.into();
-            decimal
-        }
-        _ => return Err(ErrorKind::Unsupported.with(format!("a partition of type {kind} cannot be written"))),
-    })
-}
-
-/// Avro's names have only letters, digits and underscores. Other characters are spelled as Iceberg's own
-/// writers spell them.
-pub(crate) fn avro_name(name: &str) -> String {
-    let spelled = name.char_indices().map(|(place, letter)| match letter {
-        '0'..='9' if place == 0 => format!("_{letter}"),
-        _ if letter.is_ascii_alphanumeric() || letter == '_' => letter.to_string(),
-        _ => format!("_x{:X}", u32::from(letter)),
-    });
-    spelled.collect()
-}
-
-/// Readers find the fields by their ids, so any distinct names will do.
-fn name_for_avro(fields: &mut [Value]) {
-    let mut taken = HashSet::new();
-    for field in fields {
-        let Some(Value::String(name)) = field.get_mut("name") else { continue };
-        *name = avro_name(name);
-        while !taken.insert(name.clone()) {
-            name.push('_');
-        }
-    }
 }

@@ -13,8 +13,8 @@ use datafusion_common::ScalarValue;
 use iceberg::spec::{ManifestFile, Schema, TableMetadata};
 
 use crate::layout::from_iceberg_transform;
+use crate::manifest_fields::avro_name;
 use crate::manifest_schema::partition_type;
-use crate::manifest_writer::avro_name;
 use crate::provenance::allowing_for_truncation;
 use crate::types::{decode_values, from_iceberg};
 

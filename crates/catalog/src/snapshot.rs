@@ -1,38 +1,27 @@
-//! Writes the Iceberg snapshot of a draft: its manifests, its manifest list and the table's next metadata.
-//!
-//! Manifests that name a removed file are rewritten. Small ones are merged as they gather, eight of
-//! about one size at a time, so that the list stays short and each entry is rewritten only a few times.
+//! Writes an Iceberg snapshot: its manifests, its manifest list and the table's next metadata.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::HashMap;
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::Result;
 use crossdock_storage::clock;
-use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
-    FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestFile, ManifestStatus, Operation, Snapshot,
-    Summary, TableMetadata, TableMetadataBuilder,
+    FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestFile, Operation, Snapshot, Summary,
+    TableMetadata, TableMetadataBuilder,
 };
 use serde_json::Value;
 use uuid::Uuid;
 
-use crate::draft::Draft;
+use crate::file_changes::{NewFiles, Reading, Removals, concurrent_update};
 use crate::files::{Files, METADATA_SUFFIX, beside};
 use crate::history::{LAST_ROLLBACK, STORE_TIME, milliseconds_of};
 use crate::layout::{built, changing};
-use crate::manifest_schema::{ManifestSchemas, schema_with_sources};
-use crate::manifest_writer::{Entry, Header, added_entries};
-use crate::names::quoted;
+use crate::manifest_schema::ManifestSchemas;
 use crate::outline;
-use crate::version::CONCURRENT_READS;
+use crate::snapshot_manifests::{ManifestWriter, Manifests, live_files};
 
-/// A query that wants one file decodes its whole manifest.
-pub(crate) const FILES_IN_A_MANIFEST: usize = 2000;
-const CONCURRENT_WRITES: usize = 4;
-const MERGED_AT_ONCE: usize = 8;
-/// Manifests with this many files are not merged.
-const LARGE_MANIFEST_FILES: u64 = 512;
+/// In a snapshot's summary.
+pub(crate) const TOTAL_POSITION_DELETES: &str = "total-position-deletes";
 /// In the summary of a snapshot that was made from an exclusive draft.
 const EXCLUSIVE: &str = "crossdock.exclusive";
 /// In the summary of any other: what [`last_exclusive`] gave before it, so that this outlasts the expiry of earlier snapshots.
@@ -48,34 +37,12 @@ pub(crate) struct NewSnapshot<'a> {
     pub added_manifests: Vec<String>,
 }
 
-/// Writes the manifests of one snapshot.
-struct ManifestWriter<'a> {
-    files: &'a Files,
-    base: &'a TableMetadata,
-    schemas: ManifestSchemas,
-    folder: &'a str,
-    format: FormatVersion,
-    snapshot_id: i64,
-    removed: &'a HashSet<Arc<str>>,
-    /// No entry that the draft has read has a greater sequence number.
-    last_read_sequence: i64,
-}
-
-/// What a table was when its rows were read in order to change them.
-#[derive(Clone, PartialEq)]
-pub(crate) struct Reading {
-    /// That of the main branch.
-    sequence: i64,
-    /// That of the table, whose branches share one sequence.
-    last_sequence: i64,
-    last_rollback: Option<String>,
-}
-
 impl<'a> NewSnapshot<'a> {
-    /// Writes the manifests with which `draft` follows the current snapshot of `base`.
-    pub async fn of_draft(
+    /// Writes the manifests with which the changes follow the current snapshot of `base`, unless they conflict.
+    pub async fn new(
         files: &'a Files,
-        draft: &Draft,
+        added: &[&NewFiles],
+        removals: &Removals,
         base: &TableMetadata,
         name: &TableRef,
         folder: &str,
@@ -86,27 +53,21 @@ impl<'a> NewSnapshot<'a> {
             None => Vec::new(),
         };
         inherited.retain(|manifest| manifest.has_added_files() || manifest.has_existing_files());
-        if !draft.readings.iter().all(|reading| reading.still_holds(draft, base, &inherited)) {
+        if !removals.readings.iter().all(|reading| still_holds(reading, removals, base)) {
             return Err(concurrent_update(name));
         }
+        let earlier_positions = position_deletes(base, &inherited);
 
         let snapshot_id = new_snapshot_id();
-        let writer = ManifestWriter {
-            files,
-            base,
-            schemas: ManifestSchemas::new(base, base.current_schema()),
-            folder,
-            format: base.format_version(),
-            snapshot_id,
-            removed: &draft.removed,
-            last_read_sequence: draft.readings.last().map_or(0, |reading| reading.last_sequence),
-        };
-        let (mut manifests, added) = tokio::try_join!(writer.carry_over(inherited, name), writer.add(draft))?;
+        let schemas = ManifestSchemas::new(base, base.current_schema());
+        let writer = ManifestWriter { files, base, schemas, name, folder, snapshot_id, added, removals };
+        let Manifests { kept: mut manifests, added, dropped_positions } = writer.write(inherited).await?;
         let added_manifests = added.iter().map(|manifest| manifest.manifest_path.clone()).collect();
         manifests.extend(added);
 
         let list_path = format!("{folder}/snapshot-{snapshot_id}.avro");
-        let summary = summary_of(draft, base, &manifests, snapshot_id);
+        let kept_positions = earlier_positions.and_then(|earlier| earlier.checked_sub(dropped_positions));
+        let summary = summary_of(removals, base, &manifests, snapshot_id, kept_positions);
         // Iceberg refuses a snapshot that is dated a minute before the last change to the metadata.
         let date_ms = date_ms.max(base.last_updated_ms() - 59_000);
         let snapshot =
@@ -176,30 +137,18 @@ pub(crate) fn snapshot_after(
     snapshot.with_row_range(base.next_row_id(), rows).build()
 }
 
-impl Reading {
-    pub fn of(metadata: &TableMetadata) -> Self {
-        Self {
-            sequence: metadata.current_snapshot().map_or(0, |snapshot| snapshot.sequence_number()),
-            last_rollback: metadata.properties().get(LAST_ROLLBACK).cloned(),
-            last_sequence: metadata.last_sequence_number(),
-        }
-    }
+/// False if a commit that came after the `reading` has made the reasoning of the change false.
+fn still_holds(reading: &Reading, removals: &Removals, base: &TableMetadata) -> bool {
+    base.properties().get(LAST_ROLLBACK) == reading.last_rollback.as_ref()
+        && (!removals.is_exclusive || last_exclusive(base) <= reading.last_sequence)
+}
 
-    /// False if a commit that the draft did not see would be undone by it, or has made its reasoning false.
-    /// `manifests` are those of the current snapshot of `base`.
-    fn still_holds(&self, draft: &Draft, base: &TableMetadata, manifests: &[ManifestFile]) -> bool {
-        if base.properties().get(LAST_ROLLBACK) != self.last_rollback.as_ref() {
-            return false;
-        }
-        // Rewriting a file would bring back the rows that a later delete file took from it.
-        let has_later_deletes = manifests.iter().any(|manifest| {
-            manifest.content == ManifestContentType::Deletes && manifest.sequence_number > self.sequence
-        });
-        if has_later_deletes && !draft.removed.is_empty() {
-            return false;
-        }
-        !draft.is_exclusive || last_exclusive(base) <= self.last_sequence
+/// How many rows the position delete files of the current snapshot have, if that is known. It has these `manifests`.
+fn position_deletes(base: &TableMetadata, manifests: &[ManifestFile]) -> Option<u64> {
+    if manifests.iter().all(|manifest| manifest.content == ManifestContentType::Data) {
+        return Some(0);
     }
+    base.current_snapshot()?.summary().additional_properties.get(TOTAL_POSITION_DELETES)?.parse().ok()
 }
 
 /// The latest sequence number that an exclusive commit had, or may have had if its snapshot has expired unrecorded.
@@ -231,136 +180,27 @@ pub(crate) fn keeping_last_exclusive(before: &TableMetadata, after: TableMetadat
     crate::TableChange::Property { key: LAST_EXCLUSIVE.into(), value }.apply(after)
 }
 
-impl ManifestWriter<'_> {
-    fn new_url(&self) -> String {
-        self.files.storage.url_of(&format!("{}/manifest-{}.avro", self.folder, Uuid::new_v4()))
-    }
-
-    /// Manifests for the draft's new files, which take their sequence number from the snapshot.
-    async fn add(&self, draft: &Draft) -> Result<Vec<ManifestFile>> {
-        let base = self.base;
-        let mut writes = Vec::new();
-        for is_partitioned in [true, false] {
-            let batches = draft.batches.iter().filter(|batch| batch.is_partitioned == is_partitioned);
-            let mut added: Vec<_> = batches.flat_map(|batch| &batch.files).collect();
-            added.sort_by_key(|file| file.file_path());
-            let spec = match is_partitioned {
-                true => Some(base.default_partition_spec()),
-                false => base.partition_specs_iter().find(|spec| spec.fields().is_empty()),
-            };
-            for files in added.chunks(FILES_IN_A_MANIFEST).map(<[_]>::to_vec) {
-                let spec = spec.ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
-                writes.push(async move {
-                    let entries = added_entries(files, self.format, base.current_schema(), spec)?;
-                    self.files.write_manifest(self.new_url(), self.format, self.snapshot_id, entries).await
-                });
-            }
-        }
-        stream::iter(writes).buffered(CONCURRENT_WRITES).try_collect().await
-    }
-
-    /// The parent's manifests, without the removed files.
-    async fn carry_over(&self, inherited: Vec<ManifestFile>, name: &TableRef) -> Result<Vec<ManifestFile>> {
-        let (data, deletes): (Vec<_>, Vec<_>) =
-            inherited.into_iter().partition(|manifest| manifest.content == ManifestContentType::Data);
-        let searches = data.iter().map(|manifest| self.find_removed(manifest, name));
-        let found: Vec<_> =
-            stream::iter(searches.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await?;
-        if found.iter().flatten().collect::<HashSet<_>>().len() < self.removed.len() {
-            return Err(concurrent_update(name));
-        }
-        let mut kept = Vec::new();
-        let mut rewrites = Vec::new();
-        let mut small_by_size: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (manifest, removed) in data.into_iter().zip(found) {
-            match live_files(&manifest) {
-                _ if !removed.is_empty() => rewrites.push(vec![manifest]),
-                // In version 3, moving an entry would have to keep the ids of its rows.
-                count @ 1..LARGE_MANIFEST_FILES if self.format == FormatVersion::V2 => {
-                    let size_class = count.ilog(MERGED_AT_ONCE as u64);
-                    small_by_size.entry((manifest.partition_spec_id, size_class)).or_default().push(manifest);
-                }
-                _ => kept.push(manifest),
-            }
-        }
-        for alike in small_by_size.into_values() {
-            if alike.len() >= MERGED_AT_ONCE { rewrites.push(alike) } else { kept.extend(alike) }
-        }
-        let rewrites = stream::iter(rewrites.iter().map(|group| self.rewrite(group)).collect::<Vec<_>>());
-        kept.extend(rewrites.buffered(CONCURRENT_WRITES).try_concat().await?);
-        // Delete files apply only to data files older than themselves, so they go with the last of those.
-        if kept.iter().any(|manifest| manifest.has_added_files() || manifest.has_existing_files()) {
-            kept.extend(deletes);
-        }
-        kept.sort_by_key(|manifest| manifest.min_sequence_number);
-        Ok(kept)
-    }
-
-    /// The URLs of the removed files that a manifest names.
-    async fn find_removed(&self, listed: &ManifestFile, name: &TableRef) -> Result<Vec<Arc<str>>> {
-        if self.removed.is_empty() {
-            return Ok(Vec::new());
-        }
-        let schema = self.schemas.of(listed)?;
-        let manifest =
-            self.files.manifest_at(&listed.manifest_path, listed.added_snapshot_id, schema).await?;
-        let found = manifest.files.iter().filter(|file| self.removed.contains(&file.url));
-        // Someone has added a file of that name since, and the draft has not read those rows.
-        if found.clone().any(|file| file.sequence.unwrap_or(listed.sequence_number) > self.last_read_sequence)
-        {
-            return Err(concurrent_update(name));
-        }
-        Ok(found.map(|file| file.url.clone()).collect())
-    }
-
-    /// Merges manifests of one partition spec, and marks the removed files as deleted. Each entry keeps
-    /// its sequence number, which decides the delete files that apply to it.
-    async fn rewrite(&self, group: &[ManifestFile]) -> Result<Vec<ManifestFile>> {
-        let reads = group.iter().map(|manifest| async move {
-            let spec = self.schemas.of(manifest)?.spec.clone();
-            let schema = schema_with_sources(self.base, self.base.current_schema(), &spec).clone();
-            self.files.live_entries(manifest, schema, spec).await
-        });
-        let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS);
-        let mut merged: Vec<(Header, Vec<Entry>)> = Vec::new();
-        while let Some((header, mut entries)) = reads.try_next().await? {
-            for entry in entries.iter_mut().filter(|entry| self.removed.contains(entry.url.as_str())) {
-                entry.status = ManifestStatus::Deleted;
-            }
-            match merged.iter_mut().find(|(other, _)| other.agrees_with(&header)) {
-                Some((_, others)) => others.extend(entries),
-                None => merged.push((header, entries)),
-            }
-        }
-        let mut written = Vec::new();
-        for (header, entries) in merged {
-            for entries in entries.chunks(FILES_IN_A_MANIFEST) {
-                let entries = (header.clone(), entries.to_vec());
-                written.push(
-                    self.files.write_manifest(self.new_url(), self.format, self.snapshot_id, entries).await?,
-                );
-            }
-        }
-        Ok(written)
-    }
-}
-
-fn live_files(manifest: &ManifestFile) -> u64 {
-    [manifest.added_files_count, manifest.existing_files_count].into_iter().flatten().map(u64::from).sum()
-}
-
-fn summary_of(draft: &Draft, base: &TableMetadata, manifests: &[ManifestFile], snapshot_id: i64) -> Summary {
+/// `kept_positions` counts the rows of the parent's position delete files that stay.
+fn summary_of(
+    removals: &Removals,
+    base: &TableMetadata,
+    manifests: &[ManifestFile],
+    snapshot_id: i64,
+    kept_positions: Option<u64>,
+) -> Summary {
     let data = || manifests.iter().filter(|manifest| manifest.content == ManifestContentType::Data);
-    let deletes = manifests.iter().filter(|manifest| manifest.content == ManifestContentType::Deletes);
+    let deletes = || manifests.iter().filter(|manifest| manifest.content == ManifestContentType::Deletes);
     let ours = || data().filter(|manifest| manifest.added_snapshot_id == snapshot_id);
+    let our_deletes = || deletes().filter(|manifest| manifest.added_snapshot_id == snapshot_id);
     let added_files: u64 = ours().filter_map(|manifest| manifest.added_files_count).map(u64::from).sum();
-    let counts = [
+    let added_positions: u64 = our_deletes().filter_map(|manifest| manifest.added_rows_count).sum();
+    let mut counts = vec![
         ("added-data-files", added_files),
         ("added-records", ours().filter_map(|manifest| manifest.added_rows_count).sum()),
-        ("deleted-data-files", draft.removed.len() as u64),
+        ("deleted-data-files", removals.removed.len() as u64),
         ("deleted-records", ours().filter_map(|manifest| manifest.deleted_rows_count).sum()),
         ("total-data-files", data().map(live_files).sum()),
-        ("total-delete-files", deletes.map(live_files).sum()),
+        ("total-delete-files", deletes().map(live_files).sum()),
         (
             "total-records",
             data()
@@ -369,9 +209,14 @@ fn summary_of(draft: &Draft, base: &TableMetadata, manifests: &[ManifestFile], s
                 .sum(),
         ),
     ];
+    if added_positions > 0 {
+        let files = our_deletes().filter_map(|manifest| manifest.added_files_count).map(u64::from).sum();
+        counts.extend([("added-delete-files", files), ("added-position-deletes", added_positions)]);
+    }
+    counts.extend(kept_positions.map(|kept| (TOTAL_POSITION_DELETES, kept + added_positions)));
     let mut additional_properties: HashMap<_, _> =
         counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
-    if draft.is_exclusive {
+    if removals.is_exclusive {
         additional_properties.insert(EXCLUSIVE.to_owned(), "true".to_owned());
     } else {
         additional_properties.insert(LAST_EXCLUSIVE.to_owned(), last_exclusive(base).to_string());
@@ -379,16 +224,11 @@ fn summary_of(draft: &Draft, base: &TableMetadata, manifests: &[ManifestFile], s
     if clock::latest() > clock::now() + clock::TOLERANCE {
         additional_properties.insert(STORE_TIME.to_owned(), milliseconds_of(clock::latest()).to_string());
     }
-    let operation = match (draft.removed.is_empty(), draft.changes_rows, added_files) {
+    let operation = match (removals.touched.is_empty(), removals.changes_rows, added_files) {
         (true, ..) => Operation::Append,
         (false, false, _) => Operation::Replace,
         (false, true, 0) => Operation::Delete,
         (false, true, _) => Operation::Overwrite,
     };
     Summary { operation, additional_properties }
-}
-
-fn concurrent_update(name: &TableRef) -> Error {
-    let message = format!("could not serialize access due to a concurrent update of table {}", quoted(name));
-    ErrorKind::Conflict.with(message).with_hint("Nothing was changed. Run the transaction again.")
 }

@@ -11,11 +11,14 @@ use crossdock_protocol::{ErrorKind, FileId, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Table;
-use crate::deletes::DeleteIndex;
+use crate::deletes::{DeleteIndex, DeletedRows};
 use crate::manifest::File;
 use crate::provenance::Provenance;
-use crate::table::Entry;
+use crate::table::{Entry, entries_for};
 use crate::version::CONCURRENT_READS;
+
+/// Writing one delete file takes about as long as scanning this much.
+const DELETE_FILE_WORK_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Debug)]
 pub struct DataFile {
@@ -25,11 +28,24 @@ pub struct DataFile {
     pub rows: u64,
     /// Equal for files of one partition. `None` if the file was not cut up as new files are.
     pub partition: Option<Box<[u8]>>,
-    pub has_deletes: bool,
+    pub deleted: DeletedRows,
+    /// False if its entry has lost its partition, which a delete file would have to share.
+    pub may_get_deletes: bool,
     /// Whether bounds that Crossdock has computed or checked prove that all its rows pass the filter.
     pub matches_wholly: bool,
     /// Whether an earlier version loaded it, so that its statistics are not used until it is written anew.
     pub is_of_earlier_load: bool,
+}
+
+impl DataFile {
+    pub fn has_deletes(&self) -> bool {
+        self.live_rows() != Some(self.rows)
+    }
+
+    /// Returns `None` if only reading the file can tell.
+    pub fn live_rows(&self) -> Option<u64> {
+        self.deleted.is_exact.then(|| self.rows - self.deleted.by_position)
+    }
 }
 
 /// Rows of a data file that a scan is to leave out.
@@ -49,6 +65,8 @@ pub(crate) enum Subset {
     Without(HashSet<Arc<str>>),
     /// These, which are no part of the table.
     Scratch(Vec<FileSplit>),
+    /// Not the rows of these files, but the positions of those that are deleted.
+    DeletedPositions(Vec<FileSplit>),
 }
 
 impl Subset {
@@ -57,7 +75,7 @@ impl Subset {
             Self::All => true,
             Self::Only(files) => files.get(&file.url).is_some_and(|skipped| skipped.count < file.rows.max(1)),
             Self::Without(files) => !files.contains(&file.url),
-            Self::Scratch(_) => false,
+            Self::Scratch(_) | Self::DeletedPositions(_) => false,
         }
     }
 
@@ -89,10 +107,7 @@ impl Table {
     pub async fn data_files(&self, scan: Option<&Scan>) -> Result<Vec<DataFile>> {
         let everything = self.scan_of_no_columns();
         let scan = scan.unwrap_or(&everything);
-        let (manifests, delete_manifests) = tokio::try_join!(
-            self.manifests(&self.version.data, scan),
-            self.manifests(&self.version.deletes, scan)
-        )?;
+        let (manifests, delete_manifests) = self.manifests_for(scan, &mut []).await?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
         let mut files = Vec::new();
         for (listed, manifest) in &manifests {
@@ -106,7 +121,8 @@ impl Table {
                     bytes: file.bytes,
                     rows: file.rows,
                     partition: (listed.spec_id == self.version.spec_id).then(|| file.partition.clone()),
-                    has_deletes: !deletes.files_for(Entry { listed, manifest, position }).is_empty(),
+                    deleted: deletes.deleted_rows(Entry { listed, manifest, position }),
+                    may_get_deletes: file.erasure.is_none(),
                     matches_wholly: can_prove && outcomes.is_always_true(position),
                     is_of_earlier_load: file.provenance == Provenance::EarlierLoad,
                 });
@@ -115,18 +131,37 @@ impl Table {
         Ok(files)
     }
 
-    /// Fails if the table names one of these files twice, as it does after a writer has repeated a commit.
-    /// A row to change is known by its file and position, which would then stand for two rows.
-    pub async fn check_named_once(&self, urls: &HashSet<Arc<str>>) -> Result<()> {
+    /// Returns the files with these URLs. It fails if the table names one twice, as it does after a writer has repeated
+    /// a commit. A row to change is known by its file and position, which would then stand for two rows.
+    pub async fn files_to_change(&self, urls: &HashSet<Arc<str>>) -> Result<Vec<DataFile>> {
+        let mut files = if urls.is_empty() { Vec::new() } else { self.data_files(None).await? };
+        files.retain(|file| urls.contains(&file.url));
         let mut seen = HashSet::new();
-        for file in self.data_files(None).await? {
-            if urls.contains(&file.url) && !seen.insert(file.url.clone()) {
+        for file in &files {
+            if !seen.insert(&file.url) {
                 let message = format!("the table names {} twice, so its rows cannot be changed", file.url);
                 let hint = "Write the table anew with CREATE OR REPLACE TABLE ... AS.";
                 return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
             }
         }
-        Ok(())
+        Ok(files)
+    }
+
+    /// Returns a table of the positions that these files have lost, together with those that are to be skipped.
+    pub async fn deleted_positions(&self, files: HashMap<Arc<str>, RowsToSkip>) -> Result<Arc<Self>> {
+        let chosen = self.only_files(files);
+        let scan = self.scan_of_no_columns();
+        let (manifests, delete_manifests) = self.manifests_for(&scan, &mut []).await?;
+        let deletes = DeleteIndex::new(self, &delete_manifests)?;
+        let mut splits = Vec::new();
+        for entry in entries_for(&manifests, &scan) {
+            if chosen.subset.contains(entry.file()) {
+                // The data file is not read, so the range only sizes the tasks.
+                let range = 0..entry.file().bytes.min(DELETE_FILE_WORK_BYTES);
+                splits.push(FileSplit { range, ..chosen.whole(entry, &scan, &deletes)? });
+            }
+        }
+        Ok(self.reading(Subset::DeletedPositions(splits)))
     }
 
     pub fn only_files(&self, files: HashMap<Arc<str>, RowsToSkip>) -> Arc<Self> {

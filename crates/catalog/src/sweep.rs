@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::Result;
+use crossdock_protocol::{FileTag, Result};
 use crossdock_storage::clock;
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
@@ -249,13 +249,19 @@ pub(crate) async fn delete_waste_in(shared: &Shared, folder: &str, chore: &Chore
     let mut waste: Vec<_> = files.storage.list(folder).await?.into_iter().map(|object| object.path).collect();
     if let Chore::Committed { manifests } = chore {
         let Some(wanted) = committed_files(files, manifests).await? else { return Ok(()) };
-        waste.retain(|path| path.ends_with(".parquet") && !wanted.contains(path));
+        waste.retain(|path| holds_rows(path) && !wanted.contains(path));
     }
     if !waste.is_empty() {
         ledger.confirm_current().await?;
+        shared.deleted_files.note(waste.iter().filter(|path| holds_rows(path)).map(|path| FileTag::of(path)));
         files.delete(waste).await?;
     }
     Ok(())
+}
+
+/// Whether it is a data file or a delete file, as opposed to metadata.
+fn holds_rows(path: &str) -> bool {
+    path.ends_with(".parquet") || path.ends_with(".puffin")
 }
 
 pub(crate) struct Sweeper {
@@ -276,6 +282,7 @@ impl Sweeper {
     pub async fn pass(&mut self) -> Result<()> {
         let discarded = std::mem::take(&mut *self.shared.writers.discarded.lock());
         for folder in discarded {
+            self.shared.deleted_files.note([FileTag::of_folder(&folder)]);
             self.shared.files.storage.delete_prefix(&folder).await?;
         }
         self.delete_unlisted_metadata().await?;
@@ -382,7 +389,9 @@ impl Sweeper {
                     && !ledger.root().chores.values().any(is_earlier)
                 {
                     ledger.confirm_current().await?;
-                    Expired::find(files, table_folder, path, successor).await?.delete(files, ledger).await?;
+                    let expired = Expired::find(files, table_folder, path, successor).await?;
+                    self.shared.deleted_files.note(expired.data_files());
+                    expired.delete(files, ledger).await?;
                     ledger.commit_deletions(|root| Ok(root.chores.remove(path))).await?;
                 }
                 return Ok(false);

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::deletes::DeleteIndex;
 use crate::files::Files;
+use crate::lineage::{self, Lineage};
 use crate::manifest::{File, Manifest};
 use crate::subset::Subset;
 use crate::top::{Containers, Top, narrowed};
@@ -109,6 +110,15 @@ impl Table {
         &self.version.partitioning
     }
 
+    /// Returns `None` unless a row must keep its id when it moves to another file.
+    pub fn lineage(&self) -> Option<Lineage> {
+        self.version.has_row_lineage.then(Lineage::columns)
+    }
+
+    pub fn has_delete_files(&self) -> bool {
+        !self.version.deletes.manifests.is_empty()
+    }
+
     pub fn statistics(&self) -> &TableStatistics {
         &self.version.statistics
     }
@@ -121,14 +131,18 @@ impl Table {
 
     /// What a scan of the table must carry.
     pub fn files(&self) -> TableFiles {
-        TableFiles { access: self.files.storage.access().clone(), format: self.version.format.clone() }
+        let format = match *self.subset {
+            Subset::DeletedPositions(_) => FileFormat::DeletedPositions,
+            _ => self.version.format.clone(),
+        };
+        TableFiles { access: self.files.storage.access().clone(), format }
     }
 
     /// The parts of files that may hold rows for `scan`. With `tops`, only for the first rows in those orders.
     pub async fn splits(&self, scan: &Scan, mut tops: Vec<Top>) -> Result<Vec<FileSplit>> {
         match &*self.subset {
             Subset::All => {}
-            Subset::Scratch(splits) => return Ok(splits.clone()),
+            Subset::Scratch(splits) | Subset::DeletedPositions(splits) => return Ok(splits.clone()),
             // The rows that prove a top might be in the files that are left out.
             Subset::Only(_) | Subset::Without(_) => tops.clear(),
         }
@@ -199,7 +213,7 @@ impl Table {
         match &*self.subset {
             Subset::All | Subset::Without(_) => {}
             Subset::Only(files) => return Ok(files.len() as u64),
-            Subset::Scratch(splits) => return Ok(splits.len() as u64),
+            Subset::Scratch(splits) | Subset::DeletedPositions(splits) => return Ok(splits.len() as u64),
         }
         let (manifests, delete_manifests) = self.manifests_for(scan, &mut tops).await?;
         if !tops.is_empty() {
@@ -210,7 +224,11 @@ impl Table {
     }
 
     /// The manifests of data files, and those of delete files.
-    async fn manifests_for(&self, scan: &Scan, tops: &mut [Top]) -> Result<(Manifests<'_>, Manifests<'_>)> {
+    pub(crate) async fn manifests_for(
+        &self,
+        scan: &Scan,
+        tops: &mut [Top],
+    ) -> Result<(Manifests<'_>, Manifests<'_>)> {
         // Each level of metadata tightens the tops, so that less of the next has to be read.
         let listed = &self.version.data;
         for top in &mut *tops {
@@ -259,19 +277,25 @@ impl Table {
             {
                 TEXT_SPLIT_BYTES
             }
-            FileFormat::Text(_) => u64::MAX,
+            _ => u64::MAX,
         }
     }
 
     /// A split of the whole file.
-    fn whole(&self, entry: Entry, scan: &Scan, deletes: &DeleteIndex) -> Result<FileSplit> {
+    pub(crate) fn whole(&self, entry: Entry, scan: &Scan, deletes: &DeleteIndex) -> Result<FileSplit> {
         deletes.check_partition_is_known(entry)?;
         let deletes = self.subset.add_skipped(entry.file(), deletes.files_for(entry));
         let compared = deletes.iter().flat_map(|delete| match delete {
             DeleteFile::Equality { columns, .. } => &columns[..],
             _ => &[],
         });
-        let constants = entry.manifest.constants_of(entry.position, scan.columns.iter().chain(compared))?;
+        let mut constants =
+            entry.manifest.constants_of(entry.position, scan.columns.iter().chain(compared))?;
+        if self.version.has_row_lineage {
+            let first_row_id = entry.file().first_row_id.resolve(entry.listed.first_row_id);
+            let of_file = |column| lineage::constant(column, first_row_id, entry.sequence());
+            constants = constants.iter().cloned().chain(scan.columns.iter().filter_map(of_file)).collect();
+        }
         let file_rows = entry.counted_rows();
         Ok(FileSplit {
             file_rows,
@@ -350,7 +374,10 @@ fn tighten_by_files(tops: &mut [Top], scan: &Scan, manifests: &Manifests, delete
     }
 }
 
-fn entries_for<'a>(manifests: &'a [(&'a ListedManifest, Arc<Manifest>)], scan: &Scan) -> Vec<Entry<'a>> {
+pub(crate) fn entries_for<'a>(
+    manifests: &'a [(&'a ListedManifest, Arc<Manifest>)],
+    scan: &Scan,
+) -> Vec<Entry<'a>> {
     let entries = manifests.iter().flat_map(|(listed, manifest)| {
         manifest.files_for(scan).into_iter().map(|position| Entry { listed, manifest, position })
     });

@@ -8,7 +8,9 @@ use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{AsOf, FileFormat, PartitionKey, Scan, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::clock;
-use iceberg::spec::{ManifestContentType, ManifestFile, SchemaRef, SnapshotRef, TableMetadata};
+use iceberg::spec::{
+    FormatVersion, ManifestContentType, ManifestFile, SchemaRef, SnapshotRef, TableMetadata,
+};
 use uuid::Uuid;
 
 use crate::files::{Files, refused};
@@ -33,6 +35,7 @@ pub(crate) struct Version {
     pub serial: std::sync::OnceLock<u64>,
     pub snapshot_id: Option<i64>,
     pub format: FileFormat,
+    pub has_row_lineage: bool,
     /// Whether a text file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
     pub columns: Vec<TableColumn>,
@@ -78,6 +81,7 @@ pub(crate) struct ListedManifest {
     pub sequence: i64,
     /// The snapshot that added it, which files inherit too.
     pub added_by: i64,
+    pub first_row_id: Option<u64>,
 }
 
 impl Version {
@@ -157,6 +161,7 @@ impl Version {
             renamed.filter(|then| schema.field_by_id(then.id).is_none_or(|now| now.name != then.name));
         Ok(Self {
             uuid: metadata.uuid(),
+            has_row_lineage: metadata.format_version() >= FormatVersion::V3,
             former_names: renamed.map(|field| (field.id, field.name.clone())).collect(),
             required: fields().filter(|field| field.required).map(|field| field.id).collect(),
             comments: fields().filter_map(|field| Some((field.id, field.doc.clone()?))).collect(),
@@ -245,6 +250,7 @@ impl ListedManifest {
             spec_id: listed.partition_spec_id,
             sequence: listed.sequence_number,
             added_by: listed.added_snapshot_id,
+            first_row_id: listed.first_row_id,
         })
     }
 }

@@ -289,6 +289,7 @@ impl Host {
         let reason = tokio::select! {
             error = self.listen(worker, receiver, outbox.clone(), receipts) => error,
             error = self.speak(worker, sender, outgoing, incoming_receipts) => error,
+            () = tell_of_deleted_files(&self.catalog, outbox.clone()) => expulsion(),
             () = tell_of_commits(leadership.notices(), outbox) => expulsion(),
             () = expelled.cancelled() => expulsion(),
         };
@@ -418,6 +419,16 @@ async fn tell_of_commits(mut notices: watch::Receiver<Notice>, outbox: mpsc::Sen
         let mut later = notices.clone();
         let is_awaited = |notice: &Notice| notice.round > round && notice.is_urgent;
         timeout(CHECKPOINT_INTERVAL, later.wait_for(is_awaited).map(drop)).await.ok();
+    }
+}
+
+async fn tell_of_deleted_files(catalog: &Catalog, outbox: mpsc::Sender<Outgoing>) {
+    /// Each message makes the worker go through its caches.
+    const INTERVAL: Duration = Duration::from_secs(1);
+    let mut deleted = std::pin::pin!(catalog.deleted_files());
+    while let Some(files) = futures::StreamExt::next(&mut deleted).await {
+        outbox.send(Outgoing::Message(ToWorker::DeletedFiles(files))).await.ok();
+        tokio::time::sleep(INTERVAL).await;
     }
 }
 

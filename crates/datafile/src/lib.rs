@@ -132,6 +132,9 @@ impl Reader {
         if let FileFormat::Text(format) = &scan.files.format {
             return text::Scanner::open(reader.storage, scan, format, splits, resources).map(from_flat);
         }
+        if scan.files.format == FileFormat::DeletedPositions {
+            return Ok(from_flat(deletes::Deletes::scan_positions(&reader, scan, &splits, &resources)));
+        }
         Ok(Box::new(scan::Scanner::new(reader, scan, splits, key_filters, resources)?))
     }
 }

@@ -8,6 +8,11 @@ pub enum FileFormat {
     #[default]
     Parquet,
     Text(TextFormat),
+    /// A scan reads no data file, and gives the URL and the position of each row that a split's position deletes
+    /// remove, file by file and in order. A write of such rows makes one position delete file for each data file.
+    DeletedPositions,
+    /// Only for a write of such rows. It makes a deletion vector for each data file, in Puffin files.
+    DeletionVectors,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,6 +93,9 @@ impl TextFormat {
 impl FileFormat {
     /// How the name of a new file ends.
     pub fn extension(&self) -> String {
+        if *self == Self::DeletionVectors {
+            return ".puffin".to_owned();
+        }
         let Self::Text(TextFormat { csv, codec, .. }) = self else { return ".parquet".to_owned() };
         let compression = match codec {
             Some(Codec::Gzip) => ".gz",

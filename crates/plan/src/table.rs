@@ -365,6 +365,14 @@ impl DeleteFile {
     /// The ids that Iceberg reserves for the two columns of a position delete file.
     pub const PATH_FIELD_ID: i32 = 2_147_483_546;
     pub const POSITION_FIELD_ID: i32 = 2_147_483_545;
+
+    /// The columns of a position delete file.
+    pub fn position_columns() -> Vec<TableColumn> {
+        vec![
+            TableColumn::new(Self::PATH_FIELD_ID, "file_path", DataType::Utf8View),
+            TableColumn::new(Self::POSITION_FIELD_ID, "pos", DataType::Int64),
+        ]
+    }
 }
 
 /// What a join has learned from its whole build side about one key column of its other side.

@@ -5,6 +5,7 @@
 mod checkpoint;
 mod error;
 mod exchange;
+mod file_tag;
 mod files;
 #[cfg(feature = "columnar")]
 mod foreign_errors;
@@ -20,6 +21,7 @@ pub use error::{Error, ErrorKind, Result};
 pub use exchange::{
     CopyOrder, CopyTarget, Holder, Holding, Input, Layout, Near, Producers, Selection, Winner, WinnerSet,
 };
+pub use file_tag::FileTag;
 pub use files::{Access, FileId, FileVersion, Grant};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
 pub use manifest::{Fingerprint, Location, Manifest, Stray};

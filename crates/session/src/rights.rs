@@ -160,6 +160,9 @@ impl Session {
             privileges.iter().try_for_each(|&privilege| self.catalog.require(privilege, &object))
         };
         let syntax = match (&statement.parsed.kind, statement.syntax()) {
+            (StatementKind::Optimize(optimize), _) if optimize.is_for_erasure => {
+                return require(&optimize.table, &[Alter]);
+            }
             (StatementKind::Optimize(optimize), _) => return require(&optimize.table, &[Alter, Select]),
             (StatementKind::Refresh(name), _) => return require(name, &[Alter]),
             (StatementKind::RenameView(rename), _) => return require(&rename.name, &[Alter]),

@@ -395,7 +395,7 @@ impl Session {
             Sql::UNLISTEN { .. } => Outcome::done("UNLISTEN"),
 
             Sql::Analyze(analyze) => unless(self.interruption(), self.analyze(analyze)).await,
-            Sql::Call(call) => commit_unless(self.interruption(), self.call(call)).await,
+            Sql::Call(call) => commit_unless(self.interruption(), self.call(statement, call)).await,
             _ => {
                 let words = statement.parsed.text().split_whitespace().take(2).collect::<Vec<_>>().join(" ");
                 Err(ErrorKind::Unsupported

@@ -32,8 +32,8 @@ pub use syntax::{
     Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within,
 };
 pub use syntax::{
-    Script, parse_name, split, with_numbered_parameters, with_secrets_masked, with_urls_masked,
-    without_comments,
+    Script, parse_name, split, with_inserted_values_masked, with_numbered_parameters, with_secrets_masked,
+    with_urls_masked, without_comments,
 };
 pub use syntax::{default_placeholder, position_of_default, written_text};
 pub use typing::likeness::compares_like;

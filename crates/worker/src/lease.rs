@@ -303,6 +303,7 @@ impl Lease<'_> {
             ToWorker::Peers(changes) => self.stores.membership.peers.update(&changes),
             ToWorker::Discard { stages } => self.worker.discard(&stages),
             ToWorker::ExcludedStores(positions) => self.stores.exclude_only(&positions),
+            ToWorker::DeletedFiles(files) => self.worker.forget_files(files),
             ToWorker::Refused(error) => return Err(error),
             ToWorker::Welcome(_) => return Err(ErrorKind::Protocol.with("a second welcome")),
         }

@@ -8,6 +8,7 @@
 //! That thread also watches the disk's free space, and evicts entries when spill files, exchange data or
 //! other programs need the room.
 
+use std::collections::HashSet;
 use std::collections::hash_map::{Entry, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -18,6 +19,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use crossdock_protocol::FileTag;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -37,6 +39,8 @@ const KEPT_FREE_BYTES: (u64, u64) = (256 << 20, 8 << 30);
 pub(super) struct Disk {
     folder: PathBuf,
     ranking: Mutex<Ranking>,
+    /// Held while an entry has been admitted, and the ranking does not yet have it as cached.
+    writing: Mutex<()>,
     /// The same as the ranking's, for callers who must not wait for its lock.
     bytes: AtomicU64,
     opened: Instant,
@@ -59,6 +63,7 @@ impl Disk {
         let disk = Arc::new(Self {
             folder,
             ranking: Mutex::new(Ranking::new(limit_bytes, memory_bytes / 2)),
+            writing: Mutex::default(),
             bytes: AtomicU64::new(0),
             opened: Instant::now(),
             writes,
@@ -165,6 +170,15 @@ impl Disk {
         true
     }
 
+    pub fn forget_files(&self, files: &HashSet<FileTag>) {
+        let _no_write = self.writing.lock();
+        let mut ranking = self.ranking.lock();
+        let forgotten = ranking.forget_files(files);
+        self.bytes.store(ranking.bytes(), Relaxed);
+        drop(ranking);
+        forgotten.into_iter().for_each(|(key, bytes)| self.delete_file(key, bytes));
+    }
+
     /// Returns once the cache has been dropped.
     fn run_writer(disk: &Weak<Self>, queue: &Receiver<(Key, Bytes)>) {
         loop {
@@ -209,6 +223,7 @@ impl Disk {
     }
 
     fn write(&self, key: Key, contents: &Bytes, spare_bytes: u64) {
+        let _writing = self.writing.lock();
         let bytes = contents.len() as u32;
         // On a crowded disk the cache may not grow, but better entries must still replace worse ones.
         let room_bytes = self.bytes().saturating_add(spare_bytes);
@@ -273,22 +288,29 @@ impl Space {
     }
 }
 
-/// Files of other names are not ours, and are left alone.
+/// Files of other names are not ours, and are left alone. An earlier version's entries have no tag, so nothing could
+/// erase them later, and they are deleted now.
 fn list(folder: &Path) -> io::Result<Vec<(Key, u32)>> {
     let mut entries = Vec::new();
     for file in fs::read_dir(folder)? {
-        entries.extend(file?.file_name().to_str().and_then(parse_name));
+        let file = file?;
+        match file.file_name().to_str().and_then(parse_name) {
+            Some((Key(_, FileTag(0)), _)) => _ = fs::remove_file(file.path()),
+            entry => entries.extend(entry),
+        }
     }
     Ok(entries)
 }
 
-fn name_of(key: Key, bytes: u32) -> String {
-    format!("{:032x}-{bytes}", u128::from_le_bytes(key.0))
+fn name_of(Key(hash, FileTag(tag)): Key, bytes: u32) -> String {
+    format!("{:032x}{tag:016x}-{bytes}", u128::from_le_bytes(hash))
 }
 
 fn parse_name(name: &str) -> Option<(Key, u32)> {
-    let (key, bytes) = name.split_once('-').filter(|(key, _)| key.len() == 32)?;
-    Some((Key(u128::from_str_radix(key, 16).ok()?.to_le_bytes()), bytes.parse().ok()?))
+    let (key, bytes) = name.split_once('-')?;
+    let (hash, tag) = key.split_at_checked(32)?;
+    let tag = if tag.is_empty() { 0 } else { u64::from_str_radix(tag, 16).ok()? };
+    Some((Key(u128::from_str_radix(hash, 16).ok()?.to_le_bytes(), FileTag(tag)), bytes.parse().ok()?))
 }
 
 /// The key is part of it, so that one entry's contents under another's name do not pass.

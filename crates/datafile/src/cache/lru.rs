@@ -60,6 +60,11 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
         }
     }
 
+    pub fn remove_where(&self, is_unwanted: impl Fn(&K) -> bool) {
+        let keys: Vec<_> = self.state.lock().entries.keys().filter(|key| is_unwanted(key)).cloned().collect();
+        keys.iter().for_each(|key| self.remove(key));
+    }
+
     pub fn remove(&self, key: &K) {
         let state = &mut *self.state.lock();
         if let Some(entry) = state.entries.remove(key) {

@@ -14,6 +14,7 @@ mod disk;
 mod lru;
 mod ranking;
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use crossdock_plan::TableColumn;
-use crossdock_protocol::FileId;
+use crossdock_protocol::{FileId, FileTag};
 
 pub use self::columns::ColumnCache;
 pub(crate) use self::columns::Lookup;
@@ -48,7 +49,7 @@ pub struct TableCache {
 
 /// The name of an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Key([u8; 16]);
+pub(crate) struct Key([u8; 16], FileTag);
 
 /// The kind of scan that reads an entry, which tells how likely the entry is to be read again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,6 +142,15 @@ impl TableCache {
         (kind == ScanKind::Short || file.bytes <= SMALL_FILE_BYTES) && bytes <= self.memory_bytes / 4
     }
 
+    /// Drops all that is kept of files which have been deleted. It blocks on the disk.
+    pub fn forget_files(&self, files: &HashSet<FileTag>) {
+        self.footers.remove_where(|file| FileTag::of(&file.url).is_among(files));
+        self.memory.remove_where(|key| key.is_of(files));
+        if let Some(disk) = &self.disk {
+            disk.forget_files(files);
+        }
+    }
+
     pub(crate) fn forget(&self, key: Key) {
         self.memory.remove(&key);
         if let Some(disk) = &self.disk {
@@ -150,6 +160,10 @@ impl TableCache {
 }
 
 impl Key {
+    fn is_of(&self, files: &HashSet<FileTag>) -> bool {
+        self.1.is_among(files)
+    }
+
     /// The bytes of a file in `range`.
     pub fn of_block(file: &FileId, range: &Range<u64>) -> Self {
         Self::of(file, range, "")
@@ -162,16 +176,19 @@ impl Key {
 
     /// A column of one row group, as a scan gives it. All that can change its decoding is in `column`.
     pub fn of_column(file: &FileId, group: usize, column: &TableColumn) -> Option<Self> {
-        postcard::to_stdvec(&(file, group, column)).ok().map(|name| Self::hash_of(&name))
+        postcard::to_stdvec(&(file, group, column)).ok().map(|name| Self::hash_of(file, &name))
     }
 
     fn of(file: &FileId, range: &Range<u64>, variant: &str) -> Self {
         let name = postcard::to_stdvec(&(FORMAT_VERSION, file, range, variant));
-        Self::hash_of(&name.expect("strings and numbers can always be encoded"))
+        Self::hash_of(file, &name.expect("strings and numbers can always be encoded"))
     }
 
     /// Users choose the names of files, so the hash must be one for which nobody can make a collision.
-    fn hash_of(name: &[u8]) -> Self {
-        Self(*digest(&SHA256, name).as_ref().first_chunk().expect("SHA-256 gives 32 bytes"))
+    fn hash_of(file: &FileId, name: &[u8]) -> Self {
+        Self(
+            *digest(&SHA256, name).as_ref().first_chunk().expect("SHA-256 gives 32 bytes"),
+            FileTag::of(&file.url),
+        )
     }
 }

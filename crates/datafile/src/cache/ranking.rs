@@ -8,8 +8,10 @@
 //! All scores decay at the same rate, so their order never changes while nothing is read. An entry's
 //! *rank* is the logarithm of its score plus the number of half-lives so far, which needs no updating.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
+
+use crossdock_protocol::FileTag;
 
 use super::{Key, ScanKind};
 
@@ -22,7 +24,7 @@ const MIN_SCORE: f64 = 1.1;
 const MARGIN: f64 = 0.5;
 
 /// What an entry takes of memory, with the slack in the tables that hold it.
-const ENTRY_MEMORY_BYTES: usize = 128;
+const ENTRY_MEMORY_BYTES: usize = 160;
 
 pub(super) struct Ranking {
     limit_bytes: u64,
@@ -132,6 +134,13 @@ impl Ranking {
         entry.bytes
     }
 
+    /// Forgets entries and ghosts alike, so that a write which is still queued is refused too. Returns the cached ones
+    /// with their sizes.
+    pub fn forget_files(&mut self, files: &HashSet<FileTag>) -> Vec<(Key, u32)> {
+        let keys: Vec<_> = self.entries.keys().filter(|key| key.is_of(files)).copied().collect();
+        keys.into_iter().filter_map(|key| Some((key, self.take(key)?.bytes?))).collect()
+    }
+
     pub fn lowest(&self) -> Option<Key> {
         self.cached.first().map(|&(_, key)| key)
     }
@@ -176,7 +185,9 @@ mod tests {
 
         /// Returns how many of the reads were hits.
         fn read(&mut self, numbers: std::ops::Range<u128>, kind: ScanKind) -> usize {
-            numbers.filter(|number| self.read_one(Key(number.to_le_bytes()), kind)).count()
+            numbers
+                .filter(|number| self.read_one(Key(number.to_le_bytes(), FileTag::default()), kind))
+                .count()
         }
 
         fn read_one(&mut self, key: Key, kind: ScanKind) -> bool {

@@ -6,11 +6,14 @@
 
 mod equality;
 mod positions;
+pub(crate) mod vector;
 
 use arrow::array::BooleanBufferBuilder;
 use arrow::buffer::BooleanBuffer;
 use crossdock_batch::flattened;
-use crossdock_plan::{Batches, Expression, FileSplit, Scan, SourceId, TableColumn, TableFiles, TableRef};
+use crossdock_plan::{
+    Batches, Expression, FileFormat, FileSplit, Scan, SourceId, TableColumn, TableFiles, TableRef,
+};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use positions::Positions;
@@ -42,11 +45,23 @@ impl Deletes {
     ) -> Self {
         let source = Source {
             reader: reader.clone(),
-            files: scan.files.clone(),
+            files: TableFiles { access: scan.files.access.clone(), format: FileFormat::Parquet },
             resources: resources.clone(),
             memory: memory.clone(),
         };
         Self { source, positions: Positions::new(splits) }
+    }
+
+    /// See [`crossdock_plan::FileFormat::DeletedPositions`].
+    pub fn scan_positions(
+        reader: &Reader,
+        scan: &Scan,
+        splits: &[FileSplit],
+        resources: &Resources,
+    ) -> Batches {
+        assert!(scan.output == [0, 1] && scan.filter.is_none(), "deleted positions are only read whole");
+        let memory = Memory::new(resources.reservation("reading delete files"));
+        positions::scan(Self::new(reader, scan, &[], resources, &memory).source, splits)
     }
 
     /// A flag for each row of the row group, which is set unless the row is deleted. `None` if none is.

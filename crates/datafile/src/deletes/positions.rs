@@ -7,19 +7,19 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Int64Type};
-use crossdock_plan::{BinaryOperator, DeleteFile, Expression, FileSplit, TableColumn};
+use crossdock_plan::{Batches, BinaryOperator, DeleteFile, Expression, FileSplit, batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, FileId, Result};
 use datafusion_common::ScalarValue;
 use roaring::RoaringTreemap;
 
-use super::Source;
+use super::{Source, vector};
 use crate::memory::Held;
 
 const DATA_FILES_AT_ONCE: usize = 16;
-/// Comes after the length, at the start of a deletion vector.
-const VECTOR_MAGIC: [u8; 4] = [0xD1, 0xD3, 0x39, 0x64];
+/// Of one batch of deleted positions.
+const BATCH_ROWS: usize = 8192;
 
 pub(super) struct Positions {
     /// One split of each data file that has such deletes, in the order of the scan.
@@ -79,11 +79,7 @@ impl Positions {
             .into_iter()
             .map(|(file, file_rows)| FileSplit { file_rows, ..FileSplit::whole(file.clone(), 0) })
             .collect();
-        let columns = [
-            TableColumn::new(DeleteFile::PATH_FIELD_ID, "file_path", DataType::Utf8View),
-            TableColumn::new(DeleteFile::POSITION_FIELD_ID, "pos", DataType::Int64),
-        ];
-        for batch in source.scan(&columns, names_any_of(files), lists)? {
+        for batch in source.scan(&DeleteFile::position_columns(), names_any_of(files), lists)? {
             add_listed(&batch?, &mut self.loaded)?;
             held.grow_to(memory_bytes(&self.loaded))?;
         }
@@ -93,6 +89,28 @@ impl Positions {
         }
         Ok(())
     }
+}
+
+/// See [`crossdock_plan::FileFormat::DeletedPositions`].
+pub(super) fn scan(source: Source, splits: &[FileSplit]) -> Batches {
+    let mut positions = Positions::new(splits);
+    let schema = schema_of([DataType::Utf8View, DataType::Int64]);
+    Box::new(positions.files.clone().into_iter().flat_map(move |split| -> Batches {
+        let mut deleted = match positions.of(&split, &source) {
+            Ok(deleted) => deleted.cloned().unwrap_or_default().into_iter(),
+            Err(error) => return Box::new(std::iter::once(Err(error))),
+        };
+        let url = ScalarValue::Utf8View(Some(split.file.url.to_string()));
+        let schema = schema.clone();
+        let runs = std::iter::repeat_with(move || {
+            deleted.by_ref().take(BATCH_ROWS).map(|position| position as i64).collect::<Vec<_>>()
+        });
+        Box::new(runs.take_while(|run| !run.is_empty()).map(move |run| {
+            let rows = run.len();
+            let run: ArrayRef = Arc::new(Int64Array::from(run));
+            batch_of(&schema, vec![url.to_array_of_size(rows)?, run], rows)
+        }))
+    }))
 }
 
 fn has_positions(split: &FileSplit) -> bool {
@@ -137,41 +155,8 @@ fn read_vector(
     async move {
         let damaged = || ErrorKind::Corrupt.with(format!("a deletion vector in {file} is damaged"));
         let decode = |blob: bytes::Bytes| {
-            decode_vector(&blob).filter(|positions| positions.len() == rows).ok_or_else(damaged)
+            vector::decode(&blob).filter(|positions| positions.len() == rows).ok_or_else(damaged)
         };
         storage.read_file_checked(&file, range, &decode).await
-    }
-}
-
-/// A length, the magic number, a Roaring bitmap and a CRC. The length and the CRC cover the two in the middle.
-fn decode_vector(blob: &[u8]) -> Option<RoaringTreemap> {
-    let (length, rest) = blob.split_first_chunk()?;
-    let (body, checksum) = rest.split_last_chunk()?;
-    if u32::from_be_bytes(*length) as usize != body.len()
-        || u32::from_be_bytes(*checksum) != crc32fast::hash(body)
-    {
-        return None;
-    }
-    RoaringTreemap::deserialize_from(body.strip_prefix(&VECTOR_MAGIC)?).ok()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_deletion_vector_with_any_bit_flipped_or_any_end_cut_is_refused() {
-        let positions = RoaringTreemap::from_iter([0, 7, 70_000, 5 << 32]);
-        let mut body = VECTOR_MAGIC.to_vec();
-        positions.serialize_into(&mut body).unwrap();
-        let blob =
-            [&(body.len() as u32).to_be_bytes()[..], &body, &crc32fast::hash(&body).to_be_bytes()].concat();
-        assert_eq!(decode_vector(&blob), Some(positions));
-        for bit in 0..blob.len() * 8 {
-            let mut flipped = blob.clone();
-            flipped[bit / 8] ^= 1 << (bit % 8);
-            assert_eq!(decode_vector(&flipped), None);
-            assert_eq!(decode_vector(&blob[..bit / 8]), None);
-        }
     }
 }

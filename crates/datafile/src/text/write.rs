@@ -52,7 +52,7 @@ pub(crate) fn write(
     }
     resources.wait(upload.write(compressed(text, codec)?.into()))?;
     let bytes = resources.wait(upload.finish())?;
-    Ok(Some(WrittenFile { url, bytes, rows: row_count, partition: Vec::new() }))
+    Ok(Some(WrittenFile { url, bytes, rows: row_count, partition: Vec::new(), vector: None }))
 }
 
 fn write_csv(batch: &RecordBatch, dialect: &CsvDialect, text: &mut Vec<u8>) -> Result<()> {

@@ -9,6 +9,7 @@ mod partition;
 mod stored;
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryViewArray, RecordBatch};
@@ -30,7 +31,7 @@ const FILE_BYTES: usize = 256 << 20;
 /// Each takes about a kilobyte of its writer's memory, and half as much of every reader's.
 const FILE_CHUNKS: usize = 8000;
 /// What an [`Upload`] may hold.
-const UPLOAD_BYTES: usize = 10 << 20;
+pub(crate) const UPLOAD_BYTES: usize = 10 << 20;
 
 /// What zstd keeps for each column of an open file. The encoder does not count it.
 const ZSTD_COLUMN_BYTES: usize = 1 << 20;
@@ -43,6 +44,8 @@ pub struct WrittenFile {
     pub rows: u64,
     /// A value for each of the target's partition keys.
     pub partition: Vec<Literal>,
+    /// Set if this describes one deletion vector of the file. Its `partition` is then the URL of its data file.
+    pub vector: Option<Range<u64>>,
 }
 
 impl WrittenFile {
@@ -66,6 +69,12 @@ pub fn write(
         let target = target.clone();
         return Ok(Box::new(std::iter::once_with(move || {
             described(crate::text::write(rows, url, &target, &format, &storage, &resources)?.as_slice())
+        })));
+    }
+    if target.files.format == FileFormat::DeletionVectors {
+        let url = format!("{}/{attempt}{}", target.folder, target.files.format.extension());
+        return Ok(Box::new(std::iter::once_with(move || {
+            described(&crate::deletes::vector::write(rows, &url, &storage, &resources)?)
         })));
     }
     let mut writer = Writer {
@@ -136,6 +145,9 @@ impl Writer {
         let batch = &self.as_stored(batch)?;
         for (key, rows) in partition::split(batch, &self.target.partitioning)? {
             self.resources.check()?;
+            if self.keeps_files_whole() && !self.partitions.contains_key(&key) {
+                self.close_all()?;
+            }
             let rows = rows.map_or_else(|| Ok(batch.clone()), |rows| take_record_batch(batch, &rows))?;
             let partition = self.partitions.entry(key.clone()).or_default();
             let rows = if partition.file.is_some() { rows } else { compacted(&rows)? };
@@ -146,12 +158,17 @@ impl Writer {
             }
         }
         while !self.memory.try_resize(self.memory_bytes()) {
-            if self.target.is_one_file {
+            if self.keeps_files_whole() {
                 return self.relieve_only_file();
             }
             self.relieve_largest()?;
         }
         Ok(())
+    }
+
+    /// Whether each partition must be exactly one file. Its rows then come together, in batches of their own.
+    fn keeps_files_whole(&self) -> bool {
+        self.target.is_one_file || self.target.files.format == FileFormat::DeletedPositions
     }
 
     fn memory_bytes(&self) -> usize {
@@ -160,7 +177,9 @@ impl Writer {
 
     /// This file cannot be ended early. If ending its row group is not enough, the task needs a larger share.
     fn relieve_only_file(&mut self) -> Result<()> {
-        self.encode(&[])?;
+        if let Some(key) = self.partitions.keys().next().cloned() {
+            self.encode(&key)?;
+        }
         for file in self.partitions.values_mut().filter_map(|partition| partition.file.as_mut()) {
             file.encoder.end_row_group()?;
             file.send(&self.resources)?;
@@ -223,7 +242,7 @@ impl Writer {
         file.send(&self.resources)?;
         let is_full =
             file.encoder.bytes_written() >= FILE_BYTES || file.encoder.chunks_written() >= FILE_CHUNKS;
-        if is_full && !self.target.is_one_file { self.finish_file(key) } else { Ok(()) }
+        if is_full && !self.keeps_files_whole() { self.finish_file(key) } else { Ok(()) }
     }
 
     fn close(&mut self, key: &[Literal]) -> Result<()> {
@@ -231,12 +250,23 @@ impl Writer {
         self.finish_file(key)
     }
 
+    fn close_all(&mut self) -> Result<()> {
+        let keys: Vec<_> = self.partitions.keys().cloned().collect();
+        keys.iter().try_for_each(|key| self.close(key))
+    }
+
     fn finish_file(&mut self, key: &[Literal]) -> Result<()> {
         if let Some(mut file) = self.partitions.remove(key).and_then(|partition| partition.file) {
             file.encoder.finish()?;
             file.send(&self.resources)?;
             let bytes = self.resources.wait(file.upload.finish())?;
-            self.written.push(WrittenFile { url: file.url, bytes, rows: file.rows, partition: key.to_vec() });
+            self.written.push(WrittenFile {
+                url: file.url,
+                bytes,
+                rows: file.rows,
+                partition: key.to_vec(),
+                vector: None,
+            });
         }
         Ok(())
     }
@@ -245,9 +275,7 @@ impl Writer {
         if self.target.is_one_file && self.written.is_empty() {
             self.partitions.entry(Vec::new()).or_default();
         }
-        for key in self.partitions.keys().cloned().collect::<Vec<_>>() {
-            self.close(&key)?;
-        }
+        self.close_all()?;
         described(&self.written)
     }
 }

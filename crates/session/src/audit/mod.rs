@@ -80,6 +80,8 @@ struct Draft {
     details: Details,
     /// Those on which a right has been required.
     touched: Arc<Mutex<BTreeSet<Object>>>,
+    /// The trail outlasts the erasure of rows, so it keeps no values of an `INSERT`.
+    is_insert: bool,
 }
 
 #[derive(Clone, Default)]
@@ -111,8 +113,12 @@ impl Audit {
             input_bytes: 0,
             result_rows: 0,
         };
-        let draft =
-            Arc::new(Mutex::new(Draft { event, details: Details::default(), touched: Arc::default() }));
+        let draft = Arc::new(Mutex::new(Draft {
+            event,
+            details: Details::default(),
+            touched: Arc::default(),
+            is_insert: false,
+        }));
         let number = self.open.next_number.fetch_add(1, Relaxed);
         self.open.drafts.lock().insert(number, draft.clone());
         Entry { audit: self.clone(), number, draft }
@@ -161,6 +167,9 @@ impl Entry {
     }
 
     fn set_sql(&self, text: &str) {
+        let masked = crossdock_sql::with_inserted_values_masked(text, MAX_TEXT_BYTES);
+        self.draft.lock().is_insert |= masked.is_some();
+        let text = masked.as_deref().unwrap_or(text);
         // Comments must not push what the statement does out of the part that is kept.
         let squeezed =
             (text.len() > MAX_TEXT_BYTES).then(|| crossdock_sql::without_comments(text, MAX_TEXT_BYTES));
@@ -242,6 +251,9 @@ impl Draft {
                 event.error = status.error.map(|error| error.kind.with(recorded(&error.message)));
             }
         }
+        if self.is_insert {
+            event.error = event.error.map(without_values);
+        }
         event
     }
 }
@@ -262,6 +274,14 @@ impl Event {
         let texts =
             self.objects.iter().chain(&self.sql).chain(self.error.as_ref().map(|error| &error.message));
         size_of::<Self>() + self.user.len() + texts.map(String::len).sum::<usize>()
+    }
+}
+
+/// The errors of SQLSTATE's class 22 quote the value that was wrong.
+fn without_values(error: Error) -> Error {
+    match error.kind.sqlstate().starts_with("22") {
+        true => error.kind.with("a value was refused"),
+        false => error,
     }
 }
 

@@ -13,6 +13,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 use serde::{Deserialize, Serialize};
 
+use super::rewrite::{COPY_ON_WRITE, DELETE_MODE, MERGE_MODE, MERGE_ON_READ, UPDATE_MODE};
 use super::unsupported;
 use crate::statement::{parse_expression, parse_query};
 
@@ -25,13 +26,51 @@ const DEFAULT: &str = "crossdock.default.";
 /// The same, for the time zone in which the default's literals are read.
 const DEFAULT_ZONE: &str = "crossdock.default-zone.";
 
-/// Each option of `WITH (...)`, and its property.
-pub(super) const OPTIONS: [(&str, &str); 2] =
-    [("keep_versions", KEEP_VERSIONS), ("keep_seconds", KEEP_SECONDS)];
+/// Each option of `WITH (...)`, its property, and the values that it takes.
+pub(super) const OPTIONS: &[(&str, &str, Values)] = &[
+    ("keep_versions", KEEP_VERSIONS, Values::NumberFrom(1)),
+    ("keep_seconds", KEEP_SECONDS, Values::NumberFrom(0)),
+    ("delete_mode", DELETE_MODE, MODES),
+    ("update_mode", UPDATE_MODE, MODES),
+    ("merge_mode", MERGE_MODE, MODES),
+];
+const MODES: Values = Values::OneOf(&[COPY_ON_WRITE, MERGE_ON_READ]);
 /// An option of `CREATE TABLE` that names a column whose scale counts as derived, as if a query had computed it. The
 /// column then refuses more places, which is no gain to measure. Off because PostgreSQL rounds to a declared scale. Turn it on
 /// for a copy of a computed column, as `SHOW CREATE TABLE` does. See journal/bugs/show-create-declares-a-computed-columns-scale.md.
 pub(super) const REFUSE_ROUNDING: &str = "refuse_rounding";
+
+#[derive(Clone, Copy)]
+pub(super) enum Values {
+    NumberFrom(u32),
+    OneOf(&'static [&'static str]),
+}
+
+impl Values {
+    /// Returns `text` as a property has it, if it is one of these values.
+    fn parse(self, text: &str) -> Option<String> {
+        match self {
+            Self::NumberFrom(least) => {
+                text.parse().ok().filter(|&number: &u32| number >= least).map(|number| number.to_string())
+            }
+            Self::OneOf(words) => {
+                Some(text.to_ascii_lowercase()).filter(|word| words.contains(&word.as_str()))
+            }
+        }
+    }
+
+    /// Returns a property's `text` as SQL. Another tool may have stored anything there.
+    pub fn to_sql(self, text: &str) -> Option<String> {
+        self.parse(text).map(|value| if matches!(self, Self::OneOf(_)) { literal(&value) } else { value })
+    }
+
+    fn description(self) -> String {
+        match self {
+            Self::NumberFrom(least) => format!("a whole number, and at least {least}"),
+            Self::OneOf(words) => words.iter().map(|word| literal(word)).collect::<Vec<_>>().join(" or "),
+        }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Key {
@@ -185,19 +224,16 @@ pub(super) fn properties_of<'a>(
 ) -> Result<HashMap<String, String>> {
     let properties = options.into_iter().map(|option| {
         let unknown = || {
+            let names: Vec<_> = OPTIONS.iter().map(|(name, ..)| *name).collect();
             unsupported(format_args!("the option {option}"))
-                .with_hint("The options are keep_versions and keep_seconds.")
+                .with_hint(format!("The options are {}.", names.join(", ")))
         };
         let ast::SqlOption::KeyValue { key, value } = option else { return Err(unknown()) };
-        let (name, property) =
-            OPTIONS.iter().find(|(name, _)| *name == identifier(key)).ok_or_else(unknown)?;
-        let least = u32::from(*property == KEEP_VERSIONS);
-        let number =
-            value.to_string().trim_matches('\'').parse::<u32>().ok().filter(|&number| number >= least);
-        let invalid = || {
-            ErrorKind::InvalidArgument.with(format!("{name} must be a whole number, and at least {least}"))
-        };
-        Ok((property.to_string(), number.ok_or_else(invalid)?.to_string()))
+        let key = identifier(key);
+        let known = OPTIONS.iter().find(|(name, property, _)| key == *name || key == *property);
+        let (name, property, values) = known.ok_or_else(unknown)?;
+        let invalid = || ErrorKind::InvalidArgument.with(format!("{name} must be {}", values.description()));
+        Ok((property.to_string(), values.parse(value.to_string().trim_matches('\'')).ok_or_else(invalid)?))
     });
     properties.collect()
 }

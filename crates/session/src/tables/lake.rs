@@ -8,7 +8,6 @@ use crossdock_catalog::{
     AttachedAppend, AttachedCatalog, Connection, ConnectionKind, Object, Privilege, View,
 };
 use crossdock_coordinator::{Pinned, QueryHandle};
-use crossdock_datafile::WrittenFile;
 use crossdock_plan::{Extension, Origin, Query, Relation, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{
@@ -16,11 +15,10 @@ use crossdock_sql::{
 };
 use crossdock_storage::with_outage_patience;
 use datafusion_common::ScalarValue;
-use futures::TryStreamExt;
 use uuid::Uuid;
 
 use super::declarations::{literal, quoted, renumbered};
-use super::write::{Insertion, writing, written_files};
+use super::write::{Insertion, run_for_files, writing};
 use super::{definition, unsupported};
 use crate::query::OUTAGE_PATIENCE;
 use crate::statement::parse_expression;
@@ -426,9 +424,4 @@ fn columns_to_export(names: &[String], rows: &Relation) -> Result<Vec<TableColum
         Ok(TableColumn { sql_type: data_type.into(), ..TableColumn::by_name(place, name, &stored) })
     });
     columns.collect()
-}
-
-/// Runs a query whose root is a `Write`, and returns the winners' files.
-async fn run_for_files(handle: QueryHandle, query: Query, pinned: Pinned) -> Result<Vec<WrittenFile>> {
-    handle.run(query, pinned).and_then(async |batch| written_files(&batch)).try_concat().await
 }

@@ -14,14 +14,16 @@ mod literals;
 mod modify;
 mod replace;
 mod rescale;
+mod rewrite;
 mod show_create;
 mod slices;
+mod versions;
 mod views;
 mod write;
 
 pub(crate) use alter::schema_comment_key;
 pub(crate) use changes::target_of;
-use crossdock_catalog::{Object, Privilege, TableLock};
+use crossdock_catalog::TableLock;
 use crossdock_coordinator::Permits;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -229,7 +231,7 @@ impl Session {
     }
 
     /// `CALL expire_versions(table, versions_to_keep)` and `CALL register_table(table, url)` are the procedures.
-    pub(crate) async fn call(&mut self, call: &ast::Function) -> Result<Outcome> {
+    pub(crate) async fn call(&mut self, statement: &Statement, call: &ast::Function) -> Result<Outcome> {
         self.permit_change()?;
         let usage = || {
             let error = ErrorKind::UndefinedFunction.with(format!("procedure {call} does not exist"));
@@ -253,12 +255,7 @@ impl Session {
         }
         let keep = definition::positive_number(second).ok_or_else(usage)?;
         let table = self.resolve(&table.into())?;
-        self.catalog.require(Privilege::Alter, &Object::relation(&table))?;
-        let expired = self.catalog.expire_versions(&table, keep as usize).await?;
-        if expired == 0 {
-            self.warnings.push("there was no version to expire".into());
-        }
-        self.changed("CALL")
+        self.expire_versions(statement, &table, keep as usize).await
     }
 }
 

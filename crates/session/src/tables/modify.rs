@@ -1,22 +1,23 @@
-//! Runs `UPDATE`, `DELETE` and `MERGE` by rewriting the files that hold the rows they change.
+//! Runs `UPDATE`, `DELETE` and `MERGE`.
 //!
 //! 1. The statement's own query (`changes.rs`) runs once, and the workers write its rows to scratch
 //!    files, one for each data file that is touched. Nothing volatile is ever evaluated again.
-//! 2. The scratch files have the columns of Iceberg's position deletes. So a second query reads the
-//!    touched files without the old rows and without a join, adds the new rows, and writes both.
-//! 3. The transaction takes the new files in the place of the touched ones.
+//! 2. The scratch files have the columns of Iceberg's position deletes. So a second query reads the files that are
+//!    to be rewritten without their old rows and without a join, adds the new rows, and writes both.
+//! 3. A third query gives each of the other touched files a delete file.
+//! 4. The transaction takes all the new files, and lets go of the rewritten ones.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, Rewrite, RowsToSkip, Table};
-use crossdock_coordinator::{Pinned, QueryHandle, Tuning};
+use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::{WITH_SECOND_DIGITS, WITHIN_LIMIT};
 use crossdock_plan::{
     BinaryOperator, DeleteFile, Expression, ExpressionKind, Literal, PartitionKey, Query, Relation, Scan,
-    SortKey, TableColumn, TableRef, Transform, TypeModifier, WriteTarget,
+    SortKey, TableColumn, Transform, TypeModifier, WriteTarget,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast;
@@ -25,7 +26,9 @@ use futures::TryStreamExt;
 
 use super::changes::ChangeQuery;
 use super::declarations::quoted_list;
-use super::write::{run_write, writing, written_files};
+use super::replace::urls_of;
+use super::rewrite::{Mode, Rows, taking_any_value};
+use super::write::{run_for_files, writing};
 use crate::statement::{PrivateTable, parse_query};
 use crate::{Session, Statement};
 
@@ -79,12 +82,20 @@ impl Session {
             }
             let count = old_rows + changes.inserted_rows;
             let rewrite = if changes.inserted_rows > 0 { Rewrite::Exclusive } else { Rewrite::Rows };
-            let removed: HashSet<_> = changes.old_rows.keys().chain(emptied.keys()).cloned().collect();
-            if !removed.is_empty() {
-                change.table.check_named_once(&removed).await?;
-            }
-            let append =
-                if count > 0 { Some(self.rewrite_files(statement, &change, changes).await?) } else { None };
+            let mode = match self.catalog.has_many_writes_to(&change.name) {
+                true => Mode::CopyOnWrite,
+                false => Mode::of(statement, &change.table)?,
+            };
+            let touched = changes.old_rows.keys().chain(emptied.keys()).cloned().collect();
+            let mut files = change.table.files_to_change(&touched).await?;
+            files.retain(|file| {
+                changes.old_rows.get(&file.url).is_none_or(|old| mode.rewrites(file, old.count))
+            });
+            let removed = urls_of(&files);
+            let append = match count {
+                0 => None,
+                _ => Some(self.write_new_files(statement, &change, changes, &removed).await?),
+            };
             Ok((count, append, removed, rewrite))
         };
         let (count, append, removed, rewrite) = match apply.await {
@@ -126,50 +137,35 @@ impl Session {
         Ok(batches.iter().any(|batch| batch.num_rows() > 0))
     }
 
-    /// Writes what is left of the touched files, and the new rows.
-    async fn rewrite_files(
+    /// Writes the new rows, what is left of the `removed` files, and the deletes of the other touched ones.
+    async fn write_new_files(
         &self,
         statement: &Statement,
         change: &ChangeQuery,
         changes: Changes,
+        removed: &HashSet<Arc<str>>,
     ) -> Result<Append> {
-        let mut text = format!("SELECT * FROM {}", PrivateTable::sql_name(PrivateTable::TARGET));
-        if !change.writing_clauses.is_empty() {
+        let (rewritten, kept): (HashMap<_, _>, HashMap<_, _>) =
+            changes.old_rows.into_iter().partition(|(url, _)| removed.contains(url));
+        let new = (!change.writing_clauses.is_empty()).then(|| {
             let names =
                 quoted_list(changes.table.columns[LEADING_COLUMNS..].iter().map(|column| &column.name));
-            text += &format!(
-                " UNION ALL SELECT {names} FROM {} WHERE is_written",
-                PrivateTable::sql_name(PrivateTable::CHANGES)
+            let query = format!(
+                "SELECT {names} FROM {} WHERE is_written",
+                PrivateTable::sql_name(changes.table.name)
             );
-        }
-        let mut rewrite = statement.with_query(parse_query(&text)?)?;
-        rewrite.private_tables =
-            vec![PrivateTable::target(change.table.only_files(changes.old_rows)), changes.table];
-        self.write_whole_rows(&rewrite, &change.name, Vec::new(), None).await
-    }
-
-    /// Runs a query that has the table's own columns, and writes its rows as new files of the table.
-    pub(super) async fn write_whole_rows(
-        &self,
-        statement: &Statement,
-        name: &TableRef,
-        order: Vec<SortKey>,
-        task_bytes: Option<u64>,
-    ) -> Result<Append> {
-        let (mut handle, _deadline) = self.begin_query(statement)?;
-        let tuning = self.settings.tuning();
-        handle.tune(Tuning { task_bytes: tuning.task_bytes.or(task_bytes), ..tuning });
-        let plan = handle.attend(async {
-            let append = self.catalog.begin_append(name).await?;
-            let mut target = append.target()?;
-            // New values have been checked. Old ones may be another program's, and must stay as they are.
-            target.columns = target.columns.iter().map(taking_any_value).collect();
-            let types = target.columns.iter().map(TableColumn::assignment).collect();
-            let (bound, pinned) = self.bind(&handle, statement, Vec::new(), Some(types)).await?;
-            Ok((Query { root: writing(bound.query.root, target, order), ..bound.query }, pinned, append))
+            (changes.table, query)
         });
-        let (query, pinned, append) = plan.await?;
-        run_write(handle, query, pinned, append).await
+        let mut append = self.catalog.begin_append(&change.name).await?;
+        if new.is_some() || !rewritten.is_empty() {
+            let rows =
+                Rows { moved: change.table.only_files(rewritten), new, order: Vec::new(), task_bytes: None };
+            self.write_rows(statement, rows, &mut append).await?;
+        }
+        if !kept.is_empty() {
+            self.write_deletes(statement, &change.table, kept, &mut append).await?;
+        }
+        Ok(append)
     }
 }
 
@@ -195,8 +191,8 @@ async fn leave_out_emptied_files(
     let Some(scan) = lone_scan(query) else { return Ok(HashMap::new()) };
     let files = change.table.data_files(Some(scan)).await?.into_iter();
     let emptied: HashMap<_, _> = files
-        .filter(|file| file.matches_wholly && !file.has_deletes)
-        .map(|file| (file.url, file.rows))
+        .filter(|file| file.matches_wholly)
+        .filter_map(|file| Some((file.url.clone(), file.live_rows()?)))
         .collect();
     pinned.insert(scan.table.clone(), change.table.without_files(emptied.keys().cloned().collect()));
     Ok(emptied)
@@ -215,13 +211,7 @@ async fn write_changes(
     // The new rows keep the order of the old, which the table's bounds may rest on.
     let by_position = vec![SortKey { column: 1, descending: false, nulls_first: true }];
     let root = writing(rows, WriteTarget { columns, partitioning: by_file, ..target }, by_position);
-
-    let mut written = Vec::new();
-    let mut results = handle.run(Query { root, ..query }, pinned);
-    while let Some(batch) = results.try_next().await? {
-        written.extend(written_files(&batch)?);
-    }
-    Ok(written)
+    run_for_files(handle, Query { root, ..query }, pinned).await
 }
 
 async fn read_back(table: &Table, written: &[WrittenFile], columns: Vec<TableColumn>) -> Result<Changes> {
@@ -247,11 +237,8 @@ async fn read_back(table: &Table, written: &[WrittenFile], columns: Vec<TableCol
 }
 
 fn scratch_columns(change: &ChangeQuery) -> Vec<TableColumn> {
-    let mut columns = vec![
-        TableColumn::new(DeleteFile::PATH_FIELD_ID, "file_path", DataType::Utf8View),
-        TableColumn::new(DeleteFile::POSITION_FIELD_ID, "pos", DataType::Int64),
-        TableColumn::new(IS_WRITTEN_FIELD_ID, "is_written", DataType::Boolean),
-    ];
+    let mut columns = DeleteFile::position_columns();
+    columns.push(TableColumn::new(IS_WRITTEN_FIELD_ID, "is_written", DataType::Boolean));
     if !change.writing_clauses.is_empty() {
         // An error should name the table's own column, but that may be called like one of those above.
         let is_taken =
@@ -310,11 +297,6 @@ fn scratch_values(change: &ChangeQuery) -> Vec<Expression> {
         });
     }
     values
-}
-
-/// The same column, whose writer neither checks nor rounds a value.
-fn taking_any_value(column: &TableColumn) -> TableColumn {
-    TableColumn { sql_type: column.sql_type.data_type.clone().into(), ..column.clone() }
 }
 
 /// What the writer of `column` would make of `value`. `None` if it would take it as it is.

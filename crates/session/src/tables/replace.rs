@@ -11,6 +11,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{Optimize, ast, identifier};
 
 use super::modify::lone_scan;
+use super::rewrite::Rows;
 use super::unsupported;
 use super::write::positions_of;
 use crate::statement::{PrivateTable, parse_query};
@@ -93,7 +94,9 @@ impl Session {
             Some(condition) => self.files_that_may_match(statement, &name, &table, condition).await?,
             None => table.data_files(None).await?,
         };
-        if order.is_empty() {
+        if optimize.is_for_erasure {
+            files.retain(|file| file.deleted.by_position > 0);
+        } else if order.is_empty() {
             files = worth_compacting(files);
         }
         if !files.is_empty() {
@@ -138,14 +141,19 @@ impl Session {
         files: &[DataFile],
         order: Vec<SortKey>,
     ) -> Result<()> {
-        let query = parse_query(&format!("SELECT * FROM {}", PrivateTable::sql_name(PrivateTable::TARGET)))?;
-        let mut statement = statement.with_query(query)?;
         let chosen = files.iter().map(|file| (file.url.clone(), Default::default())).collect();
-        statement.private_tables.push(PrivateTable::target(table.only_files(chosen)));
-        let append = self.write_whole_rows(&statement, name, order, Some(COMPACTION_TASK_BYTES)).await?;
+        let rows = Rows {
+            moved: table.only_files(chosen),
+            new: None,
+            order,
+            task_bytes: Some(COMPACTION_TASK_BYTES),
+        };
+        let mut append = self.catalog.begin_append(name).await?;
+        self.write_rows(statement, rows, &mut append).await?;
         let added = self.catalog.replace(append, urls_of(files), Rewrite::Compaction)?;
-        let expected: u64 = files.iter().map(|file| file.rows).sum();
-        if added != expected && !files.iter().any(|file| file.has_deletes) {
+        if let Some(expected) = files.iter().map(DataFile::live_rows).sum::<Option<u64>>()
+            && added != expected
+        {
             return Err(ErrorKind::Internal.with(format!("a compaction of {expected} rows wrote {added}")));
         }
         Ok(())
@@ -178,7 +186,7 @@ fn worth_compacting(mut files: Vec<DataFile>) -> Vec<DataFile> {
         *small_counts.entry(file.partition.clone()).or_insert(0) += 1;
     }
     files.retain(|file| {
-        file.has_deletes
+        file.has_deletes()
             || file.is_of_earlier_load
             || file.partition.is_none()
             || (file.bytes < SMALL_FILE_BYTES && small_counts[&file.partition] > 1)

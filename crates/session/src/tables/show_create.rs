@@ -118,9 +118,8 @@ fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
     if !keys.is_empty() {
         create += &format!(" PARTITION BY ({})", keys.join(", "));
     }
-    let options = OPTIONS.iter().filter_map(|(option, property)| {
-        let number: u64 = table.properties().get(*property)?.parse().ok()?;
-        Some(format!("{option} = {number}"))
+    let options = OPTIONS.iter().filter_map(|(option, property, values)| {
+        Some(format!("{option} = {}", values.to_sql(table.properties().get(*property)?)?))
     });
     let computed = table.columns().iter().filter(|column| needs_refuse_rounding(column));
     let refusals = computed.map(|column| format!("{REFUSE_ROUNDING} = {}", literal(&column.name)));

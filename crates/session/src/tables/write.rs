@@ -278,6 +278,15 @@ pub(super) async fn run_write(
     Ok(append)
 }
 
+/// Runs a query whose root is a `Write`, and returns the winners' files.
+pub(super) async fn run_for_files(
+    handle: QueryHandle,
+    query: Query,
+    pinned: Pinned,
+) -> Result<Vec<WrittenFile>> {
+    handle.run(query, pinned).and_then(async |batch| written_files(&batch)).try_concat().await
+}
+
 pub(super) fn written_files(result: &RecordBatch) -> Result<Vec<WrittenFile>> {
     result.column(0).as_binary_view().iter().flatten().map(WrittenFile::decode).collect()
 }

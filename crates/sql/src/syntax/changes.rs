@@ -187,6 +187,7 @@ impl Grammar {
                 table: self.qualified_name()?,
                 condition: None,
                 order: Vec::new(),
+                is_for_erasure: false,
             });
         }
         self.expect("optimize")?;
@@ -196,6 +197,7 @@ impl Grammar {
             table: self.qualified_name()?,
             condition: self.after("where", Self::expression)?,
             order: if self.at("order by") { self.order_by()? } else { Vec::new() },
+            is_for_erasure: false,
         })
     }
 

@@ -35,7 +35,7 @@ pub(crate) use lexer::tokenize;
 pub use lexer::{Script, parse_name, split, with_numbered_parameters, without_comments};
 pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
-pub use secrets::{with_secrets_masked, with_urls_masked};
+pub use secrets::{with_inserted_values_masked, with_secrets_masked, with_urls_masked};
 pub use users::UserChange;
 
 const MAX_TEXT_BYTES: usize = 4 << 20;
@@ -98,6 +98,8 @@ pub struct Optimize {
     pub table: ast::ObjectName,
     pub condition: Option<ast::Expr>,
     pub order: Vec<ast::OrderByExpr>,
+    /// Whether only the files that hold deleted rows are rewritten. `expire_versions` asks for that, and SQL cannot.
+    pub is_for_erasure: bool,
 }
 
 impl Statement {

@@ -54,7 +54,33 @@ pub fn with_secrets_masked(text: &str) -> Option<String> {
     (!secrets.is_empty()).then(|| masked(text, secrets))
 }
 
-/// The same for text that is not SQL, such as a file's name or an error's message, if it has a URL.
+/// Masks every string and number of an `INSERT`, which may be personal data. Returns `None` for any other statement.
+/// It reads no more tokens than would fill `enough_bytes`, and cuts the text there.
+pub fn with_inserted_values_masked(text: &str, enough_bytes: usize) -> Option<String> {
+    let mut values = Vec::new();
+    let mut is_insert = false;
+    let mut follows_insert = false;
+    let mut end = 0;
+    for (number, (token, bytes)) in lexer::tokens_with_bytes(text).enumerate() {
+        let is = |keyword: &str| text[bytes.clone()].eq_ignore_ascii_case(keyword);
+        if number == 0 && !is("insert") && !is("with") && !is("explain") {
+            return None;
+        }
+        is_insert |= follows_insert && (is("into") || is("overwrite"));
+        follows_insert = is("insert");
+        if number >= enough_bytes && is_insert {
+            break;
+        }
+        end = bytes.end;
+        let is_string = !matches!(token, Token::Word(_)) && text[bytes.clone()].ends_with(['\'', '$']);
+        if is_string || matches!(token, Token::Number(..)) {
+            values.push(bytes);
+        }
+    }
+    is_insert.then(|| masked(&text[..end], values))
+}
+
+/// Masks the secrets in text that is not SQL, such as a file's name or an error's message, if it has a URL.
 pub fn with_urls_masked(text: &str) -> String {
     match text.contains("://") {
         true => masked(text, secrets_in_string(&text.to_ascii_lowercase()).collect()),
@@ -117,6 +143,25 @@ fn masked(text: &str, secrets: Vec<Range<usize>>) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_insert_shows_none_of_its_values() {
+        let masked = |text| with_inserted_values_masked(text, 100);
+        assert_eq!(
+            masked("/* a */ insert into \"t'\" VALUES (-1.5e3, 'a''b', e'c', $$d$$, x'0e', $1, NULL)")
+                .unwrap(),
+            "/* a */ insert into \"t'\" VALUES (-..., ..., ..., ..., ..., $1, NULL)"
+        );
+        assert_eq!(
+            masked("WITH v AS (SELECT 'a') INSERT INTO t TABLE v").unwrap(),
+            "WITH v AS (SELECT ...) INSERT INTO t TABLE v"
+        );
+        assert_eq!(masked("WITH v AS (SELECT 'insert into') TABLE v"), None);
+        assert_eq!(
+            with_inserted_values_masked("INSERT INTO t VALUES (1, 2)", 6).unwrap(),
+            "INSERT INTO t VALUES (..."
+        );
+    }
 
     #[test]
     fn only_strings_that_are_marked_as_secrets_are_masked() {

@@ -429,6 +429,8 @@ fn manifest_of(
         bytes: id.bytes,
         version: Some(id.version),
         sequence: None,
+        file_sequence: None,
+        first_row_id: crate::lineage::FirstRowId::Inherited(0),
         added_by: None,
         partition: Box::default(),
         erasure: None,

@@ -51,6 +51,9 @@ impl Shape {
             sample(listed, if given.flag("union_by_name", false)? { listed.len() } else { usual_count });
         match format {
             FileFormat::Parquet => Self::of_parquet(files, &sampled).await,
+            FileFormat::DeletedPositions | FileFormat::DeletionVectors => {
+                unreachable!("no folder has this format")
+            }
             FileFormat::Text(format) => {
                 Self::of_text(files, &sampled, format, given, has_declared_columns).await
             }

@@ -1,0 +1,282 @@
+//! Writes the manifests of a new snapshot, and finds its conflicts with the snapshots that its author did not see.
+//!
+//! Manifests that lose a file are rewritten. Small ones are merged as they gather, eight of about one size at a time,
+//! so that the list stays short and each entry is rewritten only a few times.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ErrorKind, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::spec::{FormatVersion, ManifestContentType, ManifestFile, ManifestStatus, TableMetadata};
+use uuid::Uuid;
+
+use crate::file_changes::{NewFiles, PositionDeletes, Removals, concurrent_update};
+use crate::files::Files;
+use crate::manifest::{File, Manifest};
+use crate::manifest_schema::{ManifestSchemas, schema_with_sources};
+use crate::manifest_writer::{Entry, Header, added_entries, delete_entries};
+use crate::version::CONCURRENT_READS;
+
+/// A query that wants one file decodes its whole manifest.
+pub(crate) const FILES_IN_A_MANIFEST: usize = 2000;
+const CONCURRENT_WRITES: usize = 4;
+const MERGED_AT_ONCE: usize = 8;
+/// Manifests with this many files are not merged.
+const LARGE_MANIFEST_FILES: u64 = 512;
+
+pub(crate) struct ManifestWriter<'a> {
+    pub files: &'a Files,
+    pub base: &'a TableMetadata,
+    pub schemas: ManifestSchemas,
+    pub name: &'a TableRef,
+    pub folder: &'a str,
+    pub snapshot_id: i64,
+    pub added: &'a [&'a NewFiles],
+    pub removals: &'a Removals,
+}
+
+pub(crate) struct Manifests {
+    /// Those of the files that the parent had.
+    pub kept: Vec<ManifestFile>,
+    pub added: Vec<ManifestFile>,
+    /// How many rows the position delete files have that go with this snapshot.
+    pub dropped_positions: u64,
+}
+
+/// One of the parent's manifests.
+struct Inherited {
+    listed: ManifestFile,
+    /// Only a snapshot that touches files reads this.
+    decoded: Option<Arc<Manifest>>,
+    /// Which of its live files go.
+    dropped: Vec<usize>,
+}
+
+impl ManifestWriter<'_> {
+    /// `parents` are the manifests of the current snapshot of the base.
+    pub async fn write(&self, parents: Vec<ManifestFile>) -> Result<Manifests> {
+        let reads: Vec<_> = parents.into_iter().map(|listed| self.inherit(listed)).collect();
+        let inherited: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
+        let (mut data, mut deletes): (Vec<_>, Vec<_>) =
+            inherited.into_iter().partition(|manifest| manifest.listed.content == ManifestContentType::Data);
+        if !self.still_has_touched_files(&data) || self.has_unseen_deletes(&deletes) {
+            return Err(concurrent_update(self.name));
+        }
+        let dropped_positions = self.choose_dropped(&mut data, &mut deletes);
+        let (kept, added) = tokio::try_join!(self.carry_over(data.iter().chain(&deletes)), self.add(&data))?;
+        Ok(Manifests { kept, added, dropped_positions })
+    }
+
+    async fn inherit(&self, listed: ManifestFile) -> Result<Inherited> {
+        let mut decoded = None;
+        if !self.removals.touched.is_empty() {
+            let schema = self.schemas.of(&listed)?;
+            decoded =
+                Some(self.files.manifest_at(&listed.manifest_path, listed.added_snapshot_id, schema).await?);
+        }
+        Ok(Inherited { listed, decoded, dropped: Vec::new() })
+    }
+
+    fn still_has_touched_files(&self, data: &[Inherited]) -> bool {
+        let Removals { touched, readings, .. } = self.removals;
+        let last_read = readings.last().map_or(0, |reading| reading.last_sequence);
+        let mut found = HashSet::new();
+        for manifest in data {
+            for file in manifest.files().iter().filter(|file| touched.contains_key(&file.url)) {
+                // Someone has added a file of that name since, and its rows have not been read.
+                if manifest.sequence_of(file) > last_read {
+                    return false;
+                }
+                found.insert(&file.url);
+            }
+        }
+        found.len() == touched.len()
+    }
+
+    /// Whether a touched file may have lost rows since it was read. The change would bring those back.
+    fn has_unseen_deletes(&self, deletes: &[Inherited]) -> bool {
+        let touched = &self.removals.touched;
+        let first_read = touched.values().min();
+        deletes.iter().any(|manifest| {
+            manifest.files().iter().any(|file| {
+                let read = file.content.only_data_file().map_or(first_read, |url| touched.get(url));
+                // A delete file that another tool has rewritten keeps its old data sequence number.
+                let added = file.file_sequence.unwrap_or(manifest.listed.sequence_number);
+                read.is_some_and(|&read| added.max(manifest.sequence_of(file)) > read)
+            })
+        })
+    }
+
+    /// Returns [`Manifests::dropped_positions`].
+    fn choose_dropped(&self, data: &mut [Inherited], deletes: &mut [Inherited]) -> u64 {
+        let Removals { removed, touched, .. } = self.removals;
+        let mut oldest_kept = i64::MAX;
+        for manifest in data {
+            manifest.drop_where(|file, sequence| {
+                let is_removed = removed.contains(&file.url);
+                if !is_removed {
+                    oldest_kept = oldest_kept.min(sequence);
+                }
+                is_removed
+            });
+        }
+        let mut dropped_positions = 0;
+        for manifest in deletes {
+            manifest.drop_where(|file, sequence| {
+                // No delete file applies to a data file that is newer than itself.
+                let is_obsolete = sequence < oldest_kept
+                    || file.content.only_data_file().is_some_and(|url| touched.contains_key(url));
+                if is_obsolete && file.content.is_positional() {
+                    dropped_positions += file.rows;
+                }
+                is_obsolete
+            });
+        }
+        dropped_positions
+    }
+
+    /// Writes manifests for the new files, which take their sequence number from the snapshot.
+    async fn add(&self, data: &[Inherited]) -> Result<Vec<ManifestFile>> {
+        let base = self.base;
+        let mut parts = Vec::new();
+        for is_unpartitioned in [false, true] {
+            let alike = self.added.iter().filter(|added| added.is_unpartitioned == is_unpartitioned);
+            let mut files: Vec<_> = alike.flat_map(|added| &added.data).collect();
+            if files.is_empty() {
+                continue;
+            }
+            files.sort_by_key(|file| file.file_path());
+            let spec = match is_unpartitioned {
+                false => Some(base.default_partition_spec()),
+                true => base.partition_specs_iter().find(|spec| spec.fields().is_empty()),
+            };
+            let spec = spec.ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
+            parts.push(added_entries(files, base.format_version(), base.current_schema(), spec)?);
+        }
+        let deletes = self.entries_of_deletes(data, &parts).await?;
+        parts.extend(deletes);
+        self.write_merged(parts).await
+    }
+
+    /// A delete file is in the partition of its data file, which is in the `inherited` manifests or among the `added`.
+    async fn entries_of_deletes(
+        &self,
+        inherited: &[Inherited],
+        added: &[(Header, Vec<Entry>)],
+    ) -> Result<Vec<(Header, Vec<Entry>)>> {
+        let all = || self.added.iter().flat_map(|added| &added.deletes);
+        let by_data_file: HashMap<&str, &PositionDeletes> =
+            all().map(|deletes| (&*deletes.data_file, deletes)).collect();
+        let beside =
+            |data: &(Header, Vec<Entry>)| delete_entries(data, &by_data_file, self.base.format_version());
+        let mut reads = Vec::new();
+        for manifest in inherited {
+            if manifest.files().iter().any(|file| by_data_file.contains_key(&*file.url)) {
+                reads.push(async { beside(&self.entries_of(manifest).await?) });
+            }
+        }
+        let mut parts: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
+        for data in added {
+            parts.push(beside(data)?);
+        }
+        if parts.iter().map(|(_, entries)| entries.len()).sum::<usize>() != all().count() {
+            return Err(ErrorKind::Internal.with("the new delete files do not each have one data file"));
+        }
+        Ok(parts)
+    }
+
+    /// Returns the parent's manifests, without the files that are dropped.
+    async fn carry_over(&self, inherited: impl Iterator<Item = &Inherited>) -> Result<Vec<ManifestFile>> {
+        let mut kept = Vec::new();
+        let mut rewrites = Vec::new();
+        let mut small_by_size: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for manifest in inherited {
+            let listed = &manifest.listed;
+            match live_files(listed) {
+                _ if !manifest.dropped.is_empty() => rewrites.push(self.rewrite(vec![manifest])),
+                count @ 1..LARGE_MANIFEST_FILES if self.base.format_version() != FormatVersion::V1 => {
+                    let kind =
+                        (listed.content as i32, listed.partition_spec_id, count.ilog(MERGED_AT_ONCE as u64));
+                    small_by_size.entry(kind).or_default().push(manifest);
+                }
+                _ => kept.push(listed.clone()),
+            }
+        }
+        for alike in small_by_size.into_values() {
+            match alike.len() >= MERGED_AT_ONCE {
+                true => rewrites.push(self.rewrite(alike)),
+                false => kept.extend(alike.into_iter().map(|manifest| manifest.listed.clone())),
+            }
+        }
+        kept.extend(stream::iter(rewrites).buffered(CONCURRENT_WRITES).try_concat().await?);
+        kept.sort_by_key(|manifest| manifest.min_sequence_number);
+        Ok(kept)
+    }
+
+    /// Merges manifests. Each entry keeps its sequence number, which decides which deletes apply to which data.
+    async fn rewrite(&self, group: Vec<&Inherited>) -> Result<Vec<ManifestFile>> {
+        let reads: Vec<_> = group.into_iter().map(|manifest| self.entries_of(manifest)).collect();
+        self.write_merged(stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?).await
+    }
+
+    /// Returns the whole entries of a manifest, with those that are dropped marked as deleted.
+    async fn entries_of(&self, manifest: &Inherited) -> Result<(Header, Vec<Entry>)> {
+        let spec = self.schemas.of(&manifest.listed)?.spec.clone();
+        let schema = schema_with_sources(self.base, self.base.current_schema(), &spec).clone();
+        let (header, mut entries) = self.files.live_entries(&manifest.listed, schema, spec).await?;
+        for &place in &manifest.dropped {
+            let entry = entries.get_mut(place).filter(|entry| *entry.url == *manifest.files()[place].url);
+            let changed =
+                || ErrorKind::Corrupt.with(format!("{} has changed", manifest.listed.manifest_path));
+            entry.ok_or_else(changed)?.status = ManifestStatus::Deleted;
+        }
+        Ok((header, entries))
+    }
+
+    /// Writes the entries into as few manifests as their headers allow.
+    async fn write_merged(&self, parts: Vec<(Header, Vec<Entry>)>) -> Result<Vec<ManifestFile>> {
+        let mut merged: Vec<(Header, Vec<Entry>)> = Vec::new();
+        for (header, entries) in parts {
+            match merged.iter_mut().find(|(other, _)| other.agrees_with(&header)) {
+                Some((_, others)) => others.extend(entries),
+                None => merged.push((header, entries)),
+            }
+        }
+        let mut writes = Vec::new();
+        for (header, entries) in &merged {
+            for entries in entries.chunks(FILES_IN_A_MANIFEST) {
+                writes.push(async move {
+                    let url = self.files.url_in(self.folder, &format!("manifest-{}.avro", Uuid::new_v4()));
+                    let entries = (header.clone(), entries.to_vec());
+                    self.files
+                        .write_manifest(url, self.base.format_version(), self.snapshot_id, entries)
+                        .await
+                });
+            }
+        }
+        stream::iter(writes).buffered(CONCURRENT_WRITES).try_collect().await
+    }
+}
+
+impl Inherited {
+    fn files(&self) -> &[File] {
+        self.decoded.as_ref().map_or(&[], |manifest| &manifest.files)
+    }
+
+    fn sequence_of(&self, file: &File) -> i64 {
+        file.sequence.unwrap_or(self.listed.sequence_number)
+    }
+
+    /// `is_dropped` is given each file, and its data sequence number.
+    fn drop_where(&mut self, mut is_dropped: impl FnMut(&File, i64) -> bool) {
+        let files = self.files().iter().enumerate();
+        let dropped = files.filter(|(_, file)| is_dropped(file, self.sequence_of(file)));
+        self.dropped = dropped.map(|(place, _)| place).collect();
+    }
+}
+
+pub(crate) fn live_files(manifest: &ManifestFile) -> u64 {
+    [manifest.added_files_count, manifest.existing_files_count].into_iter().flatten().map(u64::from).sum()
+}

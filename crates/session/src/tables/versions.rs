@@ -1,0 +1,60 @@
+//! The procedures that act on a table's history. Each commits by itself.
+
+use std::sync::Arc;
+
+use crossdock_catalog::{Object, Privilege};
+use crossdock_plan::TableRef;
+use crossdock_protocol::Result;
+use crossdock_sql::StatementKind;
+
+use super::changes::full_name;
+use crate::{Outcome, Session, Statement};
+
+impl Session {
+    /// Keeps the newest `keep` versions of a table. The rows that none of them shows must leave the store, so the
+    /// files that still hold deleted rows are rewritten first.
+    pub(super) async fn expire_versions(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        keep: usize,
+    ) -> Result<Outcome> {
+        self.catalog.require(Privilege::Alter, &Object::relation(name))?;
+        let has_rewritten = self.rewrite_files_with_deleted_rows(statement, name).await?;
+        // The new version has the same rows as the one before it, and must not push out another that was asked for.
+        let keeps_deleted_rows = has_rewritten && keep > 1;
+        let expired = self.catalog.expire_versions(name, keep + usize::from(keeps_deleted_rows)).await?;
+        if keeps_deleted_rows {
+            let warning = "deleted rows stay in the store until the versions that were kept have expired too; \
+                to erase them now, keep 1 version";
+            self.warnings.push(warning.into());
+        } else if expired == 0 {
+            self.warnings.push("there was no version to expire".into());
+        }
+        self.changed("CALL")
+    }
+
+    /// Returns whether there were any. Another session does the work, since this one may be in a transaction.
+    async fn rewrite_files_with_deleted_rows(&self, statement: &Statement, name: &TableRef) -> Result<bool> {
+        let latest = self.catalog.outside().transaction();
+        let Some(name) = self.catalog.folder_of(name).and_then(|folder| latest.table_in(&folder)) else {
+            return Ok(false);
+        };
+        if !latest.pin(&name).await?.is_some_and(|table| table.has_delete_files()) {
+            return Ok(false);
+        }
+        let mut rewrite = statement.clone();
+        rewrite.parsed.kind = crossdock_sql::parse(&format!("OPTIMIZE {}", full_name(&name)))?.remove(0).kind;
+        if let StatementKind::Optimize(optimize) = &mut rewrite.parsed.kind
+            && let Some(optimize) = Arc::get_mut(optimize)
+        {
+            optimize.is_for_erasure = true;
+        }
+        let mut session = self.database.session(self.user.clone());
+        session.settings = self.settings.clone();
+        session.seat = self.seat.clone();
+        session.details = self.details.clone();
+        let outcome = Box::pin(session.change(&rewrite, Vec::new())).await?;
+        Ok(!matches!(outcome, Outcome::Done(tag) if tag == "OPTIMIZE 0"))
+    }
+}

@@ -1,0 +1,41 @@
+# Merge on read, and erasure
+
+## The problem
+
+`UPDATE`, `DELETE` and `MERGE` rewrote every file that held a changed row. On 15 million orders (573 MB), a `MERGE` of 15,000 scattered rows (0.67 MB) wrote 666 MB and took 41 CPU seconds.
+The cost grew with the table, and every kept version held another copy of it.
+
+## The decision
+
+A file that loses rows gets **one** delete file, with all the positions that it has ever lost. Its earlier one goes in the same snapshot.
+
+| Option | For | Against |
+|---|---|---|
+| Commit the scratch files, which already have the columns of position deletes | No third query | They hold the new rows too, which would be stored twice and outlast an erasure. Delete files would pile up, one for each statement and file |
+| One delete file for each partition | Few files | Every change conflicts with every other, and nothing says when such a file may go |
+| The coordinator builds bitmaps | Simple | Table files would pass through it, and one statement may touch 100,000 of them |
+| **Workers merge old and new positions, one file for each data file** | A scan reads one small file. Delete files need no maintenance. Version 3 requires this of vectors anyway, so both formats share the code | A file's positions are written again by each change. That is at most 30% of its rows, at 2 bytes or so each |
+
+Only the last was built. The merge is a scan of its own format, which gives the positions that a split's delete files remove. So it reuses the code that applies deletes, and needs no sort and no exchange.
+
+A file is rewritten once it has lost 30% of its rows, which is the default of Iceberg's own compaction. Iceberg's default mode is copy-on-write. We depart from that only where the property is not set.
+
+## Conflicts
+
+Before, any later delete file in the table failed a rewrite. Now that we write them ourselves, that would have made all changes to a table conflict.
+A delete file that names one data file now conflicts only with changes to that file, so the rule for users is the same as with copy-on-write.
+Each touched file remembers the snapshot in which it was first read, since a `READ COMMITTED` transaction reads several.
+The check uses the file sequence number, because a delete file that Spark has rewritten keeps its old data sequence number.
+
+A delete file must be in its data file's partition. The Avro bytes of that partition are copied from the data file's entry, so no value is converted.
+A file whose partition an early version erased is always rewritten: a filter could otherwise prune the delete manifest and not the data file.
+
+A transaction may have 2,000 uncommitted writes to a table. Copy-on-write replaced them as it went, and merge on read would not, so after 32 it copies on write again.
+
+## Erasure
+
+A `DELETE` and `expire_versions` used to remove rows from the store. So `expire_versions` now first rewrites the files that hold deleted rows.
+With several versions kept, those still name the old files. The choices were to drop versions that the user asked to keep, to change snapshots that other tools have cached, or to warn. It warns.
+
+Workers' caches were keyed by hashes alone. A key now carries a tag of its file, and the sweeper logs the tags of the files that it deletes. Workers are sent that log when they join, and then what is added.
+Having each worker ask the store whether its files still exist would need no log, but costs a request for each file and worker, again and again.
