@@ -283,7 +283,7 @@ def test_a_replaced_coordinator_asks_the_workers_that_it_saw_leave_before_it_bel
         connection.execute(VERSION)
 
 
-@pytest.mark.parametrize("remedy", ["they return", "recover"])
+@pytest.mark.parametrize("remedy", ["they return", pytest.param("recover", marks=pytest.mark.long)])
 def test_the_wait_for_most_workers_that_went_with_the_store_is_explained_and_can_be_ended(start_cluster, remedy):
     cluster = start_cluster(workers=3)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
@@ -294,8 +294,8 @@ def test_the_wait_for_most_workers_that_went_with_the_store_is_explained_and_can
         wait_until_it_waits_for(cluster.coordinator, cluster.workers[1:])
         assert http(f"{cluster.http_url}/ready")[0] == 503
         if remedy == "recover":
-            with pytest.raises(psycopg.errors.ConnectionTimeout):
-                cluster.connect(connect_timeout=2)
+            with pytest.raises(psycopg.OperationalError, match="their disks may be old"):
+                cluster.connect(connect_timeout=200)
             cluster.recover()
         else:
             cluster.restore()

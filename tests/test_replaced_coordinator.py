@@ -528,6 +528,8 @@ def test_one_that_is_cut_off_with_a_first_store_that_is_replaced_answers_nothing
         wait_until(lambda: "may not know that it has been replaced" in successor.log(), "the successor to wait")
         cluster.recover()
     run_at(successor, cluster, "DROP VIEW v")
+    # This comes first, since a user who has a statement under way is let in to cancel it.
+    assert not answers_given({"the administrator's login": cluster.connect})
     assert not answers_given({"a read": asking(session, "SELECT n FROM v"), "a login": lambda: cluster.connect("eve", PASSWORD)})
 
 
