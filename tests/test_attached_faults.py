@@ -23,6 +23,7 @@ from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.schema import Schema
 from pyiceberg.table.update import AddSchemaUpdate, AddSnapshotUpdate, RemoveSnapshotRefUpdate, SetCurrentSchemaUpdate, SetSnapshotRefUpdate
 from pyiceberg.types import NestedField, StringType
+from test_exports import outage
 from test_old_disks import restore_from, restore_on_new_machines
 
 SEEDS = range(*map(int, os.environ.get("FAULTY_RUNS", "0:2").split(":")))
@@ -961,3 +962,11 @@ def test_a_table_is_read_after_its_former_partition_column_was_dropped(lake):
     lake.catalog.always(lambda request: "/tables/" in request.path, with_void_field)
     assert lake.our_numbers() == [1, 2] and changed
     assert lake.cluster.query("SELECT n FROM lake.sales.t WHERE n = 2") == [(2,)]
+
+
+def test_an_insert_outlasts_an_outage_while_its_manifests_are_written(lake):
+    lake.make([1])
+    lake.files.always(lambda request: request.method == "PUT" and ".avro" in request.path, outage(30))
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    assert lake.their_numbers() == [1, 2]
+    assert any(status >= 500 for *_, status in lake.files.seen)

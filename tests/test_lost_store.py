@@ -437,3 +437,21 @@ def test_another_tools_file_is_read_from_the_copy_whose_pages_pass_their_checksu
             flip(path, path.stat().st_size * 4)
     with pytest.raises(psycopg.errors.DataCorrupted, match="theirs.parquet"):
         without_caches(cluster).value("SELECT sum(n) FROM t")
+
+
+def test_a_query_waits_for_an_excluded_store_that_has_the_last_copy_of_a_file(start_cluster):
+    cluster = start_cluster(workers=1, stores=3, **NO_CACHE)
+    cluster.query(CREATE)
+    *others, store = without_caches(cluster).stores
+    exclude(cluster, store.kill)
+    its_files = {file for file in files_of(store) if str(file).endswith(".parquet")}
+    assert its_files
+    for other in others:
+        for file in files_of(other) & its_files:
+            (other.dir / "objects" / file).unlink()
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '5s'")
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute(SQUARES)
+    store.start()
+    assert cluster.query(SQUARES) == [(650,)]

@@ -9,7 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Wrong answers | 183 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
-| Other broken promises | 202 | 1 | 5 | 7 |
+| Other broken promises | 203 | 1 | 5 | 6 |
 
 ## Open, or only partly fixed
 
@@ -20,7 +20,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
-- [A file whose last copy is on an excluded store counts as missing](last-copy-on-an-excluded-store-counts-as-missing.md): needless failure, open
 - [A file that reaches the store very late is never deleted](late-file-outlasts-the-watch.md): broken promise, partly fixed
 - [While the second store is away, replacing most workers stops reads](new-workers-do-not-count-without-the-second-store.md): a broken promise, open
 - [A materialized view of an earlier version cannot be refreshed](old-materialized-view-has-too-few-places.md): broken promise, partly fixed
@@ -619,6 +618,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A request to the files' endpoint that outgrows its user's memory gets 500](large-request-for-files-gets-an-internal-error.md)
 - [Rows of tens of megabytes restart a small worker](large-row-is-copied-without-room.md)
 - [A task with a large plan passes its worker's budget](large-tasks-pass-the-budget.md)
+- [A file whose last copy is on an excluded store counts as missing](last-copy-on-an-excluded-store-counts-as-missing.md)
 - [A late multipart upload stays in the bucket](late-upload-outlasts-the-last-sweep.md)
 - [A lost result with a `LIMIT` fails, though the same rows can be made again](limited-result-cannot-be-computed-again.md)
 - [Lists of booleans or short strings are counted at a fraction of what they take](lists-of-booleans-and-short-strings-are-undercounted.md)

@@ -6,14 +6,14 @@ Broken promise. Partly fixed.
 
 **Cause.** A request to another party's bucket gives up after 4 s, since the address may be wrong. A task is then run again, but nobody repeats what the coordinator asks while it plans.
 
-**Fix.** Planning a query or an export waits 2 minutes for a bucket that has served this coordinator before. Cancels and time limits end the wait.
+**Fix.** Planning a query or an export, or committing to an attached table, waits 2 minutes for a bucket that has served this coordinator before. Cancels and time limits end the wait.
 Giving that time to every request was rejected: the list of tables describes each external table, so one lost bucket would hold up everyone's `\d`.
 
 **Cost.** A query on a bucket that is gone for good fails after 2 minutes, until the coordinator restarts.
 
-**What is left.** The steps that complete an export or a write to an attached table still give up after 4 s. A cancel cannot stop an export's, so waiting there needs more than a longer limit, and has not been tried.
+**What is left.** The steps that complete an export still give up after 4 s. A cancel cannot stop them, so waiting there needs more than a longer limit, and has not been tried.
 
 **Test.** `tests/test_exports.py::test_a_statement_that_begins_in_an_outage_waits_for_a_bucket_that_has_answered_before`, the one after it, and expected to fail,
-`tests/known_issues/test_lake.py::test_an_export_outlasts_an_outage_while_its_files_are_put_in_place` and the one after it
+`tests/known_issues/test_lake.py::test_an_export_outlasts_an_outage_while_its_files_are_put_in_place`
 
 **Found by** a tester of the clients.

@@ -80,12 +80,3 @@ def test_an_export_outlasts_an_outage_while_its_files_are_put_in_place(place):
     """It is a race only in that a stalled coordinator may sleep through the outage."""
     place.proxy.always(is_copy_to("k=3"), outage(12))
     assert error_of(place.cluster, EXPORT.format(place.url)) is None
-
-
-@pytest.mark.xfail(strict=False, raises=psycopg.errors.IoError, reason="the coordinator gives up another party's bucket after 4 s while it completes a write")
-def test_an_insert_into_an_attached_table_outlasts_an_outage_while_its_manifests_are_written(lake):
-    """It is a race only in that a stalled coordinator may sleep through the outage."""
-    lake.make([1])
-    lake.files.always(lambda request: request.method == "PUT" and ".avro" in request.path, outage(30))
-    lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
-    assert lake.their_numbers() == [1, 2]

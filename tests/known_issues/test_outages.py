@@ -1,8 +1,7 @@
-"""Known issues of standbys, and of stores that are away."""
+"""Known issues of stores that are away."""
 import psycopg
 import pytest
-from test_catching_up import files_of, without_caches
-from test_lost_store import CREATE, INSERT, NO_CACHE, SQUARES, exclude
+from test_lost_store import CREATE, INSERT, exclude
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled, reason="a store catches up only while the stores that share its files answer")
@@ -15,20 +14,6 @@ def test_writes_go_on_once_the_first_of_two_absent_neighbours_has_returned(start
     with cluster.connect() as connection:
         connection.execute("SET statement_timeout = '15s'")
         connection.execute(INSERT)
-
-
-@pytest.mark.xfail(strict=False, raises=psycopg.errors.DataCorrupted, reason="a file that two of its three places lack is taken for deleted")
-def test_a_query_waits_for_an_excluded_store_that_has_the_last_copy_of_a_file(start_cluster):
-    cluster = start_cluster(workers=1, stores=3, **NO_CACHE)
-    cluster.query(CREATE)
-    _, neighbour, store = without_caches(cluster).stores
-    for file in files_of(neighbour) & files_of(store):
-        (neighbour.dir / "objects" / file).unlink()
-    exclude(cluster, store.kill)
-    with cluster.connect() as connection:
-        connection.execute("SET statement_timeout = '5s'")
-        with pytest.raises(psycopg.errors.QueryCanceled):
-            connection.execute(SQUARES)
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.QueryCanceled, reason="new workers cannot be listed without the second store")

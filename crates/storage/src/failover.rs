@@ -16,6 +16,15 @@ use crate::placement::{is_spooled, may_be_reused};
 use crate::progress::Direction;
 use crate::shard::Shard;
 
+/// What it means if no store that answers has an object.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Absence {
+    /// It may have been deleted, so an excluded store is not waited for.
+    IsUsual,
+    /// The reader knows that it exists, so an excluded store may have its last copy.
+    IsDamage,
+}
+
 impl Storage {
     /// The places of `path`, in the order in which to try them.
     pub(crate) fn places_to_try(&self, path: &str, direction: Direction) -> Vec<usize> {
@@ -33,6 +42,7 @@ impl Storage {
     pub(crate) async fn read_any<T: Send, F: Future<Output = Result<Option<T>>> + Send>(
         &self,
         path: &str,
+        absence: Absence,
         read: impl Fn(usize) -> F + Send + Sync,
     ) -> Result<Option<T>> {
         let read = |position| read(position).boxed();
@@ -68,6 +78,7 @@ impl Storage {
             requests.replace(position);
             // Of three places, the one that is excluded cannot hold both copies.
             if let [last] = may_have_it[..]
+                && absence == Absence::IsUsual
                 && !is_spooled(path)
                 && failure.is_none()
             {

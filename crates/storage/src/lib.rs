@@ -222,12 +222,12 @@ impl Storage {
             let Some(bytes) = shard.retry(self.read(0), path, get).await? else { return Ok(None) };
             decode(bytes?).await.map(Some)
         };
-        self.read_any(path, read).await?.ok_or_else(|| missing(path))
+        self.read_any(path, failover::Absence::IsUsual, read).await?.ok_or_else(|| missing(path))
     }
 
     /// `None` if there is no such object.
     pub async fn find(&self, path: &str) -> Result<Option<Object>> {
-        self.read_any(path, |position| self.find_in(position, path)).await
+        self.read_any(path, failover::Absence::IsUsual, |position| self.find_in(position, path)).await
     }
 
     async fn find_in(&self, position: usize, path: &str) -> Result<Option<Object>> {

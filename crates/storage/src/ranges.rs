@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, interval_at};
 
 use crate::bulk::Bulk;
+use crate::failover::Absence;
 use crate::hedge::PROGRESS_INTERVAL;
 use crate::paced_client::BulkDownload;
 use crate::placement::is_spooled;
@@ -143,7 +144,7 @@ impl Storage {
             let found = self.read_from(&self.shards[position], std::slice::from_ref(range), turns);
             found.and_then(move |mut found| async move { check(found.swap_remove(0)).map(Some) })
         };
-        self.read_any(&range.0, read).await?.ok_or_else(|| missing(&range.0))
+        self.read_any(&range.0, Absence::IsDamage, read).await?.ok_or_else(|| missing(&range.0))
     }
 
     /// There are several `ranges` only if they fit one bulk request.

@@ -363,7 +363,7 @@ impl Session {
             }
             append.commit().await
         };
-        let rows = match handle.attend(commit).await {
+        let rows = match handle.attend(with_outage_patience(OUTAGE_PATIENCE, commit)).await {
             Ok(rows) => rows,
             Err(failure) => return Err(append.give_up(failure)),
         };
