@@ -255,6 +255,12 @@ impl<'a> Compiler<'a> {
         use BinaryOperator::{Concatenate, Divide, Remainder};
         let mut cheap = match &operation {
             Operation::Binary(Divide | Remainder | Concatenate) => false,
+            // Picking out rows would copy their nested values, which these need not even read one by one.
+            Operation::Call(call)
+                if ["array_position", "cardinality", "get_field"].contains(&call.name()) =>
+            {
+                operands[1..].iter().all(|id| self.nodes[id.0].inputs == Inputs::None)
+            }
             Operation::InSet(_) | Operation::Like { .. } | Operation::Call(_) => false,
             Operation::HoldsOrFails | Operation::OverElements(_) => false,
             Operation::Cast { .. } => {

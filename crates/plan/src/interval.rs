@@ -20,6 +20,7 @@ pub struct Interval {
 
 impl Interval {
     /// `None` if a part is out of range.
+    #[inline]
     pub fn new(months: i128, days: i128, microseconds: i128) -> Option<Self> {
         Some(Self {
             months: months.try_into().ok()?,
@@ -52,6 +53,7 @@ impl Interval {
     }
 
     /// As an array holds it. `None` if it is out of range.
+    #[inline]
     pub fn packed(self) -> Option<IntervalMonthDayNano> {
         if let Some(nanoseconds) = self.microseconds.checked_mul(1000) {
             return Some(IntervalMonthDayNano::new(self.months, self.days, nanoseconds));

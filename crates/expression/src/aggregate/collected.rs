@@ -10,7 +10,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
-use crossdock_keys::{KeyEncoder, has_variants};
+use crossdock_keys::{KeyEncoder, has_variants, prefetch};
 use crossdock_plan::{AggregateCall, SortKey};
 use crossdock_protocol::Result;
 
@@ -18,6 +18,7 @@ use super::finish::{Finish, Members, join};
 use super::words::Words;
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 use crate::stop;
+use crate::value::NOTHING;
 
 /// Besides its rows, finishing a group takes its decoded arguments, the result and a copy of that...
 const COPIES_TO_FINISH: usize = 3;
@@ -158,7 +159,9 @@ impl Collected {
     }
 
     /// Duplicates are dropped whenever a group would outgrow its allocation.
-    fn append(&mut self, group: usize, length: usize, write: impl FnOnce(&mut Vec<u8>)) {
+    #[inline]
+    fn append(&mut self, group: usize, added: &[u8], size: Size) {
+        let length = added.len();
         let have_keys = self.compared.is_some();
         let bytes = &mut self.groups[group];
         if self.call.distinct && bytes.len() + length > bytes.capacity() {
@@ -173,8 +176,19 @@ impl Collected {
         if start >= LARGE_GROUP_BYTES && start + length > bytes.capacity() {
             bytes.reserve_exact(length.max(start / 8));
         }
-        write(bytes);
-        self.size.add(Size::of(&bytes[start..], have_keys));
+        bytes.extend_from_slice(added);
+        self.size.add(size);
+    }
+
+    /// Asks for the group of a row some way after `row`, and for the end of the bytes of one halfway there.
+    #[inline(always)]
+    fn prefetch(&self, groups: &[u32], row: usize) {
+        const AHEAD: usize = 12;
+        if let Some(&far) = groups.get(row + 2 * AHEAD) {
+            prefetch(&self.groups, far as usize);
+            let near = &self.groups[groups[row + AHEAD] as usize];
+            prefetch(near, near.len() + 32);
+        }
     }
 
     fn decode(&self, entries: &[Entry]) -> Result<Vec<ArrayRef>> {
@@ -241,12 +255,17 @@ impl Function for Collected {
         let ranks = self.order.as_ref().map(|order| order.encode(inputs)).transpose()?;
         let arguments = self.converter.convert_columns(&inputs[..self.call.arguments.len()])?;
         let wanted = wanted_rows(&inputs[..usize::from(self.finish.skips_nulls())], filter);
+        let mut entry = Vec::new();
         for_each_row(groups, wanted.as_ref(), |row, group| {
-            let rank = ranks.as_ref().map_or(&[][..], |ranks| ranks.row(row).data());
-            let key = keys.as_ref().map(|keys| keys.row(row).data());
-            let parts = || [rank, arguments.row(row).data()].into_iter().chain(key);
-            let length = parts().map(|part| 4 + part.len()).sum();
-            self.append(group, length, |bytes| parts().for_each(|part| write_part(part, bytes)));
+            self.prefetch(groups, row);
+            let rank = ranks.as_ref().map_or(NOTHING.as_bytes(), |ranks| ranks.row(row).data());
+            entry.clear();
+            write_part(rank, &mut entry);
+            write_part(arguments.row(row).data(), &mut entry);
+            if let Some(keys) = &keys {
+                write_part(keys.row(row).data(), &mut entry);
+            }
+            self.append(group, &entry, Size { rows: 1, bytes: entry.len(), rank_bytes: rank.len() });
         });
         stop::check()
     }
@@ -254,7 +273,7 @@ impl Function for Collected {
     fn merge(&mut self, _: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         for (&group, state) in groups.iter().zip(states[0].as_binary_view()) {
             let state = state.unwrap_or_default();
-            self.append(group as usize, state.len(), |bytes| bytes.extend(state));
+            self.append(group as usize, state, Size::of(state, self.compared.is_some()));
         }
         stop::check()
     }

@@ -73,6 +73,7 @@ impl<'a> Scanner<'a> {
         self.0 = self.0.trim_ascii_start();
     }
 
+    #[inline(always)]
     fn eat(&mut self, word: &str) -> bool {
         let found = self.0.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
         self.0 = &self.0[if found { word.len() } else { 0 }..];
@@ -94,9 +95,13 @@ impl<'a> Scanner<'a> {
     }
 
     /// Perhaps a point and digits, in parts of [`ONE`].
-    fn fine_fraction(&mut self) -> i128 {
-        let digits = if self.eat(".") { self.digits() } else { "" };
-        digits.bytes().chain([b'0'; 15]).take(15).fold(0, |sum, digit| sum * 10 + i128::from(digit - b'0'))
+    fn fine_fraction(&mut self) -> i64 {
+        if !self.eat(".") {
+            return 0;
+        }
+        let digits = self.digits().bytes().take(15);
+        let missing = 15 - digits.len() as u32;
+        digits.fold(0, |sum, digit| sum * 10 + i64::from(digit - b'0')) * 10_i64.pow(missing)
     }
 
     /// The same in millionths, rounded by way of a double as in PostgreSQL.
@@ -428,7 +433,7 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
         } else {
             scanner.digits().parse::<u64>().map_err(|_| Malformed)?
         };
-        let amount = sign * (i128::from(whole) * ONE + scanner.fine_fraction());
+        let amount = sign * (i128::from(whole) * ONE + i128::from(scanner.fine_fraction()));
         if is_iso && (scanner.0.starts_with(['-', ':', 'e', 'T']) || scanner.0.is_empty()) {
             // Fields that have no letters after them, or an exponent.
             return Err(Unsupported);
@@ -439,7 +444,8 @@ pub(super) fn parse_interval(text: &str) -> Result<IntervalMonthDayNano, Failure
             scanner.eat(":");
             let seconds =
                 Some(scanner.number()?).filter(|&seconds| seconds <= 60 && whole < 60).ok_or(OutOfRange)?;
-            let seconds = amount * 60 + sign * (i128::from(seconds) * ONE + scanner.fine_fraction());
+            let seconds =
+                amount * 60 + sign * (i128::from(seconds) * ONE + i128::from(scanner.fine_fraction()));
             span.add_time(seconds * i128::from(SECOND))?;
         } else if scanner.0.starts_with(':') {
             let hours = amount.checked_mul((3600 * SECOND).into()).ok_or(OutOfRange)?;

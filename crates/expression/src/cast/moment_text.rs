@@ -49,24 +49,28 @@ fn calendar_date(days: i64, out: &mut Vec<u8>) -> &'static [u8] {
     // Years are counted from March, so that the leap day comes last, in cycles of 400.
     const DAYS_A_CYCLE: i64 = 146_097;
     let since_year_zero = days + 719_468;
-    let day_of_cycle = since_year_zero.rem_euclid(DAYS_A_CYCLE) as u64;
-    let year_of_cycle =
-        (day_of_cycle - day_of_cycle / 1460 + day_of_cycle / 36_524 - day_of_cycle / 146_096) / 365;
-    let day_of_year = day_of_cycle - (365 * year_of_cycle + year_of_cycle / 4 - year_of_cycle / 100);
-    let since_march = (5 * day_of_year + 2) / 153;
-    let (month, day) = ((since_march + 2) % 12 + 1, day_of_year - (153 * since_march + 2) / 5 + 1);
+    let day_of_cycle = since_year_zero.rem_euclid(DAYS_A_CYCLE) as u32;
+    // This is Neri and Schneider's method, which counts quarters of days.
+    let quarters = 4 * day_of_cycle + 3;
+    let quarters_of_century = (quarters % DAYS_A_CYCLE as u32) | 3;
+    let year_of_cycle = quarters / DAYS_A_CYCLE as u32 * 100 + quarters_of_century / 1461;
+    let month_and_day = 2141 * (quarters_of_century % 1461 / 4) + 197_913;
+    let month = ((month_and_day >> 16) - 1) % 12 + 1;
+    let day = (month_and_day & 0xffff) / 2141 + 1;
     let year = since_year_zero.div_euclid(DAYS_A_CYCLE) * 400 + year_of_cycle as i64 + i64::from(month <= 2);
 
     let (year, era): (u64, &[u8]) = if year > 0 { (year as u64, b"") } else { ((1 - year) as u64, b" BC") };
     if year >= 10_000 {
         out.extend_from_slice((year / 10_000).to_string().as_bytes());
     }
-    let ([y1, y2], [y3, y4], [m1, m2], [d1, d2]) = (pair(year / 100), pair(year), pair(month), pair(day));
+    let ([y1, y2], [y3, y4], [m1, m2], [d1, d2]) =
+        (pair(year / 100), pair(year), pair(month.into()), pair(day.into()));
     out.extend_from_slice(&[y1, y2, y3, y4, b'-', m1, m2, b'-', d1, d2]);
     era
 }
 
 /// The last two digits.
 fn pair(value: u64) -> [u8; 2] {
-    [b'0' + (value / 10 % 10) as u8, b'0' + (value % 10) as u8]
+    let digits = (value % 100) as u8;
+    [b'0' + digits / 10, b'0' + digits % 10]
 }

@@ -49,6 +49,10 @@ impl Call {
         Ok(Self { function, overload: resolved.overload, parameters, result })
     }
 
+    pub fn name(&self) -> &'static str {
+        self.function.name()
+    }
+
     pub fn is_volatile(&self) -> bool {
         self.function.is_volatile
     }

@@ -1,7 +1,7 @@
 //! The functions behind JSON's operators and functions. They take and give JSON as text.
 //!
 //! The binder takes the text out of a `json` or `jsonb` value, and gives a result its type, so one kernel serves
-//! both. A part of a canonical value is canonical. Any other result is cast to `jsonb`, which makes it so.
+//! both. A part or an edit of a canonical value is canonical. Any other result is cast to `jsonb`, which makes it so.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -301,7 +301,7 @@ fn delete_keys(arguments: &Arguments) -> Result<ArrayRef> {
                     json::elements(out)
                         .filter(|element| !is_string(element, key))
                         .collect::<Vec<_>>()
-                        .join(",")
+                        .join(", ")
                 ),
             };
         }

@@ -1,6 +1,6 @@
 //! Templates such as `FM999,990.00`, for `to_char` of a number and for `to_number`.
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use crossdock_plan::number::{Numbers, Rounding};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -215,7 +215,8 @@ impl Template {
 
     /// The number in `text`, plainly written. As in PostgreSQL, each piece takes one character, whatever that is.
     fn read(&self, text: &str) -> Result<String> {
-        let mut reader = Reader { template: self, rest: text, sign: None, number: String::new() };
+        let mut reader =
+            Reader { template: self, rest: text, sign: None, number: String::with_capacity(MAX_DIGITS + 2) };
         self.whole.iter().for_each(|&piece| reader.take(piece));
         if let Some(pieces) = &self.fraction {
             reader.take_digit(false);
@@ -228,7 +229,10 @@ impl Template {
         if whole.trim_start_matches('0').len() > count_digits(&self.whole) {
             return Err(ErrorKind::OutOfRange.with(format!("\"{text}\" has more digits than its format")));
         }
-        Ok(reader.sign.into_iter().chain(reader.number.chars()).collect())
+        if let Some(sign) = reader.sign {
+            reader.number.insert(0, sign);
+        }
+        Ok(reader.number)
     }
 }
 
@@ -267,14 +271,16 @@ impl Reader<'_> {
             let sign = self.next_if(|letter| is_sign(letter) || letter == '<' && style == Sign::Brackets);
             self.sign = sign.map(|sign| if sign == '+' { sign } else { '-' });
         }
-        let decimals = self.number.split_once('.').map(|(_, fraction)| fraction.len());
+        let decimals = self.number.bytes().rev().position(|byte| byte == b'.');
         let Some(letter) = self.next_if(|_| true) else { return };
         if letter.is_ascii_digit() && decimals == Some(self.template.scale()) {
             return;
         }
         let counts = letter.is_ascii_digit()
             || letter == '.' && decimals.is_none() && self.template.fraction.is_some();
-        self.number.extend(counts.then_some(letter));
+        if counts {
+            self.number.push(letter);
+        }
         if self.sign.is_none() && has_digits(&self.number) {
             self.sign = match style {
                 Sign::AlwaysBefore | Sign::AlwaysAfter if counts => self.next_if(is_sign),
@@ -289,19 +295,22 @@ pub(super) fn format(arguments: &Arguments) -> Result<ArrayRef> {
     let (numbers, source, mut templates) = (&arguments.values[0], arguments.text(1), Compiled::new());
     arguments.map_text(|row, text| {
         let template = templates.get(source(row), Template::parse_for_writing)?;
-        let number = numbers.array.slice(numbers.index(row), 1);
-        match number.data_type() {
+        let index = numbers.index(row);
+        match numbers.data_type() {
             DataType::Float32 => template.write_float(
-                number.as_primitive::<Float32Type>().value(0).into(),
+                numbers.array.as_primitive::<Float32Type>().value(index).into(),
                 f32::DIGITS,
                 text,
             )?,
-            DataType::Float64 => {
-                template.write_float(number.as_primitive::<Float64Type>().value(0), f64::DIGITS, text)?
-            }
+            DataType::Float64 => template.write_float(
+                numbers.array.as_primitive::<Float64Type>().value(index),
+                f64::DIGITS,
+                text,
+            )?,
             _ => {
-                let rounded =
-                    Numbers::of(&number)?.get(0).rounded(template.scale() as i64, Rounding::Nearest);
+                let rounded = Numbers::of(&numbers.array)?
+                    .get(index)
+                    .rounded(template.scale() as i64, Rounding::Nearest);
                 template.write(&rounded.to_string(), text)
             }
         }

@@ -294,7 +294,7 @@ pub(crate) fn write_pretty(value: &str, depth: usize, out: &mut String) -> Resul
 }
 
 /// The value with what is at `path` replaced by `new`, or taken out if there is no `new`. The last step may add
-/// a member or an element if `may_add`. The result is valid, but not in canonical form.
+/// a member or an element if `may_add`. The result is canonical if `value` and `new` are.
 pub(crate) fn edited(value: &str, path: &[&str], new: Option<&str>, may_add: bool) -> Result<String> {
     deeper(path.len())?;
     let Some((first, rest)) = path.split_first() else { return Ok(value.to_owned()) };
@@ -303,21 +303,21 @@ pub(crate) fn edited(value: &str, path: &[&str], new: Option<&str>, may_add: boo
         None if !rest.is_empty() || !may_add => Ok(None),
         _ => Ok(new.map(str::to_owned)),
     };
-    let mut out = String::new();
+    let mut out = String::with_capacity(value.len());
     match Kind::of(value) {
         Kind::Object => {
-            let new = replacement(member(value, first))?;
-            let others = members(value).filter(|(key, _)| key != first);
-            write_all(
-                others.chain(new.as_deref().map(|new| ((*first).into(), new))),
-                ["{", ",", "}"],
-                &mut out,
-                |(key, member), out| {
-                    write_string(&key, out);
-                    out.extend([":", member]);
-                    Ok(())
-                },
-            )?;
+            let mut all: Vec<_> = members(value).collect();
+            let place = all.partition_point(|(key, _)| (key.len(), &**key) < (first.len(), *first));
+            let old = all.extract_if(.., |(key, _)| key == first).last();
+            let new = replacement(old.map(|(_, member)| member))?;
+            if let Some(new) = &new {
+                all.insert(place.min(all.len()), ((*first).into(), new));
+            }
+            write_all(all, ["{", ", ", "}"], &mut out, |(key, member), out| {
+                write_string(&key, out);
+                out.extend([": ", member]);
+                Ok(())
+            })?;
         }
         Kind::Array => {
             let invalid =
@@ -328,7 +328,7 @@ pub(crate) fn edited(value: &str, path: &[&str], new: Option<&str>, may_add: boo
             let place = index.clamp(0, all.len() as i64) as usize;
             let new = replacement((0..all.len() as i64).contains(&index).then(|| all.remove(place)))?;
             all.splice(place..place, new.as_deref());
-            out = format!("[{}]", all.join(","));
+            out = format!("[{}]", all.join(", "));
         }
         _ => out.push_str(value),
     }

@@ -47,10 +47,10 @@ fn estimate(function: &str, values: &[f64], fraction: f64) -> f64 {
 
 #[test]
 fn distinct_values_are_counted_exactly_and_then_closely() {
-    for count in [1, 1500, 1501, 5000, 40_000, 300_000] {
+    for count in [1, 200, 201, 5000, 40_000, 300_000] {
         let values: Vec<_> = (0..2 * count).map(|value| f64::from(value % count)).collect();
         let error = estimate(SKETCH_DISTINCT, &values, 0.0) / f64::from(count) - 1.0;
-        assert!(error.abs() <= if count <= 1500 { 0.0 } else { 0.025 }, "{error} for {count}");
+        assert!(error.abs() <= if count <= 200 { 0.0 } else { 0.025 }, "{error} for {count}");
     }
 }
 

@@ -98,7 +98,7 @@ pub fn operator(left: &Expression, symbol: &str, right: &Expression) -> Result<O
         let value = text_of(left, flavour)?;
         let has_keys =
             |keys, all| scalar_call("json.has_keys", vec![value.clone(), keys, scalar::boolean(all)]);
-        let edited = |function, other| Ok(built(scalar_call(function, vec![value.clone(), other])?, Jsonb));
+        let edited = |function, other| Ok(wrap(scalar_call(function, vec![value.clone(), other])?, Jsonb));
         match (symbol, flavour) {
             ("->" | "->>", _) if !is_array(right) => part(value, right.clone(), flavour, symbol == "->>"),
             ("#>" | "#>>", _) => part(value, texts(right)?, flavour, symbol == "#>>"),
@@ -109,7 +109,9 @@ pub fn operator(left: &Expression, symbol: &str, right: &Expression) -> Result<O
                 Ok(scalar::when(scalar::is_null(right.clone()), scalar::null(&DataType::Boolean), found))
             }
             ("?|" | "?&", Jsonb) => has_keys(texts(right)?, symbol == "?&"),
-            ("||", Jsonb) => edited("json.concat", text_of(right, Jsonb)?),
+            ("||", Jsonb) => {
+                Ok(built(scalar_call("json.concat", vec![value, text_of(right, Jsonb)?])?, Jsonb))
+            }
             ("-", Jsonb) => {
                 edited("json.delete", if is_array(right) { texts(right)? } else { right.clone() })
             }
@@ -165,7 +167,7 @@ pub fn call(name: &str, arguments: &[Expression]) -> Result<Option<Expression>> 
         }
         ("set", [value, path, new, may_add @ ..]) if flavour == Jsonb && may_add.len() <= 1 => {
             let may_add = may_add.first().cloned().unwrap_or(scalar::boolean(true));
-            Ok(built(
+            Ok(wrap(
                 kernel(vec![text_of(value, Jsonb)?, texts(path)?, text_of(new, Jsonb)?, may_add])?,
                 Jsonb,
             ))

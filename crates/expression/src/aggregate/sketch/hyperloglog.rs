@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Int64Array};
 use crossdock_keys::hash_columns;
 use crossdock_protocol::Result;
-use hashbrown::HashTable;
+use smallvec::SmallVec;
 
 use super::Sketch;
 
@@ -14,17 +14,18 @@ const SEED: u64 = 0xa54f_f53a_5f1d_36f1;
 const INDEX_BITS: u32 = 14;
 const REGISTERS: usize = 1 << INDEX_BITS;
 /// These take fewer bytes than the registers, so an encoded sketch's length tells which it holds.
-const MAX_HASHES: usize = 1500;
+const MAX_HASHES: usize = 200;
 
 pub(super) enum HyperLogLog {
-    Hashes(HashTable<u64>),
+    /// The first few need no allocation, since a grouping may have millions of small groups.
+    Hashes(SmallVec<[u64; 8]>),
     /// The first bits of a hash pick a register, which keeps one more than the most leading zeros of the other bits.
     Registers(Box<[u8; REGISTERS]>),
 }
 
 impl Default for HyperLogLog {
     fn default() -> Self {
-        Self::Hashes(HashTable::new())
+        Self::Hashes(SmallVec::new())
     }
 }
 
@@ -46,11 +47,13 @@ impl HyperLogLog {
             Self::Hashes(hashes) => return hashes.len() as i64,
             Self::Registers(registers) => registers,
         };
-        let mut counts = [0_u32; 256];
-        registers.iter().for_each(|&register| counts[usize::from(register)] += 1);
-        let of_others = counts[1..].iter().rev().fold(0.0, |sum, &count| (sum + f64::from(count)) / 2.0);
+        // Each register adds two to the power of minus its value, in fixed point.
+        const ONE: u64 = 1 << 49;
+        let sum: u64 = registers.iter().map(|&register| ONE >> register.min(63)).sum();
+        let empty = memchr::memchr_iter(0, &registers[..]).count() as f64;
+        let of_others = sum as f64 / ONE as f64 - empty;
         let all = REGISTERS as f64;
-        let mut power = f64::from(counts[0]) / all;
+        let mut power = empty / all;
         let mut of_empty = power;
         for doublings in 0..32 {
             power *= power;
@@ -75,8 +78,9 @@ impl Sketch for HyperLogLog {
                 let register = &mut registers[(hash >> (64 - INDEX_BITS)) as usize];
                 *register = ((hash << INDEX_BITS).leading_zeros() as u8 + 1).max(*register);
             }
+            Self::Hashes(hashes) if hashes.contains(&hash) => {}
             Self::Hashes(hashes) => {
-                hashes.entry(hash, |&other| other == hash, |&other| other).or_insert(hash);
+                hashes.push(hash);
                 if hashes.len() > MAX_HASHES {
                     self.registers();
                 }
@@ -97,9 +101,6 @@ impl Sketch for HyperLogLog {
             return Some(());
         }
         let (hashes, []) = bytes.as_chunks() else { return None };
-        if let Self::Hashes(own) = self {
-            own.reserve(hashes.len().saturating_sub(own.len()), |&hash| hash);
-        }
         hashes.iter().for_each(|&hash| self.add(u64::from_le_bytes(hash)));
         Some(())
     }
@@ -111,7 +112,8 @@ impl Sketch for HyperLogLog {
     #[inline]
     fn heap_bytes(&self) -> usize {
         match self {
-            Self::Hashes(hashes) => hashes.allocation_size(),
+            Self::Hashes(hashes) if hashes.spilled() => hashes.capacity() * size_of::<u64>(),
+            Self::Hashes(_) => 0,
             Self::Registers(_) => REGISTERS,
         }
     }
