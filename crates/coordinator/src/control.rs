@@ -311,6 +311,10 @@ impl Control {
         self.apply(state, Event::StageAdded(spec), None);
     }
 
+    pub(crate) fn note_flushing(&self, worker: WorkerId, attempt: AttemptId) {
+        self.apply(&mut self.state.lock(), Event::Flushing { worker, attempt }, None);
+    }
+
     pub(crate) fn release(&self, stage: StageId) {
         self.apply(&mut self.state.lock(), Event::StageReleased(stage), None);
     }

@@ -44,7 +44,7 @@ pub use requests::serve;
 pub use source::{Log, Source};
 pub use subdivision::keep_subdivision;
 use tokio::sync::mpsc::Sender;
-pub use writer::{Destination, Writer};
+pub use writer::{ClosedWriter, Destination, Writer};
 
 /// One node's access to exchange data. It is a cheap handle.
 #[derive(Clone)]

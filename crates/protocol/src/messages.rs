@@ -51,6 +51,8 @@ pub enum ToCoordinator {
         /// Set if it failed because this attempt's output was missing, damaged or on a store that is lost.
         unreadable_input: Option<AttemptId>,
     },
+    /// The attempt has computed all of its output, and needs neither its slot nor its grant to send the rest.
+    Flushing(AttemptId),
     /// Sent once for every `Copy`.
     Copied {
         stage: StageId,

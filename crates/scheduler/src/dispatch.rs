@@ -31,6 +31,14 @@ impl Scheduler {
         }
     }
 
+    pub(crate) fn take_back_grant(&mut self, worker: WorkerId, attempt: AttemptId) {
+        self.pool.change(worker, |host| host.note_flushing(attempt));
+        if self.task(attempt.task).is_some() {
+            self.continue_turn(attempt.query(), worker);
+        }
+        self.review_claim(worker);
+    }
+
     /// Tasks that wait for a warm worker have had their turn, so they go before any other.
     fn serve_waiting_tasks(&mut self) {
         for worker in self.affinities.awaited_workers() {
@@ -170,6 +178,7 @@ impl Scheduler {
                 prepaid,
                 stopped: None,
                 preempted: false,
+                is_flushing: false,
                 warmth,
                 homes: homes.clone(),
             });

@@ -29,6 +29,11 @@ pub enum Event {
         outcome: Result<Output, Failure>,
         cpu: Duration,
     },
+    /// The attempt is only sending the last of its output, and has returned its slot and its memory.
+    Flushing {
+        worker: WorkerId,
+        attempt: AttemptId,
+    },
     /// The attempt has used next to no CPU for some seconds.
     Stalled {
         worker: WorkerId,

@@ -9,8 +9,8 @@
 //!   safe. That makes a duplicate the answer to every doubt about a worker.
 //! - A winner is replaced only if its output is lost. All that counts towards a result was then made
 //!   from the old output or all from the new, unless the two are equivalent.
-//! - An attempt holds its slot and memory until it reports or its worker is gone, so the grants on
-//!   a worker never add up to more than it offered.
+//! - An attempt holds its slot and memory until it returns them, reports, or its worker is gone, so the
+//!   grants on a worker never add up to more than it offered.
 //! - A stage's output is deleted only when all that was made from it is in the store, or not needed.
 //! - Nothing waits for ever on one chosen worker. An attempt, a copy or a claim that does not get on
 //!   is given to another, so a finite query ends while half of the workers are well.
@@ -168,6 +168,7 @@ impl Scheduler {
                     _ => self.admission.users_with_floors.insert(user),
                 };
             }
+            Event::Flushing { worker, attempt } => self.take_back_grant(worker, attempt),
             Event::Stalled { worker, attempt } => self.note_stall(worker, attempt),
             Event::RowsSent(query) => {
                 if let Some(query) = self.live_query(query) {

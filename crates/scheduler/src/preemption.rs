@@ -327,5 +327,6 @@ pub(crate) fn candidates_on(host: &Worker) -> Vec<Victim> {
 fn holds_bulk_slot(attempt: &Attempt, victims: &[Victim]) -> bool {
     attempt.grant.lane == Lane::Bulk
         && !attempt.preempted
+        && !attempt.is_flushing
         && victims.iter().all(|victim| victim.attempt != attempt.id)
 }

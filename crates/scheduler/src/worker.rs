@@ -84,6 +84,8 @@ pub(crate) struct Attempt {
     pub(crate) stopped: Option<Instant>,
     /// It was stopped to make room, so its task still needs running.
     pub(crate) preempted: bool,
+    /// It has returned its grant, and is only sending the last of its output.
+    pub(crate) is_flushing: bool,
     /// `None` unless it reads a table.
     pub(crate) warmth: Option<Warmth>,
     /// Where it pushes each shard.
@@ -204,6 +206,13 @@ impl Worker {
         self.lag = (self.lag * 7 / 8 + elapsed).saturating_sub(cpu * SLOW_FACTOR);
     }
 
+    /// An attempt that runs alone keeps the worker to the end, so that a crash can only be its fault.
+    pub(crate) fn note_flushing(&mut self, id: AttemptId) {
+        if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.id == id) {
+            attempt.is_flushing = !attempt.grant.alone;
+        }
+    }
+
     pub(crate) fn note_trouble(&mut self) {
         self.lag += TROUBLE_LAG;
     }
@@ -221,7 +230,7 @@ impl Worker {
     pub(crate) fn has_idle_core(&self, lane: Lane) -> bool {
         let rivals = match lane {
             Lane::Express => self.in_lane(lane, |_| true).0,
-            Lane::Bulk => self.attempts.len(),
+            Lane::Bulk => self.grant_holders().count(),
         };
         rivals < self.spec.cores as usize
     }
@@ -251,8 +260,9 @@ impl Worker {
             |claim: Claim| lane == Lane::Bulk || self.lane_has_room(self.grant_for(claim.need), |_| true);
         let open = self.state == WorkerState::Active && !self.claim.is_some_and(held);
         let per_core = |attempts: usize| ((attempts as u64) << 10) / u64::from(self.spec.cores.max(1));
-        (open && self.has_room(self.grant_for(Need::Usual(lane))))
-            .then(|| (per_core(self.in_lane(lane, |_| true).0) << 32) + per_core(self.attempts.len()))
+        (open && self.has_room(self.grant_for(Need::Usual(lane)))).then(|| {
+            (per_core(self.in_lane(lane, |_| true).0) << 32) + per_core(self.grant_holders().count())
+        })
     }
 
     pub(crate) fn grant_for(&self, need: Need) -> Grant {
@@ -295,11 +305,15 @@ impl Worker {
 
     /// The number of attempts, and their memory.
     fn in_lane(&self, lane: Lane, stays: impl Fn(&Attempt) -> bool) -> (usize, u64) {
-        let counted = self.attempts.iter().filter(|attempt| attempt.grant.lane == lane && stays(attempt));
+        let counted = self.grant_holders().filter(|attempt| attempt.grant.lane == lane && stays(attempt));
         counted.fold((0, 0), |(attempts, bytes), attempt| (attempts + 1, bytes + attempt.grant.bytes))
     }
 
     fn granted_bytes(&self) -> u64 {
-        self.attempts.iter().map(|attempt| attempt.grant.bytes).sum()
+        self.grant_holders().map(|attempt| attempt.grant.bytes).sum()
+    }
+
+    fn grant_holders(&self) -> impl Iterator<Item = &Attempt> {
+        self.attempts.iter().filter(|attempt| !attempt.is_flushing)
     }
 }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use crossdock_exchange::ClosedWriter;
 use crossdock_link::MAX_MESSAGE_BYTES;
 use crossdock_protocol::messages::{Priority, ToCoordinator, Usage};
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Profile, Result};
@@ -17,6 +18,7 @@ use crossdock_resources::{Resources, Scratch};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::mpsc};
 
+use crate::flushing::FlushBudget;
 use crate::threads::{self, KernelThread};
 use crate::{crashes, memory::Account, stages::Work, stores::Clients, task};
 
@@ -27,6 +29,7 @@ pub(crate) struct Attempts {
     running: Mutex<HashMap<AttemptId, Arc<Attempt>>>,
     any_abandoned: AtomicBool,
     scratch: Arc<Scratch>,
+    flush_budget: FlushBudget,
     io: Handle,
 }
 
@@ -41,8 +44,14 @@ pub(crate) struct Attempt {
 }
 
 impl Attempts {
-    pub(crate) fn new(scratch: Arc<Scratch>, io: Handle) -> Arc<Self> {
-        Arc::new(Self { running: Mutex::default(), any_abandoned: AtomicBool::new(false), scratch, io })
+    pub(crate) fn new(scratch: Arc<Scratch>, flush_budget: FlushBudget, io: Handle) -> Arc<Self> {
+        Arc::new(Self {
+            running: Mutex::default(),
+            any_abandoned: AtomicBool::new(false),
+            scratch,
+            flush_budget,
+            io,
+        })
     }
 
     pub(crate) fn start(
@@ -65,7 +74,7 @@ impl Attempts {
         // With its query's name, `top -H` shows whose work is on each core.
         let builder = std::thread::Builder::new().name(id.query().to_string()).stack_size(STACK_BYTES);
         let spawned = builder.spawn(move || {
-            let (outcome, usage) = attempt.run(work, clients);
+            let (outcome, usage) = attempt.run(work, clients, &attempts.flush_budget);
             let profile = attempt.resources.profile();
             drop(attempt);
             attempts.report(id, outcome, usage, profile);
@@ -154,16 +163,39 @@ impl Attempts {
 }
 
 impl Attempt {
-    fn run(&self, work: Work, clients: Arc<Clients>) -> (Result<Manifest>, Usage) {
+    fn run(
+        &self,
+        work: Work,
+        clients: Arc<Clients>,
+        flush_budget: &FlushBudget,
+    ) -> (Result<Manifest>, Usage) {
         let thread = *self.thread.get_or_init(KernelThread::current);
         crashes::expect_on_this_thread();
         if work.assignment.priority == Priority::Yielding {
             thread.yield_to_others();
         }
-        let run = || self.account.charge(|| task::run(work, clients, &self.resources));
+        let is_short = work.assignment.priority == Priority::Short;
+        let compute_and_flush = || {
+            let output = task::run(work, clients, &self.resources)?;
+            if is_short { output.flush() } else { self.flush_without_grant(output, flush_budget.clone()) }
+        };
+        let run = || self.account.charge(compute_and_flush);
         let outcome =
             catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| Err(describe(panic.as_ref())));
         (outcome, Usage { cpu: threads::own_cpu_time(), ..self.resources.usage() })
+    }
+
+    /// Returns the grant as soon as `budget` covers what is left to send.
+    fn flush_without_grant(&self, output: ClosedWriter, budget: FlushBudget) -> Result<Manifest> {
+        let Some(bytes) = output.unsent_bytes() else { return output.flush() };
+        let outbox = self.outbox.clone();
+        let id = self.id;
+        // The task's result holds the permit until this returns.
+        let _covering = self.resources.spawn(async move {
+            // If the message is lost, the grant goes back with the report.
+            budget.cover(bytes).await.inspect(|_| drop(outbox.try_send(ToCoordinator::Flushing(id))))
+        });
+        output.flush()
     }
 }
 

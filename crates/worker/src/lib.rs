@@ -20,6 +20,7 @@ mod cache_filler;
 mod coordinators;
 mod copy_memory;
 mod crashes;
+mod flushing;
 mod lease;
 mod memory;
 mod peers;
@@ -147,8 +148,9 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let column_cache = ColumnCache::new(budget.column_cache_bytes as usize);
     let cached_columns =
         cache_filler::start(column_cache.clone(), &budget, scratch.clone(), io.handle().clone())?;
-    let attempts = Attempts::new(scratch.clone(), io.handle().clone());
     let regions = RegionStore::new(scratch.clone());
+    let flush_budget = flushing::FlushBudget::new(budget.flush_bytes, config.cores);
+    let attempts = Attempts::new(scratch.clone(), flush_budget, io.handle().clone());
     let worker = Worker {
         copies: Copies::new(regions.clone(), budget.transfer_bytes, budget.index_bytes),
         retention: Mutex::new(Retention::new(tokio::time::Instant::now())),

@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_batch::BatchStream;
-use crossdock_exchange::{Destination, Exchange, Log, Writer};
+use crossdock_exchange::{ClosedWriter, Destination, Exchange, Log, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
 use crossdock_protocol::messages::{Assignment, Priority};
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Input, Manifest, Result};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Input, Result};
 use crossdock_resources::Resources;
 
 use crate::stages::Work;
 use crate::stores::Clients;
 
-/// When this returns a manifest, the output would outlast this machine.
-pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> Result<Manifest> {
+/// The caller must flush the output. The operators' memory is free by then.
+pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> Result<ClosedWriter> {
     let Work { assignment, plan, homes, logs } = work;
     let Assignment {
         attempt,
@@ -55,7 +55,7 @@ pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> R
     for batch in crossdock_operators::check_for_writing(rows, resources) {
         writer.write(batch?)?;
     }
-    writer.finish()
+    writer.close()
 }
 
 struct TaskLeaves {

@@ -16,6 +16,7 @@ mod sample;
 mod segment;
 
 use arrow::datatypes::{DataType, SchemaRef};
+use bytes::Bytes;
 use crossdock_batch::Batch;
 use crossdock_plan::{BATCH_ROWS, Partitioning, schema_of};
 use crossdock_protocol::{AttemptId, ErrorKind, Manifest, Result};
@@ -40,6 +41,25 @@ pub struct Writer {
     /// The same for the rows of all earlier chunks.
     decoded_bytes: u64,
     output: Output,
+}
+
+/// An output that is wholly encoded, and partly sent.
+pub struct ClosedWriter {
+    output: Output,
+    decoded_bytes: u64,
+    sample: Vec<Bytes>,
+}
+
+impl ClosedWriter {
+    /// Returns the memory that flushing holds, or `None` if it will not wait for the network.
+    pub fn unsent_bytes(&self) -> Option<usize> {
+        self.output.unsent_bytes()
+    }
+
+    /// Returns once every segment would outlast this machine.
+    pub fn flush(self) -> Result<Manifest> {
+        Ok(Manifest { decoded_bytes: self.decoded_bytes, sample: self.sample, ..self.output.finish()? })
+    }
 }
 
 impl Writer {
@@ -84,10 +104,15 @@ impl Writer {
     }
 
     /// Returns once every segment would outlast this machine.
-    pub fn finish(mut self) -> Result<Manifest> {
+    pub fn finish(self) -> Result<Manifest> {
+        self.close()?.flush()
+    }
+
+    /// Encodes the last rows, and frees all but the bytes that are yet to be sent.
+    pub fn close(mut self) -> Result<ClosedWriter> {
         self.encode_chunk()?;
-        let manifest = self.output.finish()?;
-        Ok(Manifest { decoded_bytes: self.decoded_bytes, sample: self.router.into_sample(), ..manifest })
+        let sample = self.router.into_sample();
+        Ok(ClosedWriter { output: self.output, decoded_bytes: self.decoded_bytes, sample })
     }
 
     /// A large batch is taken in halves, so that memory is accounted for in small steps.

@@ -37,6 +37,7 @@ pub(super) struct Output {
     transfer: Option<Transfer>,
     segments: u32,
     bytes: u64,
+    largest_segment_bytes: usize,
     partition_rows: Vec<u64>,
     contents: Box<Xxh3>,
     _connecting: Option<AbortOnDropHandle<()>>,
@@ -70,6 +71,7 @@ impl Output {
             transfer: None,
             segments: 0,
             bytes: 0,
+            largest_segment_bytes: 0,
             partition_rows: vec![0; partitions],
             contents: Box::default(),
         })
@@ -91,6 +93,12 @@ impl Output {
     pub(super) fn memory_bytes(&self) -> usize {
         let sending_bytes = self.transfer.as_ref().map_or(0, |transfer| transfer.memory_bytes);
         self.open_bytes() + sending_bytes + size_of_val(&self.partition_rows[..])
+    }
+
+    /// When a holder fails, each earlier segment is read back in turn, so the largest of those counts too.
+    pub(super) fn unsent_bytes(&self) -> Option<usize> {
+        let will_send = self.segments > 0 || self.open_bytes() > self.destination.inline_bytes as usize;
+        will_send.then(|| self.memory_bytes().max(self.largest_segment_bytes))
     }
 
     pub(super) fn send_if_full(&mut self) -> Result<()> {
@@ -165,6 +173,7 @@ impl Output {
         let segment = self.segment.close(self.attempt.segment(self.segments), &mut self.contents);
         self.segments += 1;
         self.bytes += segment.bytes() as u64;
+        self.largest_segment_bytes = self.largest_segment_bytes.max(segment.bytes());
         Some(segment)
     }
 

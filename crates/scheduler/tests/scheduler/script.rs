@@ -309,6 +309,9 @@ impl Player {
                 Event::HorizonMoved { stage: stage(name), horizon: task.parse().unwrap() }
             }
             ["send", name] => Event::RowsSent(query(name)),
+            ["flushing", name] => {
+                Event::Flushing { worker: self.hosts[&attempt(name)], attempt: attempt(name) }
+            }
             ["stalled", name] => {
                 Event::Stalled { worker: self.hosts[&attempt(name)], attempt: attempt(name) }
             }

@@ -44,6 +44,8 @@ pub(crate) struct Budget {
     pub(crate) lendable_bytes: u64,
     /// For segments on their way between this worker's disk and the store.
     pub(crate) transfer_bytes: u64,
+    /// For the last segments of attempts that have returned their grants.
+    pub(crate) flush_bytes: u64,
     /// For the index of the copies.
     pub(crate) index_bytes: u64,
     /// Copies of exchange data stay in memory while they and the attempts' reservations fit in this.
@@ -70,6 +72,7 @@ impl Budget {
             column_cache_bytes: usable / 2,
             lendable_bytes: usable * 3 / 4,
             transfer_bytes: usable / 24,
+            flush_bytes: usable / 12,
             index_bytes: bytes / 64,
             attempts_and_copies_bytes: usable * 5 / 8,
             drop_line_bytes: wait_line_bytes.midpoint(bytes),

@@ -271,6 +271,7 @@ impl Checker {
             Event::QueryEnded(query) => _ = self.queries.entry(*query).and_modify(|ended| *ended = true),
             Event::Copied { id, outcome: Ok(missed), .. } => self.note_copy(*id, missed),
             Event::RowsSent(query) => _ = self.sending.insert(*query),
+            Event::Flushing { worker, attempt } => self.note_flushing(*worker, *attempt),
             Event::Stalled { .. } => self.count("stall"),
             Event::ResultUnreadable { .. } => self.count("result lost"),
             Event::ResultContradicted { .. } => self.count("result contradicted"),
@@ -279,6 +280,13 @@ impl Checker {
             | Event::Copied { .. }
             | Event::Finished { .. }
             | Event::HorizonMoved { .. } => {}
+        }
+    }
+
+    fn note_flushing(&mut self, worker: WorkerId, attempt: AttemptId) {
+        if let Some((running, worker)) = self.running.get_mut(&attempt).zip(self.workers.get_mut(&worker)) {
+            worker.free_bytes += std::mem::take(&mut running.memory_bytes);
+            self.count("grant returned early");
         }
     }
 

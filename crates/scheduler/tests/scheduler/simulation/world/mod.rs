@@ -624,6 +624,10 @@ impl World {
                 let slowdown = if machine.harm == Some(Harm::Slow) { 40 } else { 2 };
                 let longest = self.queries[&attempt.query()].task_time * slowdown;
                 self.within(longest, Happening::AttemptDone(worker, attempt, memory_bytes));
+                // About half of these come after the attempt's report, and must then be ignored.
+                if attempt.task.number % 3 == 1 {
+                    self.after(longest / 2, Happening::Up(Event::Flushing { worker, attempt }, self.now));
+                }
             }
         }
     }
