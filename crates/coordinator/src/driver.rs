@@ -95,7 +95,7 @@ impl Driver {
                 unreleased.remove(&stage);
                 self.control().release(stage);
             }
-            prepared.into_iter().for_each(|(encoded, status)| self.start(encoded, status));
+            self.start(prepared);
             self.record.expect_work(unplanned_work_bytes);
             unreleased.extend(stages.iter().map(|stage| stage.id));
             if let Some(result) = stages.last().filter(|_| graph.is_planned()).cloned() {
@@ -112,8 +112,7 @@ impl Driver {
 
     /// Runs a stage that no other will read, while no other runs. Returns its winners' manifests.
     pub(crate) async fn run_aside(&self, stage: &Arc<Stage>) -> Result<Vec<Arc<Manifest>>> {
-        let (encoded, status) = prepare(stage, &self.describer)?;
-        self.start(encoded, status);
+        self.start(vec![prepare(stage, &self.describer)?]);
         let manifests = self.winners(stage.id).await?;
         self.control().release(stage.id);
         Ok(manifests)
@@ -163,9 +162,19 @@ impl Driver {
         (AHEAD_BYTES / task_bytes.max(1)).clamp(2, to_fill_the_cores) as u32
     }
 
-    fn start(&self, encoded: EncodedStage, status: StageStatus) {
+    /// The scheduler hears of the largest stage first. Otherwise a large query would begin as a short one.
+    fn start(&self, prepared: Vec<(EncodedStage, StageStatus)>) {
+        let mut stages = Vec::new();
+        for (encoded, status) in prepared {
+            self.record.stage_added(encoded.stage.id, status);
+            stages.push(encoded);
+        }
+        stages.sort_by_key(|encoded| std::cmp::Reverse(encoded.stage.work_bytes));
+        stages.into_iter().for_each(|encoded| self.schedule(encoded));
+    }
+
+    fn schedule(&self, encoded: EncodedStage) {
         let stage = &encoded.stage;
-        self.record.stage_added(stage.id, status);
         let task_bytes = || stage.output_bytes() / u64::from(stage.task_count());
         let ahead = || if stage.writes() { stage.task_count() } else { self.lookahead(task_bytes()) };
         let horizon = stage.is_result.then(ahead);
