@@ -26,7 +26,7 @@ const MAX_FETCH_PIECES: usize = 4096;
 const LOCAL_READ_BYTES: usize = 512 << 10;
 
 /// A reader of objects may hold this part of its attempt's memory, up to the second number.
-const OBJECT_MEMORY_DIVISOR: usize = 6;
+const OBJECT_MEMORY_DIVISOR: usize = 3;
 const MAX_OBJECT_BUFFER_BYTES: usize = 128 << 20;
 
 pub(super) struct Prefetcher {
