@@ -31,6 +31,7 @@ pub struct Source {
     pub(crate) layout: Layout,
     pub(crate) partitions: Range<u32>,
     pub(crate) holdings: Vec<Holding>,
+    pub(crate) has_many_readers: bool,
     log: Arc<Vec<Winner>>,
     /// Positions in the log, each with the segments that are wanted of it.
     chosen: Arc<[(u32, Range<u32>)]>,
@@ -102,6 +103,11 @@ impl Source {
         Ok(Self::assemble(log, input, selection.partitions.clone(), chosen))
     }
 
+    /// Partitions that many tasks read are fetched from their producers, since they would swamp the link of their one home.
+    pub fn with_many_readers(self, has_many_readers: bool) -> Self {
+        Self { has_many_readers, ..self }
+    }
+
     /// The whole outputs of `winners`, in the order given. The holdings name them by their positions in that list.
     pub fn of_winners(stage: StageId, layout: Layout, winners: Vec<Winner>, holdings: Vec<Holding>) -> Self {
         let log = Log { winners: Arc::new(winners), ..Log::default() };
@@ -130,7 +136,15 @@ impl Source {
         if partitions.is_empty() {
             chosen.clear();
         }
-        Self { stage, layout, partitions, holdings, log: log.winners.clone(), chosen: chosen.into() }
+        Self {
+            stage,
+            layout,
+            partitions,
+            holdings,
+            has_many_readers: false,
+            log: log.winners.clone(),
+            chosen: chosen.into(),
+        }
     }
 
     pub(crate) fn winner(&self, position: u32) -> &Winner {

@@ -9,7 +9,7 @@ use crossdock_exchange::{ClosedWriter, Destination, Exchange, Log, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
 use crossdock_protocol::messages::{Assignment, Priority};
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Input, Result};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Input, Producers, Result, Selection};
 use crossdock_resources::Resources;
 
 use crate::stages::Work;
@@ -70,6 +70,18 @@ struct TaskLeaves {
     resources: Resources,
 }
 
+impl TaskLeaves {
+    /// Whether the task has only a part of a hot partition of another input. The other parts then read `selection` too.
+    fn meets_split_partition(&self, selection: &Selection) -> bool {
+        self.sources.values().any(|source| {
+            let Source::Output { selection: other, .. } = source else { return false };
+            other.stage != selection.stage
+                && other.partitions == selection.partitions
+                && other.producers != [Producers::EVERY]
+        })
+    }
+}
+
 impl Leaves for TaskLeaves {
     fn scan(&self, scan: &Scan, key_filters: KeyFilters) -> Result<BatchStream> {
         let Some(Source::Files(splits)) = self.sources.get(&scan.source) else {
@@ -90,6 +102,7 @@ impl Leaves for TaskLeaves {
         let (input, log) =
             inputs.find(|(input, _)| input.stage == selection.stage).ok_or_else(|| missing(source))?;
         let source = crossdock_exchange::Source::new(log, input.clone(), selection)?;
+        let source = source.with_many_readers(self.meets_split_partition(selection));
         let rows =
             crossdock_exchange::read_encoded(source, types, self.exchange.clone(), self.resources.clone());
         Ok(crossdock_exchange::keep_subdivision(rows, subdivision.clone()))

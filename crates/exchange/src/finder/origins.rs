@@ -141,7 +141,7 @@ impl Origins {
         }
         let row = row.into_iter().flatten();
         let own = self.own.map(Origin::Worker);
-        let prefers_row = self.is_wide || stray.is_some();
+        let prefers_row = self.is_wide || source.has_many_readers || stray.is_some();
         let held = move |holding: &Holding| {
             let has_it = holding.shards.contains(&shard) && holding.winners.contains(winner);
             has_it.then(|| (holding.holder.into(), holding.shards.clone()))

@@ -39,6 +39,30 @@ fn a_lost_producers_output_is_saved_from_its_homes_and_later_restored_whole() {
 }
 
 #[test]
+fn a_partition_with_many_readers_comes_from_its_producers_and_else_from_its_home() {
+    let mut cluster = Cluster::new(&[USUAL; 5], false);
+    cluster.write();
+    let expected = read_partition(&cluster, 3, 2);
+    let read = |cluster: &Cluster| {
+        let source = cluster.source(2..3).with_many_readers(true);
+        read_from(&cluster.rows, source, &cluster.nodes[4].exchange, Resources::standalone(ROOMY)).unwrap()
+    };
+    let move_home_to = |cluster: &Cluster, address| {
+        let home = Peer { id: WorkerId(1), address, machine: 1, status: PeerStatus::Well };
+        cluster.nodes[4].peers.update(&[PeerChange::Left(home.id), PeerChange::Updated(home)]);
+    };
+    let decoy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    decoy.set_nonblocking(true).unwrap();
+    move_home_to(&cluster, decoy.local_addr().unwrap());
+    assert!(expected.num_rows() > 0 && read(&cluster) == expected);
+    assert!(decoy.accept().is_err(), "the home was asked");
+
+    move_home_to(&cluster, cluster.nodes[1].listener.local_addr().unwrap());
+    cluster.kill(0);
+    assert!(read(&cluster) == expected);
+}
+
+#[test]
 fn a_reader_does_not_wait_for_a_restorer_that_has_lost_the_store() {
     let mut cluster = Cluster::new(
         &[USUAL, USUAL, USUAL, USUAL, USUAL, Setup { reaches_the_store: false, ..USUAL }],
