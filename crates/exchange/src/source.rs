@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crossdock_protocol::{ErrorKind, Holding, Input, Layout, Result, Selection, StageId, Winner, WinnerSet};
+use crossdock_protocol::{
+    ErrorKind, Holding, Input, Layout, Result, Selection, StageId, Winner, WinnerSet, WorkerId,
+};
 use parking_lot::Mutex;
 
 use crate::boundary::SegmentKey;
@@ -149,6 +151,10 @@ impl Source {
 
     pub(crate) fn winner(&self, position: u32) -> &Winner {
         &self.log[position as usize]
+    }
+
+    pub(crate) fn producers(&self) -> impl Iterator<Item = WorkerId> {
+        self.chosen.iter().filter_map(|&(position, _)| self.winner(position).location.producer)
     }
 
     pub(crate) fn wants(&self) -> impl Iterator<Item = Want> + Send + use<> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use crossdock_protocol::{Holder, Holding, Stray, WorkerId};
+use crossdock_storage::Priority;
 use itertools::{Itertools, chain};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -15,6 +16,10 @@ use crate::spool::Object;
 
 /// A reader whose partitions are spread over more homes than this asks the producers, which have them in one piece.
 const FEW_HOMES: usize = 4;
+
+/// A large query's task runs away from its home when that is behind, and then others do too. They spare the home's
+/// link by asking the producers, unless that takes requests to more workers than this.
+const FEW_PRODUCERS: usize = 128;
 
 /// One copy of some part of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,7 +46,7 @@ pub(super) struct Origins {
     own_holdings: Vec<Holding>,
     other_workers: Vec<Holding>,
     objects: Vec<Holding>,
-    is_wide: bool,
+    prefers_producers: bool,
     /// It is `None` if the reader does better to ask the store itself.
     restoring_peers: Option<Arc<Peers>>,
     restorers: OnceLock<Vec<WorkerId>>,
@@ -59,6 +64,8 @@ impl Origins {
         let homes = other_workers.iter().unique_by(|holding| holding.shards.start);
         let is_wide = source.partitions == (0..source.layout.partitions)
             || homes.unique_by(|holding| holding.holder).count() > FEW_HOMES;
+        let is_away_from_home = exchange.priority == Priority::Bulk && own_holdings.is_empty();
+        let relieves_home = is_away_from_home && source.producers().unique().nth(FEW_PRODUCERS).is_none();
         let is_one_of_many = 4 * source.partitions.len() < source.layout.partitions as usize;
         let pays_for_each_range = !exchange.storage.reads_many_ranges_at_once();
         let restoring_peers = exchange
@@ -70,7 +77,7 @@ impl Origins {
             own_holdings,
             other_workers,
             objects,
-            is_wide,
+            prefers_producers: is_wide || source.has_many_readers || relieves_home,
             restoring_peers,
             restorers: OnceLock::new(),
             suspects: HashSet::new(),
@@ -141,7 +148,7 @@ impl Origins {
         }
         let row = row.into_iter().flatten();
         let own = self.own.map(Origin::Worker);
-        let prefers_row = self.is_wide || source.has_many_readers || stray.is_some();
+        let prefers_row = self.prefers_producers || stray.is_some();
         let held = move |holding: &Holding| {
             let has_it = holding.shards.contains(&shard) && holding.winners.contains(winner);
             has_it.then(|| (holding.holder.into(), holding.shards.clone()))

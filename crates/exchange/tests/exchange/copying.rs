@@ -8,6 +8,7 @@ use crossdock_protocol::CopyTarget::{Keep, Store};
 use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
 use crossdock_protocol::{ErrorKind, Holder, Layout, WorkerId};
 use crossdock_resources::Resources;
+use crossdock_storage::Priority;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::cluster::{Cluster, LAYOUT, Setup, USUAL, random_rows, sorted_keys};
@@ -40,12 +41,22 @@ fn a_lost_producers_output_is_saved_from_its_homes_and_later_restored_whole() {
 
 #[test]
 fn a_partition_with_many_readers_comes_from_its_producers_and_else_from_its_home() {
+    assert_home_is_asked_last(true, Priority::Interactive);
+}
+
+#[test]
+fn a_heavy_task_away_from_its_home_reads_from_the_producers_and_else_from_that_home() {
+    assert_home_is_asked_last(false, Priority::Bulk);
+}
+
+fn assert_home_is_asked_last(has_many_readers: bool, priority: Priority) {
     let mut cluster = Cluster::new(&[USUAL; 5], false);
     cluster.write();
     let expected = read_partition(&cluster, 3, 2);
     let read = |cluster: &Cluster| {
-        let source = cluster.source(2..3).with_many_readers(true);
-        read_from(&cluster.rows, source, &cluster.nodes[4].exchange, Resources::standalone(ROOMY)).unwrap()
+        let source = cluster.source(2..3).with_many_readers(has_many_readers);
+        let exchange = cluster.nodes[4].exchange.with_priority(priority);
+        read_from(&cluster.rows, source, &exchange, Resources::standalone(ROOMY)).unwrap()
     };
     let move_home_to = |cluster: &Cluster, address| {
         let home = Peer { id: WorkerId(1), address, machine: 1, status: PeerStatus::Well };
