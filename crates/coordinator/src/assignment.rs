@@ -33,7 +33,7 @@ impl Start {
         let Self { worker, attempt, cause, priority, .. } = self;
         let encoded = run.stage_mut(attempt.task.stage).encoded.clone();
         let stage = &encoded.stage;
-        let inline_bytes = run.attempt_started(attempt, worker, stage);
+        let inline_bytes = run.attempt_started(attempt, worker, stage, priority);
         let memory_bytes = run.usable_bytes(attempt, cause, self.memory_bytes);
         run.record.attempt_started(attempt, worker, cause, memory_bytes);
         if cause == AttemptCause::Recomputation {

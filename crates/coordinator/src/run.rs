@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use crossdock_plan::Partitioning;
 use crossdock_planner::Stage;
+use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{AttemptId, Layout, Manifest, Result, StageId, TaskId, WorkerId};
 use crossdock_scheduler::AttemptCause;
 use tokio::sync::Notify;
@@ -20,6 +21,7 @@ use crate::stage_run::{Committed, StageRun};
 /// A stage's inline output passes through here once for each worker that reads it, so it must stay
 /// small. Each task of a wide stage still gets a little: that is often all that it produces.
 const INLINE_STAGE_BYTES: u32 = 2 << 20;
+/// A heavy query's result may also take this much. No worker reads it, and it then skips two round trips to the store.
 const INLINE_WIDE_STAGE_BYTES: u32 = 16 << 20;
 /// Every reader of a partition is sent all partitions, so a stage that many workers will read gets less.
 const INLINE_PARTITIONED_STAGE_BYTES: u32 = 4 << 20;
@@ -185,14 +187,26 @@ impl Run {
     }
 
     /// Returns how much of the attempt's output may ride in its report.
-    pub(crate) fn attempt_started(&mut self, attempt: AttemptId, worker: WorkerId, stage: &Stage) -> u32 {
+    pub(crate) fn attempt_started(
+        &mut self,
+        attempt: AttemptId,
+        worker: WorkerId,
+        stage: &Stage,
+        priority: Priority,
+    ) -> u32 {
         let tasks = stage.task_count();
         let (least, most) = INLINE_TASK_BYTES;
         let in_stage = match stage.output {
             Partitioning::Whole => INLINE_WIDE_STAGE_BYTES,
             _ => INLINE_PARTITIONED_STAGE_BYTES,
         };
-        let usual = (INLINE_STAGE_BYTES / tasks).clamp(least, most).min(in_stage / tasks);
+        let is_heavy_result = stage.is_result && priority != Priority::Short;
+        let in_task = if is_heavy_result {
+            INLINE_STAGE_BYTES
+        } else {
+            (INLINE_STAGE_BYTES / tasks).clamp(least, most)
+        };
+        let usual = in_task.min(in_stage / tasks);
         let committed: u64 = self.stages.values().map(|stage| stage.inline_bytes).sum();
         let inline_bytes = match committed + self.running_inline_bytes {
             in_all if stage.is_last || in_all < INLINE_QUERY_BYTES.0 => usual,
