@@ -213,7 +213,10 @@ impl Copies {
         while !self.has_room(bytes) {
             let mut stages = self.stages.lock();
             let victims = [Victim::Run(Role::Row), Victim::Run(Role::Cells), Victim::ObjectIndex];
-            let evict = |victim| stages.values_mut().find_map(|copies| copies.evict(victim));
+            // Earlier stages go first, since more of their output has been read.
+            let mut in_order: Vec<_> = stages.iter_mut().collect();
+            in_order.sort_unstable_by_key(|(stage, _)| stage.number);
+            let evict = |victim| in_order.iter_mut().find_map(|(_, copies)| copies.evict(victim));
             let evicted = victims.into_iter().find_map(evict);
             drop(stages);
             if evicted.is_none() {

@@ -83,7 +83,8 @@ impl Placer {
         };
         let Some(peers) = &self.exchange.peers else { return };
         let stage = self.attempt.task.stage;
-        let least_bytes = homes.iter().dedup().unique().count() * MIN_PART_BYTES;
+        let home_count = homes.iter().dedup().unique().count();
+        let least_bytes = home_count * MIN_PART_BYTES;
         let expected_bytes = if is_all { first.bytes() } else { 4 * first.bytes() };
         // A collector's objects would have a little for every reader, and a home's have much for a few.
         let is_overflowing =
@@ -96,9 +97,14 @@ impl Placer {
         let spare = peers.spare_for(stage, 1);
         let is_suitable = peers.second_copy_test();
         self.holders = homes.iter().map(|&home| if is_suitable(home) { Some(home) } else { spare }).collect();
+        // Each spare would save a small object of a hot shard, and its readers would need them all. So in overflow,
+        // a home takes up to half as much again as the others.
+        let tolerated_bytes =
+            if !hot.is_empty() && is_overflowing() { first.bytes() / (2 * home_count) } else { 0 };
+        let least_hot_bytes = tolerated_bytes.max(MIN_HOT_BYTES);
         for &(partition, rows) in hot {
             let would_swamp = rows * u64::from(layout.partitions) > SWAMPING_FACTOR * first.rows as u64;
-            if would_swamp && first.range_of(&(partition..partition + 1)).len() >= MIN_HOT_BYTES {
+            if would_swamp && first.range_of(&(partition..partition + 1)).len() >= least_hot_bytes {
                 self.holders[layout.shard_of(partition) as usize] = spare;
             }
         }

@@ -207,6 +207,22 @@ fn a_hot_partition_is_not_sent_home() {
 }
 
 #[test]
+fn in_overflow_a_hot_partition_goes_home_if_it_adds_little_there() {
+    let mut cluster =
+        Cluster::new(&[USUAL, USUAL, USUAL, USUAL, Setup { disk_bytes: 3 << 20, ..USUAL }], false);
+    cluster.layout.partitions = 64;
+    let mut random = SmallRng::seed_from_u64(2);
+    let mut column = |value: &dyn Fn(i64) -> i64| {
+        Arc::new(Int64Array::from_iter_values((0..ROWS).map(|_| value(random.random())))) as _
+    };
+    let rows = batch(vec![column(&|key| if key % 12 == 0 { 7 } else { key }), column(&|other| other)]);
+    let strays_of = |task| cluster.attempt(STAGE.task(task).attempt(0), 4, &rows).location.strays.len();
+    assert_eq!(strays_of(0), 1);
+    assert!(cluster.nodes[4].copies.is_short_of_room());
+    assert_eq!(strays_of(1), 0);
+}
+
+#[test]
 fn a_damaged_copy_is_passed_over_and_two_are_an_error_that_names_the_attempt() {
     for (damaged, reader) in [(0, 0), (0, 4), (2, 2)] {
         let mut cluster = Cluster::new(&[USUAL; 5], false);
