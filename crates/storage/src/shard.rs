@@ -139,7 +139,7 @@ impl Shard {
             contact: Arc::new(Contact::new()),
             hedger: Arc::new(Hedger::new()),
             reads: Limiter::new(),
-            downloads: transfer_window().following_backlog(),
+            downloads: transfer_window(),
             background_uploads: transfer_window(),
             writes: Limiter::new(),
             patience: Duration::ZERO,

@@ -6,9 +6,6 @@
 //!
 //! The window is the measured rate times a target latency. While requests end sooner than the target,
 //! it therefore grows by that factor in each round trip, and it stops growing when the link is full.
-//!
-//! Nodes that share a store's link get parts of it in proportion to their requests. So a window may also follow its
-//! node's backlog. Nodes that are behind then catch up, and all finish together instead of leaving the link half idle.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -27,9 +24,6 @@ const PROBING_FACTOR: f64 = 1.3;
 /// probably stuck.
 const OVERDUE_FACTOR: f64 = 4.0;
 
-/// With a larger share, more of a node's tasks would end together, with nothing left to overlap their output with.
-const BACKLOG_SHARE: f64 = 1.0 / 3.0;
-
 tokio::task_local! {
     static FOLLOWED: Progress;
 }
@@ -38,8 +32,6 @@ tokio::task_local! {
 type Progress = Arc<Mutex<Option<Instant>>>;
 
 pub struct Window {
-    /// The window is at least this share of the bytes that are waiting or in flight.
-    backlog_share: f64,
     target_latency: Duration,
     first_bytes: u64,
     state: Mutex<State>,
@@ -50,7 +42,6 @@ pub struct Window {
 
 struct State {
     in_flight: Vec<Flight>,
-    waiting_bytes: u64,
     admitted: u64,
     delivered_bytes: u64,
     /// The highest recent rates, in bytes a second: of all requests together, and of a single one.
@@ -74,31 +65,11 @@ pub struct Place<'a> {
     flight: Flight,
 }
 
-/// Counts a request's bytes as waiting until it is dropped.
-struct Waiter<'a> {
-    window: &'a Window,
-    bytes: u64,
-}
-
-impl<'a> Waiter<'a> {
-    fn new(window: &'a Window, bytes: u64) -> Self {
-        window.state.lock().waiting_bytes += bytes;
-        Self { window, bytes }
-    }
-}
-
-impl Drop for Waiter<'_> {
-    fn drop(&mut self) {
-        self.window.state.lock().waiting_bytes -= self.bytes;
-    }
-}
-
 impl Window {
     /// The window begins at `first_bytes`, and never falls below half of that.
     pub fn new(target_latency: Duration, first_bytes: u64) -> Self {
         let state = State {
             in_flight: Vec::new(),
-            waiting_bytes: 0,
             admitted: 0,
             delivered_bytes: 0,
             total_rate: 0.0,
@@ -106,7 +77,6 @@ impl Window {
             measured: Instant::now(),
         };
         Self {
-            backlog_share: 0.0,
             target_latency,
             first_bytes,
             state: Mutex::new(state),
@@ -115,13 +85,8 @@ impl Window {
         }
     }
 
-    pub fn following_backlog(self) -> Self {
-        Self { backlog_share: BACKLOG_SHARE, ..self }
-    }
-
     /// Waits until a request that moves `bytes` may be sent.
     pub async fn admit(&self, bytes: u64) -> Place<'_> {
-        let _waiter = Waiter::new(self, bytes);
         let _first_in_line = self.queue.lock().await;
         loop {
             let released = self.released.notified();
@@ -147,8 +112,7 @@ impl Window {
             flight.progress.lock().is_none_or(|last| (now - last).as_secs_f64() < OVERDUE_FACTOR * expected)
         };
         let in_flight_bytes: u64 = state.in_flight.iter().filter(counts).map(|flight| flight.bytes).sum();
-        let backlog_bytes = (in_flight_bytes + state.waiting_bytes) as f64;
-        if in_flight_bytes as f64 >= window_bytes.max(self.backlog_share * backlog_bytes) {
+        if in_flight_bytes as f64 >= window_bytes {
             return None;
         }
         state.admitted += 1;
@@ -254,16 +218,6 @@ mod tests {
     fn the_window_fills_the_link_even_if_every_request_takes_longer_than_the_target() {
         let window = Window::new(TARGET, REQUEST_BYTES);
         assert!(settle(&window, link(Duration::from_secs(1), 100e6)) >= 24);
-    }
-
-    #[test]
-    fn a_node_with_a_longer_backlog_makes_more_requests_at_once() {
-        let admitted_of = |requests| {
-            let window = Window::new(TARGET, REQUEST_BYTES).following_backlog();
-            let waiters: Vec<_> = (0..requests).map(|_| Waiter::new(&window, REQUEST_BYTES)).collect();
-            waiters.into_iter().map_while(|_waiter| window.try_start(REQUEST_BYTES, Instant::now())).count()
-        };
-        assert_eq!([2, 5, 14].map(admitted_of), [1, 2, 5]);
     }
 
     #[test]
