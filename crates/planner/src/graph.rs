@@ -45,8 +45,6 @@ pub struct StageGraph {
     pub(crate) table_estimates: Arc<HashMap<TableRef, TableEstimate>>,
     pub(crate) shared_sizes: Vec<Estimate>,
     newly_started: Vec<Arc<Stage>>,
-    /// The latest of those, with the flow that it was cut from.
-    pub(crate) newest_cut: Option<(Arc<Stage>, Flow)>,
     has_client: bool,
     stage_count: u32,
     source_count: u32,
@@ -82,7 +80,6 @@ impl StageGraph {
             running: BTreeMap::new(),
             finished: BTreeMap::new(),
             newly_started: Vec::new(),
-            newest_cut: None,
             reducers: BTreeSet::new(),
             presamples: BTreeMap::new(),
             table_estimates: query.estimates,
@@ -256,29 +253,9 @@ impl StageGraph {
     ) {
         let (source, types) = (self.new_source(), relation.types());
         let fragment = std::mem::replace(relation, Relation::Exchange { source, types });
-        let stage = adjust(self.stage(fragment, flow.clone(), output));
+        let stage = adjust(self.stage(fragment, flow, output));
         self.producers.insert(source, stage.id);
         self.start(stage);
-        self.newest_cut = self.newly_started.last().map(|stage| (stage.clone(), flow));
-    }
-
-    /// Plans the stage that this walk has just cut once more, after its leaves have changed. It keeps its number.
-    pub(crate) fn divide_newest_stage_again(&mut self, flow: Flow) {
-        let old = self.newly_started.pop().expect("this walk has cut a stage");
-        self.stage_count -= 1;
-        let stage = self.stage(old.fragment.clone(), flow, old.output.clone());
-        self.start(stage);
-    }
-
-    /// The stage that `relation` reads, if that is all it does.
-    pub(crate) fn producer_of(&self, relation: &Relation) -> Option<StageId> {
-        let Relation::Exchange { source, .. } = relation else { return None };
-        self.producers.get(source).copied()
-    }
-
-    pub(crate) fn partitioning_of(&self, stage: StageId) -> Option<&Partitioning> {
-        let running = self.running.get(&stage).map(|stage| &stage.output);
-        running.or_else(|| Some(&self.finished.get(&stage)?.partitioning))
     }
 
     /// Another reader of what `exchange` reads, which can be sliced independently of it.

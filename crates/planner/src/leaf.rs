@@ -64,17 +64,6 @@ impl Leaf {
         Self::Files { rows: splits.iter().map(|split| split.rows).sum(), splits, row_bytes: *row_bytes }
     }
 
-    /// Returns the splits before this one, and the rest. `None` unless the leaf is a table's.
-    pub fn split_files_at(&self, split: usize) -> Option<(Self, Self)> {
-        let &Self::Files { ref splits, row_bytes, .. } = self else { return None };
-        let part = |splits: &[FileSplit]| Self::Files {
-            splits: splits.into(),
-            rows: splits.iter().map(|split| split.rows).sum(),
-            row_bytes,
-        };
-        Some((part(&splits[..split]), part(&splits[split..])))
-    }
-
     pub fn work_bytes(&self) -> u64 {
         match self {
             Self::Output(output) => output.decoded_bytes,

@@ -33,21 +33,12 @@ pub struct ClusterShape {
     pub task_bytes: u64,
     /// The most that one task holds of relations that every task reads.
     pub broadcast_bytes: u64,
-    /// Whether a large join may begin before the scan of its large side has ended.
-    pub probes_during_scans: bool,
 }
 
 impl ClusterShape {
     pub fn new(cores: u32, attempt_memory_bytes: u64) -> Self {
         let broadcast_bytes = (attempt_memory_bytes / 4).min(256 * MIB);
-        Self {
-            workers: 1,
-            cores: cores.max(1),
-            attempt_memory_bytes,
-            task_bytes: 96 * MIB,
-            broadcast_bytes,
-            probes_during_scans: true,
-        }
+        Self { workers: 1, cores: cores.max(1), attempt_memory_bytes, task_bytes: 96 * MIB, broadcast_bytes }
     }
 
     /// Below this, starting a task costs more than it saves.

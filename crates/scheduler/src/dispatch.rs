@@ -4,8 +4,7 @@ use crossdock_protocol::{AttemptId, QueryId, TaskId, WorkerId};
 
 use crate::affinity::Choice;
 use crate::fairness::Lane;
-use crate::locality::{self, Locality};
-use crate::stage::Stage;
+use crate::locality;
 use crate::worker::{Attempt, Grant, Need, Worker};
 use crate::{AttemptCause, Command, Scheduler};
 
@@ -68,16 +67,7 @@ impl Scheduler {
         if let Some(retry) = query.retries.pop_front() {
             return Some(retry);
         }
-        // A cold scan waits for the store and leaves cores idle, so stages that need no store get half of the slots.
-        let is_cold = |stage: &Stage| stage.locality == Locality::ColdCaches;
-        let running = |cold| -> usize {
-            let stages = query.stages.values().filter(|stage| is_cold(stage) == cold);
-            stages.map(|stage| stage.unsettled.len()).sum()
-        };
-        let are_scans_ahead = running(true) > running(false) + self.pool.capacity().cores as usize / 2;
-        let mut ready: Vec<_> = query.stages.values_mut().filter(|stage| stage.may_begin()).collect();
-        ready.sort_by_key(|stage| are_scans_ahead && is_cold(stage));
-        ready.into_iter().find_map(|stage| {
+        query.stages.values_mut().filter(|stage| stage.may_begin()).find_map(|stage| {
             let task = locality::next_task(stage, &self.pool, lane, self.now)?;
             Some(stage.begin(task, self.now))
         })

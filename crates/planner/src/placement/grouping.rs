@@ -9,7 +9,7 @@ use crate::flow::Flow;
 
 impl StageGraph {
     pub(super) fn place_aggregate(&mut self, aggregate: &mut Aggregate) -> Option<Flow> {
-        let flow = self.place_input_in_waves(aggregate)?;
+        let flow = self.place(&mut aggregate.input)?;
         let flow = flow.with_cost(self.grouping_cost(&aggregate.input, &aggregate.keys, &aggregate.calls));
         // A scout asks for the states themselves, in order to keep them for later queries.
         if matches!(aggregate.phase, AggregatePhase::Partial { .. }) {
@@ -28,13 +28,29 @@ impl StageGraph {
             self.estimate(&aggregate.input).grouped(&aggregate.keys).bytes_to_hold(&aggregate.types());
         let in_place = flow.clustered_by(&aggregate.keys, &self.shape).is_some() && !skewed;
         if let Some(states) = states.filter(|_| !in_place) {
-            split_into_phases(aggregate, states.concat());
-            self.cut_by_keys(&mut aggregate.input, Flow { ordered: false, ..flow }, &aggregate.keys);
+            self.start_partial_phase(aggregate, flow, states.concat());
             return None;
         }
         let mut flow = self.cluster(&mut aggregate.input, flow, &aggregate.keys, held_bytes)?;
         flow.held_bytes = flow.held_bytes.saturating_add(held_bytes);
         Some(Flow { ordered: false, ..flow.with_columns(aggregate.keys.iter().copied().map(Some)) })
+    }
+
+    fn start_partial_phase(
+        &mut self,
+        aggregate: &mut Aggregate,
+        flow: Flow,
+        state_types: Vec<arrow::datatypes::DataType>,
+    ) {
+        let final_keys: Vec<_> = (0..aggregate.keys.len()).collect();
+        aggregate.phase = AggregatePhase::Final;
+        aggregate.input = Relation::Aggregate(Box::new(Aggregate {
+            input: take(&mut aggregate.input),
+            keys: std::mem::replace(&mut aggregate.keys, final_keys),
+            calls: aggregate.calls.clone(),
+            phase: AggregatePhase::Partial { state_types },
+        }));
+        self.cut_by_keys(&mut aggregate.input, Flow { ordered: false, ..flow }, &aggregate.keys);
     }
 
     pub(super) fn place_window(&mut self, window: &mut Window) -> Option<Flow> {
@@ -93,7 +109,7 @@ impl StageGraph {
         clustered
     }
 
-    pub(super) fn cut_by_keys(&mut self, input: &mut Relation, flow: Flow, columns: &[usize]) {
+    fn cut_by_keys(&mut self, input: &mut Relation, flow: Flow, columns: &[usize]) {
         let bytes = self.bytes(input);
         // After a few joins `bytes` can be far too low, while the work that makes the rows is measured.
         let producers = flow.tasks(&self.shape).min(self.shape.cores.into()) as u32;
@@ -105,16 +121,4 @@ impl StageGraph {
         };
         self.cut(input, flow, output);
     }
-}
-
-/// Makes `aggregate` the final phase, over a partial one.
-pub(super) fn split_into_phases(aggregate: &mut Aggregate, state_types: Vec<arrow::datatypes::DataType>) {
-    let final_keys: Vec<_> = (0..aggregate.keys.len()).collect();
-    aggregate.phase = AggregatePhase::Final;
-    aggregate.input = Relation::Aggregate(Box::new(Aggregate {
-        input: take(&mut aggregate.input),
-        keys: std::mem::replace(&mut aggregate.keys, final_keys),
-        calls: aggregate.calls.clone(),
-        phase: AggregatePhase::Partial { state_types },
-    }));
 }

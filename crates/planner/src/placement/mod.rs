@@ -10,7 +10,6 @@ mod join;
 mod order;
 mod presampling;
 mod reduction;
-mod waves;
 
 use arrow::datatypes::DataType;
 use crossdock_expression::aggregate::{SUM_CARRY, SUM_LOW_BITS};
@@ -100,9 +99,6 @@ impl StageGraph {
         let mut union = side_by_side(&flows);
         if self.shape.tasks_for(union.work_bytes) == 1 {
             return Some(union.collapsed());
-        }
-        if let Some(partitioned) = self.union_of_partitions(inputs, &flows) {
-            return Some(partitioned);
         }
         let (mut leaves, mut waiting) = (Vec::new(), false);
         for (input, flow) in inputs.iter_mut().zip(flows) {

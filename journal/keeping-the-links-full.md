@@ -1,0 +1,51 @@
+# Keeping the links full
+
+**Decision.** An attempt returns its slot and its grant once only its last push is left. Input that would swamp one home's link is read from its producers.
+
+## The problem
+
+With empty caches the main job took 1.43 times as long as its columns need to cross the store's link. We sampled every link and the workers' CPU through each run.
+All runs have eight workers, whose links together have 12/7 of the store's rate.
+
+- **The deep run:** 30 million orders in 60 s of wire, on workers of one core and 256 MiB.
+- **The small run:** 3 million orders in 30 s, on workers of four cores and 2 GiB.
+
+| Seconds | Deep, before | Deep, with the slot returned early | Small, before |
+|---|--:|--:|--:|
+| The columns, with packet headers and footers | 63.3 | 63.3 | 31.4 |
+| The store's link is not full during the scans | 10.6 | 2.0 | 3.5 |
+| The join | 9.4 | 8.8 | 2.3 |
+| Later stages | 1.0 | 1.1 | 0.7 |
+| The client reads | 1.6 | 1.5 | 0.7 |
+| Total | 85.9 | 76.7 | 38.6 |
+
+In the deep run the workers' incoming links are the busiest. They carry 5.1 GB from the store, 0.7 GB of orders, 2.5 GB of events, 0.3 GB of partial groups, and 0.3 GB of headers and of reads away from home.
+That is 64 s of their time. So two sets of links must both stay over 95% full, and each worker had two slots to do that with.
+A scan's task waited 1.3 s for its download, worked for 0.3 s, and then waited 0.6 s for its push.
+
+The machine was overloaded throughout, and most figures are single runs. The same build varied by 0.02 of the wire in the small run. Every answer was exact.
+
+## What was kept
+
+| Change | By itself |
+|---|---|
+| An attempt returns its grant before its last push. The unsent bytes move to a budget of a twelfth of the worker's memory | The deep run's scans end at 65.3 s, not 73.9. Peak memory was 214 MiB, against 220 |
+| The parts of a split hot partition fetch its other side from the producers. Twenty of them had shared one home's link | The small run's join takes 0.9 s, not 2.3 |
+| A heavy query's task that runs away from its home does the same. The deep run's join had ended with two seconds in which one link was full and the cores were idle | Not measured by itself |
+| The largest stage is scheduled first. The smaller scan had begun in the express lane, where its tasks all ended at once | A gap of 1 s on the store's link is gone, but the stage ends less evenly: 37.9 s against 38.5, which is within the noise |
+
+Returning the grant takes the place of fetching ahead across tasks. It needs no guess at which worker gets the next task, and it serves joins as well as scans.
+
+## What did not pay
+
+| Idea | Result |
+|---|---|
+| A worker's share of the store's link follows its backlog, so that all finish together | The small run took 42.1 and 40.0 s with a window of a third of the backlog, 37.6 with a half, and 37.0 without. Removed again; the code is in the commit of that name |
+| Chunks of twice the size in the writer, for better compression | 11.8 bytes an event, against 12.5. Workers of 2 GiB get 9.9 |
+| Splits below a row group for the last tasks | Not built. Without a page index, each part would download the whole of every column |
+| [Probing during the scan](probing-during-the-scan.md) | No gain |
+
+## What is left
+
+The deep run's join is bound by CPU: 31 CPU s on eight cores, which the store and the network's emulation share.
+In the small run a row group takes 2.3 s to cross a worker's link, and each worker has only six or seven of the larger table's. Those that have seven finish alone.
