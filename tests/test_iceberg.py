@@ -196,6 +196,25 @@ def test_changing_and_compacting_rows_brings_back_none_that_a_delete_file_remove
     assert sorted(load().scan().to_arrow()["n"].to_pylist()) == [n for n, _ in expected[:6]]
 
 
+def test_a_stream_of_upserts_has_each_delete_file_read_once(start_cluster):
+    cluster = start_cluster(workers=1, cores=1)
+    cluster.query("CREATE TABLE t (n bigint, round int)")
+    latest = {}
+    for round in range(24):
+        keys = [round % 5, 100 + round % 7, 200 + round]
+        if round:
+            table = catalog_of(cluster).load_table("public.t")
+            file = write_parquet(table, f"keys{round}", {("n", 1): pa.array(keys)})
+            commit_deletes(table, content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **file)
+        cluster.query("INSERT INTO t VALUES " + ", ".join(f"({key}, {round})" for key in keys))
+        latest |= dict.fromkeys(keys, round)
+    query = "SELECT * FROM t"
+    assert sorted(cluster.query(query)) == sorted(latest.items())
+    assert cluster.value("SELECT input_rows FROM system.queries WHERE sql = %s", [query]) <= 3 * 3 * 24
+    cluster.query("OPTIMIZE t")
+    assert rows_of(catalog_of(cluster).load_table("public.t")) == sorted(latest.items())
+
+
 def test_more_equality_deletes_than_a_worker_has_memory_for(start_cluster):
     cluster = start_cluster(workers=1, memory_mib=256)
     cluster.query("CREATE TABLE t AS SELECT i * 5::bigint AS n FROM generate_series(0, 999999) g(i) ORDER BY md5(i::text)")

@@ -151,7 +151,8 @@ def test_concurrent_appends_all_land_once(cluster, harrowgate):
         list(pool.map(lambda _: cluster.load("raced", harrowgate / "depots"), range(6)))
         list(pool.map(lambda n: cluster.query("INSERT INTO raced (depot_id) VALUES (%s)", [1000 + n]), range(30)))
     assert cluster.query("SELECT count(*), count(DISTINCT depot_id) FROM raced") == [(6 * 400 + 30, 430)]
-    assert [version for version, _, _ in history(cluster, "raced")] == list(range(1, 37))
+    versions, added = zip(*cluster.query("SELECT version, added_rows FROM system.table_versions WHERE table_name = 'raced' ORDER BY 1"))
+    assert (list(versions), sum(added)) == (list(range(1, len(versions) + 1)), 6 * 400 + 30) and all(added)
 
 
 def test_a_reader_may_not_write(cluster):

@@ -3,7 +3,7 @@
 The parts share nothing but a folder of records, so they can run on different machines:
 
     clients, workload, protocols   what clients send, and what they get
-    bank, diary, exports           what further clients send: transfers, a table's rebuilds, and exports
+    bank, diary, stream, exports   what further clients send: transfers, a table's rebuilds, small batches, and exports
     races                          writes that are cancelled just as they commit
     watch                          what the kernel and the disks say of each node
     faults, testbed                what is done to the nodes, when all are on this machine

@@ -13,7 +13,7 @@ from pathlib import Path
 import pyarrow.parquet
 from harness import Reference, crossdock
 
-from . import bank, diary
+from . import bank, diary, stream
 from .protocols import PATIENCE_S, PROTOCOLS, Manner, is_serving, over_postgres, request, texts
 from .races import Racer
 from .record import Recorder
@@ -25,6 +25,7 @@ from .workload import (FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_
 PROCESSES = multiprocessing.get_context("spawn")
 NUMBERS_A_CLIENT = 1_000_000
 SIDE_CLIENTS = [bank.Banker, bank.Banker, bank.Loner, diary.Diarist, diary.Rebuilder, diary.Rebuilder, Canceller, Racer, Dawdler]
+SIDE_CLIENTS += [stream.Streamer] * 3
 
 
 class Client:
@@ -63,7 +64,7 @@ class Client:
             answers = {name: digest(list(map(texts, reference.rows(sql))), name in EXPORTS) for name, sql in reads.items()}
             self.recorder.note("expected", answers=answers)
             loads = [Statement("set up", [table, f"{data}/{table}"], "load") for table in ("orders", "events", "sensor_readings", "log")]
-            for statement in loads + [Statement("set up", sql) for sql in (*SET_UP, *bank.SET_UP, *diary.SET_UP, *more_sql)]:
+            for statement in loads + [Statement("set up", sql) for sql in (*SET_UP, *bank.SET_UP, *diary.SET_UP, *stream.SET_UP, *more_sql)]:
                 answer = self.send(statement)
                 assert answer.complete, answer.error
 
@@ -74,7 +75,10 @@ class Client:
             self.send(Statement("table", SUMMARY.format(table), facts={"table": table}))
         self.send(Statement("balances", bank.BALANCES))
         self.send(Statement("diary", diary.ENTRIES))
-        for table in [*bank.TABLES, bank.PRIVATE_TABLE, diary.TABLE]:
+        self.send(Statement("stream", stream.BATCHES))
+        self.send(Statement("versions", stream.KINDS_OF_VERSIONS))
+        for table in [*bank.TABLES, bank.PRIVATE_TABLE, diary.TABLE, stream.TABLE, "ledger"]:
+            self.send(Statement("expire", f"ALTER TABLE {table} SET (maintenance = 'off')"))
             self.send(Statement("expire", f"CALL expire_versions({table}, 1)"))
         _, relations = request(self.find_coordinator(), self.password, "/api/tables")
         files = [relation["files"] for relation in relations if relation["kind"] == "table"]

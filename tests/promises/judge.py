@@ -238,6 +238,19 @@ def memory_is_a_ceiling(history):
 def saved_is_saved(history):
     yield from reads_hold_writes(history.completed("ledger"), history.of_kind("append"))
     yield from reads_hold_writes(history.completed("diary"), history.of_kind("entry", "copy"))
+    yield from reads_hold_corrections(history.completed("stream"), history.of_kind("batch"), history.of_kind("correction"))
+
+
+def reads_hold_corrections(reads, writes, corrections):
+    originals = {write.write: summary_of(write) for write in writes}
+    for read in reads:
+        rows = {int(row[0]): row for row in read.rows}
+        for correction in corrections:
+            if rows.get(correction.write) == correction.summary and correction.sent < read.at and not is_refused(correction):
+                rows[correction.write] = originals[correction.write]
+            elif correction.complete and correction.at < read.sent:
+                yield f"{read} saw {rows.get(correction.write)}, after {correction}"
+        yield from reads_hold_writes([Event(**vars(read) | {"rows": list(rows.values())})], writes)
 
 
 def reads_hold_writes(reads, writes):
@@ -353,6 +366,8 @@ def tally(history):
     counts.update(survivals(history))
     counts.update("complete after a handover began" for statement, _ in running_at_a_handover(history) if statement.complete)
     counts.update("loaded in a handover" for load, _ in loads_in_a_handover(history) if load.complete)
+    for versions in history.completed("versions"):
+        counts.update({kind: int(count) for kind, count in versions.rows})
     counts["audits"] = sum(bool(read.is_audit) for read in history.completed("ledger"))
     return counts
 
@@ -362,7 +377,7 @@ def untested(history):
     counts = tally(history)
     needed = ["read: complete", "ledger: complete", "append: complete", "create: complete", "drop: complete", "endless: 57014",
               "transfer: complete", "compact: complete", "balances: complete", "unrivalled: complete",
-              "entry: complete", "copy: complete", "rebuild: complete", "diary: complete",
+              "entry: complete", "copy: complete", "rebuild: complete", "diary: complete", "batch: complete", "correction: complete", "stream: complete",
               "complete in parts", *(f"cancelled by {way}" for way in CANCELS),
               *(f"complete over {protocol}" for protocol in ("postgres", "flight", "http", "load")),
               "retried: worker lost", "retried: worker silent", "spilled", "threads seen", "spools seen", "audits"]

@@ -3,16 +3,17 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use crossdock_plan::{Extension, SqlType, TableColumn};
+use crossdock_plan::{Extension, PartitionKey, SortKey, SqlType, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{
-    Literal, NestedField, NestedFieldRef, PrimitiveLiteral, TableMetadata, UnboundPartitionSpec,
+    FormatVersion, Literal, NestedField, NestedFieldRef, PrimitiveLiteral, TableMetadata,
+    UnboundPartitionSpec,
 };
 
 use crate::fit::widens;
 use crate::layout::{
-    NewColumn, built, changing, children_of, columns_of, name_mapping, schema_of, with_name_mapping,
-    with_structs_marked,
+    NewColumn, built, changing, children_of, columns_of, name_mapping, partition_spec_by_ids, schema_of,
+    with_name_mapping, with_structs_marked,
 };
 use crate::types::{from_iceberg, to_iceberg};
 use crate::{column_types, past_types};
@@ -32,6 +33,9 @@ pub enum TableChange {
         key: String,
         value: Option<String>,
     },
+    /// These two apply to the files that are written from now on.
+    Partitioning(Vec<PartitionKey>),
+    SortOrder(Vec<SortKey>),
     /// Lets the table hold files whose columns have no ids.
     MapNames,
     /// Lets a partitioned table hold files that belong to no partition.
@@ -54,7 +58,10 @@ pub enum ColumnChange {
 }
 
 impl TableChange {
-    pub(crate) fn apply(&self, metadata: TableMetadata) -> Result<TableMetadata> {
+    pub(crate) fn apply(&self, mut metadata: TableMetadata) -> Result<TableMetadata> {
+        if let Self::Column { name, change: ColumnChange::Drop | ColumnChange::ReplaceWithLast } = self {
+            metadata = crate::sort_order::without_column(metadata, name)?;
+        }
         let mut fields = metadata.current_schema().as_struct().fields().to_vec();
         let mut properties = HashMap::new();
         let mut removed = Vec::new();
@@ -87,6 +94,8 @@ impl TableChange {
             Self::Property { key, value: None } => {
                 return built(changing(metadata, None)?.remove_properties(std::slice::from_ref(key)));
             }
+            Self::Partitioning(keys) => return with_partitioning(metadata, keys),
+            Self::SortOrder(keys) => return crate::sort_order::with_keys(metadata, keys),
             Self::MapNames => {
                 let known = name_mapping(&metadata)?;
                 return with_name_mapping(metadata, known);
@@ -145,6 +154,24 @@ impl ColumnChange {
         fields[index] = Arc::new(field);
         Ok(())
     }
+}
+
+fn with_partitioning(metadata: TableMetadata, keys: &[PartitionKey]) -> Result<TableMetadata> {
+    if metadata.format_version() == FormatVersion::V1 {
+        return Err(ErrorKind::Unsupported
+            .with("the partitioning of a table of Iceberg's format version 1 cannot be changed"));
+    }
+    let columns = columns_of(&metadata, metadata.current_schema())?;
+    let spec = partition_spec_by_ids(keys, |place| {
+        (columns[place].field_id, &columns[place].name, &columns[place].sql_type)
+    })?;
+    let with_spec = built(changing(metadata, None)?.add_partition_spec(spec.clone()))?;
+    let wanted = || spec.fields().iter().map(|field| (field.source_id, field.transform, &field.name));
+    let added = with_spec.partition_specs_iter().find(|other| {
+        other.fields().iter().map(|field| (field.source_id, field.transform, &field.name)).eq(wanted())
+    });
+    let id = added.ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?.spec_id();
+    built(changing(with_spec, None)?.set_default_partition_spec(id))
 }
 
 fn widen(

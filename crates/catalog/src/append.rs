@@ -36,6 +36,7 @@ pub struct Append {
     /// Loaded files are not cut up, so they belong to no partition.
     has_loaded_files: bool,
     has_files_without_ids: bool,
+    is_tidy: bool,
 }
 
 /// The table as the files are made for it.
@@ -64,7 +65,7 @@ impl Catalog {
         let pointer = self.shared.ledger.root().pointer_in(writer.table_folder()).cloned();
         let mut append = Append::new(self, name, writer);
         if let Some(pointer) = pointer {
-            let metadata = self.shared.files.metadata(&pointer.metadata).await?;
+            let (metadata, _) = self.shared.files.using_recent().stored_metadata(&pointer.metadata).await?;
             append.layout = Some(Layout::of(Draft::new(pointer.folder.clone(), &metadata), metadata)?);
         }
         Ok(append)
@@ -127,24 +128,28 @@ impl Transaction {
     }
 
     fn draft_for(&mut self, append: Append) -> Result<(Draft, Batch)> {
-        let Append { name, writer, layout, mut files, has_loaded_files, has_files_without_ids, .. } = append;
+        let Append {
+            name, writer, layout, mut files, has_loaded_files, has_files_without_ids, is_tidy, ..
+        } = append;
         let layout = layout.ok_or_else(undefined)?;
         self.note_write(&name, writer.table_folder())?;
         let mut draft = match self.changes.drafts.get(writer.table_folder()) {
             Some(draft) => draft.check_same_layout(&layout.draft, &name).map(|()| Draft::clone(draft))?,
             None => layout.draft,
         };
-        files.is_unpartitioned =
-            has_loaded_files && !layout.metadata.default_partition_spec().fields().is_empty();
+        let spec = layout.metadata.default_partition_spec().fields();
+        if !has_loaded_files {
+            files.spec = spec.to_vec();
+        }
         if has_files_without_ids && !matches!(draft.changes.last(), Some(TableChange::MapNames)) {
             draft.changes.push(TableChange::MapNames);
         }
-        if files.is_unpartitioned {
+        if files.spec != spec {
             draft.changes.push(TableChange::AllowUnpartitioned);
         }
         files.data.retain(|file| file.record_count() > 0);
         draft.has_snapshot = true;
-        Ok((draft, Batch { writer, files }))
+        Ok((draft, Batch { writer, files, is_tidy }))
     }
 }
 
@@ -158,6 +163,7 @@ impl Append {
             files: NewFiles::default(),
             has_loaded_files: false,
             has_files_without_ids: false,
+            is_tidy: false,
         }
     }
 
@@ -169,6 +175,11 @@ impl Append {
     /// `None` until the table is defined.
     pub fn columns(&self) -> Option<&[TableColumn]> {
         self.layout.as_ref().map(|layout| layout.columns.as_slice())
+    }
+
+    /// Call it if no file was begun in the folder other than those that have been added.
+    pub fn note_no_waste(&mut self) {
+        self.is_tidy = true;
     }
 
     pub fn file_count(&self) -> usize {

@@ -19,10 +19,10 @@ use crate::draft::{Applied, Draft};
 use crate::interruption::{commit_unless, note_sent};
 use crate::ledger::TableTurn;
 use crate::names::{already_exists, changed_meanwhile};
-use crate::root::{Entry, Pointer, Root};
+use crate::root::{Entry, LastWrite, Pointer, Root};
 use crate::sweep::{Chore, Writer};
 use crate::transaction::Changes;
-use crate::{Catalog, Object, TEMPORARY_SCHEMA, Transaction};
+use crate::{Catalog, Object, TEMPORARY_SCHEMA, Transaction, may_have_landed};
 
 const CONCURRENT_TABLES: usize = 16;
 /// While a long query holds up the deletion of expired versions, no more of them expire.
@@ -36,9 +36,11 @@ struct Prepared {
     applied: Applied,
     /// Those of all the folders that hold its new files.
     writers: Vec<Arc<Writer>>,
+    /// Those of the folders that may hold waste, now or later.
+    untidy: Vec<String>,
     /// The paths of its new files, both data and metadata.
     new_files: Vec<String>,
-    /// Those of its new files that are waste if the commit has to take another date.
+    /// Those of its new files that are waste if the commit is tried again.
     metadata_urls: Vec<String>,
 }
 
@@ -115,18 +117,59 @@ impl Catalog {
     }
 
     async fn commit(&self, changes: &Changes, reads: &BTreeMap<String, String>) -> Result<()> {
-        let ledger = &self.shared.ledger;
-        let turn =
-            ledger.table_turn(changes.drafts.keys().chain(changes.watched.keys()).cloned().collect()).await?;
+        match changes.only_append() {
+            Some(draft) => self.commit_append(changes, draft).await,
+            None => self.commit_alone(changes, reads).await,
+        }
+    }
+
+    pub(crate) async fn commit_alone(
+        &self,
+        changes: &Changes,
+        reads: &BTreeMap<String, String>,
+    ) -> Result<()> {
+        let folders = changes.drafts.keys().chain(changes.watched.keys()).cloned().collect();
+        let turn = self.shared.ledger.table_turn(folders).await?;
+        self.commit_in_turn(&turn, changes, reads).await
+    }
+
+    pub(crate) async fn commit_in_turn(
+        &self,
+        turn: &TableTurn<'_>,
+        changes: &Changes,
+        reads: &BTreeMap<String, String>,
+    ) -> Result<()> {
+        let admit = |root: &Root| {
+            note_sent();
+            if changes.is_maintenance {
+                changes.drafts.keys().try_for_each(|folder| self.shared.claims.check_unclaimed(folder))?;
+            }
+            self.check_requester(root)
+        };
+        Box::pin(self.commit_if(admit, turn, changes, reads)).await
+    }
+
+    /// `admit` is asked with the root that is about to change, and may refuse the commit.
+    pub(crate) async fn commit_if(
+        &self,
+        admit: impl Fn(&Root) -> Result<()> + Sync,
+        turn: &TableTurn<'_>,
+        changes: &Changes,
+        reads: &BTreeMap<String, String>,
+    ) -> Result<()> {
         let folders = changes.drafts.keys().cloned().map(TableKey::Folder);
         let names = changes.drafts.keys().filter_map(|folder| changes.name_of(folder));
         let tables = folders.chain(names.map(|name| TableKey::named(&name))).collect();
-        self.shared.commit_dates.commit(tables, |date| self.commit_at(date, &turn, changes, reads)).await
+        self.shared
+            .commit_dates
+            .commit(tables, |date| self.commit_at(date, &admit, turn, changes, reads))
+            .await
     }
 
     async fn commit_at(
         &self,
         date: CommitDate,
+        admit: &(dyn Fn(&Root) -> Result<()> + Sync),
         turn: &TableTurn<'_>,
         changes: &Changes,
         reads: &BTreeMap<String, String>,
@@ -143,9 +186,8 @@ impl Catalog {
         let new_files: Vec<_> = tables.iter().flat_map(|table| table.new_files.iter().cloned()).collect();
         let commit = turn.commit(&new_files, |root| {
             let fixed = date.fix()?;
-            note_sent();
             // It is judged by the root as it was, but a conflict is the better explanation.
-            let permission = self.check_requester(root);
+            let permission = admit(root);
             tables.iter().try_for_each(|table| table.settle_folders(root))?;
             changes.check_reads(root, reads)?;
             changes.apply_to(root, &tables)?;
@@ -154,10 +196,14 @@ impl Catalog {
             permission.map(|()| fixed)
         });
         let outcome = commit.await.map(drop);
+        let was_refused = outcome.as_ref().is_err_and(|error| {
+            matches!(error.kind, ErrorKind::Conflict | ErrorKind::Overloaded) && !may_have_landed(error)
+        });
         for table in tables {
             if outcome.is_ok() {
                 self.shared.writers.forget_metadata(&table.folder, table.applied.unlisted_metadata);
-            } else if date.is_to_blame_for(&outcome) {
+            } else if was_refused && table.writers[0].is_open_in(&self.shared.ledger.root()) {
+                // The commit may be tried again from the same folder.
                 self.shared.writers.forget_metadata(&table.folder, table.metadata_urls);
             }
         }
@@ -170,15 +216,24 @@ impl Catalog {
             return Err(ErrorKind::Conflict.with("a table that was written to has been dropped meanwhile"));
         };
         let mut writers: Vec<_> = draft.batches.iter().map(|batch| batch.writer.clone()).collect();
+        let untidy = draft.batches.iter().filter(|batch| !batch.is_tidy);
+        let untidy = untidy.map(|batch| batch.writer.folder().to_owned()).collect();
         if writers.is_empty() {
             writers.push(Writer::open(&self.shared, &folder).await?);
         }
         let base = root.pointer_in(&folder).cloned();
         let may_expire =
             root.chores.values().filter_map(|chore| chore.expiry_in(&folder)).count() < MAX_PENDING_EXPIRIES;
-        let files = &self.shared.files.noting_writes();
-        let applied =
-            draft.apply(files, base.as_deref(), &name, writers[0].folder(), may_expire, date_ms).await;
+        let files = &self.shared.files.for_commit();
+        let apply = async {
+            if changes.is_maintenance && !self.is_maintained(&name).await? {
+                return Err(changed_meanwhile(&name));
+            }
+            let applied =
+                draft.apply(files, base.as_deref(), &name, writers[0].folder(), may_expire, date_ms).await?;
+            files.flush().await.map(|()| applied)
+        };
+        let applied = apply.await;
         let data = draft.batches.iter().flat_map(|batch| batch.files.urls()).unique();
         let mut new_files = files.written_paths();
         let metadata_urls = new_files.iter().map(|path| files.storage.url_of(path)).collect();
@@ -186,25 +241,29 @@ impl Catalog {
         new_files.retain(|path| !path.ends_with(crate::outline::SUFFIX));
         new_files.extend(data.filter_map(|url| files.own_path(url)).map(str::to_owned));
         match applied {
-            Ok(applied) => Ok(Prepared { name, folder, base, applied, writers, new_files, metadata_urls }),
+            Ok(applied) => {
+                Ok(Prepared { name, folder, base, applied, writers, untidy, new_files, metadata_urls })
+            }
             Err(error) => Err(self.shared.ledger.explain_by_loss(error, &new_files).await),
         }
     }
 }
 
 impl Prepared {
-    /// Turning the folders from open to committed, in the same swap that moves the table's pointer, is
+    /// Closing the folders in the same swap that moves the table's pointer is
     /// what makes a write happen at most once.
     fn settle_folders(&self, root: &mut Root) -> Result<()> {
         if root.pointer_in(&self.folder) != self.base.as_ref() {
             return Err(changed_meanwhile(&self.name));
         }
         for writer in &self.writers {
-            let committed = Chore::Committed { manifests: self.applied.added_manifests.clone() };
-            let before = root.chores.insert(writer.folder().to_owned(), committed);
-            if !matches!(before, Some(Chore::Open { .. })) {
+            if !matches!(root.chores.remove(writer.folder()), Some(Chore::Open { .. })) {
                 return Err(changed_meanwhile(&self.name));
             }
+        }
+        for folder in &self.untidy {
+            let committed = Chore::Committed { manifests: self.applied.added_manifests.clone() };
+            root.chores.insert(folder.clone(), committed);
         }
         if let Some(base) = self.base.as_ref().filter(|_| self.applied.has_expired_versions) {
             root.note_expiry(base, &self.applied.path, std::time::Duration::ZERO);
@@ -234,7 +293,7 @@ impl Changes {
             self.drafts.values().filter(|draft| draft.narrows_a_column()).map(|draft| &draft.folder);
         for folder in replaced.chain(narrowed) {
             if let Some((read, current)) = reads.get(folder).zip(root.pointer_in(folder))
-                && current.metadata != *read
+                && current.last_write().metadata != read
                 && let Some(name) = root.name_of(folder)
             {
                 return Err(changed_meanwhile(&name));
@@ -245,7 +304,9 @@ impl Changes {
 
     pub(crate) fn check_watched(&self, root: &Root) -> Result<()> {
         let mut watched = self.watched.iter();
-        match watched.find(|(folder, watch)| root.pointer_in(folder) != Some(&watch.pointer)) {
+        match watched.find(|(folder, watch)| {
+            root.pointer_in(folder).map(|current| current.last_write()) != Some(watch.pointer.last_write())
+        }) {
             Some((_, watch)) => Err(changed_meanwhile(&watch.name)),
             None => Ok(()),
         }
@@ -296,7 +357,10 @@ impl Changes {
         for (folder, watch) in self.watched.iter().filter(|(_, watch)| watch.is_exclusive) {
             // The pointer gets a new revision, so the next to commit who watches the table fails.
             let name = root.name_of(folder).ok_or_else(|| changed_meanwhile(&watch.name))?;
-            root.point(&name, folder, &watch.pointer.metadata)?;
+            let current = root.pointer_in(folder).cloned().ok_or_else(|| changed_meanwhile(&watch.name))?;
+            let write = LastWrite { revision: root.revision, ..current.last_write() };
+            let write = Some(write).filter(|write| write.metadata != current.metadata);
+            root.point_after(write, &name, folder, &current.metadata)?;
         }
         for (schema, change) in &self.schemas {
             if root.schemas.contains_key(schema) != change.before {
@@ -314,7 +378,9 @@ impl Changes {
         }
         for table in tables {
             let name = root.name_of(&table.folder).ok_or_else(|| changed_meanwhile(&table.name))?;
-            root.point(&name, &table.folder, &table.applied.path)?;
+            let last_write =
+                table.base.as_ref().filter(|_| self.is_maintenance).map(|base| base.last_write());
+            root.point_after(last_write, &name, &table.folder, &table.applied.path)?;
         }
         for (schema, _) in self.schemas.iter().filter(|(_, change)| !change.after) {
             if root.schemas.remove(schema).is_some_and(|entries| !entries.is_empty()) {

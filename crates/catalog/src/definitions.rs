@@ -37,6 +37,7 @@ fn changes_what_views_read(change: &TableChange) -> bool {
         TableChange::Column { change: Rename(_) | Drop | ReplaceWithLast | Retype(_), .. } => true,
         TableChange::Column { change: AllowNulls | DropWriteDefault | Comment(_), .. } => false,
         TableChange::Property { .. } | TableChange::MapNames | TableChange::AllowUnpartitioned => false,
+        TableChange::Partitioning(_) | TableChange::SortOrder(_) => false,
         // A view sees only the columns that it was written for.
         TableChange::AddColumn(_) => false,
     }

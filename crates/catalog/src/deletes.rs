@@ -7,11 +7,11 @@
 //!
 //! Bounds then rule out the delete files that cannot touch the data file. Workers do the rest.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use crossdock_datafile::prune::Bounds;
-use crossdock_plan::{DeleteFile, TableColumn};
+use crossdock_plan::{DeleteFile, EqualityDeletes, EqualityFiles, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -33,16 +33,30 @@ pub struct DeletedRows {
 pub(crate) struct DeleteIndex<'a> {
     /// Those that name their one data file, by its URL.
     of_file: HashMap<&'a str, Vec<Delete<'a>>>,
-    /// By partition spec and partition.
-    of_partition: HashMap<(i32, &'a [u8]), Vec<Delete<'a>>>,
-    of_table: Vec<Delete<'a>>,
+    of_partition: HashMap<Partition<'a>, Scope<'a>>,
+    of_table: Vec<EqualityList>,
 }
 
+/// A partition spec, and a partition of it.
+type Partition<'a> = (i32, &'a [u8]);
+
+#[derive(Default)]
+struct Scope<'a> {
+    positions: Vec<Delete<'a>>,
+    equalities: Vec<EqualityList>,
+}
+
+/// A position delete file or a deletion vector.
 struct Delete<'a> {
     entry: Entry<'a>,
     file: DeleteFile,
-    /// For each column that an equality delete compares.
-    keys: Vec<KeyRange>,
+}
+
+/// The equality delete files of one scope that compare the same columns.
+struct EqualityList {
+    list: Arc<EqualityFiles>,
+    /// Each file's sequence number, and its range in each of the columns.
+    files: Vec<(i64, Vec<KeyRange>)>,
 }
 
 /// What one file's statistics say of one column. A bound that is `None` is unknown.
@@ -55,33 +69,46 @@ struct KeyRange {
 impl<'a> DeleteIndex<'a> {
     pub fn new(table: &Table, manifests: &'a [(&'a ListedManifest, Arc<Manifest>)]) -> Result<Self> {
         let mut index = Self::default();
+        let mut equalities: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (listed, manifest) in manifests {
             for position in 0..manifest.files.len() {
                 let entry = Entry { listed, manifest, position };
                 let file = entry.file();
-                let place = match &file.content {
-                    content if let Some(url) = content.only_data_file() => {
-                        index.of_file.entry(url).or_default()
-                    }
-                    Content::Equality { .. } if manifest.is_unpartitioned => &mut index.of_table,
-                    _ => index.of_partition.entry((listed.spec_id, &file.partition)).or_default(),
-                };
-                place.push(Delete::of(table, entry)?);
+                let partition = (listed.spec_id, &*file.partition);
+                if let Content::Equality { field_ids } = &file.content {
+                    let scope = (!manifest.is_unpartitioned).then_some(partition);
+                    equalities.entry((scope, field_ids)).or_default().push(entry);
+                } else if let Some(url) = file.content.only_data_file() {
+                    index.of_file.entry(url).or_default().push(Delete::of(table, entry)?);
+                } else {
+                    index
+                        .of_partition
+                        .entry(partition)
+                        .or_default()
+                        .positions
+                        .push(Delete::of(table, entry)?);
+                }
+            }
+        }
+        for ((scope, field_ids), entries) in equalities {
+            let list = EqualityList::new(table, field_ids, entries)?;
+            match scope {
+                Some(partition) => index.of_partition.entry(partition).or_default().equalities.push(list),
+                None => index.of_table.push(list),
             }
         }
         Ok(index)
     }
 
     pub fn files_for(&self, data: Entry) -> Arc<[DeleteFile]> {
-        self.applying_to(data).into_iter().map(|delete| delete.file.clone()).collect()
+        let positions = self.positions_for(data).into_iter().map(|delete| delete.file.clone());
+        positions.chain(self.equalities_for(data).map(DeleteFile::Equality)).collect()
     }
 
     /// Fails if the partition of the data file is lost, and is what decides whether rows of it were deleted.
     pub fn check_partition_is_known(&self, data: Entry) -> Result<()> {
         let file = data.file();
-        if file.erasure == Some(Erasure::Lost)
-            && self.applying_to(data).into_iter().any(Delete::needs_partition)
-        {
+        if file.erasure == Some(Erasure::Lost) && self.partitioned_equalities_for(data).next().is_some() {
             return Err(ErrorKind::Corrupt.with(format!(
                 "the partition of {} has been erased, so it is unknown which equality deletes apply to it",
                 file.url
@@ -92,16 +119,16 @@ impl<'a> DeleteIndex<'a> {
 
     /// How many of the data file's rows are sure not to have been deleted.
     pub fn surviving_rows(&self, data: Entry) -> u64 {
-        self.applying_to(data).into_iter().fold(data.file().rows, |rows, delete| match delete.file {
-            DeleteFile::Equality { .. } => 0,
-            _ => rows.saturating_sub(delete.entry.file().rows),
-        })
+        if self.equalities_for(data).next().is_some() {
+            return 0;
+        }
+        data.file().rows - self.deleted_rows(data).by_position
     }
 
     /// What is known of the rows that the data file has lost.
     pub fn deleted_rows(&self, data: Entry) -> DeletedRows {
-        let files: Vec<_> = self.applying_to(data).into_iter().map(|delete| delete.entry.file()).collect();
-        let is_exact = match files[..] {
+        let files: Vec<_> = self.positions_for(data).into_iter().map(|delete| delete.entry.file()).collect();
+        let are_distinct = match files[..] {
             [] => true,
             // Another program's list may name a row twice.
             [only] => {
@@ -109,35 +136,46 @@ impl<'a> DeleteIndex<'a> {
             }
             _ => false,
         };
-        let positional = files.iter().filter(|file| file.content.is_positional());
-        let by_position = positional.map(|file| file.rows).fold(0, u64::saturating_add).min(data.file().rows);
-        DeletedRows { by_position, is_exact }
+        DeletedRows {
+            by_position: files
+                .iter()
+                .map(|file| file.rows)
+                .fold(0, u64::saturating_add)
+                .min(data.file().rows),
+            is_exact: are_distinct && self.equalities_for(data).next().is_none(),
+        }
     }
 
-    fn applying_to<'s>(&'s self, data: Entry<'s>) -> Vec<&'s Delete<'s>> {
-        let file = data.file();
-        let of_file = self.of_file.get(&*file.url);
-        let partition = (data.listed.spec_id, &*file.partition);
-        let of_partition = self.of_partition.get(&partition);
-        // Deletes of a file whose partition was erased may be in its true partition or in the null one.
-        let of_others = file.erasure.into_iter().flat_map(|erasure| {
-            let others = self
-                .of_partition
-                .iter()
-                .filter(move |(other, _)| other.0 == partition.0 && **other != partition);
-            others
-                .flat_map(|(_, deletes)| deletes)
-                .filter(move |delete| erasure == Erasure::Lost || !delete.needs_partition())
-        });
-        let candidates =
-            of_file.into_iter().chain(of_partition).flatten().chain(of_others).chain(&self.of_table);
-        let mut data_keys = HashMap::new();
-        let mut applying: Vec<_> =
-            candidates.filter(|delete| delete.applies_to(data, &mut data_keys)).collect();
+    /// Returns the scope of the data file's partition, or if that `is_unknown`, those of all partitions of its spec.
+    fn scopes_of<'s>(&'s self, data: Entry<'s>, is_unknown: bool) -> Vec<&'s Scope<'s>> {
+        let spec_id = data.listed.spec_id;
+        if !is_unknown {
+            return Vec::from_iter(self.of_partition.get(&(spec_id, &*data.file().partition)));
+        }
+        self.of_partition.iter().filter(|((other, _), _)| *other == spec_id).map(|(_, scope)| scope).collect()
+    }
+
+    fn positions_for<'s>(&'s self, data: Entry<'s>) -> Vec<&'s Delete<'s>> {
+        let of_file = self.of_file.get(&*data.file().url).into_iter().flatten();
+        // Deletes of a file whose partition was erased may be in its true partition or in the null one. A position
+        // delete names its data file, so it does no harm to one of another partition.
+        let scopes = self.scopes_of(data, data.file().erasure.is_some());
+        let candidates = of_file.chain(scopes.into_iter().flat_map(|scope| &scope.positions));
+        let mut applying: Vec<_> = candidates.filter(|delete| delete.applies_to(data)).collect();
         if applying.iter().any(|delete| matches!(delete.file, DeleteFile::Vector { .. })) {
             applying.retain(|delete| !matches!(delete.file, DeleteFile::Positions { .. }));
         }
         applying
+    }
+
+    fn equalities_for<'s>(&'s self, data: Entry<'s>) -> impl Iterator<Item = EqualityDeletes> {
+        let of_table = self.of_table.iter().filter_map(move |list| list.applying_to(data));
+        self.partitioned_equalities_for(data).chain(of_table)
+    }
+
+    fn partitioned_equalities_for<'s>(&'s self, data: Entry<'s>) -> impl Iterator<Item = EqualityDeletes> {
+        let scopes = self.scopes_of(data, data.file().erasure == Some(Erasure::Lost));
+        scopes.into_iter().flat_map(|scope| &scope.equalities).filter_map(move |list| list.applying_to(data))
     }
 }
 
@@ -145,54 +183,59 @@ impl<'a> Delete<'a> {
     fn of(table: &Table, entry: Entry<'a>) -> Result<Self> {
         let id = table.file_id(entry)?;
         let rows = entry.file().rows;
-        let mut keys = Vec::new();
         let file = match &entry.file().content {
-            Content::Data => {
+            Content::Positions { .. } => DeleteFile::Positions { file: id, rows: Some(rows) },
+            Content::Vector { range, .. } => DeleteFile::Vector { file: id, range: range.clone(), rows },
+            _ => {
                 return Err(
                     ErrorKind::Corrupt.with(format!("a manifest of deletes names the data file {id}"))
                 );
             }
-            Content::Positions { .. } => DeleteFile::Positions { file: id, rows: Some(rows) },
-            Content::Vector { range, .. } => DeleteFile::Vector { file: id, range: range.clone(), rows },
-            Content::Equality { field_ids } => {
-                let columns = field_ids.iter().map(|&field_id| table.version.key_column(field_id));
-                let columns: Arc<[_]> = columns.collect::<Result<_>>()?;
-                keys.extend(columns.iter().map(|column| KeyRange::of(entry, column)));
-                DeleteFile::Equality { file: id, columns }
-            }
         };
-        Ok(Self { entry, file, keys })
+        Ok(Self { entry, file })
     }
 
-    /// A position delete names its data file, so it does no harm to one of another partition.
-    fn needs_partition(&self) -> bool {
-        matches!(self.file, DeleteFile::Equality { .. }) && !self.entry.manifest.is_unpartitioned
-    }
-
-    /// `data_keys` remembers the data file's ranges, by field id, from one delete file to the next.
-    fn applies_to(&self, data: Entry, data_keys: &mut HashMap<i32, KeyRange>) -> bool {
+    fn applies_to(&self, data: Entry) -> bool {
         let url = &data.file().url;
-        match (&self.file, &self.entry.file().content) {
-            (DeleteFile::Equality { columns, .. }, _) => {
-                let may_match = |(column, deleted): (&TableColumn, &KeyRange)| {
-                    deleted.may_overlap(
-                        data_keys.entry(column.field_id).or_insert_with(|| KeyRange::of(data, column)),
-                    )
-                };
-                data.sequence() < self.entry.sequence() && columns.iter().zip(&self.keys).all(may_match)
+        let may_name_it = match &self.entry.file().content {
+            Content::Positions { first, last } => {
+                first.as_ref().is_none_or(|first| first <= url)
+                    && last.as_ref().is_none_or(|last| url <= last)
             }
-            (_, Content::Positions { first, last })
-                if first.as_ref().is_some_and(|first| url < first)
-                    || last.as_ref().is_some_and(|last| url > last) =>
-            {
-                false
-            }
-            _ => data.sequence() <= self.entry.sequence(),
-        }
+            _ => true,
+        };
+        may_name_it && data.sequence() <= self.entry.sequence()
+    }
+}
+
+impl EqualityList {
+    fn new(table: &Table, field_ids: &[i32], mut entries: Vec<Entry>) -> Result<Self> {
+        entries.sort_by_key(Entry::sequence);
+        let columns = field_ids.iter().map(|&field_id| table.version.key_column(field_id));
+        let columns: Vec<_> = columns.collect::<Result<_>>()?;
+        let files =
+            entries.iter().map(|&entry| (entry.sequence(), KeyRange::of_each(entry, &columns))).collect();
+        let ids = entries.iter().map(|&entry| table.file_id(entry)).collect::<Result<_>>()?;
+        Ok(Self { list: EqualityFiles::new(columns, ids)?, files })
+    }
+
+    fn applying_to(&self, data: Entry) -> Option<EqualityDeletes> {
+        let older = self.files.partition_point(|(sequence, _)| *sequence <= data.sequence());
+        let own = KeyRange::of_each(data, &self.list.columns);
+        let may_match = |(_, deleted): &(i64, Vec<KeyRange>)| {
+            deleted.iter().zip(&own).all(|(deleted, own)| deleted.may_overlap(own))
+        };
+        let first = self.files[older..].iter().position(may_match)?;
+        let last = self.files[older..].iter().rposition(may_match)?;
+        Some(EqualityDeletes::new(&self.list, older + first..older + last + 1))
     }
 }
 
 impl KeyRange {
+    fn of_each(entry: Entry, columns: &[TableColumn]) -> Vec<Self> {
+        columns.iter().map(|column| Self::of(entry, column)).collect()
+    }
+
     fn of(entry: Entry, column: &TableColumn) -> Self {
         let bounds = match entry.manifest.columns.get(&column.field_id) {
             Some(found) => found.bounds.of_one(entry.position).widened_to(&column.data_type),

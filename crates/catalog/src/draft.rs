@@ -54,6 +54,8 @@ pub(crate) struct Batch {
     /// The sweeper deletes the files when the last holder lets go of this, unless they were committed.
     pub writer: Arc<Writer>,
     pub files: NewFiles,
+    /// Whether its folder is sure to get no other data files than these, so that the sweeper need not watch it.
+    pub is_tidy: bool,
 }
 
 struct Preview {
@@ -75,12 +77,13 @@ impl Transaction {
     /// A copy of the table's draft, which may be empty, and the metadata that it applies to now.
     pub(crate) async fn draft_of(&self, name: &TableRef) -> Result<(Draft, TableMetadata)> {
         let (folder, pointer) = self.locate(name)?;
-        let files = &self.catalog.shared.files;
+        let files = &self.catalog.shared.files.using_recent();
         if let Some(draft) = self.changes.drafts.get(&folder) {
             let (base, _) = draft.base(files, pointer.as_deref(), name).await?;
             return Ok((Draft { base_last_column_id: base.last_column_id(), ..Draft::clone(draft) }, base));
         }
-        let base = files.metadata(&pointer.ok_or_else(|| changed_meanwhile(name))?.metadata).await?;
+        let (base, _) =
+            files.stored_metadata(&pointer.ok_or_else(|| changed_meanwhile(name))?.metadata).await?;
         Ok((Draft::new(folder, &base), base))
     }
 
@@ -129,6 +132,21 @@ impl Draft {
         self.created.is_some()
     }
 
+    pub fn only_appends(&self) -> bool {
+        let is_of_load =
+            |change: &TableChange| matches!(change, TableChange::MapNames | TableChange::AllowUnpartitioned);
+        self.created.is_none()
+            && !self.batches.is_empty()
+            && self.removals.readings.is_empty()
+            && self.changes.iter().all(is_of_load)
+    }
+
+    /// Whether the two drafts' files were made for the same layout.
+    pub fn began_like(&self, other: &Self) -> bool {
+        (&self.base_schema, &self.base_spec, &self.base_limits)
+            == (&other.base_schema, &other.base_spec, &other.base_limits)
+    }
+
     /// Whether it drops a column, gives the name of one to another, or gives one a limit. Any of these may rest on the
     /// rows that the transaction has read.
     pub fn narrows_a_column(&self) -> bool {
@@ -163,7 +181,8 @@ impl Draft {
             if data.iter().any(|file| touched.contains(file.file_path()))
                 || deletes.iter().any(|deletes| touched.contains(&deletes.data_file))
             {
-                let files = &mut Arc::make_mut(earlier).files;
+                let Batch { files, is_tidy, .. } = Arc::make_mut(earlier);
+                *is_tidy = false;
                 files.deletes.retain(|deletes| !touched.contains(&deletes.data_file));
                 files.data.retain(|file| !removed.remove(file.file_path()));
                 for file in &files.data {
@@ -186,7 +205,7 @@ impl Draft {
         name: &TableRef,
     ) -> Result<(TableMetadata, Value)> {
         let (base, json) = match (pointer, &self.created) {
-            (Some(pointer), _) => files.metadata_with_json(&pointer.metadata).await?,
+            (Some(pointer), _) => files.stored_metadata(&pointer.metadata).await?,
             (None, Some(created)) => (TableMetadata::clone(created), Value::Null),
             (None, None) => return Err(changed_meanwhile(name)),
         };
@@ -245,25 +264,27 @@ impl Draft {
             }
             false => None,
         };
-        let retention = Retention::of(&layout).filter(|_| may_expire && self.has_snapshot);
-        let expired = retention.map_or(Ok(Vec::new()), |retention| retention.due(&layout))?;
 
         let previous = pointer.map(|pointer| files.storage.url_of(&pointer.metadata));
         let (path, metadata) = match &snapshot {
             // A snapshot gives the metadata its own date.
-            Some(snapshot) => snapshot.write(layout.into_builder(previous), &json, &expired).await?,
+            Some(snapshot) => snapshot.write(layout.into_builder(previous)).await?,
             None => {
                 let path = format!("{folder}/{}.{METADATA_SUFFIX}", uuid::Uuid::new_v4().simple());
                 let metadata = crate::layout::built(Ok(crate::layout::changing(layout, previous)?))?;
-                files.write_metadata(&path, &metadata, &json).await?;
                 (path, metadata)
             }
         };
         listed.retain(|url| !metadata.metadata_log().iter().any(|entry| entry.metadata_file == *url));
+        let (stored, has_expired_versions) = match Retention::of(&metadata).filter(|_| self.has_snapshot) {
+            Some(retention) => retention.apply(metadata, &json, files, folder, may_expire).await?,
+            None => (crate::metadata::encode(&metadata, &json)?, false),
+        };
+        files.write_json(&path, &stored).await?;
         Ok(Applied {
             path,
             added_manifests: snapshot.map_or_else(Vec::new, |snapshot| snapshot.added_manifests),
-            has_expired_versions: !expired.is_empty(),
+            has_expired_versions,
             unlisted_metadata: listed,
         })
     }
@@ -284,7 +305,8 @@ impl Draft {
         }
         let files = catalog.shared.files.for_own_table(&self.folder).writing_to_memory();
         let applied = self.apply(&files, base.as_deref(), name, &self.folder, false, now_ms()).await?;
-        let version = Arc::new(Version::load(&files, &files.metadata(&applied.path).await?, None).await?);
+        let version =
+            Arc::new(Version::load(&files, &files.stored_metadata(&applied.path).await?.0, None).await?);
         let table = Arc::new(Table::new(version, files, Arc::new((base.clone(), self.batches.clone()))));
         *self.preview.lock() = Some(Preview { base, table: table.clone() });
         Ok(table)

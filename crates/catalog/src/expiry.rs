@@ -3,13 +3,16 @@
 use std::collections::{HashMap, HashSet};
 
 use crossdock_protocol::{ErrorKind, FileTag, Result};
-use iceberg::spec::ManifestFile;
+use futures::future::{join_all, try_join_all};
+use iceberg::spec::{ManifestFile, SnapshotRef};
 
+use crate::archive::Archive;
 use crate::files::{Files, METADATA_SUFFIX, beside};
 use crate::foreign_snapshots::is_in;
 use crate::ledger::Ledger;
 use crate::outline;
 use crate::reused_names;
+use crate::version::CONCURRENT_READS;
 
 /// The paths of the files that an expiry has made waste, and that are still there.
 #[derive(Default)]
@@ -17,27 +20,33 @@ pub(crate) struct Expired {
     data: Vec<String>,
     manifests: Vec<String>,
     lists: Vec<String>,
+    segments: Vec<String>,
 }
 
 impl Expired {
     /// `before` and `after` are the paths of the table's metadata on either side of the expiry. Files
     /// outside `table_folder` are not ours, and are left out.
     pub async fn find(files: &Files, table_folder: &str, before: &str, after: &str) -> Result<Self> {
-        let Some(before) = unless_gone(files.metadata(before).await)? else { return Ok(Self::default()) };
-        let after = files.metadata(after).await?;
-        let by_url = |listed: ManifestFile| (listed.manifest_path.clone(), listed);
-        let (mut kept_manifests, mut manifests, mut lists) = (HashMap::new(), HashMap::new(), Vec::new());
-        for snapshot in after.snapshots() {
-            // Another client may have expired this one too by now, and deleted files for itself.
-            let Some(list) = unless_gone(files.manifest_list(snapshot).await)? else {
-                return Ok(Self::default());
-            };
-            kept_manifests.extend(list.into_iter().map(by_url));
-        }
+        let Some((before, before_json)) = unless_gone(files.metadata_with_json(before).await)? else {
+            return Ok(Self::default());
+        };
+        let (after, after_json) = files.metadata_with_json(after).await?;
+        let kept_segments = Archive::of(&after_json)?;
+        let mut segments: Vec<_> = Archive::of(&before_json)?.paths().map(str::to_owned).collect();
+        segments.retain(|path| is_in(path, table_folder) && kept_segments.paths().all(|kept| kept != path));
         let kept_lists: HashSet<_> = after.snapshots().map(|snapshot| snapshot.manifest_list()).collect();
-        for snapshot in before.snapshots().filter(|snapshot| !kept_lists.contains(snapshot.manifest_list())) {
-            manifests
-                .extend(unless_gone(files.manifest_list(snapshot).await)?.into_iter().flatten().map(by_url));
+        let expired: Vec<_> =
+            before.snapshots().filter(|snapshot| !kept_lists.contains(snapshot.manifest_list())).collect();
+        if expired.is_empty() {
+            return Ok(Self { segments, ..Self::default() });
+        }
+        // Another client may have expired one of these too by now, and deleted files for itself.
+        let (kept_manifests, true) = manifests_of(files, &Vec::from_iter(after.snapshots())).await? else {
+            return Ok(Self::default());
+        };
+        let (mut manifests, _) = manifests_of(files, &expired).await?;
+        let mut lists = Vec::new();
+        for snapshot in expired {
             let Some(path) = files.own_path(snapshot.manifest_list()) else { continue };
             lists.extend([path.to_owned(), beside(path, outline::SUFFIX), beside(path, METADATA_SUFFIX)]);
         }
@@ -46,19 +55,19 @@ impl Expired {
             files.storage.path_of(url).filter(|path| is_in(path, table_folder)).map(str::to_owned)
         };
         let mut data = HashSet::new();
-        for listed in manifests.values() {
-            if let Some(manifest) = unless_gone(files.manifest(listed).await)? {
+        for group in Vec::from_iter(manifests.values()).chunks(CONCURRENT_READS) {
+            for manifest in join_all(group.iter().map(|listed| files.manifest(listed))).await {
+                let Some(manifest) = unless_gone(manifest)? else { continue };
                 data.extend(manifest.files.iter().filter_map(|file| path_of(&file.url)));
             }
         }
-        for listed in kept_manifests.values() {
-            if !data.is_empty() {
-                let manifest = files.manifest(listed).await?;
-                manifest
-                    .files
-                    .iter()
-                    .filter_map(|file| files.storage.path_of(&file.url))
-                    .for_each(|path| _ = data.remove(path));
+        for group in Vec::from_iter(kept_manifests.values()).chunks(CONCURRENT_READS) {
+            if data.is_empty() {
+                break;
+            }
+            for manifest in try_join_all(group.iter().map(|listed| files.manifest(listed))).await? {
+                let paths = manifest.files.iter().filter_map(|file| files.storage.path_of(&file.url));
+                paths.for_each(|path| _ = data.remove(path));
             }
         }
         lists.retain(|path| is_in(path, table_folder));
@@ -66,6 +75,7 @@ impl Expired {
             data: Vec::from_iter(data),
             manifests: manifests.keys().filter_map(|url| path_of(url)).collect(),
             lists,
+            segments,
         })
     }
 
@@ -74,13 +84,13 @@ impl Expired {
     }
 
     pub fn paths(&self) -> impl Iterator<Item = &str> {
-        self.data.iter().chain(&self.manifests).chain(&self.lists).map(String::as_str)
+        self.data.iter().chain(&self.manifests).chain(&self.lists).chain(&self.segments).map(String::as_str)
     }
 
     /// Files are deleted before whatever names them, so a run that is interrupted can be repeated: what
     /// it finds missing has been dealt with.
     pub async fn delete(self, files: &Files, ledger: &Ledger) -> Result<()> {
-        for paths in [self.data, self.manifests, self.lists] {
+        for paths in [self.data, self.manifests, self.lists, self.segments] {
             let (foreign, own): (Vec<_>, _) =
                 paths.into_iter().partition(|path| crossdock_storage::may_be_reused(path));
             files.delete(own).await?;
@@ -88,6 +98,23 @@ impl Expired {
         }
         Ok(())
     }
+}
+
+/// Returns the manifests of the `snapshots` by their URLs, and whether all their lists were there.
+async fn manifests_of(
+    files: &Files,
+    snapshots: &[&SnapshotRef],
+) -> Result<(HashMap<String, ManifestFile>, bool)> {
+    let mut manifests = HashMap::new();
+    let mut is_complete = true;
+    for group in snapshots.chunks(CONCURRENT_READS) {
+        for list in join_all(group.iter().map(|snapshot| files.manifest_list(snapshot))).await {
+            let list = unless_gone(list)?;
+            is_complete &= list.is_some();
+            manifests.extend(list.into_iter().flatten().map(|listed| (listed.manifest_path.clone(), listed)));
+        }
+    }
+    Ok((manifests, is_complete))
 }
 
 /// The store reports a missing file as `Corrupt`. Here that means that it has been deleted already.

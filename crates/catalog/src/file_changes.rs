@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind};
-use iceberg::spec::{DataFile, TableMetadata};
+use iceberg::spec::{DataFile, PartitionField, TableMetadata};
 
 use crate::history::LAST_ROLLBACK;
 use crate::names::quoted;
@@ -19,8 +19,8 @@ use crate::names::quoted;
 pub(crate) struct NewFiles {
     pub data: Vec<DataFile>,
     pub deletes: Vec<PositionDeletes>,
-    /// Loaded files are not cut up, so they belong to no partition.
-    pub is_unpartitioned: bool,
+    /// How the data files are cut up. The transaction may go on to change the partitioning.
+    pub spec: Vec<PartitionField>,
 }
 
 /// All the positions that are deleted from one data file.

@@ -2,15 +2,17 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_datafile::{Cache, Footer, Reader, WrittenFile};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Grant, Result};
 use crossdock_storage::Storage;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
 use iceberg::spec::{
-    FormatVersion, ManifestFile, ManifestListWriter, PartitionField, SchemaRef, Snapshot, TableMetadata, Type,
+    FormatVersion, ManifestFile, ManifestListWriter, PartitionField, SchemaRef, Snapshot, TableMetadata,
 };
 use parking_lot::Mutex;
 use serde_json::Value;
@@ -24,15 +26,15 @@ use crate::manifest_schema::ManifestSchema;
 use crate::manifest_writer::{self, Entry, Header};
 use crate::sources::connections::Connections;
 use crate::version::CONCURRENT_READS;
-use crate::{checksum, entry, manifest_list, metadata};
+use crate::{OUTLINE_SUFFIX, checksum, entry, manifest_list, metadata};
 
 pub(crate) const METADATA_SUFFIX: &str = "metadata.json";
-/// Deeper types make JSON that we could write but not read back.
-const DEEPEST_TYPE: usize = 32;
 /// Of a manifest, a list of them, or a table's metadata. Each is held whole, and a user chooses which file is taken for one.
 pub(crate) const LARGEST_METADATA_BYTES: u64 = 256 << 20;
 const CONCURRENT_DELETIONS: usize = 16;
 const MANIFEST_CACHE_BYTES: usize = 1 << 30;
+const RECENT_CACHE_BYTES: usize = 32 << 20;
+const COMMIT_BUFFER_BYTES: usize = 2 << 20;
 
 /// A manifest's version and URL, and the fingerprint of the schema that it was decoded by.
 type ManifestKey = (FileVersion, String, u128);
@@ -46,10 +48,21 @@ pub(crate) struct Files {
     manifests: Arc<Cache<ManifestKey, Arc<Manifest>>>,
     /// The locations in which any table may have files. `Catalog::connections` keeps this current.
     pub connections: Arc<Mutex<Arc<Connections>>>,
-    /// If set, what is written stays here, by path. It is how a transaction reads its own writes.
-    memory: Option<Arc<Mutex<HashMap<String, Bytes>>>>,
-    /// If set, the paths of the files that have been written through this view.
-    written: Option<Arc<Mutex<Vec<String>>>>,
+    /// By path, the small files that commits have written lately. A busy table's next commit and reads need them at once.
+    recent: Arc<Cache<String, Bytes>>,
+    /// Only a view for a table's current files uses `recent`. The others must find out which files are gone.
+    uses_recent: bool,
+    buffer: Option<Arc<Mutex<WriteBuffer>>>,
+}
+
+/// The writes of one commit, or those by which a transaction reads its own changes.
+#[derive(Default)]
+struct WriteBuffer {
+    /// By path, what has not been sent to the store.
+    unsent: HashMap<String, Bytes>,
+    /// A file that does not fit is sent at once.
+    free_bytes: usize,
+    paths: Vec<String>,
 }
 
 impl Files {
@@ -61,8 +74,9 @@ impl Files {
             version: FileVersion::Unique,
             manifests: Arc::new(manifests),
             connections: Arc::default(),
-            memory: None,
-            written: None,
+            recent: Arc::new(Cache::new(RECENT_CACHE_BYTES, Bytes::len)),
+            uses_recent: false,
+            buffer: None,
         }
     }
 
@@ -78,7 +92,7 @@ impl Files {
 
     /// A view whose access grows by the locations that one query turns out to need. See [`Self::admit`].
     pub fn for_own_table(&self, folder: &str) -> Self {
-        self.with_access(&Access::to_own_table(folder), FileVersion::Unique)
+        self.with_access(&Access::to_own_table(folder), FileVersion::Unique).using_recent()
     }
 
     /// Fails unless tasks may read `url`. If a location is what allows that, its grant is added to their access.
@@ -106,30 +120,67 @@ impl Files {
         path_of(&self.storage, url).ok().filter(|path| self.storage.access().covers_own(path))
     }
 
-    /// A view of the same files whose writes never reach the store.
-    pub fn writing_to_memory(&self) -> Self {
-        Self { memory: Some(Arc::default()), ..self.clone() }
+    pub fn using_recent(&self) -> Self {
+        Self { uses_recent: true, ..self.clone() }
     }
 
-    /// A view of the same files that notes its writes, for [`Self::written_paths`].
-    pub fn noting_writes(&self) -> Self {
-        Self { written: Some(Arc::default()), ..self.clone() }
+    /// A view of the same files whose writes never reach the store.
+    pub fn writing_to_memory(&self) -> Self {
+        self.buffering(usize::MAX)
+    }
+
+    /// A view whose writes are durable only after [`Self::flush`]. So they take one round trip, though each names the next.
+    pub fn for_commit(&self) -> Self {
+        self.buffering(COMMIT_BUFFER_BYTES).using_recent()
+    }
+
+    fn buffering(&self, free_bytes: usize) -> Self {
+        Self {
+            buffer: Some(Arc::new(Mutex::new(WriteBuffer { free_bytes, ..WriteBuffer::default() }))),
+            ..self.clone()
+        }
+    }
+
+    pub async fn flush(&self) -> Result<()> {
+        let Some(buffer) = &self.buffer else { return Ok(()) };
+        let unsent = std::mem::take(&mut buffer.lock().unsent);
+        try_join_all(unsent.iter().map(|(path, bytes)| self.send(path, bytes.clone()))).await?;
+        unsent.into_iter().for_each(|(path, bytes)| self.recent.insert(path, bytes));
+        Ok(())
     }
 
     pub fn written_paths(&self) -> Vec<String> {
-        self.written.as_ref().map_or_else(Vec::new, |written| written.lock().clone())
+        self.buffer.as_ref().map_or_else(Vec::new, |buffer| buffer.lock().paths.clone())
     }
 
     pub fn in_memory(&self, path: &str) -> Option<Bytes> {
-        self.memory.as_ref()?.lock().get(path).cloned()
+        let unsent = self.buffer.as_ref().and_then(|buffer| buffer.lock().unsent.get(path).cloned());
+        unsent.or_else(|| self.recent.get(&self.uses_recent.then(|| path.to_owned())?))
     }
 
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<()> {
-        if let Some(written) = &self.written {
-            written.lock().push(path.to_owned());
+        if let Some(buffer) = &self.buffer {
+            let mut buffer = buffer.lock();
+            buffer.paths.push(path.to_owned());
+            if let Some(free_bytes) = buffer.free_bytes.checked_sub(bytes.len()) {
+                buffer.free_bytes = free_bytes;
+                buffer.unsent.insert(path.to_owned(), bytes);
+                return Ok(());
+            }
         }
-        let Some(memory) = &self.memory else { return self.storage.put(path, bytes).await };
-        memory.lock().insert(path.to_owned(), bytes);
+        self.send(path, bytes).await
+    }
+
+    /// An outline is only a cache, so nobody waits for a lost store, or fails, for its sake.
+    async fn send(&self, path: &str, bytes: Bytes) -> Result<()> {
+        if !path.ends_with(OUTLINE_SUFFIX) {
+            return self.storage.put(path, bytes).await;
+        }
+        if let Err(error) =
+            self.storage.clone().giving_up_on_lost_stores(Duration::ZERO).put(path, bytes).await
+        {
+            tracing::warn!(%error, "cannot save a snapshot's outline");
+        }
         Ok(())
     }
 
@@ -144,10 +195,10 @@ impl Files {
         url: &str,
         decode: impl Fn(Bytes) -> F + Send + Sync,
     ) -> Result<T> {
+        let (store, path) = self.resolve(url)?;
         if let Some(bytes) = self.storage.path_of(url).and_then(|path| self.in_memory(path)) {
             return decode(bytes).await;
         }
-        let (store, path) = self.resolve(url)?;
         let verified = |bytes| async { decode(checksum::verify(url, bytes)?).await };
         store.get_decoded(path, LARGEST_METADATA_BYTES, verified).await
     }
@@ -186,12 +237,9 @@ impl Files {
         FileVersion::OfTable(Uuid::from_u128(xxh3_128(identity.as_bytes())))
     }
 
-    pub async fn metadata(&self, path: &str) -> Result<TableMetadata> {
-        Ok(self.metadata_with_json(path).await?.0)
-    }
-
-    /// The JSON is needed to write the table's next metadata.
-    pub async fn metadata_with_json(&self, path: &str) -> Result<(TableMetadata, Value)> {
+    /// Returns a table's metadata as it is stored, without the versions in its [archive](crate::archive). The JSON is
+    /// needed to write its next metadata.
+    pub async fn stored_metadata(&self, path: &str) -> Result<(TableMetadata, Value)> {
         let decode = |bytes| async {
             let bytes = checksum::verify(path, bytes)?;
             let json = checksum::parse_json(&bytes).map_err(|error| damaged(path, error))?;
@@ -203,21 +251,8 @@ impl Files {
         }
     }
 
-    /// `previous` is the JSON from which `metadata` was derived, or null. Returns the JSON that was written.
-    pub async fn write_metadata(
-        &self,
-        path: &str,
-        metadata: &TableMetadata,
-        previous: &Value,
-    ) -> Result<Value> {
-        let mut fields = metadata.schemas_iter().flat_map(|schema| schema.as_struct().fields());
-        if fields.any(|field| depth_of(&field.field_type) > DEEPEST_TYPE) {
-            return Err(
-                ErrorKind::TooComplex.with(format!("a column may be nested at most {DEEPEST_TYPE} deep"))
-            );
-        }
-        let json = metadata::encode(metadata, previous)?;
-        self.put(path, checksum::add(json.to_string().as_bytes())).await.map(|()| json)
+    pub async fn write_json(&self, path: &str, json: &Value) -> Result<()> {
+        self.put(path, checksum::add(json.to_string().as_bytes())).await
     }
 
     pub async fn delete(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
@@ -353,17 +388,6 @@ pub(crate) fn loose_metadata_path(table_folder: &str) -> String {
     format!("{table_folder}/metadata/{}.{METADATA_SUFFIX}", Uuid::new_v4().simple())
 }
 
-fn depth_of(stored: &Type) -> usize {
-    1 + match stored {
-        Type::Struct(members) => {
-            members.fields().iter().map(|member| depth_of(&member.field_type)).max().unwrap_or(0)
-        }
-        Type::List(list) => depth_of(&list.element_field.field_type),
-        Type::Map(map) => depth_of(&map.key_field.field_type).max(depth_of(&map.value_field.field_type)),
-        _ => 0,
-    }
-}
-
 /// Only the tables' folder counts, or a client's manifest could name the spool or the root.
 pub(crate) fn path_of<'a>(storage: &Storage, url: &'a str) -> Result<&'a str> {
     let path = storage.path_of(url).filter(|path| path.split('/').next() == Some(crate::TABLES_FOLDER));
@@ -380,6 +404,6 @@ pub(crate) fn refused(error: iceberg::Error) -> Error {
     ErrorKind::InvalidArgument.with(error.message())
 }
 
-fn damaged(path: &str, error: impl std::fmt::Display) -> Error {
+pub(crate) fn damaged(path: &str, error: impl std::fmt::Display) -> Error {
     ErrorKind::Corrupt.with(format!("{path} is damaged: {error}"))
 }

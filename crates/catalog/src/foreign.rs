@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::append::new_table_folder;
+use crate::archive::Archive;
 use crate::commit_dates::{CommitDate, TableKey};
 use crate::files::{Files, LARGEST_METADATA_BYTES, loose_metadata_path};
 use crate::history::{Update, milliseconds_of};
@@ -125,8 +126,13 @@ impl Catalog {
         check_name(&name.name)?;
         let files = &self.shared.files;
         let bytes = read_json(files, url, make_room).await?;
-        let json = checksum::parse_json(&bytes)
+        let mut json = checksum::parse_json(&bytes)
             .map_err(|_| ErrorKind::BadFile.with(format!("{url} is not the metadata of an Iceberg table")))?;
+        if let Some((folder, path)) = self.unregistered_folder_of(url).zip(files.own_path(url))
+            && Archive::of(&json)?.lies_in(folder)
+        {
+            (_, json) = files.metadata_with_json(path).await?;
+        }
         let metadata = metadata::parse(&json)?;
         if let Some(folder) = self.own_folder(&metadata).or_else(|| self.unregistered_folder_of(url)) {
             check_free(&self.shared.ledger.root(), folder)?;
@@ -181,7 +187,10 @@ impl Catalog {
         }
         let path = loose_metadata_path(folder);
         let metadata = as_plain_table(metadata)?;
-        let json = self.shared.files.write_metadata(&path, &metadata, source).await?;
+        let mut json = metadata::encode(&metadata, source)?;
+        // A client's file could list any other as a segment.
+        Archive::default().list_in(&mut json);
+        self.shared.files.write_json(&path, &json).await?;
         let owner = self.requester.as_ref().map(|requester| requester.principal.id);
         new_files.push(path.clone());
         let commit = self.shared.ledger.commit_files(&new_files, |root| {
@@ -331,6 +340,7 @@ impl Catalog {
 
     fn foreign_table(&self, path: &str, mut metadata: Value) -> ForeignTable {
         hide_future_dates(&mut metadata);
+        Archive::default().list_in(&mut metadata);
         let files = &self.shared.files;
         let is_stored_here = metadata["location"].as_str().is_some_and(|url| files.own_path(url).is_some());
         ForeignTable { metadata_location: Some(files.storage.url_of(path)), metadata, is_stored_here }

@@ -10,6 +10,7 @@ use crossdock_protocol::Result;
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::archive::Archive;
 use crate::expiry::unless_gone;
 use crate::files::{Files, METADATA_SUFFIX};
 use crate::sweep::Chore;
@@ -82,9 +83,11 @@ impl FileSet {
 
     /// The URLs of every file that some version of a table needs.
     pub async fn of_table(files: &Files, metadata_path: &str) -> Result<Arc<Self>> {
-        let metadata = files.metadata(metadata_path).await?;
+        let (metadata, json) = files.metadata_with_json(metadata_path).await?;
         let mut live = Self(HashSet::new());
-        live.insert(&files.storage.url_of(metadata_path));
+        for path in Archive::of(&json)?.paths().chain([metadata_path]) {
+            live.insert(&files.storage.url_of(path));
+        }
         let snapshots: Vec<_> = metadata.snapshots().collect();
         // Each group is read to its end before any manifest. A read that was set aside would keep its place in the
         // store's queue, and every later one would wait behind it.

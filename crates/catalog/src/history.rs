@@ -10,11 +10,12 @@ use crossdock_storage::clock;
 use iceberg::spec::{Snapshot, TableMetadata, TableMetadataBuilder};
 use serde_json::Value;
 
-use crate::files::loose_metadata_path;
+use crate::archive::Archive;
+use crate::files::{Files, loose_metadata_path};
 use crate::interruption::note_sent;
 use crate::layout::{built, changing, name_mapping, with_name_mapping};
 use crate::ledger::TableTurn;
-use crate::metadata::references;
+use crate::metadata::{self, references};
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::past_types::DatedColumns;
 use crate::root::{Pointer, Root};
@@ -32,6 +33,9 @@ pub(crate) const LAST_ROLLBACK: &str = "crossdock.last-rollback";
 /// that the time may have been, in milliseconds after 1970.
 pub(crate) const STORE_TIME: &str = "crossdock.store-time";
 
+pub(crate) const USUAL_VERSIONS_KEPT: usize = 100;
+const USUAL_SECONDS_KEPT: u32 = 3600;
+
 /// Which versions of a table are kept, besides the current one and those that a branch or a tag names.
 pub(crate) struct Retention {
     versions: usize,
@@ -41,18 +45,59 @@ pub(crate) struct Retention {
 impl Retention {
     pub fn of(metadata: &TableMetadata) -> Option<Self> {
         let number = |key| metadata.properties().get(key)?.parse::<u32>().ok();
-        let milliseconds = number(KEEP_SECONDS).map_or(0, |seconds| i64::from(seconds) * 1000);
-        Some(Self { versions: number(KEEP_VERSIONS)? as usize, milliseconds })
+        let versions = number(KEEP_VERSIONS)? as usize;
+        // Whoever asks for fewer versions than usual wants the others gone.
+        let seconds = number(KEEP_SECONDS).unwrap_or(if versions < USUAL_VERSIONS_KEPT {
+            0
+        } else {
+            USUAL_SECONDS_KEPT
+        });
+        Some(Self { versions, milliseconds: i64::from(seconds) * 1000 })
     }
 
-    /// The snapshots that are to go as one more is added. Finding their files means reading the lists of
-    /// all that stay, so they go in batches of a quarter as many as those.
-    pub fn due(&self, metadata: &TableMetadata) -> Result<Vec<i64>> {
-        let expired = Self { versions: self.versions.saturating_sub(1), ..*self }.expired(metadata)?;
-        Ok(if expired.len() * 4 >= metadata.snapshots().len() - expired.len() { expired } else { Vec::new() })
+    /// Returns the stored form of `metadata`, which follows the stored JSON `previous` and has a new snapshot. Its older
+    /// versions have expired or moved to the archive in `folder`. Also returns whether that has made any file waste.
+    pub async fn apply(
+        &self,
+        mut metadata: TableMetadata,
+        previous: &Value,
+        files: &Files,
+        folder: &str,
+        may_expire: bool,
+    ) -> Result<(Value, bool)> {
+        let mut archive = Archive::of(previous)?;
+        let mut has_waste = false;
+        if may_expire && archive.is_empty() {
+            // Finding their files means reading the lists of all that stay, so they go in batches of a quarter as many.
+            let expired = self.expired(&metadata)?;
+            has_waste = expired.len() * 4 >= (metadata.snapshots().len() - expired.len() - 1).max(1);
+            if has_waste {
+                metadata = built(Ok(changing(metadata, None)?.remove_snapshots(&expired)))?;
+            }
+        } else if may_expire {
+            has_waste =
+                archive.expire(self.versions.saturating_sub(metadata.snapshots().len()), self.cutoff_ms());
+            has_waste |= archive.merge(files, folder).await?;
+        }
+        let mut json = metadata::encode(&metadata, previous)?;
+        let latest_ms = metadata.last_updated_ms().max(milliseconds_of(clock::latest()));
+        archive.take_from(&mut json, files, folder, latest_ms).await?;
+        archive.list_in(&mut json);
+        Ok((json, has_waste))
     }
 
-    fn expired(&self, metadata: &TableMetadata) -> Result<Vec<i64>> {
+    /// Versions that were current after this are kept.
+    fn cutoff_ms(&self) -> i64 {
+        if self.milliseconds == 0 { i64::MAX } else { milliseconds_of(clock::earliest()) - self.milliseconds }
+    }
+
+    /// Returns how long it takes until some of `count` versions have grown too old, if only their age keeps them.
+    pub fn time_for(&self, count: usize) -> Option<Duration> {
+        (count > self.versions && self.milliseconds > 0)
+            .then(|| Duration::from_millis(self.milliseconds as u64))
+    }
+
+    pub fn expired(&self, metadata: &TableMetadata) -> Result<Vec<i64>> {
         let mut snapshots: Vec<_> = metadata.snapshots().collect();
         if snapshots.len() <= self.versions {
             return Ok(Vec::new());
@@ -70,10 +115,7 @@ impl Retention {
 
     /// The snapshots that may have been current within the time that is kept, on the main branch or on another.
     fn recently_current(&self, metadata: &TableMetadata) -> HashSet<i64> {
-        if self.milliseconds == 0 {
-            return HashSet::new();
-        }
-        let cutoff = milliseconds_of(clock::earliest()) - self.milliseconds;
+        let cutoff = self.cutoff_ms();
         let made = || metadata.snapshots().filter(|snapshot| latest_date_of(snapshot) > cutoff);
         let mut recent: HashSet<_> = made().map(|snapshot| snapshot.snapshot_id()).collect();
         // The log also has the older snapshots that the table was rolled back to.
@@ -139,10 +181,7 @@ impl Transaction {
         }
         let mut update = catalog.begin_update(&committed_name, &pointer).await?;
         let expired = Retention { versions: keep, milliseconds: 0 }.expired(&update.before)?;
-        let after = built(Ok(update.builder(catalog)?.remove_snapshots(&expired)))?;
-        update.write(catalog, after).await?;
-        turn.commit(std::slice::from_ref(&update.path), |root| update.apply(catalog, root, Duration::ZERO))
-            .await?;
+        update.expire(catalog, &turn, &expired).await?;
         Ok(expired.len())
     }
 }
@@ -195,7 +234,15 @@ impl Catalog {
     pub(crate) async fn begin_update(&self, name: &TableRef, pointer: &Arc<Pointer>) -> Result<Update> {
         let (before, json) = self.shared.files.metadata_with_json(&pointer.metadata).await?;
         let path = loose_metadata_path(&pointer.folder);
-        Ok(Update { name: name.clone(), pointer: pointer.clone(), before, json, path, has_expired: false })
+        Ok(Update {
+            name: name.clone(),
+            pointer: pointer.clone(),
+            before,
+            json,
+            path,
+            has_expired: false,
+            is_maintenance: false,
+        })
     }
 }
 
@@ -209,6 +256,7 @@ pub(crate) struct Update {
     /// Where the next metadata goes.
     pub path: String,
     has_expired: bool,
+    pub is_maintenance: bool,
 }
 
 impl Update {
@@ -237,14 +285,30 @@ impl Update {
                 .snapshot_by_id(old.snapshot_id())
                 .is_none_or(|new| new.manifest_list() != old.manifest_list())
         });
-        self.json = catalog.shared.files.write_metadata(&self.path, &after, &self.json).await?;
+        let mut whole = metadata::encode(&after, &self.json)?;
+        Archive::default().list_in(&mut whole);
+        // A client that has expired versions reads the metadata file itself, to learn which files it may delete.
+        let stored = Archive::of(&self.json)?.subtract_from(&whole, &self.json).filter(|_| !self.has_expired);
+        // Segments that are no longer listed are waste too.
+        self.has_expired |= stored.is_none() && !Archive::of(&self.json)?.is_empty();
+        catalog.shared.files.write_json(&self.path, stored.as_ref().unwrap_or(&whole)).await?;
+        self.json = whole;
         Ok(())
+    }
+
+    pub async fn expire(&mut self, catalog: &Catalog, turn: &TableTurn<'_>, snapshots: &[i64]) -> Result<()> {
+        let after = built(Ok(self.builder(catalog)?.remove_snapshots(snapshots)))?;
+        self.write(catalog, after).await?;
+        turn.commit(std::slice::from_ref(&self.path), |root| self.apply(catalog, root, Duration::ZERO)).await
     }
 
     pub fn apply(&self, catalog: &Catalog, root: &mut Root, expiry_grace: Duration) -> Result<()> {
         note_sent();
         catalog.check_requester(root)?;
         root.swap_table(&self.name, Some(&self.pointer), &self.pointer.folder, &self.path)?;
+        if self.is_maintenance {
+            root.point_after(Some(self.pointer.last_write()), &self.name, &self.pointer.folder, &self.path)?;
+        }
         if self.has_expired {
             root.note_expiry(&self.pointer, &self.path, expiry_grace);
         }

@@ -4,31 +4,56 @@
 //! a write of the root, only that write's outcome says whether it happened, so it is seen through.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crossdock_protocol::{Error, Result};
+use parking_lot::Mutex;
 
 tokio::task_local! {
-    static IS_SENT: Arc<AtomicBool>;
+    static PROGRESS: Arc<Progress>;
+}
+
+/// Decides whether a change is sent or interrupted, if two tasks race to do so.
+#[derive(Default)]
+pub(crate) struct Progress(Mutex<Option<Fate>>);
+
+#[derive(PartialEq)]
+enum Fate {
+    Sent,
+    Interrupted,
+}
+
+impl Progress {
+    pub fn of_this_task() -> Arc<Self> {
+        PROGRESS.try_with(Arc::clone).unwrap_or_default()
+    }
+
+    /// Another task calls this in place of [`note_sent`], and leaves the change out if it returns false.
+    pub fn try_to_send(&self) -> bool {
+        *self.0.lock().get_or_insert(Fate::Sent) == Fate::Sent
+    }
+
+    pub fn try_to_interrupt(&self) -> bool {
+        *self.0.lock().get_or_insert(Fate::Interrupted) == Fate::Interrupted
+    }
 }
 
 /// Runs `change`, but fails with the `interruption` if that comes before the root is asked to change.
-/// `change` must commit in this task, and not in one that it spawns.
+/// `change` must commit in this task, or give its [`Progress`] to the one that does.
 pub async fn commit_unless<T>(
     interruption: impl Future<Output = Error>,
     change: impl Future<Output = Result<T>>,
 ) -> Result<T> {
     // An enclosing call must learn of the commit too.
-    let is_sent = IS_SENT.try_with(Arc::clone).unwrap_or_default();
-    let mut change = std::pin::pin!(IS_SENT.scope(is_sent.clone(), change));
+    let progress = Progress::of_this_task();
+    let mut change = std::pin::pin!(PROGRESS.scope(progress.clone(), change));
     tokio::select! {
         biased;
-        reason = interruption => if is_sent.load(Relaxed) { change.await } else { Err(reason) },
+        reason = interruption => if progress.try_to_interrupt() { Err(reason) } else { change.await },
         outcome = &mut change => outcome,
     }
 }
 
 /// Every change that a client asks for calls this as it is applied to the root.
 pub(crate) fn note_sent() {
-    IS_SENT.try_with(|is_sent| is_sent.store(true, Relaxed)).ok();
+    PROGRESS.try_with(|progress| *progress.0.lock() = Some(Fate::Sent)).ok();
 }

@@ -21,13 +21,11 @@ use iceberg::spec::{
 use crate::KEEP_VERSIONS;
 use crate::column_types::{self, NUMBERED_STRUCT};
 use crate::files::refused;
-use crate::history::{milliseconds_of, now_ms};
+use crate::history::{USUAL_VERSIONS_KEPT, milliseconds_of, now_ms};
 use crate::types::{from_iceberg, from_literal, refuse_nested_time_tz, to_iceberg};
 
 /// The property that gives field ids to the columns of files that have none.
 pub(crate) const NAME_MAPPING: &str = "schema.name-mapping.default";
-/// The metadata names every version that is kept, and is written anew by every commit.
-const USUAL_VERSIONS_KEPT: usize = 100;
 
 #[derive(Clone, Debug, Default)]
 pub struct TableDefinition {
@@ -100,29 +98,42 @@ impl TableDefinition {
         let mut last_id = self.columns.len() as i32;
         let fields = (1..).zip(&self.columns).map(|(id, column)| column.to_field(id, &mut last_id));
         let schema = schema_of(fields.collect::<Result<_>>()?, Vec::new())?;
-        let mut spec = UnboundPartitionSpec::builder();
-        for key in &self.partitioning {
-            let (transform, column) = (to_iceberg_transform(key.transform), &self.columns[key.column].name);
-            if Extension::of(&self.columns[key.column].sql_type.lowered()).is_some() {
-                return Err(ErrorKind::Unsupported
-                    .with(format!("a table cannot be partitioned by \"{column}\", for its type")));
-            }
-            let name = match key.transform {
-                Transform::Identity => column.clone(),
-                _ => format!("{column}_{}", transform.to_string().replace(['[', ']'], "")),
-            };
-            spec = spec.add_partition_field(key.column as i32 + 1, name, transform).map_err(refused)?;
-        }
+        let spec = partition_spec(&self.partitioning, &self.columns)?;
         let order = SortOrder::unsorted_order();
         let mut properties = self.properties.clone();
         properties.extend(
             (1..).zip(&self.columns).flat_map(|(id, column)| column_types::encode(id, &column.sql_type)),
         );
         properties.entry(KEEP_VERSIONS.to_owned()).or_insert_with(|| USUAL_VERSIONS_KEPT.to_string());
-        let builder =
-            TableMetadataBuilder::new(schema, spec.build(), order, location, FormatVersion::V2, properties);
+        let builder = TableMetadataBuilder::new(schema, spec, order, location, FormatVersion::V2, properties);
         with_structs_marked(None, built(Ok(creating(builder)?))?)
     }
+}
+
+fn partition_spec(keys: &[PartitionKey], columns: &[NewColumn]) -> Result<UnboundPartitionSpec> {
+    partition_spec_by_ids(keys, |place| (place as i32 + 1, &columns[place].name, &columns[place].sql_type))
+}
+
+/// `column_at` gives the field id, the name and the type of a key's column.
+pub(crate) fn partition_spec_by_ids<'a>(
+    keys: &[PartitionKey],
+    column_at: impl Fn(usize) -> (i32, &'a str, &'a SqlType),
+) -> Result<UnboundPartitionSpec> {
+    let mut spec = UnboundPartitionSpec::builder();
+    for key in keys {
+        let (field_id, column, sql_type) = column_at(key.column);
+        if Extension::of(&sql_type.lowered()).is_some() {
+            return Err(ErrorKind::Unsupported
+                .with(format!("a table cannot be partitioned by \"{column}\", for its type")));
+        }
+        let transform = to_iceberg_transform(key.transform);
+        let name = match key.transform {
+            Transform::Identity => column.to_owned(),
+            _ => format!("{column}_{}", transform.to_string().replace(['[', ']'], "")),
+        };
+        spec = spec.add_partition_field(field_id, name, transform).map_err(refused)?;
+    }
+    Ok(spec.build())
 }
 
 /// Begins a change to `metadata`, whose own URL is `previous`.

@@ -45,6 +45,8 @@ pub(crate) struct Ledger {
     pub has_new_values: Notify,
     /// The outcome of the latest group with a visible change whose author has stopped waiting.
     abandoned: Mutex<Option<Outcome>>,
+    /// Those of appends whose authors have stopped waiting for a shared commit.
+    abandoned_appends: Mutex<Vec<Verdict>>,
     /// Whether a visible change whose write failed may have landed, or may yet, without [`Self::root`] showing it.
     is_in_doubt: AtomicBool,
 }
@@ -57,6 +59,9 @@ struct Group {
 
 /// Set once a group's write has ended.
 type Outcome = Arc<SetOnce<Result<Landing>>>;
+
+/// Set once a shared commit has dealt with an append. `None` means that the append was left out, and is not committed.
+pub(crate) type Verdict = Arc<SetOnce<Option<Result<()>>>>;
 
 /// Held by the author of a visible change while they wait for its group.
 struct Waiter<'a> {
@@ -76,10 +81,15 @@ impl Drop for Waiter<'_> {
 /// Held from reading some tables' metadata to replacing it, so that their commits queue rather than race.
 pub(crate) struct TableTurn<'a> {
     ledger: &'a Ledger,
-    _locks: Vec<TableLock>,
+    locks: Vec<TableLock>,
 }
 
 impl TableTurn<'_> {
+    /// Lets the turn pass to another task.
+    pub fn into_locks(self) -> Vec<TableLock> {
+        self.locks
+    }
+
     /// As [`Ledger::commit_files`].
     pub async fn commit<T>(
         &self,
@@ -113,6 +123,7 @@ impl Ledger {
             has_group: Notify::new(),
             has_new_values: Notify::new(),
             abandoned: Mutex::default(),
+            abandoned_appends: Mutex::default(),
             is_in_doubt: false.into(),
         }
     }
@@ -321,9 +332,20 @@ impl Ledger {
         }
     }
 
+    /// Makes [`Self::settle`] wait for a `verdict`.
+    pub fn settle_after(&self, verdict: Verdict) {
+        let mut abandoned = self.abandoned_appends.lock();
+        abandoned.retain(|earlier| !earlier.initialized());
+        abandoned.push(verdict);
+    }
+
     /// Once this returns, every commit whose author had left, or had been told that it may have been saved,
     /// is either in [`Self::root`] or will never land. Usually there is none, and it does not wait.
     pub async fn settle(&self) -> Result<()> {
+        let appends = self.abandoned_appends.lock().clone();
+        for verdict in appends {
+            verdict.wait().await;
+        }
         let abandoned = self.abandoned.lock().clone();
         if let Some(outcome) = abandoned {
             outcome.wait().await;
@@ -346,7 +368,12 @@ impl Ledger {
             locks.push(self.turns.lock(folder).await);
         }
         self.settle().await?;
-        Ok(TableTurn { ledger: self, _locks: locks })
+        Ok(TableTurn { ledger: self, locks })
+    }
+
+    /// Undoes [`TableTurn::into_locks`].
+    pub fn resume_turn(&self, locks: Vec<TableLock>) -> TableTurn<'_> {
+        TableTurn { ledger: self, locks }
     }
 
     pub async fn confirm_current(&self) -> Result<()> {

@@ -15,6 +15,7 @@
 mod alter;
 mod anti_entropy;
 mod append;
+mod archive;
 mod avro;
 mod bootstrap;
 mod catch_up;
@@ -43,6 +44,7 @@ mod leadership;
 mod ledger;
 mod lineage;
 mod locks;
+mod maintenance;
 mod manifest;
 mod manifest_fields;
 mod manifest_list;
@@ -60,12 +62,15 @@ mod repair;
 mod requester;
 mod reused_names;
 mod rights;
+mod rollback;
 mod root;
 mod root_base;
 mod root_slot;
 mod root_store;
+mod shared_commits;
 mod snapshot;
 mod snapshot_manifests;
+mod sort_order;
 mod sources;
 mod stores;
 mod subset;
@@ -110,11 +115,13 @@ use ledger::Ledger;
 pub use ledger::explained_by;
 pub use lineage::Lineage;
 pub use locks::TableLock;
+pub use maintenance::{Claim, MAINTENANCE};
 pub use outline::SUFFIX as OUTLINE_SUFFIX;
 use requester::Reliances;
 pub use requester::Requester;
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
 use root::Pointer;
+pub use sort_order::is_sortable;
 pub use sources::connections::{Connection, ConnectionKind};
 pub use sources::export::Export;
 pub use sources::folder::options::{format_to_read, usual_dialect};
@@ -156,6 +163,8 @@ struct Shared {
     /// By the metadata file from before an expiry: the files that it will delete.
     expired_files: Cache<String, Arc<FileSet>>,
     writers: sweep::Writers,
+    claims: maintenance::Claims,
+    appends: shared_commits::AppendQueues,
     deleted_files: deleted_files::DeletedFiles,
     crowded_out: late_files::CrowdedOut,
     stagings: sources::staging::Stagings,
@@ -191,6 +200,8 @@ impl Catalog {
             writers: sweep::Writers::default(),
             crowded_out: late_files::CrowdedOut::default(),
             deleted_files: Default::default(),
+            appends: Default::default(),
+            claims: Default::default(),
             stagings: Default::default(),
             rewrites: locks::TableLocks::default(),
             commit_dates: Default::default(),
@@ -322,7 +333,10 @@ impl Catalog {
     async fn pin_pointer(&self, pointer: Arc<Pointer>, name: &TableRef) -> Result<Arc<Table>> {
         let files = self.shared.files.for_own_table(&pointer.folder);
         let load = async {
-            let metadata = files.metadata(&pointer.metadata).await?;
+            let metadata = match name.version {
+                Some(_) => files.metadata(&pointer.metadata).await?,
+                None => files.stored_metadata(&pointer.metadata).await?.0,
+            };
             Version::load(&files, &metadata, name.version.as_ref()).await.map(Arc::new)
         };
         let version =

@@ -8,13 +8,15 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{FormatVersion, MAIN_BRANCH, SnapshotReference, SnapshotRetention, TableMetadata};
+use iceberg::spec::{FormatVersion, MAIN_BRANCH, SnapshotReference, SnapshotRetention, TableMetadata, Type};
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::files::refused;
 use crate::layout::{built, changing, changing_at};
 
+/// Deeper types make JSON that we could write but not read back.
+const DEEPEST_TYPE: usize = 32;
 /// The arrays whose order means nothing to the crate, and the member that identifies an item of each.
 const KEYED_ARRAYS: &[(&str, &str)] = &[
     ("snapshots", "snapshot-id"),
@@ -84,6 +86,10 @@ fn with_sources_for_voids(json: &Value) -> Cow<'_, Value> {
 
 /// `previous` is the file from which `metadata` was derived, or null.
 pub(crate) fn encode(metadata: &TableMetadata, previous: &Value) -> Result<Value> {
+    let mut fields = metadata.schemas_iter().flat_map(|schema| schema.as_struct().fields());
+    if fields.any(|field| depth_of(&field.field_type) > DEEPEST_TYPE) {
+        return Err(ErrorKind::TooComplex.with(format!("a column may be nested at most {DEEPEST_TYPE} deep")));
+    }
     let after = known_members(metadata)?;
     if previous.is_null() {
         return Ok(after);
@@ -171,4 +177,22 @@ fn unknown_type(schema: &Value) -> Option<&str> {
             .filter(|name| ["unknown", "geometry", "geography"].iter().any(|new| name.starts_with(new))),
         _ => None,
     }
+}
+
+fn depth_of(stored: &Type) -> usize {
+    1 + match stored {
+        Type::Struct(members) => {
+            members.fields().iter().map(|member| depth_of(&member.field_type)).max().unwrap_or(0)
+        }
+        Type::List(list) => depth_of(&list.element_field.field_type),
+        Type::Map(map) => depth_of(&map.key_field.field_type).max(depth_of(&map.value_field.field_type)),
+        _ => 0,
+    }
+}
+
+/// The branch keeps whatever retention it has been given.
+pub(crate) fn main_branch(table: &TableMetadata, snapshot_id: i64) -> Result<SnapshotReference> {
+    let current = references(table)?.remove(MAIN_BRANCH);
+    let retention = current.map_or(SnapshotRetention::branch(None, None, None), |branch| branch.retention);
+    Ok(SnapshotReference::new(snapshot_id, retention))
 }

@@ -89,12 +89,30 @@ pub(crate) struct Pointer {
     pub metadata: String,
     /// The root's revision when this pointer was set.
     pub revision: u64,
+    /// Set if only maintenance has changed the table since that write.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    maintained_since: Option<Box<LastWrite>>,
+}
+
+/// What a table's pointer was after its latest change by a user.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct LastWrite<Path = String> {
+    pub metadata: Path,
+    pub revision: u64,
 }
 
 impl Pointer {
     /// Stands for a table that a transaction has created, until it has metadata.
     pub fn unsaved(folder: &str) -> Self {
-        Self { folder: folder.to_owned(), metadata: String::new(), revision: 0 }
+        Self { folder: folder.to_owned(), metadata: String::new(), revision: 0, maintained_since: None }
+    }
+
+    pub fn last_write(&self) -> LastWrite<&str> {
+        match &self.maintained_since {
+            Some(write) => LastWrite { metadata: &write.metadata, revision: write.revision },
+            None => LastWrite { metadata: &self.metadata, revision: self.revision },
+        }
     }
 }
 
@@ -176,8 +194,26 @@ impl Root {
     }
 
     pub fn point(&mut self, name: &TableRef, folder: &str, metadata: &str) -> Result<()> {
-        let pointer =
-            Pointer { folder: folder.to_owned(), metadata: metadata.to_owned(), revision: self.revision };
+        self.point_after(None, name, folder, metadata)
+    }
+
+    /// With a `last_write`, transactions take the table to be as that left it.
+    pub fn point_after(
+        &mut self,
+        last_write: Option<LastWrite<&str>>,
+        name: &TableRef,
+        folder: &str,
+        metadata: &str,
+    ) -> Result<()> {
+        let maintained_since = last_write.map(|write| {
+            Box::new(LastWrite { metadata: write.metadata.to_owned(), revision: write.revision })
+        });
+        let pointer = Pointer {
+            folder: folder.to_owned(),
+            metadata: metadata.to_owned(),
+            revision: self.revision,
+            maintained_since,
+        };
         self.schema_mut(&name.schema)?.insert(name.name.clone(), Entry::Table(Arc::new(pointer)));
         Ok(())
     }

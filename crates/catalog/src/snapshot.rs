@@ -1,4 +1,4 @@
-//! Writes an Iceberg snapshot: its manifests, its manifest list and the table's next metadata.
+//! Writes an Iceberg snapshot: its manifests, its manifest list and its summary.
 
 use std::collections::HashMap;
 
@@ -9,13 +9,12 @@ use iceberg::spec::{
     FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestFile, Operation, Snapshot, Summary,
     TableMetadata, TableMetadataBuilder,
 };
-use serde_json::Value;
 use uuid::Uuid;
 
 use crate::file_changes::{NewFiles, Reading, Removals, concurrent_update};
 use crate::files::{Files, METADATA_SUFFIX, beside};
 use crate::history::{LAST_ROLLBACK, STORE_TIME, milliseconds_of};
-use crate::layout::{built, changing};
+use crate::layout::built;
 use crate::manifest_schema::ManifestSchemas;
 use crate::outline;
 use crate::snapshot_manifests::{ManifestWriter, Manifests, live_files};
@@ -75,30 +74,18 @@ impl<'a> NewSnapshot<'a> {
         Ok(Self { files, snapshot, list_path, manifests, added_manifests })
     }
 
-    /// Makes this the current snapshot, and forgets the `expired` ones. Returns the metadata and its path.
-    pub async fn write(
-        &self,
-        base: TableMetadataBuilder,
-        previous: &Value,
-        expired: &[i64],
-    ) -> Result<(String, TableMetadata)> {
+    /// Writes the manifest list. Returns metadata in which this is the current snapshot, and the path for that.
+    pub async fn write(&self, base: TableMetadataBuilder) -> Result<(String, TableMetadata)> {
         let Self { files, snapshot, list_path, manifests, .. } = self;
-        let mut metadata = built(base.set_branch_snapshot(snapshot.clone(), MAIN_BRANCH))?;
-        // The outline is made from the parent's, which may be among the expired.
-        let with_parent = metadata.clone();
-        if !expired.is_empty() {
-            metadata = built(Ok(changing(metadata, None)?.remove_snapshots(expired)))?;
-        }
-        let path = beside(list_path, METADATA_SUFFIX);
+        let metadata = built(base.set_branch_snapshot(snapshot.clone(), MAIN_BRANCH))?;
         let mut live = manifests.clone();
         live.retain(|manifest| manifest.content == ManifestContentType::Data && live_files(manifest) > 0);
         let schemas = ManifestSchemas::new(&metadata, metadata.current_schema());
         tokio::try_join!(
             files.write_manifest_list(snapshot, metadata.format_version(), manifests.clone()),
-            files.write_metadata(&path, &metadata, previous),
-            outline::of_snapshot(files, &with_parent, snapshot, &live, &schemas),
+            outline::of_snapshot(files, &metadata, snapshot, &live, &schemas),
         )?;
-        Ok((path, metadata))
+        Ok((beside(list_path, METADATA_SUFFIX), metadata))
     }
 }
 
@@ -168,6 +155,10 @@ fn last_exclusive(metadata: &TableMetadata) -> i64 {
         _ => Some(sequence),
     };
     (1..=metadata.last_sequence_number()).rev().find_map(known_at).unwrap_or(0)
+}
+
+pub(crate) fn is_ours(snapshot: &Snapshot) -> bool {
+    [EXCLUSIVE, LAST_EXCLUSIVE].iter().any(|key| snapshot.summary().additional_properties.contains_key(*key))
 }
 
 /// Keeps [`last_exclusive`] known through a change that may have expired other tools' snapshots.

@@ -141,17 +141,17 @@ impl ManifestWriter<'_> {
     async fn add(&self, data: &[Inherited]) -> Result<Vec<ManifestFile>> {
         let base = self.base;
         let mut parts = Vec::new();
-        for is_unpartitioned in [false, true] {
-            let alike = self.added.iter().filter(|added| added.is_unpartitioned == is_unpartitioned);
+        let mut specs: Vec<_> = self.added.iter().map(|added| &added.spec).collect();
+        while let Some(&fields) = specs.first() {
+            specs.retain(|other| *other != fields);
+            let alike = self.added.iter().filter(|added| added.spec == *fields);
             let mut files: Vec<_> = alike.flat_map(|added| &added.data).collect();
             if files.is_empty() {
                 continue;
             }
             files.sort_by_key(|file| file.file_path());
-            let spec = match is_unpartitioned {
-                false => Some(base.default_partition_spec()),
-                true => base.partition_specs_iter().find(|spec| spec.fields().is_empty()),
-            };
+            let mut known = std::iter::once(base.default_partition_spec()).chain(base.partition_specs_iter());
+            let spec = known.find(|spec| spec.fields() == fields);
             let spec = spec.ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
             parts.push(added_entries(files, base.format_version(), base.current_schema(), spec)?);
         }

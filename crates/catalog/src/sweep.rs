@@ -137,9 +137,9 @@ impl Root {
 #[derive(Default)]
 pub(crate) struct Writers {
     live: Mutex<HashSet<Uuid>>,
-    /// Their folders, and whether each may have been committed. A cursor over a transaction's own rows holds
+    /// Their folders, each with the revision after which it may have been committed, if it may. A cursor over a transaction's own rows holds
     /// its writers, and reads their files, even after the transaction has ended.
-    folders: Mutex<HashMap<String, bool>>,
+    folders: Mutex<HashMap<String, Option<u64>>>,
     /// Folders of appends that never tried to commit. These are deleted without a word to the root,
     /// which a full store could not save.
     discarded: Mutex<Vec<String>>,
@@ -154,8 +154,9 @@ impl Writers {
         self.folders.lock().keys().any(|held| held == folder || is_in(held, folder))
     }
 
-    fn has_committed_in(&self, table_folder: &str) -> bool {
-        self.folders.lock().iter().any(|(held, is_committed)| *is_committed && is_in(held, table_folder))
+    fn has_committed_before(&self, table_folder: &str, revision: u64) -> bool {
+        let is_earlier = |after: &Option<u64>| after.is_some_and(|after| after < revision);
+        self.folders.lock().iter().any(|(held, after)| is_earlier(after) && is_in(held, table_folder))
     }
 
     /// Each metadata file repeats the table's whole history, so keeping them all would take space that
@@ -197,7 +198,7 @@ impl Writer {
             Ok(folder)
         });
         writer.folder = commit.await?;
-        shared.writers.folders.lock().insert(writer.folder.clone(), false);
+        shared.writers.folders.lock().insert(writer.folder.clone(), None);
         writer.discards_on_drop = true.into();
         Ok(Arc::new(writer))
     }
@@ -210,10 +211,15 @@ impl Writer {
         self.folder.rsplit_once('/').map_or("", |(table_folder, _)| table_folder)
     }
 
+    pub fn is_open_in(&self, root: &Root) -> bool {
+        matches!(root.chores.get(&self.folder), Some(Chore::Open { .. }))
+    }
+
     /// Call it before trying to commit the folder.
     pub fn leave_to_root(&self) {
         self.discards_on_drop.store(false, Ordering::Relaxed);
-        self.shared.writers.folders.lock().insert(self.folder.clone(), true);
+        let revision = self.shared.ledger.root().revision;
+        self.shared.writers.folders.lock().insert(self.folder.clone(), Some(revision));
     }
 }
 
@@ -385,7 +391,7 @@ impl Sweeper {
                 let is_earlier =
                     |other: &Chore| other.expiry_in(table_folder).is_some_and(|at| at < *revision);
                 if !ledger.is_pinned_before(table_folder, *revision)
-                    && !writers.has_committed_in(table_folder)
+                    && !writers.has_committed_before(table_folder, *revision)
                     && !ledger.root().chores.values().any(is_earlier)
                 {
                     ledger.confirm_current().await?;

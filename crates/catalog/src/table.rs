@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crossdock_datafile::prune::{Bounds, Outcomes};
-use crossdock_plan::{Codec, DeleteFile, FileFormat, FileSplit, PartitionKey, Scan, TableColumn, TableFiles};
+use crossdock_plan::{
+    Codec, DeleteFile, FileFormat, FileSplit, PartitionKey, Scan, SortKey, TableColumn, TableFiles,
+};
 use crossdock_protocol::{ErrorKind, FileId, Result};
 use datafusion_common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -113,6 +115,15 @@ impl Table {
     /// Returns `None` unless a row must keep its id when it moves to another file.
     pub fn lineage(&self) -> Option<Lineage> {
         self.version.has_row_lineage.then(Lineage::columns)
+    }
+
+    /// The order in which the rows of a partition are written.
+    pub fn sort_order(&self) -> &[SortKey] {
+        &self.version.sort_order
+    }
+
+    pub fn is_maintained(&self) -> bool {
+        self.version.is_maintained
     }
 
     pub fn has_delete_files(&self) -> bool {
@@ -286,7 +297,7 @@ impl Table {
         deletes.check_partition_is_known(entry)?;
         let deletes = self.subset.add_skipped(entry.file(), deletes.files_for(entry));
         let compared = deletes.iter().flat_map(|delete| match delete {
-            DeleteFile::Equality { columns, .. } => &columns[..],
+            DeleteFile::Equality(deletes) => &deletes.list().columns[..],
             _ => &[],
         });
         let mut constants =

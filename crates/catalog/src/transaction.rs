@@ -72,6 +72,8 @@ pub(crate) struct Changes {
     pub dropped_at_commit: BTreeSet<String>,
     /// How long the files of the tables that are dropped stay.
     pub drop_grace: Duration,
+    /// See [`Transaction::commit_as_maintenance`].
+    pub is_maintenance: bool,
 }
 
 /// What stands in for the row locks of `SELECT ... FOR UPDATE` and `FOR SHARE`.
@@ -244,7 +246,7 @@ impl Transaction {
         let mut reads = self.reads.lock();
         if let Ok((folder, Some(pointer))) = self.locate(name) {
             meaning = Entry::Table(Arc::new(Pointer::unsaved(&folder)));
-            reads.versions.entry(folder).or_insert_with(|| pointer.metadata.clone());
+            reads.versions.entry(folder).or_insert_with(|| pointer.last_write().metadata.to_owned());
         }
         if !self.changes.names.contains_key(&key_of(name)) {
             reads.meanings.entry(key_of(name)).or_insert(meaning);
@@ -269,7 +271,7 @@ impl Transaction {
     pub fn check_unchanged_since_read(&self, name: &TableRef) -> Result<()> {
         let (folder, pointer) = self.locate(name)?;
         match self.reads.lock().versions.get(&folder).zip(pointer) {
-            Some((read, pointer)) if *read != pointer.metadata => Err(changed_meanwhile(name)),
+            Some((read, pointer)) if read != pointer.last_write().metadata => Err(changed_meanwhile(name)),
             _ => Ok(()),
         }
     }

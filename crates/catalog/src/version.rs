@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
 use crossdock_datafile::prune::{Bounds, Outcomes};
-use crossdock_plan::{AsOf, FileFormat, PartitionKey, Scan, TableColumn};
+use crossdock_plan::{AsOf, FileFormat, PartitionKey, Scan, SortKey, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::clock;
 use iceberg::spec::{
@@ -23,6 +23,7 @@ use crate::metadata::references;
 use crate::outline::{self, Outline};
 use crate::partitions::{self, PartitionBounds};
 use crate::past_types::{self, DatedColumns};
+use crate::snapshot::TOTAL_POSITION_DELETES;
 use crate::types::sql_literal;
 use crate::{ColumnStatistics, TableStatistics};
 
@@ -36,6 +37,8 @@ pub(crate) struct Version {
     pub snapshot_id: Option<i64>,
     pub format: FileFormat,
     pub has_row_lineage: bool,
+    pub is_maintained: bool,
+    pub sort_order: Vec<SortKey>,
     /// Whether a text file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
     pub columns: Vec<TableColumn>,
@@ -130,7 +133,11 @@ impl Version {
         };
         let bounds =
             columns.iter().map(|column| (column.field_id, outline::bounds(&outlines, column))).collect();
-        let statistics = statistics_of(&outlines, columns);
+        let mut statistics = statistics_of(&outlines, columns);
+        let deleted = snapshot.and_then(|snapshot| {
+            snapshot.summary().additional_properties.get(TOTAL_POSITION_DELETES)?.parse().ok()
+        });
+        statistics.rows -= deleted.filter(|&deleted| deleted < statistics.rows).unwrap_or(0);
 
         let newest_delete = deletes.iter().map(|manifest| manifest.sequence_number).max();
         let mut data_list = ManifestList { bounds, ..list_of(&data)? };
@@ -161,6 +168,8 @@ impl Version {
             renamed.filter(|then| schema.field_by_id(then.id).is_none_or(|now| now.name != then.name));
         Ok(Self {
             uuid: metadata.uuid(),
+            is_maintained: crate::maintenance::is_maintained(metadata),
+            sort_order: crate::sort_order::keys_of(metadata, &columns),
             has_row_lineage: metadata.format_version() >= FormatVersion::V3,
             former_names: renamed.map(|field| (field.id, field.name.clone())).collect(),
             required: fields().filter(|field| field.required).map(|field| field.id).collect(),
@@ -287,7 +296,7 @@ fn has_current_columns(metadata: &TableMetadata, as_of: Option<&AsOf>) -> Result
     })
 }
 
-fn find_snapshot<'a>(metadata: &'a TableMetadata, as_of: &AsOf) -> Result<&'a SnapshotRef> {
+pub(crate) fn find_snapshot<'a>(metadata: &'a TableMetadata, as_of: &AsOf) -> Result<&'a SnapshotRef> {
     // Versions count from 1, as Iceberg's sequence numbers do. A snapshot's id names it too.
     let by_number = |number| {
         let by_sequence =

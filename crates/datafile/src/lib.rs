@@ -11,6 +11,7 @@ mod cache;
 mod calendar;
 mod checksums;
 mod decode;
+mod deleted_keys;
 mod deletes;
 mod fetch;
 mod footer;

@@ -3,7 +3,7 @@
 import { call } from "./api.js";
 import { empty, figures, h, panel, render, table } from "./dom.js";
 import { openInEditor } from "./editor.js";
-import { bytes, count, exact } from "./format.js";
+import { bytes, count, exact, moment } from "./format.js";
 
 const quoted = name => /^[a-z_][a-z0-9_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`;
 const fullName = relation => `${quoted(relation.schema)}.${quoted(relation.name)}`;
@@ -13,12 +13,19 @@ const COLUMNS = [
   ["Type", column => [column.type, column.not_null && h("span.muted", " not null")], "wide"],
 ];
 
+function maintenanceFigures(status) {
+  if (!status) return [];
+  const work = status.last_compaction ? [["Last compacted", moment(status.last_compaction)], ["Files compacted", exact(status.rewritten_files)]] : [];
+  return [["Maintenance", status.state, status.state === "failed"], ...work];
+}
+
 function details(relation) {
   const onclick = () => openInEditor(`SELECT *\nFROM ${fullName(relation)}\nLIMIT 100`);
   return h("div.page",
     h("header.title", h("h1", `${relation.schema}.${relation.name}`), h("button", { onclick }, "Query it")),
     relation.kind === "table" &&
-      figures(["Rows", exact(relation.rows)], ["Files", exact(relation.files)], ["Size", bytes(relation.bytes)]),
+      figures(["Rows", exact(relation.rows)], ["Files", exact(relation.files)], ["Size", bytes(relation.bytes)],
+        ...maintenanceFigures(relation.maintenance)),
     panel("Columns", null, relation.columns.length ? table(COLUMNS, relation.columns) : empty("It cannot be read at present.")),
     relation.kind === "view" && panel("Definition", null, h("pre", relation.definition)));
 }

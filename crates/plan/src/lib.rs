@@ -11,6 +11,7 @@ mod batches;
 pub mod cardinality;
 mod display;
 mod elements;
+mod equality_deletes;
 mod expression;
 mod format;
 mod inequality;
@@ -30,6 +31,7 @@ mod values;
 pub use batches::{BATCH_ROWS, Batches, batch_of, schema_of};
 pub use display::{Names, NodeDescription, type_name};
 pub use elements::{ElementQuery, ElementResult, ElementStep};
+pub use equality_deletes::{EqualityDeletes, EqualityFiles};
 pub use expression::{
     AggregateCall, BinaryOperator, Exclusion, Expression, ExpressionKind, Frame, FrameBound, FrameUnits,
     SortKey, UnaryOperator, WindowCall, WindowFunction,

@@ -354,11 +354,17 @@ impl FileSplit {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeleteFile {
     /// Parquet, with a data file's URL and a position in it on each row.
-    Positions { file: FileId, rows: Option<u64> },
+    Positions {
+        file: FileId,
+        rows: Option<u64>,
+    },
     /// A bitmap of positions, which is one part of a Puffin file.
-    Vector { file: FileId, range: Range<u64>, rows: u64 },
-    /// Parquet. A row is gone if it equals one of this file's in all of `columns`.
-    Equality { file: FileId, columns: Arc<[TableColumn]> },
+    Vector {
+        file: FileId,
+        range: Range<u64>,
+        rows: u64,
+    },
+    Equality(crate::EqualityDeletes),
 }
 
 impl DeleteFile {

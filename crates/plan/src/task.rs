@@ -36,7 +36,7 @@ pub struct Portion {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {
-    Files(Vec<FileSplit>),
+    Files(#[serde(with = "sharing_lists")] Vec<FileSplit>),
     Output { selection: Selection, subdivision: Option<Subdivision> },
 }
 
@@ -119,6 +119,40 @@ impl Portion {
 impl Task {
     pub fn decode(plan: &[u8], portion: &[u8]) -> Result<Self> {
         Ok(decode::<StagePlan>(plan)?.with(decode(portion)?))
+    }
+}
+
+/// Encodes each list of equality delete files once, however many splits have it.
+mod sharing_lists {
+    use std::collections::BTreeMap;
+    use std::sync::Arc;
+
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::{DeleteFile, EqualityFiles, FileSplit};
+
+    pub fn serialize<S: Serializer>(splits: &[FileSplit], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut lists = BTreeMap::new();
+        for delete in splits.iter().flat_map(|split| &*split.deletes) {
+            if let DeleteFile::Equality(deletes) = delete {
+                lists.insert(deletes.digest, deletes.list());
+            }
+        }
+        (lists, splits).serialize(serializer)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<FileSplit>, D::Error> {
+        let (lists, mut splits): (BTreeMap<u128, Arc<EqualityFiles>>, Vec<FileSplit>) =
+            Deserialize::deserialize(deserializer)?;
+        for delete in splits.iter_mut().flat_map(|split| Arc::make_mut(&mut split.deletes)) {
+            if let DeleteFile::Equality(deletes) = delete {
+                let list =
+                    lists.get(&deletes.digest).ok_or_else(|| D::Error::custom("delete files are missing"))?;
+                deletes.list = Some(list.clone());
+            }
+        }
+        Ok(splits)
     }
 }
 

@@ -10,6 +10,7 @@ use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 
 use crate::activity::{Backends, Signal};
+use crate::maintenance::{self, Statuses};
 use crate::revocation::Revoker;
 use crate::{Audit, Role, Session, User, Users};
 
@@ -23,6 +24,8 @@ pub struct Database {
     revoker: Arc<Revoker>,
     _revoking: Arc<AbortOnDropHandle<()>>,
     _upgrading: Option<Arc<AbortOnDropHandle<()>>>,
+    maintenance: Arc<Statuses>,
+    _maintaining: Option<Arc<AbortOnDropHandle<()>>>,
     started: SystemTime,
 }
 
@@ -49,10 +52,13 @@ impl Database {
             revoker,
             _revoking,
             _upgrading: None,
+            maintenance: Arc::default(),
+            _maintaining: None,
             started: SystemTime::now(),
         };
         let _upgrading = crate::upgrade::start(database.clone()).await.map(Arc::new);
-        Ok(Self { _upgrading, ..database })
+        let _maintaining = Some(Arc::new(spawn(Box::pin(maintenance::run(database.clone())))));
+        Ok(Self { _upgrading, _maintaining, ..database })
     }
 
     pub fn coordinator(&self) -> &Coordinator {
@@ -76,6 +82,10 @@ impl Database {
 
     pub(crate) fn backends(&self) -> &Arc<Backends> {
         &self.backends
+    }
+
+    pub(crate) fn maintenance(&self) -> &Statuses {
+        &self.maintenance
     }
 
     pub(crate) fn started(&self) -> SystemTime {

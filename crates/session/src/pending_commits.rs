@@ -16,6 +16,7 @@ impl Session {
     /// Call it after the statement's clock has started, and before it takes its snapshot.
     pub(crate) async fn wait_for_dated_commits(&self, statement: &Statement) -> Result<()> {
         let catalog = self.database.coordinator().catalog();
+        let claimed = self.claim_tables(statement);
         if !catalog.has_dated_commits() {
             return Ok(());
         }
@@ -23,7 +24,7 @@ impl Session {
             true if self.catalog.has_snapshot() => return Ok(()),
             // Later statements may read any table in this snapshot.
             true => None,
-            false => self.tables_read_by(statement),
+            false => self.tables_read_by(statement).map(|read| read.into_iter().chain(claimed).collect()),
         };
         catalog.wait_for_dated_commits(tables.as_ref()).await
     }

@@ -217,7 +217,7 @@ impl Session {
         self.backend.status.lock().query = Some(handle.control());
         self.details.queries.lock().push(handle.id());
         let (limits, longest) = self.database.users().limits_of(&self.user, &self.seat);
-        handle.limit(limits);
+        handle.limit(crossdock_coordinator::Limits { floor: self.floor.or(limits.floor), ..limits });
         let deadline = self.time_left(longest).map(|time_left| {
             let control = handle.control();
             spawn(async move {

@@ -132,6 +132,11 @@ impl Session {
         Relation { schema: name.schema, name: name.name, kind, columns, table, view }
     }
 
+    /// Returns `None` unless the relation is a stored table.
+    pub fn maintenance_of(&self, relation: &Relation) -> Option<crate::MaintenanceStatus> {
+        relation.table.as_ref().map(|table| self.database.maintenance().of(table))
+    }
+
     pub(crate) async fn view_columns(&self, view: &TableRef) -> Option<Vec<Column>> {
         self.describe_view(view).await.ok()?.columns
     }

@@ -53,6 +53,8 @@ pub struct Session {
     pub(crate) backend: Arc<Backend>,
     pub(crate) warnings: Vec<String>,
     pub(crate) seat: Seat,
+    /// If set, its queries take their turns as this group, and not as their user.
+    pub(crate) floor: Option<crossdock_coordinator::Floor>,
     allowance: Allowance,
     /// Was begun while the statement waited for the catalog, and becomes its first query.
     pub(crate) early_query: Mutex<Option<(QueryHandle, Deadline)>>,
@@ -96,6 +98,7 @@ impl Session {
         Self {
             catalog: database.transaction(&user),
             seat: Seat::default(),
+            floor: None,
             allowance: database.allowance(&user),
             early_query: Mutex::default(),
             arrivals: None,

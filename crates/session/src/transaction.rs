@@ -10,12 +10,13 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
-use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
+use crossdock_catalog::{Claim, TEMPORARY_SCHEMA, Transaction};
 use crossdock_coordinator::Charge;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
 use datafusion_common::ScalarValue;
+use parking_lot::Mutex;
 
 use crate::canceller::unless;
 use crate::query::MAX_TABLES;
@@ -49,6 +50,8 @@ pub(crate) struct Block {
     /// Counts the statements that committed by themselves, such as `CREATE USER`.
     irreversible: u64,
     start: Mark,
+    /// They keep maintenance from replacing files that this block may replace too.
+    claims: Mutex<Vec<Claim>>,
     savepoints: Vec<(String, Mark, Arc<Charge>)>,
 }
 
@@ -226,6 +229,27 @@ impl Session {
         }
     }
 
+    /// Claims the tables whose files `statement` may replace, and returns them. A repeatable block may go on to replace
+    /// files of any table in its snapshot. A statement that stands alone takes turns with maintenance instead.
+    pub(crate) fn claim_tables(&self, statement: &Statement) -> Vec<TableRef> {
+        let Some(block) = &self.block else { return Vec::new() };
+        let statement = self.qualify(statement);
+        let names: Vec<_> = crate::tables::rewritten_by(&statement)
+            .into_iter()
+            .filter_map(|name| self.resolve(name).ok())
+            .collect();
+        // `READ ONLY` may end with the savepoint under which it was set.
+        let may_write = !block.read_only || !block.savepoints.is_empty();
+        let wanted = names.iter().map(Some).chain((block.repeatable_read && may_write).then_some(None));
+        let mut claims = block.claims.lock();
+        for claim in wanted.filter_map(|name| self.catalog.claim(name)) {
+            if !claims.contains(&claim) {
+                claims.push(claim);
+            }
+        }
+        names
+    }
+
     pub(crate) fn is_in_repeatable_block(&self) -> bool {
         self.block.as_ref().is_some_and(|block| block.repeatable_read)
     }
@@ -307,6 +331,7 @@ impl Session {
             began: None,
             irreversible: 0,
             start: self.mark(),
+            claims: Mutex::default(),
             savepoints: Vec::new(),
         }
     }

@@ -29,6 +29,7 @@ pub(crate) use self::columns::Lookup;
 use self::disk::Disk;
 pub use self::lru::Cache;
 use crate::Footer;
+use crate::deleted_keys::DeletedKeys;
 use crate::fetch::Downloads;
 
 /// Change this when an entry's meaning changes. Entries on disk from before are then never found.
@@ -41,11 +42,15 @@ const SMALL_FILE_BYTES: u64 = 16 << 20;
 #[derive(Clone)]
 pub struct TableCache {
     pub(crate) footers: Arc<Cache<FileId, Arc<Footer>>>,
+    /// By the digest of their list.
+    pub(crate) deleted_keys: Arc<Cache<u128, ListedKeys>>,
     pub(crate) downloads: Arc<Downloads>,
     memory: Arc<Cache<Key, Bytes>>,
     memory_bytes: usize,
     disk: Option<Arc<Disk>>,
 }
+
+type ListedKeys = (Arc<crossdock_plan::EqualityFiles>, Arc<DeletedKeys>);
 
 /// The name of an entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,7 +78,11 @@ impl TableCache {
         Self {
             footers: Arc::new(Cache::new(memory_bytes / 4, |footer| footer.memory_bytes())),
             downloads: Arc::default(),
-            memory: Arc::new(Cache::new(memory_bytes / 2, Bytes::len)),
+            deleted_keys: Arc::new(Cache::new(memory_bytes / 8, |(list, keys)| {
+                keys.memory_bytes()
+                    + list.files.iter().map(|file| size_of::<FileId>() + file.url.len()).sum::<usize>()
+            })),
+            memory: Arc::new(Cache::new(memory_bytes / 8 * 3, Bytes::len)),
             memory_bytes,
             disk: None,
         }

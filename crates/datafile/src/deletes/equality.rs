@@ -1,82 +1,148 @@
 //! Rows that are deleted because their key equals one in an equality delete file. Null equals null here.
 //!
-//! Only the deleted keys within the row group's bounds are read. They go into a hash set, which the row group's
-//! own keys then probe. If the set would outgrow its part of the memory, it is used and begun again, so any
-//! number of deletes can be applied, at the cost of decoding the row group's keys more than once.
+//! All the keys of a list of delete files are read once, into a hash table that has the newest file of each. Row groups'
+//! own keys probe it, and other tasks find it in the cache. If it would outgrow its part of the memory, each row group
+//! reads only the deleted keys within its bounds instead, in as many passes as that takes.
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, RecordBatch};
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder};
 use arrow::compute::{is_null, nullif};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Int32Type};
 use arrow::row::Rows;
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::{
-    BinaryOperator, DeleteFile, Expression, ExpressionKind, FileSplit, TableColumn, UnaryOperator,
+    BinaryOperator, DeleteFile, EqualityFiles, Expression, ExpressionKind, FileSplit, Literal, TableColumn,
+    UnaryOperator,
 };
 use crossdock_protocol::Result;
 use datafusion_common::ScalarValue;
-use hashbrown::HashTable;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::Source;
 use crate::Footer;
+use crate::deleted_keys::DeletedKeys;
+use crate::memory::Held;
 
 /// Keeps the offsets into a set within 32 bits.
 const LARGEST_SET_BYTES: usize = 1 << 30;
 
-/// Clears the flags of the row group's deleted rows.
-pub(super) fn apply(
-    source: &Source,
-    split: &FileSplit,
-    footer: &Footer,
-    group: usize,
-    live: &mut BooleanBufferBuilder,
-) -> Result<()> {
-    let rows = FileSplit { constants: split.constants.clone(), ..footer.split(group) };
-    let limit_bytes = (source.resources.memory_bytes() / 8).min(LARGEST_SET_BYTES);
-    for (columns, files) in by_key(&split.deletes) {
-        let types: Vec<_> = columns.iter().map(|column| leaf_type(&column.data_type)).collect();
-        let encoder = KeyEncoder::equality(&types)?;
-        let mut clear_matches = |deleted: &KeySet| -> Result<()> {
-            let mut next_row = 0;
-            for batch in source.scan(columns, None, vec![rows.clone()])? {
-                for key in &keys_of(&batch?, &encoder)? {
-                    if deleted.contains(key.data()) {
-                        live.set_bit(next_row, false);
-                    }
-                    next_row += 1;
-                }
-            }
-            Ok(())
-        };
-
-        let mut deleted = KeySet::default();
-        let mut held = source.memory.hold(0)?;
-        for batch in source.scan(columns, within_bounds(columns, split, footer, group), files)? {
-            keys_of(&batch?, &encoder)?.iter().for_each(|key| deleted.insert(key.data()));
-            held.grow_to(deleted.memory_bytes())?;
-            if deleted.memory_bytes() > limit_bytes {
-                clear_matches(&std::mem::take(&mut deleted))?;
-            }
-        }
-        if !deleted.ranges.is_empty() {
-            clear_matches(&deleted)?;
-        }
-    }
-    Ok(())
+/// The equality deletes of one scan.
+#[derive(Default)]
+pub(super) struct Equalities {
+    /// By the digest of their list. `None` if they do not fit.
+    loaded: HashMap<u128, Option<(Arc<DeletedKeys>, Held)>>,
 }
 
-/// The equality delete files, grouped by the columns that they compare.
-fn by_key(deletes: &[DeleteFile]) -> Vec<(&[TableColumn], Vec<FileSplit>)> {
-    let mut groups: Vec<(&[TableColumn], Vec<FileSplit>)> = Vec::new();
-    for delete in deletes {
-        let DeleteFile::Equality { file, columns } = delete else { continue };
-        let split = FileSplit::whole(file.clone(), 0);
-        match groups.iter_mut().find(|(key, _)| *key == &**columns) {
-            Some((_, files)) => files.push(split),
-            None => groups.push((columns, vec![split])),
+impl Equalities {
+    /// Clears the flags of the row group's deleted rows.
+    pub fn apply(
+        &mut self,
+        source: &Source,
+        split: &FileSplit,
+        footer: &Footer,
+        group: usize,
+        live: &mut BooleanBufferBuilder,
+    ) -> Result<()> {
+        for delete in split.deletes.iter() {
+            let DeleteFile::Equality(deletes) = delete else { continue };
+            let list = deletes.list();
+            let rows = FileSplit { constants: split.constants.clone(), ..footer.split(group) };
+            let encoder = encoder_of(&list.columns)?;
+            let mut clear_matches = |deleted: &DeletedKeys| -> Result<()> {
+                let mut next_row = 0;
+                for batch in source.scan(&list.columns, None, vec![rows.clone()])? {
+                    for key in &keys_of(batch?.columns(), &encoder)? {
+                        if deleted.newest_file(key.data()).is_some_and(|file| file >= deletes.range.start) {
+                            live.set_bit(next_row, false);
+                        }
+                        next_row += 1;
+                    }
+                }
+                Ok(())
+            };
+            if let Some(deleted) = self.all_keys(list, source)? {
+                clear_matches(&deleted)?;
+                continue;
+            }
+            let filter = within_bounds(&list.columns, split, footer, group);
+            read_keys(source, list, deletes.range.clone(), filter, |deleted, _| {
+                if deleted.is_empty() { Ok(true) } else { clear_matches(&deleted).map(|()| true) }
+            })?;
+        }
+        Ok(())
+    }
+
+    fn all_keys(&mut self, list: &Arc<EqualityFiles>, source: &Source) -> Result<Option<Arc<DeletedKeys>>> {
+        if !self.loaded.contains_key(&list.digest) {
+            let held_bytes: usize = self.loaded.values().flatten().map(|(keys, _)| keys.memory_bytes()).sum();
+            if held_bytes > limit_bytes(source) {
+                self.loaded.retain(|_, keys| keys.is_none());
+            }
+            let hold =
+                |keys: Arc<DeletedKeys>| source.memory.hold(keys.memory_bytes()).map(|held| (keys, held));
+            self.loaded.insert(list.digest, load(list, source)?.map(hold).transpose()?);
+        }
+        Ok(self.loaded[&list.digest].as_ref().map(|(keys, _)| keys.clone()))
+    }
+}
+
+fn limit_bytes(source: &Source) -> usize {
+    (source.resources.memory_bytes() / 8).min(LARGEST_SET_BYTES)
+}
+
+/// Returns all the keys of `list`, if they fit.
+fn load(list: &Arc<EqualityFiles>, source: &Source) -> Result<Option<Arc<DeletedKeys>>> {
+    let cache = &source.reader.cache.deleted_keys;
+    list.files.iter().try_for_each(|file| source.reader.storage.check_access(&file.url))?;
+    if let Some((_, keys)) = cache.get(&list.digest).filter(|(cached, _)| cached == list) {
+        return Ok(Some(keys).filter(|keys| keys.memory_bytes() <= limit_bytes(source)));
+    }
+    let mut all = None;
+    read_keys(source, list, 0..list.files.len(), None, |keys, is_last| {
+        all = is_last.then(|| Arc::new(keys));
+        Ok(false)
+    })?;
+    Ok(all.inspect(|keys| cache.insert(list.digest, (list.clone(), keys.clone()))))
+}
+
+/// Reads the keys of some `files` of `list` that pass `filter`. It gives them to `take` in parts that fit, and says
+/// which is the last. `take` returns whether to go on.
+fn read_keys(
+    source: &Source,
+    list: &EqualityFiles,
+    files: Range<usize>,
+    filter: Option<Expression>,
+    mut take: impl FnMut(DeletedKeys, bool) -> Result<bool>,
+) -> Result<()> {
+    let number = TableColumn::new(TableColumn::SPLIT_TAG_ID, "delete file", DataType::Int32);
+    let columns = [&list.columns[..], &[TableColumn { stored_names: Vec::new(), ..number }]].concat();
+    let splits = files.map(|number| FileSplit {
+        constants: [(TableColumn::SPLIT_TAG_ID, Literal((number as i32).into()))].into(),
+        ..FileSplit::whole(list.files[number].clone(), 0)
+    });
+    let encoder = encoder_of(&list.columns)?;
+    let mut keys = DeletedKeys::default();
+    let mut held = source.memory.hold(0)?;
+    for batch in source.scan(&columns, filter, splits.collect())? {
+        let batch = batch?;
+        let (values, numbers) = batch.columns().split_at(list.columns.len());
+        for (key, &file) in
+            keys_of(values, &encoder)?.iter().zip(numbers[0].as_primitive::<Int32Type>().values())
+        {
+            keys.insert(key.data(), file as u32);
+        }
+        held.grow_to(keys.memory_bytes())?;
+        if keys.memory_bytes() > limit_bytes(source) && !take(std::mem::take(&mut keys), false)? {
+            return Ok(());
         }
     }
-    groups
+    take(keys, true).map(drop)
+}
+
+fn encoder_of(columns: &[TableColumn]) -> Result<KeyEncoder> {
+    KeyEncoder::equality(&columns.iter().map(|column| leaf_type(&column.data_type)).collect::<Vec<_>>())
 }
 
 /// True of every key that the row group may hold.
@@ -108,8 +174,8 @@ fn within_bounds(
     Expression::all_of(conditions)
 }
 
-fn keys_of(batch: &RecordBatch, encoder: &KeyEncoder) -> Result<Rows> {
-    encoder.encode(&batch.columns().iter().map(leaf_values).collect::<Result<Vec<_>>>()?)
+fn keys_of(columns: &[ArrayRef], encoder: &KeyEncoder) -> Result<Rows> {
+    encoder.encode(&columns.iter().map(leaf_values).collect::<Result<Vec<_>>>()?)
 }
 
 /// A key inside a struct is read as a struct with that one member.
@@ -124,34 +190,5 @@ fn leaf_values(values: &ArrayRef) -> Result<ArrayRef> {
     match values.as_struct_opt() {
         Some(parents) => leaf_values(&nullif(parents.column(0), &is_null(parents as &dyn Array)?)?),
         None => Ok(values.clone()),
-    }
-}
-
-/// Encoded keys, one after another, and a hash table of where each begins and ends.
-#[derive(Default)]
-struct KeySet {
-    bytes: Vec<u8>,
-    ranges: HashTable<(u32, u32)>,
-}
-
-impl KeySet {
-    fn insert(&mut self, key: &[u8]) {
-        if self.contains(key) {
-            return;
-        }
-        let start = self.bytes.len() as u32;
-        self.bytes.extend_from_slice(key);
-        let rehash = |&(start, end): &(u32, u32)| xxh3_64(&self.bytes[start as usize..end as usize]);
-        self.ranges.insert_unique(xxh3_64(key), (start, self.bytes.len() as u32), rehash);
-    }
-
-    fn contains(&self, key: &[u8]) -> bool {
-        self.ranges
-            .find(xxh3_64(key), |&(start, end)| self.bytes[start as usize..end as usize] == *key)
-            .is_some()
-    }
-
-    fn memory_bytes(&self) -> usize {
-        self.bytes.capacity() + self.ranges.allocation_size()
     }
 }

@@ -16,6 +16,7 @@ use crossdock_plan::{
 };
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
+use equality::Equalities;
 use positions::Positions;
 
 use crate::memory::Memory;
@@ -25,6 +26,7 @@ use crate::{Footer, Reader};
 pub(crate) struct Deletes {
     source: Source,
     positions: Positions,
+    equalities: Equalities,
 }
 
 /// Where delete files are read from, and whose memory they take.
@@ -49,7 +51,7 @@ impl Deletes {
             resources: resources.clone(),
             memory: memory.clone(),
         };
-        Self { source, positions: Positions::new(splits) }
+        Self { source, positions: Positions::new(splits), equalities: Equalities::default() }
     }
 
     /// See [`crossdock_plan::FileFormat::DeletedPositions`].
@@ -87,7 +89,7 @@ impl Deletes {
                 live.set_bit((row - first_row) as usize, false);
             }
         }
-        equality::apply(&self.source, split, footer, group, &mut live)?;
+        self.equalities.apply(&self.source, split, footer, group, &mut live)?;
 
         let live = live.finish();
         Ok((live.count_set_bits() < row_count).then_some(live))

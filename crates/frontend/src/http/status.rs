@@ -73,7 +73,8 @@ pub(super) async fn workers(State(database): State<Database>, _: LoggedIn) -> An
 }
 
 pub(super) async fn tables(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Answer {
-    let relations = database.session(user).relations().await?.into_iter().map(|relation| {
+    let session = database.session(user);
+    let relations = session.relations().await?.into_iter().map(|relation| {
         let mut table = match &relation.kind {
             RelationKind::Table { rows, files, bytes } => {
                 json!({"kind": "table", "rows": rows, "files": files, "bytes": bytes})
@@ -84,6 +85,13 @@ pub(super) async fn tables(State(database): State<Database>, LoggedIn(user): Log
         let columns = relation.columns.iter().enumerate().map(|(position, Column { name, sql_type, .. })| {
             json!({"name": name, "type": sql_type.to_string(), "not_null": relation.is_not_null(position)})
         });
+        if let Some(status) = session.maintenance_of(&relation) {
+            table["maintenance"] = json!({
+                "state": status.state,
+                "last_compaction": status.last_compaction.map(since_1970),
+                "rewritten_files": status.rewritten_files,
+            });
+        }
         table["columns"] = columns.collect();
         (table["schema"], table["name"]) = (relation.schema.into(), relation.name.into());
         table

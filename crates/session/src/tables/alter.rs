@@ -17,7 +17,7 @@ use super::definition::{self, DeclaredKey, key_columns, no_column};
 use super::drop::reads_a_column;
 use super::kinds::wrong_kind;
 use super::rescale::needs_rescaling;
-use super::{missing, simple_name, unsupported};
+use super::{layout, missing, simple_name, unsupported};
 use crate::column_names::{keep_column_histories, untrusted_column_property};
 use crate::statement::PrivateTable;
 use crate::view_sources::looks_for_column;
@@ -199,10 +199,13 @@ impl Session {
                 }
                 vec![TableChange::Property { key: Key::property(&name), value: None }]
             }
-            SetOptionsParens { options } => properties_of(options)?
-                .into_iter()
-                .map(|(key, value)| TableChange::Property { key, value: Some(value) })
-                .collect(),
+            SetOptionsParens { options } => {
+                properties_of(options.iter().filter(|option| !layout::is_layout_option(option)))?
+                    .into_iter()
+                    .map(|(key, value)| TableChange::Property { key, value: Some(value) })
+                    .chain(layout::changes_of(options, table)?)
+                    .collect()
+            }
             other => return Err(unsupported(format_args!("ALTER TABLE ... {other}"))),
         })
     }

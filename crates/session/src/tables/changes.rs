@@ -419,7 +419,7 @@ fn with_constants_outside(mut inner: ast::Query) -> Result<ast::Query> {
 }
 
 /// As SQL, with its catalog.
-pub(super) fn full_name(table: &TableRef) -> String {
+pub(crate) fn full_name(table: &TableRef) -> String {
     let catalog = if let Origin::Catalog(name) = &table.origin { name } else { DATABASE_NAME };
     [catalog, &table.schema, &table.name].map(quoted).join(".")
 }

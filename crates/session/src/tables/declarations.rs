@@ -6,13 +6,14 @@
 
 use std::collections::HashMap;
 
-use crossdock_catalog::{KEEP_SECONDS, KEEP_VERSIONS, QUERY, Table};
+use crossdock_catalog::{KEEP_SECONDS, KEEP_VERSIONS, MAINTENANCE, QUERY, Table};
 use crossdock_plan::TableColumn;
 pub(crate) use crossdock_plan::{always_quoted, quoted};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 use serde::{Deserialize, Serialize};
 
+use super::layout::{PARTITIONING, SORTED_BY};
 use super::rewrite::{COPY_ON_WRITE, DELETE_MODE, MERGE_MODE, MERGE_ON_READ, UPDATE_MODE};
 use super::unsupported;
 use crate::statement::{parse_expression, parse_query};
@@ -30,6 +31,7 @@ const DEFAULT_ZONE: &str = "crossdock.default-zone.";
 pub(super) const OPTIONS: &[(&str, &str, Values)] = &[
     ("keep_versions", KEEP_VERSIONS, Values::NumberFrom(1)),
     ("keep_seconds", KEEP_SECONDS, Values::NumberFrom(0)),
+    ("maintenance", MAINTENANCE, Values::OneOf(&["on", "off"])),
     ("delete_mode", DELETE_MODE, MODES),
     ("update_mode", UPDATE_MODE, MODES),
     ("merge_mode", MERGE_MODE, MODES),
@@ -224,7 +226,8 @@ pub(super) fn properties_of<'a>(
 ) -> Result<HashMap<String, String>> {
     let properties = options.into_iter().map(|option| {
         let unknown = || {
-            let names: Vec<_> = OPTIONS.iter().map(|(name, ..)| *name).collect();
+            let names: Vec<_> =
+                OPTIONS.iter().map(|(name, ..)| *name).chain([PARTITIONING, SORTED_BY]).collect();
             unsupported(format_args!("the option {option}"))
                 .with_hint(format!("The options are {}.", names.join(", ")))
         };

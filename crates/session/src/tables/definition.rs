@@ -283,17 +283,19 @@ fn partitioning(columns: &[NewColumn], partition_by: Option<&ast::Expr>) -> Resu
         Some(ast::Expr::Nested(key)) => std::slice::from_ref(&**key),
         Some(key) => std::slice::from_ref(key),
     };
-    let partitioning = keys.iter().map(|key| {
-        let Some((ast::Expr::Identifier(name), transform)) = transform_of(key) else {
-            let hint =
-                "A key is a column c, year(c), month(c), day(c), hour(c), bucket(N, c) or truncate(N, c).";
-            return Err(unsupported(format_args!("PARTITION BY {key}")).with_hint(hint));
-        };
-        let name = identifier(name);
-        let column = columns.iter().position(|column| column.name == name).ok_or_else(|| no_column(&name))?;
-        Ok(PartitionKey { column, transform })
-    });
-    partitioning.collect()
+    let names: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
+    keys.iter().map(|key| partition_key(&names, key)).collect()
+}
+
+/// `columns` are the names of the table's.
+pub(super) fn partition_key(columns: &[&str], key: &ast::Expr) -> Result<PartitionKey> {
+    let Some((ast::Expr::Identifier(name), transform)) = transform_of(key) else {
+        let hint = "A key is a column c, year(c), month(c), day(c), hour(c), bucket(N, c) or truncate(N, c).";
+        return Err(unsupported(format_args!("PARTITION BY {key}")).with_hint(hint));
+    };
+    let name = identifier(name);
+    let column = columns.iter().position(|column| *column == name).ok_or_else(|| no_column(&name))?;
+    Ok(PartitionKey { column, transform })
 }
 
 fn transform_of(key: &ast::Expr) -> Option<(&ast::Expr, Transform)> {

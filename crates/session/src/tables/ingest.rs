@@ -26,6 +26,7 @@ use crossdock_sql::ast::ObjectType;
 use crossdock_storage::Storage;
 use tokio::sync::Semaphore;
 
+use super::layout::sorted_batches;
 use super::missing;
 use super::slices::Slices;
 use super::write::{positions_of, written_files};
@@ -41,8 +42,8 @@ const MAX_SMALL_BATCHES: usize = 256;
 const MAX_GROWTH_BYTES: usize = 16 << 20;
 const ENCODER_MEMORY_BYTES: usize = 128 << 20;
 const WRITE_ATTEMPTS: u32 = 3;
-/// Encoders' memory is no user's, so it is bounded by their number.
-static ENCODERS: Semaphore = Semaphore::const_new(4);
+/// Encoders' memory is no user's, so it has a bound of its own, in MiB.
+static ENCODERS: Semaphore = Semaphore::const_new(4 * (ENCODER_MEMORY_BYTES >> 20));
 
 /// The rows for one table.
 pub(crate) struct Ingestion {
@@ -58,7 +59,13 @@ pub(crate) struct Ingestion {
     /// For `gathered`.
     charge: Charge,
     /// One lot of rows is written while the next is gathered.
-    writing: Option<AbortOnDropHandle<Result<Vec<WrittenFile>>>>,
+    writing: Option<AbortOnDropHandle<Result<Lot>>>,
+    has_failed_attempt: bool,
+}
+
+struct Lot {
+    files: Vec<WrittenFile>,
+    attempts: u32,
 }
 
 /// Aborting a task does not reach its blocking thread, which would go on uploading into an abandoned folder.
@@ -183,6 +190,7 @@ impl Session {
             joined: 0,
             charge: self.allowance().nothing(),
             writing: None,
+            has_failed_attempt: false,
         })
     }
 
@@ -381,8 +389,9 @@ impl Ingestion {
         self.task.number += 1;
         let mut attempt = AttemptId { task: self.task, number: 0 };
         let (target, storage) = (self.target.clone(), self.storage.clone());
+        let order = self.table.sort_order().to_vec();
         self.writing = Some(spawn(async move {
-            let turn = ENCODERS.acquire().await;
+            let turn = ENCODERS.acquire_many(encoder_mib(&target, charge.bytes())).await;
             let no_scratch = Scratch::new(std::env::temp_dir(), 0);
             let resources =
                 Resources::new(ENCODER_MEMORY_BYTES, no_scratch, tokio::runtime::Handle::current());
@@ -390,7 +399,7 @@ impl Ingestion {
             let write = blocking(move || {
                 let _held_until_written = (turn, charge);
                 loop {
-                    let rows = Box::new(batches.clone().into_iter().map(Ok));
+                    let rows = sorted_batches(batches.clone(), &order)?;
                     let results = crossdock_datafile::write(
                         rows,
                         &target,
@@ -403,26 +412,40 @@ impl Ingestion {
                         // A store that loses power forgets its unfinished uploads.
                         Err(error) if error.kind == ErrorKind::Corrupt && attempt.number < WRITE_ATTEMPTS => {
                         }
-                        outcome => return outcome,
+                        outcome => return Ok(Lot { files: outcome?.concat(), attempts: attempt.number }),
                     }
                 }
             });
-            Ok(write.await?.concat())
+            write.await
         }));
         Ok(())
     }
 
     async fn await_writing(&mut self) -> Result<()> {
         let Some(writing) = self.writing.take() else { return Ok(()) };
-        let files = writing.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))??;
-        self.append.add_written_files(files).await
+        let lot = writing.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))??;
+        self.has_failed_attempt |= lot.attempts > 1;
+        self.append.add_written_files(lot.files).await
     }
 
     async fn finish(mut self) -> Result<Append> {
         self.start_writing().await?;
         self.await_writing().await?;
+        if !self.has_failed_attempt {
+            self.append.note_no_waste();
+        }
         Ok(self.append)
     }
+}
+
+/// An upper bound of what encoding `rows_bytes` takes. A small lot mostly waits for the store, so many may run at once.
+fn encoder_mib(target: &WriteTarget, rows_bytes: usize) -> u32 {
+    /// This covers a compressor's context and a Bloom filter.
+    const LEAF_BYTES: usize = 3 << 19;
+    fn leaves(columns: &[TableColumn]) -> usize {
+        columns.iter().map(|column| leaves(&column.children).max(1)).sum()
+    }
+    ENCODER_MEMORY_BYTES.min(leaves(&target.columns) * LEAF_BYTES + 8 * rows_bytes).div_ceil(1 << 20) as u32
 }
 
 /// As in an `INSERT`, numbers may become other numbers, and dates timestamps, at any depth.

@@ -334,7 +334,7 @@ impl Session {
             let table = append.layout()?;
             let columns = self.whole_row(&table, given, &query.root.types()).await?;
             let rows = Relation::Project { columns, input: Box::new(query.root) };
-            Ok(Query { root: writing(rows, append.target()?, Vec::new()), ..query })
+            Ok(Query { root: writing(rows, append.target()?, table.sort_order().to_vec()), ..query })
         });
         let query = prepare.await?;
         append.add_written_files(run_for_files(handle, query, pinned).await?).await?;

@@ -10,6 +10,7 @@ mod drop;
 mod ingest;
 mod kinds;
 pub(crate) mod lake;
+mod layout;
 mod literals;
 mod modify;
 mod replace;
@@ -22,7 +23,7 @@ mod views;
 mod write;
 
 pub(crate) use alter::schema_comment_key;
-pub(crate) use changes::target_of;
+pub(crate) use changes::{full_name, target_of};
 use crossdock_catalog::TableLock;
 use crossdock_coordinator::Permits;
 use crossdock_plan::TableRef;
@@ -54,6 +55,21 @@ pub(crate) fn handles(syntax: &ast::Statement) -> bool {
             | Comment { .. }
             | Drop { .. }
     )
+}
+
+/// The tables in which a statement may replace files.
+pub(crate) fn rewritten_by(statement: &Statement) -> Vec<&ast::ObjectName> {
+    use ast::Statement::{AlterTable, Insert, Truncate};
+    match (&statement.parsed.kind, statement.syntax()) {
+        (StatementKind::Optimize(optimize), _) => vec![&optimize.table],
+        (StatementKind::Refresh(name), _) => vec![name],
+        (_, Some(Truncate(truncate))) => truncate.table_names.iter().map(|target| &target.name).collect(),
+        (_, Some(Insert(ast::Insert { overwrite: true, table: ast::TableObject::TableName(name), .. }))) => {
+            vec![name]
+        }
+        (_, Some(AlterTable(alter))) => vec![&alter.name],
+        (_, syntax) => syntax.and_then(changes::target_of).map(|(name, _)| name).into_iter().collect(),
+    }
 }
 
 impl Session {
@@ -167,23 +183,9 @@ impl Session {
         &self,
         statement: &Statement,
     ) -> Result<Option<(Permits, TableLock)>> {
-        let name = match (&statement.parsed.kind, statement.syntax()) {
-            (StatementKind::Optimize(optimize), _) => Some(&optimize.table),
-            (StatementKind::Refresh(name), _) => Some(name),
-            (_, Some(ast::Statement::Truncate(truncate))) => {
-                truncate.table_names.first().map(|target| &target.name)
-            }
-            (
-                _,
-                Some(ast::Statement::Insert(ast::Insert {
-                    overwrite: true,
-                    table: ast::TableObject::TableName(name),
-                    ..
-                })),
-            ) => Some(name),
-            (_, syntax) => syntax.and_then(changes::target_of).map(|(name, _)| name),
-        };
-        let Some(name) = name else { return Ok(None) };
+        // Most forms of `ALTER TABLE` replace no file.
+        let is_alter = matches!(statement.syntax(), Some(ast::Statement::AlterTable(_)));
+        let Some(&name) = rewritten_by(statement).first().filter(|_| !is_alter) else { return Ok(None) };
         self.permit_change()?;
         self.require_on_target(statement)?;
         let name = self.resolve(name)?;
@@ -230,7 +232,8 @@ impl Session {
         Outcome::done("ANALYZE")
     }
 
-    /// `CALL expire_versions(table, versions_to_keep)` and `CALL register_table(table, url)` are the procedures.
+    /// The procedures are `expire_versions(table, versions_to_keep)`, `rollback_to_version(table, version)` and
+    /// `register_table(table, url)`.
     pub(crate) async fn call(&mut self, statement: &Statement, call: &ast::Function) -> Result<Outcome> {
         self.permit_change()?;
         let usage = || {
@@ -240,7 +243,7 @@ impl Session {
         let (procedure, arguments) = (table_name(&call.name)?, definition::arguments(call));
         let is_ours = matches!(procedure.schema.as_str(), "public" | "pg_catalog" | crate::system::SCHEMA);
         let procedure = is_ours.then_some(procedure.name).ok_or_else(usage)?;
-        let ("expire_versions" | "register_table", Some([table, second])) =
+        let ("expire_versions" | "register_table" | "rollback_to_version", Some([table, second])) =
             (procedure.as_str(), arguments.as_deref())
         else {
             return Err(usage());
@@ -252,6 +255,9 @@ impl Session {
         };
         if procedure == "register_table" {
             return self.register_table(&self.place(&table.into(), false)?, second).await;
+        }
+        if procedure == "rollback_to_version" {
+            return self.roll_back_table(&self.resolve(&table.into())?, second).await;
         }
         let keep = definition::positive_number(second).ok_or_else(usage)?;
         let table = self.resolve(&table.into())?;

@@ -158,8 +158,12 @@ impl Session {
         });
         let mut append = self.catalog.begin_append(&change.name).await?;
         if new.is_some() || !rewritten.is_empty() {
-            let rows =
-                Rows { moved: change.table.only_files(rewritten), new, order: Vec::new(), task_bytes: None };
+            let rows = Rows {
+                moved: change.table.only_files(rewritten),
+                new,
+                order: change.table.sort_order().to_vec(),
+                task_bytes: None,
+            };
             self.write_rows(statement, rows, &mut append).await?;
         }
         if !kept.is_empty() {

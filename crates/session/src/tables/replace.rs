@@ -5,15 +5,15 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use crossdock_catalog::{Append, DataFile, QUERY, Rewrite, Table};
+use crossdock_catalog::{Append, DataFile, QUERY, Rewrite, Table, TableChange, is_sortable};
 use crossdock_plan::{SortKey, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{Optimize, ast, identifier};
+use crossdock_sql::{Optimize, ast};
 
+use super::layout::sort_keys;
 use super::modify::lone_scan;
 use super::rewrite::Rows;
 use super::unsupported;
-use super::write::positions_of;
 use crate::statement::{PrivateTable, parse_query};
 use crate::{Session, Statement};
 
@@ -72,7 +72,7 @@ impl Session {
         // Loaded files may hold rows of any partition, so they are cut up first.
         let unpartitioned: Vec<_> = old.iter().filter(|file| file.partition.is_none()).cloned().collect();
         if !unpartitioned.is_empty() {
-            self.compact(statement, name, table, &unpartitioned, Vec::new()).await?;
+            self.compact(statement, name, table, &unpartitioned).await?;
             old = self.table(name).await?.data_files(None).await?;
         }
         let rows = self.catalog.add(append)?;
@@ -89,7 +89,7 @@ impl Session {
     pub(super) async fn optimize(&mut self, statement: &Statement, optimize: &Optimize) -> Result<usize> {
         let name = self.resolve(&optimize.table)?;
         let table = self.table(&name).await?;
-        let order = optimize.order.iter().map(|key| sort_key(key, &table)).collect::<Result<Vec<_>>>()?;
+        let order = sort_keys(&optimize.order, &table)?;
         let mut files = match &optimize.condition {
             Some(condition) => self.files_that_may_match(statement, &name, &table, condition).await?,
             None => table.data_files(None).await?,
@@ -99,8 +99,13 @@ impl Session {
         } else if order.is_empty() {
             files = worth_compacting(files);
         }
+        let is_new_order = !order.is_empty() && optimize.condition.is_none() && order != table.sort_order();
+        if is_new_order && order.iter().all(|key| is_sortable(&table.columns()[key.column])) {
+            self.catalog.alter_table(&name, vec![TableChange::SortOrder(order.clone())]).await?;
+        }
         if !files.is_empty() {
-            self.compact(statement, &name, &table, &files, order).await?;
+            let order = if order.is_empty() { table.sort_order().to_vec() } else { order };
+            self.compact_in_order(statement, &name, &table, &files, order).await?;
         }
         Ok(files.len())
     }
@@ -133,14 +138,25 @@ impl Session {
         handle.succeed().map(|()| files)
     }
 
-    async fn compact(
+    /// Returns the number of files that take the place of `files`.
+    pub(crate) async fn compact(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        table: &Table,
+        files: &[DataFile],
+    ) -> Result<usize> {
+        self.compact_in_order(statement, name, table, files, table.sort_order().to_vec()).await
+    }
+
+    async fn compact_in_order(
         &mut self,
         statement: &Statement,
         name: &TableRef,
         table: &Table,
         files: &[DataFile],
         order: Vec<SortKey>,
-    ) -> Result<()> {
+    ) -> Result<usize> {
         let chosen = files.iter().map(|file| (file.url.clone(), Default::default())).collect();
         let rows = Rows {
             moved: table.only_files(chosen),
@@ -150,13 +166,14 @@ impl Session {
         };
         let mut append = self.catalog.begin_append(name).await?;
         self.write_rows(statement, rows, &mut append).await?;
+        let file_count = append.file_count();
         let added = self.catalog.replace(append, urls_of(files), Rewrite::Compaction)?;
         if let Some(expected) = files.iter().map(DataFile::live_rows).sum::<Option<u64>>()
             && added != expected
         {
             return Err(ErrorKind::Internal.with(format!("a compaction of {expected} rows wrote {added}")));
         }
-        Ok(())
+        Ok(file_count)
     }
 
     /// Refuses a load into a table whose rows no statement may change.
@@ -192,15 +209,6 @@ fn worth_compacting(mut files: Vec<DataFile>) -> Vec<DataFile> {
             || (file.bytes < SMALL_FILE_BYTES && small_counts[&file.partition] > 1)
     });
     files
-}
-
-fn sort_key(key: &ast::OrderByExpr, table: &Table) -> Result<SortKey> {
-    let ast::Expr::Identifier(name) = &key.expr else {
-        return Err(unsupported("sorting a table by anything but its columns"));
-    };
-    let descending = key.options.sort == Some(ast::OrderBySort::Desc);
-    let column = positions_of(&[identifier(name)], table.columns())?[0];
-    Ok(SortKey { column, descending, nulls_first: key.options.nulls_first.unwrap_or(descending) })
 }
 
 pub(super) fn urls_of(files: &[DataFile]) -> HashSet<Arc<str>> {

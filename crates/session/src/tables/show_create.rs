@@ -13,6 +13,7 @@ use crossdock_sql::ast;
 use super::declarations::{
     COMMENT, Key, KeyKind, OPTIONS, REFUSE_ROUNDING, default_to_show, literal, query_to_show, quoted,
 };
+use super::layout::{SORTED_BY, sorted_by};
 use crate::Session;
 use crate::table_builder::TableBuilder;
 
@@ -123,7 +124,8 @@ fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
     });
     let computed = table.columns().iter().filter(|column| needs_refuse_rounding(column));
     let refusals = computed.map(|column| format!("{REFUSE_ROUNDING} = {}", literal(&column.name)));
-    let options: Vec<_> = options.chain(refusals).collect();
+    let order = sorted_by(table).map(|keys| format!("{SORTED_BY} = {}", literal(&keys)));
+    let options: Vec<_> = options.chain(order).chain(refusals).collect();
     if !options.is_empty() {
         create += &format!(" WITH ({})", options.join(", "));
     }

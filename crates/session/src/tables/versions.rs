@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use crossdock_catalog::{Object, Privilege};
-use crossdock_plan::TableRef;
-use crossdock_protocol::Result;
-use crossdock_sql::StatementKind;
+use crossdock_plan::{AsOf, TableRef};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::{StatementKind, ast};
 
 use super::changes::full_name;
 use crate::{Outcome, Session, Statement};
@@ -31,6 +31,26 @@ impl Session {
         } else if expired == 0 {
             self.warnings.push("there was no version to expire".into());
         }
+        self.changed("CALL")
+    }
+
+    /// `version` is what `FOR VERSION AS OF` takes.
+    pub(super) async fn roll_back_table(&mut self, name: &TableRef, version: &ast::Expr) -> Result<Outcome> {
+        for privilege in [Privilege::Alter, Privilege::Insert, Privilege::Delete] {
+            self.catalog.require(privilege, &Object::relation(name))?;
+        }
+        self.writable_table(name).await?;
+        let version = match version {
+            ast::Expr::Value(value) => match &value.value {
+                ast::Value::Number(number, _) => number.parse().ok().map(AsOf::Number),
+                other => other.clone().into_string().map(AsOf::Reference),
+            },
+            _ => None,
+        };
+        let invalid = || {
+            ErrorKind::InvalidArgument.with("a version is a number, or a tag or a branch in single quotes")
+        };
+        self.catalog.roll_back_table(name, &version.ok_or_else(invalid)?).await?;
         self.changed("CALL")
     }
 

@@ -13,8 +13,7 @@ use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::Evaluator;
 use crossdock_plan::{
-    Assignment, Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, Transform,
-    WriteTarget,
+    Assignment, Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, WriteTarget,
 };
 use crossdock_protocol::{ErrorKind, QueryId, Result};
 use crossdock_sql::{any_table_name, ast};
@@ -24,7 +23,7 @@ use futures::TryStreamExt;
 use super::defaults::{fill_default, is_default};
 use super::definition::{self, no_column};
 use super::slices::Slices;
-use super::{simple_name, unsupported};
+use super::{layout, simple_name, unsupported};
 use crate::statement::parse_query;
 use crate::{Session, Statement};
 
@@ -147,7 +146,7 @@ impl Session {
         let columns = self.whole_row(table, given, &query.root.types()).await?;
         let append = self.catalog.begin_append(name).await?;
         let rows = Relation::Project { columns, input: Box::new(query.root) };
-        Ok((Query { root: writing(rows, append.target()?, Vec::new()), ..query }, append))
+        Ok((Query { root: writing(rows, append.target()?, table.sort_order().to_vec()), ..query }, append))
     }
 
     /// Returns the number of rows written.
@@ -185,11 +184,22 @@ impl Session {
         create: &ast::CreateTable,
         columns: Vec<NewColumn>,
     ) -> Result<()> {
-        let definition = self.table_definition(create, &name.name, columns).await?;
+        let mut create = Cow::Borrowed(create);
+        let mut layout_options = Vec::new();
+        if matches!(&create.table_options, ast::CreateTableOptions::With(options) if options.iter().any(layout::is_layout_option))
+            && let ast::CreateTableOptions::With(options) = &mut create.to_mut().table_options
+        {
+            layout_options.extend(options.extract_if(.., |option| layout::is_layout_option(option)));
+        }
+        let definition = self.table_definition(&create, &name.name, columns).await?;
         if create.or_replace {
             self.drop_relation(ast::ObjectType::Table, name, true).await?;
         }
         self.catalog.create_table(name, &definition)?;
+        if !layout_options.is_empty() {
+            let changes = layout::changes_of(&layout_options, &*self.table(name).await?)?;
+            self.catalog.alter_table(name, changes).await?;
+        }
         if create.on_commit == Some(ast::OnCommit::Drop) {
             self.catalog.drop_at_commit(name)?;
         }
@@ -317,17 +327,6 @@ pub(super) fn converted(value: Expression, data_type: &DataType) -> Expression {
 }
 
 /// Writes `rows`, which have the target's columns. Within a partition they are sorted by `order`.
-pub(super) fn writing(mut rows: Relation, target: WriteTarget, order: Vec<SortKey>) -> Relation {
-    // Unsorted, every task would write a sliver of every partition. No order of values gathers a bucket.
-    let mut ordered: Vec<_> =
-        target.partitioning.iter().filter(|key| !matches!(key.transform, Transform::Bucket(_))).collect();
-    ordered.sort_by_key(|key| key.transform != Transform::Identity);
-    // Sorting by the source of a transform gathers its partitions, but leaves no room for another order.
-    ordered.retain(|key| order.is_empty() || key.transform == Transform::Identity);
-    let keys = ordered.iter().map(|key| SortKey { column: key.column, descending: false, nulls_first: true });
-    let keys: Vec<_> = keys.chain(order).collect();
-    if !keys.is_empty() {
-        rows = Relation::Sort { input: Box::new(rows), keys, limit: None };
-    }
-    Relation::Write { input: Box::new(rows), target }
+pub(super) fn writing(rows: Relation, target: WriteTarget, order: Vec<SortKey>) -> Relation {
+    Relation::Write { input: Box::new(layout::sorted(rows, &target.partitioning, order)), target }
 }

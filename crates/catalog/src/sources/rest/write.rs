@@ -17,7 +17,7 @@ use crossdock_plan::{TableRef, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use iceberg::spec::{
     DataFile, FormatVersion, MAIN_BRANCH, ManifestFile, NestedFieldRef, Operation, PartitionSpec, Snapshot,
-    SnapshotReference, SnapshotRetention, Summary, TableMetadata,
+    Summary, TableMetadata,
 };
 use iceberg::{TableRequirement, TableUpdate};
 use reqwest::Method;
@@ -365,7 +365,7 @@ impl AttachedAppend {
         updates.push(TableUpdate::AddSnapshot { snapshot });
         updates.push(TableUpdate::SetSnapshotRef {
             ref_name: MAIN_BRANCH.into(),
-            reference: main_branch(&base, self.snapshot_id)?,
+            reference: metadata::main_branch(&base, self.snapshot_id)?,
         });
         let identifier = self.catalog.identifier(&self.name).await?;
         let request = json!({"identifier": identifier, "requirements": requirements, "updates": updates});
@@ -538,11 +538,4 @@ fn creation_of(table: &TableMetadata) -> Vec<TableUpdate> {
         TableUpdate::SetLocation { location: table.location().to_owned() },
         TableUpdate::SetProperties { updates: table.properties().clone() },
     ]
-}
-
-/// The branch keeps whatever retention it has been given.
-fn main_branch(table: &TableMetadata, snapshot_id: i64) -> Result<SnapshotReference> {
-    let current = metadata::references(table)?.remove(MAIN_BRANCH);
-    let retention = current.map_or(SnapshotRetention::branch(None, None, None), |branch| branch.retention);
-    Ok(SnapshotReference::new(snapshot_id, retention))
 }

@@ -1,0 +1,131 @@
+//! What lets automatic maintenance commit without failing anyone's transaction.
+//!
+//! A transaction that may replace a table's files *claims* the table before it takes its snapshot, and maintenance
+//! does not commit to a claimed table. To all other transactions its commit is no write: the table's pointer goes on
+//! naming the last real one, which is what they compare.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ErrorKind, Result};
+use iceberg::spec::{FormatVersion, TableMetadata};
+use tokio::sync::watch;
+
+use crate::history::{KEEP_VERSIONS, Retention};
+use crate::snapshot::is_ours;
+use crate::{Catalog, Transaction};
+
+/// The property that turns maintenance of a table `on` or `off`.
+pub const MAINTENANCE: &str = "crossdock.maintenance";
+
+/// How many claims there are, by a table's folder. `None` stands for all tables.
+type Counts = HashMap<Option<String>, usize>;
+
+#[derive(Clone, Default)]
+pub(crate) struct Claims(Arc<watch::Sender<Counts>>);
+
+/// Maintenance leaves the table alone until this is dropped.
+pub struct Claim {
+    claims: Claims,
+    folder: Option<String>,
+}
+
+impl Claims {
+    pub fn check_unclaimed(&self, folder: &str) -> Result<()> {
+        match is_claimed(&self.0.borrow(), folder) {
+            true => Err(ErrorKind::Overloaded.with("an open transaction may change the table")),
+            false => Ok(()),
+        }
+    }
+}
+
+fn is_claimed(counts: &Counts, folder: &str) -> bool {
+    counts.contains_key(&None) || counts.contains_key(&Some(folder.to_owned()))
+}
+
+impl PartialEq for Claim {
+    fn eq(&self, other: &Self) -> bool {
+        self.folder == other.folder
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.claims.0.send_modify(|counts| {
+            if let Some(count @ 2..) = counts.remove(&self.folder) {
+                counts.insert(self.folder.take(), count - 1);
+            }
+        });
+    }
+}
+
+impl Transaction {
+    /// Claims the table `name`, or all tables. A commit of maintenance may be under way, so the caller must then
+    /// [wait for dated commits](Catalog::wait_for_dated_commits). Returns `None` if there is no such table.
+    pub fn claim(&self, name: Option<&TableRef>) -> Option<Claim> {
+        let folder = match name {
+            Some(name) => Some(self.folder_of(name)?),
+            None => None,
+        };
+        let claims = self.catalog.shared.claims.clone();
+        claims.0.send_modify(|counts| *counts.entry(folder.clone()).or_default() += 1);
+        Some(Claim { claims, folder })
+    }
+
+    /// Commits a compaction. It fails with `Overloaded` if the table is claimed, and may then be called again.
+    pub async fn commit_as_maintenance(&self) -> Result<()> {
+        let mut attempt = self.clone();
+        attempt.changes_mut()?.is_maintenance = true;
+        attempt.commit().await
+    }
+}
+
+impl Catalog {
+    /// Unlike pinning the table, this reads none of its manifests.
+    pub async fn is_maintained(&self, name: &TableRef) -> Result<bool> {
+        let pointer = self.pointer(name)?;
+        let (metadata, _) = self.shared.files.using_recent().stored_metadata(&pointer.metadata).await?;
+        Ok(is_maintained(&metadata))
+    }
+
+    pub async fn until_unclaimed(&self, folder: &str) {
+        self.shared.claims.0.subscribe().wait_for(|counts| !is_claimed(counts, folder)).await.ok();
+    }
+
+    /// Returns the folders of the tables that anyone but maintenance has changed after `revision`, and moves that on.
+    pub fn tables_written_since(&self, revision: &mut u64) -> Vec<String> {
+        let root = self.shared.ledger.root();
+        let since = std::mem::replace(revision, root.revision);
+        let pointers = root.pointers().take_while(|_| since != root.revision);
+        pointers
+            .filter(|pointer| pointer.last_write().revision > since)
+            .map(|pointer| pointer.folder.clone())
+            .collect()
+    }
+
+    /// Expires the versions that have grown too old since the table's last commit. Returns after how long more may have.
+    pub async fn expire_old_versions(&self, name: &TableRef) -> Result<Option<Duration>> {
+        let (turn, pointers) = self.turn_at(&[name]).await?;
+        let mut update = self.begin_update(name, &pointers[0]).await?;
+        let Some(retention) = Retention::of(&update.before) else { return Ok(None) };
+        let expired = retention.expired(&update.before)?;
+        let left = update.before.snapshots().len() - expired.len();
+        if !expired.is_empty() {
+            update.is_maintenance = true;
+            update.expire(self, &turn, &expired).await?;
+        }
+        Ok(retention.time_for(left))
+    }
+}
+
+/// Unless its property decides, a table is maintained if we have made it, and all its recent versions. Another tool's
+/// write cannot claim the table, and might fail.
+pub(crate) fn is_maintained(metadata: &TableMetadata) -> bool {
+    let properties = metadata.properties();
+    let is_all_ours =
+        || properties.contains_key(KEEP_VERSIONS) && metadata.snapshots().all(|snapshot| is_ours(snapshot));
+    metadata.format_version() != FormatVersion::V1
+        && properties.get(MAINTENANCE).map_or_else(is_all_ours, |setting| setting == "on")
+}

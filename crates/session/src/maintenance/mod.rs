@@ -1,0 +1,197 @@
+//! Compacts tables and expires their old versions in the background, one small step at a time.
+//!
+//! A table is looked at as it gains files, once more when it has become idle, and when its versions have grown old.
+//! Nothing here must last, since a new coordinator looks at every table. `crossdock_catalog` makes sure that a step
+//! loses to any transaction that it would fail.
+
+mod compaction;
+mod policy;
+
+use std::collections::HashMap;
+use std::time::{Duration, SystemTime};
+
+use crossdock_catalog::{Catalog, Table};
+use crossdock_protocol::{ErrorKind, Result};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use uuid::Uuid;
+
+use crate::Database;
+
+const TICK: Duration = Duration::from_secs(1);
+const IDLE_AFTER: Duration = Duration::from_secs(30);
+/// A new coordinator first has better things to do. A busy table's files are also looked at at least this often.
+const LONGEST_DELAY: Duration = Duration::from_secs(10 * 60);
+
+/// What maintenance has done to a table since the coordinator started.
+#[derive(Clone, Debug, Default)]
+pub struct MaintenanceStatus {
+    /// It is `off`, `on`, `compacting`, `waiting` or `failed`.
+    pub state: &'static str,
+    pub last_compaction: Option<SystemTime>,
+    pub rewritten_files: usize,
+}
+
+/// By the table's UUID.
+#[derive(Default)]
+pub(crate) struct Statuses(Mutex<HashMap<Uuid, MaintenanceStatus>>);
+
+impl Statuses {
+    pub fn of(&self, table: &Table) -> MaintenanceStatus {
+        let status = self.0.lock().get(&table.uuid()).cloned();
+        let state =
+            if table.is_maintained() { status.as_ref().map_or("on", |status| status.state) } else { "off" };
+        MaintenanceStatus { state, ..status.unwrap_or_default() }
+    }
+
+    fn update(&self, table: &Table, change: impl FnOnce(&mut MaintenanceStatus)) {
+        /// Tables that were dropped would otherwise stay for ever.
+        const MAX_TABLES: usize = 100_000;
+        let mut statuses = self.0.lock();
+        if statuses.len() > MAX_TABLES {
+            statuses.clear();
+        }
+        change(statuses.entry(table.uuid()).or_default());
+    }
+}
+
+struct Schedule {
+    due: Instant,
+    /// Writes bring `due` forward, but no further than this.
+    earliest: Instant,
+    last_write: Instant,
+    /// When its files were last found to need no work, and how many it had then.
+    inspected: Instant,
+    inspected_files: u64,
+    failures: u32,
+}
+
+pub(crate) async fn run(database: Database) {
+    let catalog = database.coordinator().catalog();
+    let mut revision = 0;
+    let existing = catalog.tables_written_since(&mut revision).into_iter();
+    let mut tables: HashMap<_, _> = existing.map(|folder| (folder, Schedule::after(LONGEST_DELAY))).collect();
+    loop {
+        sleep(TICK).await;
+        let now = Instant::now();
+        for folder in catalog.tables_written_since(&mut revision) {
+            let schedule = tables.entry(folder).or_insert_with(|| Schedule::after(TICK));
+            schedule.last_write = now;
+            schedule.due = schedule.earliest;
+        }
+        let due = tables.iter().filter(|(_, schedule)| schedule.due <= now);
+        let mut due: Vec<_> =
+            due.map(|(folder, schedule)| (schedule.is_idle(), schedule.due, folder.clone())).collect();
+        due.sort();
+        // Every busy table has its turn, and then idle ones have theirs for a tick.
+        let mut idle_since = None;
+        for (is_idle, _, folder) in due {
+            if is_idle && idle_since.get_or_insert_with(Instant::now).elapsed() > TICK {
+                break;
+            }
+            if let Some(mut schedule) = tables.remove(&folder)
+                && schedule.visit(&database, catalog, &folder).await
+            {
+                tables.insert(folder, schedule);
+            }
+        }
+    }
+}
+
+impl Schedule {
+    fn after(delay: Duration) -> Self {
+        let now = Instant::now();
+        Self {
+            due: now + delay,
+            earliest: now + TICK,
+            last_write: now,
+            inspected: now,
+            inspected_files: 0,
+            failures: 0,
+        }
+    }
+
+    fn is_idle(&self) -> bool {
+        self.last_write.elapsed() >= IDLE_AFTER
+    }
+
+    /// Returns whether the table needs another visit even if nobody writes to it.
+    async fn visit(&mut self, database: &Database, catalog: &Catalog, folder: &str) -> bool {
+        let outcome = self.step(database, catalog, folder).await;
+        self.earliest = Instant::now();
+        match outcome {
+            Ok(None) => return false,
+            Ok(Some(delay)) => {
+                self.failures = 0;
+                self.due = self.earliest + delay;
+            }
+            Err(error) => {
+                tracing::info!(%error, folder, "a step of maintenance will be tried again");
+                self.earliest += LONGEST_DELAY.min(TICK * 2u32.saturating_pow(self.failures));
+                self.failures += 1;
+                self.due = self.earliest;
+            }
+        }
+        true
+    }
+
+    /// Returns after how long the next step is due, if any is.
+    async fn step(
+        &mut self,
+        database: &Database,
+        catalog: &Catalog,
+        folder: &str,
+    ) -> Result<Option<Duration>> {
+        let Some(name) = catalog.transaction().table_in(folder) else { return Ok(None) };
+        if !catalog.is_maintained(&name).await? {
+            return Ok(None);
+        }
+        let Some(table) = catalog.pin(&name).await? else {
+            return Ok(None);
+        };
+        let is_idle = self.is_idle();
+        if self.may_need_compaction(&table) {
+            let files = policy::choose(table.data_files(None).await?, is_idle);
+            if !files.is_empty() && self.compact(database, folder, &table).await? {
+                return Ok(Some(Duration::ZERO));
+            }
+            self.inspected = Instant::now();
+            self.inspected_files = table.statistics().files;
+        }
+        if !is_idle {
+            return Ok(Some(IDLE_AFTER.saturating_sub(self.last_write.elapsed())));
+        }
+        drop(table);
+        Ok(catalog.expire_old_versions(&name).await?.map(|delay| delay.max(IDLE_AFTER)))
+    }
+
+    /// Listing a large table's files is dear, so it is not done after each write.
+    fn may_need_compaction(&mut self, table: &Table) -> bool {
+        let files = table.statistics().files;
+        self.inspected_files = self.inspected_files.min(files);
+        let new_files = (files - self.inspected_files) as usize;
+        if self.is_idle() || self.inspected.elapsed() > LONGEST_DELAY {
+            return files as usize >= policy::WRITES_WHEN_IDLE || table.has_delete_files();
+        }
+        files as usize >= policy::WRITES_WHILE_BUSY
+            && new_files >= policy::WRITES_WHEN_IDLE.max(files as usize / 256)
+    }
+
+    /// Returns whether that has improved the table.
+    async fn compact(&self, database: &Database, folder: &str, table: &Table) -> Result<bool> {
+        database.maintenance().update(table, |status| status.state = "compacting");
+        let outcome = compaction::run(database, folder, self.is_idle(), self.failures > 0).await;
+        database.maintenance().update(table, |status| match &outcome {
+            Ok(step) => {
+                status.state = "on";
+                status.last_compaction = Some(SystemTime::now());
+                status.rewritten_files += step.rewritten_files;
+            }
+            Err(error) if matches!(error.kind, ErrorKind::Conflict | ErrorKind::Overloaded) => {
+                status.state = "waiting"
+            }
+            Err(_) => status.state = "failed",
+        });
+        Ok(outcome?.has_helped)
+    }
+}
