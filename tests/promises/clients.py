@@ -14,6 +14,7 @@ import pyarrow.parquet
 from harness import Reference, crossdock
 
 from . import bank, diary, stream
+from .continuity import LASTING_PROTOCOLS, Resumer, Submitter
 from .protocols import PATIENCE_S, PROTOCOLS, Manner, is_serving, over_postgres, request, texts
 from .races import Racer
 from .record import Recorder
@@ -25,7 +26,7 @@ from .workload import (FOR_DUCKDB, LEDGER, LISTING, LOG_FILES, READS, REWRITTEN_
 PROCESSES = multiprocessing.get_context("spawn")
 NUMBERS_A_CLIENT = 1_000_000
 SIDE_CLIENTS = [bank.Banker, bank.Banker, bank.Loner, diary.Diarist, diary.Rebuilder, diary.Rebuilder, Canceller, Racer, Dawdler]
-SIDE_CLIENTS += [stream.Streamer] * 3
+SIDE_CLIENTS += [stream.Streamer] * 3 + [Submitter, Resumer]
 
 
 class Client:
@@ -50,7 +51,10 @@ class Client:
                           count=1 if statement.manner.statements == 1 else 0)
         self.recorder.note("sent", number=number, host=host, kind=statement.kind, protocol=statement.protocol, text=text,
                            **asdict(statement.manner), **statement.facts)
-        answer = PROTOCOLS[statement.protocol](host, self.password, text, statement.manner, **options)
+        if lasting := LASTING_PROTOCOLS.get(statement.protocol):
+            answer = lasting(self.hosts, self.password, text, statement.manner)
+        else:
+            answer = PROTOCOLS[statement.protocol](host, self.password, text, statement.manner, **options)
         rows = digest(answer.rows, statement.facts.get("has_ties")) if statement.kind == "read" else answer.rows
         self.recorder.note("answered", number=number, **vars(answer) | {"rows": rows})
         return answer

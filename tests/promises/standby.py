@@ -1,17 +1,22 @@
 """Faults of a cluster with a standby: handovers and takeovers, while workers fail and every node's clock jumps."""
+import psycopg
 from harness import wait_until
 
+from .continuity import ENDLESS_SOURCE
 from .faults import CoreFaults
-from .protocols import PATIENCE_S, is_serving
+from .protocols import PATIENCE_S, Manner, connect, is_serving
+from .workload import Statement
 
 # What the record must show, or else the faults have missed.
 NEEDED = ["read: complete", "append: complete", "ledger: complete", "transfer: complete", "audits", "threads seen",
-          "complete in parts", "complete over load", "complete after a handover began", "retried: worker lost"]
+          "complete in parts", "complete over load", "complete after a handover began", "retried: worker lost",
+          "complete over job", "complete over resume", "cancelled by CANCEL JOB", "append: 42501"]
 
 
 class Successions(CoreFaults):
     def all(self):
-        return [*[self.hand_over] * 4, self.kill_coordinator, self.depose_coordinator, self.restart_store, *[self.jump_clock] * 4]
+        return [*[self.hand_over] * 4, self.kill_coordinator, self.depose_coordinator, self.restart_store, *[self.jump_clock] * 4,
+                self.end_jobs_in_a_failover]
 
     def serving_and_standby(self):
         """Once each statement that an earlier fault could have failed has ended."""
@@ -49,6 +54,30 @@ class Successions(CoreFaults):
             self.wait_for(standby)
             self.client.send(self.append(), host=standby.host)
             serving.resume()
+            wait_until(lambda: not is_serving(serving.host), "the old coordinator to step down", PATIENCE_S)
+            self.let_every_client_finish()
+
+    def end_jobs_in_a_failover(self):
+        """One endless job loses its right, and another is cancelled while the old coordinator sleeps. That one then wakes up."""
+        serving, standby = self.serving_and_standby()
+        revoked, cancelled = next(self.client.numbers), next(self.client.numbers)
+        texts = {number: f"INSERT INTO ledger {ENDLESS_SOURCE.format(write=number)}" for number in (revoked, cancelled)}
+        user, password = f"user_{revoked}", self.client.password
+        with connect(serving.host, password) as admin:
+            admin.execute(f"CREATE USER {user} PASSWORD '{password}' ROLE none")
+            admin.execute(f"GRANT INSERT ON ledger TO {user}")
+            admin.execute(f"SUBMIT JOB '{cancelled}' AS {texts[cancelled].replace('INSERT', f'INSERT /* #{cancelled} */')}")
+            with psycopg.connect(admin.info.dsn, user=user, password=password, autocommit=True) as own:
+                own.execute(f"SUBMIT JOB '{revoked}' AS {texts[revoked].replace('INSERT', f'INSERT /* #{revoked} */')}")
+            running = f"SELECT 1 FROM system.jobs JOIN system.stages USING (query_id) WHERE job_id = '{revoked}'"
+            wait_until(lambda: admin.execute(running).fetchall(), "the job to run", PATIENCE_S)
+            admin.execute(f"REVOKE INSERT ON ledger FROM {user}")
+        with self.noted("pause", [serving]), self.noted("replace", [serving]):
+            serving.pause()
+            self.wait_for(standby)
+            self.client.send(Statement("append", texts[cancelled], "job", Manner("CANCEL JOB", 0), {"write": cancelled, "size": 1}), cancelled)
+            serving.resume()
+            self.client.send(Statement("append", texts[revoked], "wait", facts={"write": revoked, "size": 1, "must_fail": "42501"}), revoked)
             wait_until(lambda: not is_serving(serving.host), "the old coordinator to step down", PATIENCE_S)
             self.let_every_client_finish()
 

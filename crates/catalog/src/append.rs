@@ -76,8 +76,14 @@ impl Transaction {
     pub async fn begin_append(&self, name: &TableRef) -> Result<Append> {
         let (folder, _) = self.locate(name)?;
         self.require_one_of(&WRITING, &Object::relation(name))?;
-        let (writer, (draft, base)) =
-            tokio::try_join!(Writer::open(&self.catalog.shared, &folder), self.draft_of(name))?;
+        let open = async {
+            match crate::continuity::take_writer(&folder) {
+                Some(writer) => Ok(writer),
+                None => Writer::open(&self.catalog.shared, &folder).await,
+            }
+        };
+        let (writer, (draft, base)) = tokio::try_join!(open, self.draft_of(name))?;
+        crate::continuity::note_writer(&writer);
         let metadata = draft.layout_on(base)?;
         Ok(Append { layout: Some(Layout::of(draft, metadata)?), ..Append::new(&self.catalog, name, writer) })
     }
@@ -179,7 +185,7 @@ impl Append {
 
     /// Call it if no file was begun in the folder other than those that have been added.
     pub fn note_no_waste(&mut self) {
-        self.is_tidy = true;
+        self.is_tidy = !self.writer.is_inherited;
     }
 
     pub fn file_count(&self) -> usize {
@@ -236,6 +242,9 @@ impl Append {
     pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
         let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
         let paths = self.paths_of(&written);
+        if self.writer.is_inherited {
+            self.check_present(&paths).await?;
+        }
         match fit::describe_written(&self.catalog.shared.files, written, metadata, columns).await {
             Ok(described) => self.files.data.extend(described),
             Err(error) => return Err(self.catalog.shared.ledger.explain_by_loss(error, &paths).await),
@@ -260,6 +269,18 @@ impl Append {
     /// Gives the store's failure in place of `error` if it has lost one of the `written` files.
     pub async fn explain_by_loss(&self, error: Error, written: &[WrittenFile]) -> Error {
         self.catalog.shared.ledger.explain_by_loss(error, &self.paths_of(written)).await
+    }
+
+    /// A backup may hold a query's checkpoint, and lack some of the files that it names.
+    async fn check_present(&self, paths: &[String]) -> Result<()> {
+        let storage = &self.catalog.shared.files.storage;
+        let found = futures::future::try_join_all(paths.iter().map(|path| storage.find(path))).await?;
+        if found.iter().any(Option::is_none) {
+            let error =
+                ErrorKind::Conflict.with("a file that was written under an earlier coordinator is gone");
+            return Err(error.with_hint("Nothing was changed. Send the statement again."));
+        }
+        Ok(())
     }
 
     fn paths_of(&self, written: &[WrittenFile]) -> Vec<String> {

@@ -189,6 +189,7 @@ impl Catalog {
             // It is judged by the root as it was, but a conflict is the better explanation.
             let permission = admit(root);
             tables.iter().try_for_each(|table| table.settle_folders(root))?;
+            self.shared.abandon_orphans_in(root);
             changes.check_reads(root, reads)?;
             changes.apply_to(root, &tables)?;
             root.apply_acls(&changes.acls)?;

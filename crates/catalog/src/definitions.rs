@@ -94,7 +94,7 @@ impl Transaction {
     }
 
     pub fn create_table(&mut self, name: &TableRef, definition: &TableDefinition) -> Result<()> {
-        let folder = new_table_folder();
+        let folder = crate::continuity::folder_of_new_table(&self.root()).unwrap_or_else(new_table_folder);
         let metadata = definition.to_metadata(self.catalog.shared.files.storage.url_of(&folder))?;
         let draft = Draft::of_new_table(folder, metadata);
         check_name(&name.name)?;

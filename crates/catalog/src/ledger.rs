@@ -134,16 +134,23 @@ impl Ledger {
 
     /// Whether anyone holds a version of the table in `folder` from before `revision`.
     pub fn is_pinned_before(&self, folder: &str, revision: u64) -> bool {
-        let seen = self.seen.lock();
-        seen.retired
-            .iter()
-            .filter_map(Weak::upgrade)
-            .any(|held| held.folder == folder && held.revision < revision)
+        self.is_any_pinned(|held| held.folder == folder && held.revision < revision)
     }
 
     /// Whether anyone holds the earlier version of a table that has this metadata.
     pub fn is_pinned(&self, metadata: &str) -> bool {
-        self.seen.lock().retired.iter().filter_map(Weak::upgrade).any(|held| held.metadata == metadata)
+        self.is_any_pinned(|held| held.metadata == metadata)
+    }
+
+    fn is_any_pinned(&self, is_wanted: impl Fn(Arc<Pointer>) -> bool) -> bool {
+        let seen = self.seen.lock();
+        let held = seen.retired.iter().filter_map(Weak::upgrade);
+        held.chain(crate::Footprint::pinned_by(&seen.root.values)).any(is_wanted)
+    }
+
+    /// Makes pointers that did not come from this process's root keep their files, for as long as they are held.
+    pub fn watch_pins(&self, pointers: &[Arc<Pointer>]) {
+        self.seen.lock().retired.extend(pointers.iter().map(Arc::downgrade));
     }
 
     /// Commits a `change` that names the files at `paths`, provided that the stores still have them. A store may have

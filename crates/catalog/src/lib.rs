@@ -23,6 +23,7 @@ mod checksum;
 mod column_types;
 mod commit;
 mod commit_dates;
+mod continuity;
 mod copies;
 mod definitions;
 mod deleted_files;
@@ -91,6 +92,7 @@ use std::sync::Arc;
 pub use alter::{ColumnChange, TableChange};
 pub use append::Append;
 pub use bootstrap::{bootstrap, recover};
+pub use continuity::{Footprint, Inheritance, Milestone, Receipt, StatementScope};
 pub use crossdock_commit::errors::may_have_landed;
 use crossdock_datafile::{Cache, Reader};
 use crossdock_plan::{AsOf, TableRef};
@@ -166,6 +168,8 @@ struct Shared {
     claims: maintenance::Claims,
     appends: shared_commits::AppendQueues,
     deleted_files: deleted_files::DeletedFiles,
+    /// Set once all that a predecessor has left is either inherited or waste.
+    may_clean: tokio::sync::SetOnce<()>,
     crowded_out: late_files::CrowdedOut,
     stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
@@ -187,6 +191,7 @@ impl Catalog {
 
     async fn take_over(storage: Storage, takeover: Takeover) -> Result<Self> {
         let file = takeover.file.clone();
+        let may_clean = tokio::sync::SetOnce::new_with((!takeover.defers_cleaning).then_some(()));
         let takeover::Taken { root, leader, roots, reached } =
             takeover::take_over(&storage, takeover).await?;
         let leadership = Leadership::new(leader, roots, &storage, file);
@@ -198,6 +203,7 @@ impl Catalog {
             live_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
             expired_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
             writers: sweep::Writers::default(),
+            may_clean,
             crowded_out: late_files::CrowdedOut::default(),
             deleted_files: Default::default(),
             appends: Default::default(),
@@ -306,11 +312,9 @@ impl Catalog {
         key: &str,
         change: impl Fn(Option<&str>) -> Result<String> + Send + Sync,
     ) -> Result<()> {
-        let commit = self.shared.ledger.commit(|root| {
-            interruption::note_sent();
-            self.check_requester(root)?;
-            let value = change(root.values.get(key).map(String::as_str))?;
-            root.values.insert(key.to_owned(), value);
+        let commit = self.change_values(|values| {
+            let value = change(values.get(key).map(String::as_str))?;
+            values.insert(key.to_owned(), value);
             Ok(())
         });
         commit.await

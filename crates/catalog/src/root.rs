@@ -81,7 +81,7 @@ pub(crate) enum Entry {
 }
 
 /// Whoever holds one keeps the files of that version from being swept.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Pointer {
     /// No other table ever has the same one.
@@ -153,9 +153,7 @@ impl Root {
 
     /// The first root of the next coordinator, whose claim has this `head`.
     pub fn taken_over(&self, head: Head) -> Self {
-        let mut root = Self { format: FORMAT, ..self.with_head(head) };
-        root.chores.values_mut().for_each(Chore::abandon_if_open);
-        root
+        Self { format: FORMAT, ..self.with_head(head) }
     }
 
     pub fn with_head(&self, head: Head) -> Self {

@@ -168,12 +168,27 @@ impl Writers {
     }
 }
 
+impl Shared {
+    fn is_orphan(&self, chore: &Chore) -> bool {
+        self.may_clean.initialized()
+            && matches!(chore, Chore::Open { writer, .. } if !self.writers.live.lock().contains(writer))
+    }
+
+    /// Every commit of a transaction does this too. Otherwise a statement could commit at its second try, while the
+    /// open folder of its first seemed to prove that it had not.
+    pub(crate) fn abandon_orphans_in(&self, root: &mut Root) {
+        root.chores.values_mut().filter(|chore| self.is_orphan(chore)).for_each(Chore::abandon_if_open);
+    }
+}
+
 /// Keeps the sweeper away from an open folder.
 pub(crate) struct Writer {
     shared: Arc<Shared>,
     id: Uuid,
     folder: String,
     discards_on_drop: AtomicBool,
+    /// Whether an earlier coordinator opened the folder.
+    pub is_inherited: bool,
 }
 
 impl Writer {
@@ -189,8 +204,13 @@ impl Writer {
     ) -> Result<Arc<Self>> {
         let id = Uuid::new_v4();
         shared.writers.live.lock().insert(id);
-        let mut writer =
-            Self { shared: shared.clone(), id, folder: String::new(), discards_on_drop: false.into() };
+        let mut writer = Self {
+            shared: shared.clone(),
+            id,
+            folder: String::new(),
+            discards_on_drop: false.into(),
+            is_inherited: false,
+        };
         let commit = shared.ledger.commit(|root| {
             let (table_folder, table) = choose(root)?;
             let folder = format!("{table_folder}/{}", id.simple());
@@ -201,6 +221,34 @@ impl Writer {
         shared.writers.folders.lock().insert(writer.folder.clone(), None);
         writer.discards_on_drop = true.into();
         Ok(Arc::new(writer))
+    }
+
+    /// Takes over the folder that an earlier coordinator's writer has left, if it is still open.
+    pub fn inherit(shared: &Arc<Shared>, id: Uuid) -> Option<Arc<Self>> {
+        let root = shared.ledger.root();
+        let is_its = |chore: &Chore| matches!(chore, Chore::Open { writer, .. } if *writer == id);
+        let folder = root.chores.iter().find(|(_, chore)| is_its(chore))?.0.clone();
+        if !shared.writers.live.lock().insert(id) {
+            return None;
+        }
+        shared.writers.folders.lock().insert(folder.clone(), None);
+        Some(Arc::new(Self {
+            shared: shared.clone(),
+            id,
+            folder,
+            discards_on_drop: false.into(),
+            is_inherited: true,
+        }))
+    }
+
+    /// Returns the id by which a successor may inherit the folder. From now on only the root can say that it is waste.
+    pub fn share(&self) -> Uuid {
+        self.discards_on_drop.store(false, Ordering::Relaxed);
+        self.id
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.shared.ledger.root().chores.get(&self.folder), Some(Chore::Open { .. }))
     }
 
     pub fn folder(&self) -> &str {
@@ -236,6 +284,7 @@ impl Drop for Writer {
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
+    shared.may_clean.wait().await;
     let mut sweeper = Sweeper::new(shared);
     loop {
         let pause = match sweeper.pass().await {
@@ -337,15 +386,12 @@ impl Sweeper {
 
     /// Settles appends whose writer has gone. Once this commit has landed, theirs cannot.
     async fn abandon_orphans(&self) -> Result<()> {
-        let is_orphan = |chore: &Chore| match chore {
-            Chore::Open { writer, .. } => !self.shared.writers.live.lock().contains(writer),
-            _ => false,
-        };
+        let is_orphan = |chore: &Chore| self.shared.is_orphan(chore);
         if !self.shared.ledger.root().chores.values().any(is_orphan) {
             return Ok(());
         }
         let commit = self.shared.ledger.commit(|root| {
-            root.chores.values_mut().filter(|chore| is_orphan(chore)).for_each(Chore::abandon_if_open);
+            self.shared.abandon_orphans_in(root);
             Ok(())
         });
         commit.await

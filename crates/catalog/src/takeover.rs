@@ -36,6 +36,8 @@ const UNLISTED_WORKER_WAIT: Duration = Duration::from_secs(12);
 /// A coordinator that is about to take over.
 #[derive(Default)]
 pub struct Takeover {
+    /// Whether what predecessors have left stays until [`crate::Catalog::begin_cleaning`], so that some can be inherited.
+    pub defers_cleaning: bool,
     /// What this node knows to have been saved.
     pub remembered: Option<Checkpoint>,
     /// Each commit is written here before it is acknowledged, unless the disk hangs.

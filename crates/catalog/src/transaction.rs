@@ -35,7 +35,7 @@ const MAX_CHANGES: usize = 10_000;
 pub struct Transaction {
     pub(crate) catalog: Catalog,
     /// The root that reads see. Without one, each read sees the latest.
-    snapshot: Option<Arc<Root>>,
+    pub(crate) snapshot: Option<Arc<Root>>,
     /// What that snapshot has read outside the cluster.
     pub(crate) pins: Option<Arc<Pins>>,
     pub(crate) changes: Arc<Changes>,
@@ -211,6 +211,7 @@ impl Transaction {
         Box::pin(async move {
             let Some(Entry::Table(named)) = self.entry(name) else { return Ok(None) };
             let base = self.committed_pointer(name, &named);
+            base.iter().for_each(|pointer| crate::continuity::note_table(pointer));
             let table = match (self.changes.drafts.get(&named.folder), base) {
                 (Some(draft), None) => draft.preview(&self.catalog, None, name).await,
                 (Some(draft), base) if name.version.is_none() => {

@@ -4,12 +4,16 @@
 //! queueing messages and waking queries. So a task starts without any thread being woken to decide
 //! it, and a stop is always queued before any later lease.
 
-use std::collections::{BTreeMap, HashMap};
+pub(crate) mod adoption;
+
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_exchange::Peers;
+use crossdock_planner::Stage;
 use crossdock_protocol::messages::{Heartbeat, Registration, ToWorker, Usage, Vitals, Welcome};
 use crossdock_protocol::{
     AttemptId, CopyOrder, Epoch, Error, ErrorKind, Input, Manifest, Profile, QueryId, Result, StageId,
@@ -20,10 +24,12 @@ use crossdock_scheduler::{
     AttemptState, Capacity, Command, Event, Failure, Health, Output, Scheduler, StageSpec, WorkerSpec,
 };
 use crossdock_storage::Storage;
+use itertools::Itertools;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::adoption::orphans::{Orphans, advice};
 use crate::assignment::Start;
 use crate::connections::Outgoing;
 use crate::directory::Directory;
@@ -42,7 +48,10 @@ const INLINE_UNTIL_BYTES: u64 = 512 << 20;
 const MAX_HELD_BYTES: u64 = 2 << 30;
 
 pub(crate) struct Control {
+    pub(crate) epoch: Epoch,
     pub(crate) registry: Registry,
+    pub(crate) orphans: Orphans,
+    checkpoint_endings: AtomicU64,
     pub(crate) storage: Storage,
     max_queries: usize,
     /// Signalled when some exchange data may have become garbage.
@@ -56,8 +65,10 @@ struct State {
     peers: BTreeMap<WorkerId, Peer>,
     directory: Directory,
     workers_seen: u64,
-    /// Kept until their last attempt has reported.
+    /// By [`Record::run_id`]. Each is kept until its last attempt has reported.
     runs: HashMap<QueryId, Run>,
+    /// The runs of which the store may hold a checkpoint.
+    checkpointed: HashSet<QueryId>,
     held_bytes: u64,
 }
 
@@ -67,6 +78,8 @@ struct Peer {
     vitals: Vitals,
     /// The stages of which it had copies at its last heartbeat.
     kept_stages: Vec<StageId>,
+    /// Whether it has sent a heartbeat.
+    has_reported: bool,
     /// As the worker was last told.
     excluded_stores: Vec<usize>,
     outbox: mpsc::Sender<Outgoing>,
@@ -83,10 +96,14 @@ impl Control {
             directory: Directory::new(peers),
             workers_seen: 0,
             runs: HashMap::new(),
+            checkpointed: HashSet::new(),
             held_bytes: 0,
         };
         Self {
+            epoch,
             registry: Registry::new(epoch),
+            orphans: Orphans::new(epoch),
+            checkpoint_endings: AtomicU64::new(0),
             storage,
             max_queries,
             garbage: watch::Sender::default(),
@@ -124,6 +141,7 @@ impl Control {
             joined: SystemTime::now(),
             vitals: Vitals::default(),
             kept_stages: Vec::new(),
+            has_reported: false,
             excluded_stores: Vec::new(),
             outbox,
             _expel_on_drop: expelled.clone().drop_guard(),
@@ -163,6 +181,7 @@ impl Control {
         let state = &mut *self.state.lock();
         if let Some(peer) = state.peers.get_mut(&worker) {
             peer.vitals = vitals;
+            peer.has_reported = true;
             peer.kept_stages.clone_from(&kept_stages);
         }
         let health = Health {
@@ -178,14 +197,21 @@ impl Control {
         }
         state.send_peer_changes(worker);
         state.send_excluded_stores(worker, &self.storage);
+        let unclaimed = kept_stages
+            .iter()
+            .map(|stage| stage.query)
+            .filter(|&run| self.orphans.keeps(run))
+            .unique()
+            .collect();
         let must_stay = draining && state.scheduler.is_needed_as_source(worker);
-        state.send(
-            worker,
-            Outgoing::Message(ToWorker::Lease { heartbeat: number, must_stay, unclaimed: Vec::new() }),
-        );
+        state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number, must_stay, unclaimed }));
         let is_over =
             |stage: &StageId| !state.runs.get(&stage.query).is_some_and(|run| run.needs_copies_of(*stage));
-        let stages: Vec<_> = kept_stages.into_iter().filter(is_over).collect();
+        let stages: Vec<_> = kept_stages
+            .into_iter()
+            .filter(is_over)
+            .filter(|stage| !self.keeps_for_adoption_in(state, stage.query))
+            .collect();
         if !stages.is_empty() {
             state.send(worker, Outgoing::Message(ToWorker::Discard { stages }));
         }
@@ -281,31 +307,24 @@ impl Control {
             return Err(ErrorKind::Overloaded.with(message).with_hint("Try again in a moment."));
         }
         state.held_bytes += run.held_bytes();
-        state.runs.insert(record.id, run);
+        let query = record.run_id();
+        state.runs.insert(query, run);
         let floor = record.limits.get().and_then(|limits| limits.floor);
         let (user, percent) = floor.map_or((record.user_id, 0), |Floor { group, percent }| (group, percent));
         self.apply(state, Event::FloorSet { user, percent }, None);
-        self.apply(state, Event::QueryStarted { query: record.id, user }, None);
-        self.enforce_limits(state, record.id);
+        self.apply(state, Event::QueryStarted { query, user }, None);
+        if query != record.id {
+            self.orphans.remove(query);
+            state.checkpointed.insert(query);
+            self.apply(state, Event::QueryContinued { query, epoch: self.epoch }, None);
+        }
+        self.enforce_limits(state, query);
         Ok(())
     }
 
     pub(crate) fn add_stage(&self, encoded: EncodedStage, horizon: Option<u32>) {
         let stage = encoded.stage.clone();
-        let spec = StageSpec {
-            id: stage.id,
-            tasks: stage.task_count(),
-            // About a nanosecond for each decoded byte.
-            task_cpu: Duration::from_nanos(stage.work_bytes / u64::from(stage.task_count().max(1))),
-            inputs: stage.inputs.iter().map(|input| input.number).collect(),
-            enough_rows: stage.enough_rows,
-            horizon,
-            affinity: (0..stage.task_count()).map(|task| stage.affinity(task)).collect(),
-            near: (0..stage.task_count()).map(|task| stage.near(task)).collect(),
-            partitions: stage.output.partitions().unwrap_or(0),
-            is_reproducible: stage.is_reproducible(),
-            splits_input_tasks: stage.splits_input_tasks(),
-        };
+        let spec = spec_of(&stage, horizon);
         let state = &mut *self.state.lock();
         state.change_run(stage.id.query, |run| run.add_stage(encoded));
         self.apply(state, Event::StageAdded(spec), None);
@@ -363,14 +382,17 @@ impl Control {
     pub(crate) fn stop_unless_followed(&self, record: &Record) {
         if !record.has_followers() {
             record.run_ended.cancel();
-            self.stop_run(&mut self.state.lock(), record.id);
+            self.stop_run(&mut self.state.lock(), record.run_id());
         }
     }
 
     /// Fails every query, now and from now on.
     pub(crate) fn close(&self, reason: Error) {
         for record in self.registry.close(reason.clone()) {
-            self.end(&record, Err(reason.clone()));
+            let may_go_on = reason.kind == ErrorKind::Superseded
+                && self.state.lock().checkpointed.contains(&record.run_id());
+            let error = if may_go_on { reason.clone().with_hint(advice(record.id)) } else { reason.clone() };
+            self.end(&record, Err(error));
         }
     }
 
@@ -459,10 +481,28 @@ impl Control {
                 }
                 Command::Drained(query) => {
                     state.runs.remove(&query);
+                    self.note_end_of_run(state, query);
                     self.garbage.send_replace(());
                 }
             }
         }
+    }
+}
+
+fn spec_of(stage: &Stage, horizon: Option<u32>) -> StageSpec {
+    StageSpec {
+        id: stage.id,
+        tasks: stage.task_count(),
+        // About a nanosecond for each decoded byte.
+        task_cpu: Duration::from_nanos(stage.work_bytes / u64::from(stage.task_count().max(1))),
+        inputs: stage.inputs.iter().map(|input| input.number).collect(),
+        enough_rows: stage.enough_rows,
+        horizon,
+        affinity: (0..stage.task_count()).map(|task| stage.affinity(task)).collect(),
+        near: (0..stage.task_count()).map(|task| stage.near(task)).collect(),
+        partitions: stage.output.partitions().unwrap_or(0),
+        is_reproducible: stage.is_reproducible(),
+        splits_input_tasks: stage.splits_input_tasks(),
     }
 }
 

@@ -52,7 +52,7 @@ pub(crate) async fn run_holding(
         handle.coordinator.0.spool_limit_bytes,
         handle.tuning.first_attempt_bytes.unwrap_or(u64::MAX),
     );
-    let driver = Driver::admit(handle, run)?;
+    let driver = Driver::admit(handle, run).await?;
     let graph = scouting::plan(&driver, query, files, &tables, driver.shape()).await?;
     let (result, _) = driver.run_until_result(graph).await?;
     Ok(Delivering::new(driver, &result, turn, tables, permits))

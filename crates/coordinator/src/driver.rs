@@ -6,20 +6,25 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use crossdock_planner::{ClusterShape, Describer, Stage, StageGraph};
+use crossdock_protocol::messages::LEASE;
 use crossdock_protocol::{Manifest, QueryId, Result, StageId};
-use crossdock_scheduler::Capacity;
+use crossdock_scheduler::{Capacity, TICK};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::adoption::checkpoint::Step;
+use crate::adoption::replay::{Advance, Replay};
 use crate::control::Control;
+use crate::control::adoption::Adoption;
 use crate::delivery::{Recovery, read};
 use crate::record::Record;
 use crate::rows::Backlog;
-use crate::run::{Completed, Run};
+use crate::run::Run;
 use crate::stage_plan::EncodedStage;
 use crate::{Coordinator, QueryHandle, StageStatus, Tuning, explain, planning};
 
@@ -37,11 +42,15 @@ pub(crate) struct Driver {
     news: Arc<Notify>,
     tuning: Tuning,
     describer: Arc<Mutex<Describer>>,
+    /// What is left of the checkpoint that the query goes on from.
+    replay: Mutex<Option<Replay>>,
 }
 
 impl Driver {
     /// Lets a query in, or refuses it.
-    pub(crate) fn admit(handle: &QueryHandle, run: Run) -> Result<Self> {
+    pub(crate) async fn admit(handle: &QueryHandle, mut run: Run) -> Result<Self> {
+        run.origin.clone_from(&handle.origin);
+        let replay = claim_checkpoint(handle, &mut run).await;
         let (coordinator, record) = (handle.coordinator.clone(), handle.record.clone());
         let driver = Self {
             coordinator,
@@ -50,6 +59,7 @@ impl Driver {
             news: run.news.clone(),
             tuning: handle.tuning,
             describer: Arc::default(),
+            replay: Mutex::new(replay),
         };
         driver.control().admit(run)?;
         driver.record.set_queued(true);
@@ -57,7 +67,7 @@ impl Driver {
     }
 
     pub(crate) fn query(&self) -> QueryId {
-        self.record.id
+        self.record.run_id()
     }
 
     pub(crate) fn shape(&self) -> ClusterShape {
@@ -77,37 +87,90 @@ impl Driver {
 
     /// Returns the result stage as soon as it has been started, and how many stages the query has had by then.
     pub(crate) async fn run_until_result(&self, mut graph: StageGraph) -> Result<(Arc<Stage>, u32)> {
+        let plan = graph.stage_count();
         let mut unreleased = BTreeSet::new();
+        let mut advance;
+        (graph, advance) = self.adopt_stages(graph, &mut unreleased).await?;
+        let mut step = advance.steps.is_empty().then(|| Step::new(Vec::new(), self.shape()));
         loop {
-            graph.set_shape(self.shape());
             let describer = self.describer.clone();
-            let advance = self.plan(move || {
-                let stages = graph.advance()?;
-                let prepared =
-                    stages.iter().map(|stage| prepare(stage, &describer)).collect::<Result<Vec<_>>>()?;
-                Ok((stages, prepared, graph.unplanned_work_bytes(), graph))
+            let planning = self.plan(move || {
+                if let Some(step) = step {
+                    advance.take(&mut graph, step)?;
+                }
+                let prepared = advance
+                    .fresh
+                    .iter()
+                    .map(|stage| prepare(stage, &describer))
+                    .collect::<Result<Vec<_>>>()?;
+                Ok((advance, prepared, graph.unplanned_work_bytes(), graph))
             });
-            let (stages, prepared, unplanned_work_bytes, advanced) = advance.await?;
+            let (Advance { steps, fresh, released, last, .. }, prepared, unplanned_work_bytes, advanced) =
+                planning.await?;
             graph = advanced;
+            self.control().with_run(self.query(), |run| run.trail.entry(plan).or_default().extend(steps));
             // First, since rows may be delivered once the result stage starts. An output that was then
             // still being recomputed, for nobody, could come out differently and so fail the query.
-            for stage in graph.release() {
+            for stage in released {
                 unreleased.remove(&stage);
                 self.control().release(stage);
             }
             self.start(prepared);
             self.record.expect_work(unplanned_work_bytes);
-            unreleased.extend(stages.iter().map(|stage| stage.id));
-            if let Some(result) = stages.last().filter(|_| graph.is_planned()).cloned() {
+            unreleased.extend(fresh.iter().map(|stage| stage.id));
+            if let Some(result) = last.filter(|_| graph.is_planned()) {
                 unreleased.remove(&result.id);
                 // No more will be planned. The scheduler keeps what the result stage still reads.
                 unreleased.into_iter().for_each(|stage| self.control().release(stage));
                 return Ok((result, graph.stage_count()));
             }
-            for Completed { stage, manifests, homes } in self.until(Run::take_completed).await? {
-                graph.finish(stage, manifests, homes);
-            }
+            step = Some(Step::new(self.until(Run::take_completed).await?, self.shape()));
+            advance = Advance::default();
         }
+    }
+
+    /// Advances `graph` as far as the checkpoint allows, if there is one. The stages that are not adopted are left to start.
+    async fn adopt_stages(
+        &self,
+        mut graph: StageGraph,
+        unreleased: &mut BTreeSet<StageId>,
+    ) -> Result<(StageGraph, Advance)> {
+        let Some(mut replay) = self.replay.lock().take() else { return Ok((graph, Advance::default())) };
+        self.control().drop_unadoptable_stages(self.query(), &mut replay.progress);
+        let describer = self.describer.clone();
+        let planning = self.plan(move || {
+            let advance = replay.run(&mut graph)?;
+            let prepared = advance
+                .adopted
+                .iter()
+                .map(|(stage, _)| prepare(stage, &describer))
+                .collect::<Result<Vec<_>>>()?;
+            let is_scout = graph.unplanned_work_bytes().is_none();
+            Ok((graph, replay, advance, prepared, is_scout))
+        });
+        let (graph, replay, mut advance, prepared, is_scout) = planning.await?;
+        let planned_on: BTreeSet<_> =
+            advance.steps.iter().flat_map(|step| &step.completed).map(|completed| completed.stage).collect();
+        let has_result = advance.adopted.iter().any(|(stage, _)| stage.is_last);
+        let mut adoptions = Vec::new();
+        for ((stage, saved), (encoded, status)) in advance.adopted.drain(..).zip(prepared) {
+            self.record.stage_added(stage.id, status);
+            let horizon = self.announce(&stage);
+            let is_planned_on = planned_on.contains(&stage.id);
+            if is_planned_on {
+                self.record.stage_ended(stage.id);
+            }
+            let is_released = advance.released.contains(&stage.id) || (has_result && !stage.is_last);
+            unreleased.insert(stage.id);
+            adoptions.push(Adoption { encoded, horizon, saved, is_planned_on, is_released });
+        }
+        self.control().adopt(self.query(), adoptions, &replay.progress.workers);
+        if is_scout {
+            *self.replay.lock() = Some(replay);
+        } else {
+            self.control().with_run(self.query(), |run| run.is_adopting = false);
+        }
+        Ok((graph, advance))
     }
 
     /// Runs a stage that no other will read, while no other runs. Returns its winners' manifests.
@@ -148,7 +211,7 @@ impl Driver {
     /// Waits until `take` finds something.
     pub(crate) async fn until<T>(&self, mut take: impl FnMut(&mut Run) -> Option<T>) -> Result<T> {
         loop {
-            match self.control().with_run(self.record.id, &mut take) {
+            match self.control().with_run(self.query(), &mut take) {
                 Some(Some(taken)) => return Ok(taken),
                 Some(None) => self.news.notified().await,
                 None => return Err(self.record.failed().await),
@@ -174,19 +237,40 @@ impl Driver {
     }
 
     fn schedule(&self, encoded: EncodedStage) {
-        let stage = &encoded.stage;
+        let horizon = self.announce(&encoded.stage);
+        self.control().add_stage(encoded, horizon);
+    }
+
+    /// Counts a stage towards the query's spool limit. Returns the first horizon of a result.
+    fn announce(&self, stage: &Stage) -> Option<u32> {
         let task_bytes = || stage.output_bytes() / u64::from(stage.task_count());
         let ahead = || if stage.writes() { stage.task_count() } else { self.lookahead(task_bytes()) };
         let horizon = stage.is_result.then(ahead);
         let table_bytes = stage.table_bytes();
         let cores = self.shape().cores;
         self.control().with_run(self.query(), |run| run.spool_limit.add_stage(table_bytes, cores));
-        self.control().add_stage(encoded, horizon);
+        horizon
     }
 
     fn control(&self) -> &Control {
         &self.coordinator.0.control
     }
+}
+
+/// Takes the progress of the query's predecessor, unless another query has. `run` then has the predecessor's id.
+async fn claim_checkpoint(handle: &QueryHandle, run: &mut Run) -> Option<Replay> {
+    let (orphan, is_resumed) = handle.predecessor.clone()?;
+    let progress = orphan.progress.lock().take()?;
+    let parts = &handle.coordinator.0;
+    // A worker that is alive registers within a lease of the takeover. Without it, its copies would count as lost.
+    while !parts.control.has_heard_workers_of(&progress) && Instant::now() < parts.started + LEASE {
+        tokio::time::sleep(TICK).await;
+    }
+    handle.record.adopted_run.set(orphan.run).ok()?;
+    handle.record.note_reuse(|reuse| reuse.adopted_from = Some(orphan.query));
+    run.is_adopting = true;
+    run.inherited_checkpoint = Some(orphan.query);
+    Some(Replay { progress, is_resumed })
 }
 
 /// Puts a stage into the forms in which workers and people are shown it.

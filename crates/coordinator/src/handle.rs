@@ -13,11 +13,13 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
+use crate::adoption::{checkpoint::Resumable, orphans::Orphan};
 use crate::control::Control;
 use crate::delivery::Delivering;
 use crate::record::Record;
 use crate::reuse::results;
 use crate::rows::{Backlog, Rows};
+use crate::run::Origin;
 use crate::scouting::Files;
 use crate::{
     Allowance, Charge, Coordinator, ExplainFormat, Limits, Pinned, QueryDetail, Tuning, explain, local,
@@ -34,6 +36,9 @@ pub struct QueryHandle {
     /// See [`Key::of_plan`].
     pub(crate) plan_key: OnceLock<Key>,
     will_meet_hidden_rows: AtomicBool,
+    pub(crate) origin: Option<Origin>,
+    /// The orphan whose work it may adopt, and whether it resumes that very statement.
+    pub(crate) predecessor: Option<(Arc<Orphan>, bool)>,
     /// The query's files, if they were listed in order to look for its result.
     pub(crate) listed_files: Arc<Mutex<Option<Files>>>,
     /// False of the handle that a shared run holds, which may outlast the statement.
@@ -54,6 +59,8 @@ impl QueryHandle {
             plan_key: OnceLock::new(),
             listed_files: Arc::default(),
             is_owner: true,
+            origin: None,
+            predecessor: None,
         }
     }
 
@@ -70,6 +77,8 @@ impl QueryHandle {
             plan_key: OnceLock::new(),
             listed_files: self.listed_files.clone(),
             is_owner: false,
+            origin: self.origin.clone(),
+            predecessor: self.predecessor.clone(),
         }
     }
 
@@ -95,6 +104,17 @@ impl QueryHandle {
 
     pub fn control(&self) -> QueryControl {
         QueryControl { control: self.coordinator.0.control.clone(), record: self.record.clone() }
+    }
+
+    /// Lets a successor adopt the query's work. `statement` had begun `ordinal` queries before this one.
+    pub fn allow_adoption(&mut self, statement: Arc<dyn Resumable>, ordinal: u32) {
+        self.origin = Some(Origin { statement, ordinal });
+    }
+
+    /// Lets the query adopt those of `orphan`'s stages that are the same as its own. Unless it `is_resumed`, that leaves
+    /// out the stages that draw random values or read the clock.
+    pub fn adopt(&mut self, orphan: Arc<Orphan>, is_resumed: bool) {
+        self.predecessor = Some((orphan, is_resumed));
     }
 
     pub fn tune(&mut self, tuning: Tuning) {

@@ -102,14 +102,15 @@ impl Janitor {
 
     /// Whatever is listed was written by an attempt that had already started, and before we are confirmed.
     ///
-    /// Our own epoch's data is ours to delete even if we have been replaced. Earlier epochs' is so only
-    /// while we are confirmed, which takes the catalog's store. If that is away, it waits for a later sweep.
+    /// A successor may have adopted earlier epochs' data, and ours if we have made checkpoints. So that is deleted only
+    /// while we are confirmed, which takes the catalog's store. If that is away, no successor can start, and only earlier
+    /// epochs' data waits for a later sweep.
     async fn garbage_among(&self, mut paths: Vec<String>) -> Result<Vec<String>> {
         paths.retain(|path| self.is_garbage(path));
         let is_own = |path: &String| {
             spool::parse(path).is_some_and(|spooled| spooled.stage().query.epoch == self.epoch)
         };
-        if !paths.iter().all(is_own) {
+        if !paths.iter().all(is_own) || (!paths.is_empty() && self.control.has_made_checkpoints()) {
             match timeout(CONFIRMATION_PATIENCE, self.tenure.confirm_now()).await {
                 Ok(confirmed) => confirmed?,
                 Err(_) => paths.retain(is_own),
@@ -122,6 +123,9 @@ impl Janitor {
     fn is_garbage(&self, path: &str) -> bool {
         let Some(spooled) = spool::parse(path) else { return false };
         let query = spooled.stage().query;
+        if self.control.keeps_for_adoption(query) {
+            return false;
+        }
         let is_needed = match spooled {
             Spooled::Segment(segment) => {
                 self.control.with_run(query, |run| run.needs_output_of(segment.attempt)) == Some(true)

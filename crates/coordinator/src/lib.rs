@@ -9,7 +9,7 @@
 //!   from stage to stage, and then reads the result.
 //!
 //! `allowance` bounds the memory that clients hold here, and `meter` measures what nothing reserves.
-//! `reuse` lets a query use what another has computed.
+//! `reuse` lets a query use what another has computed, and `adoption` what an earlier coordinator's query had.
 //! `limits` are those of a user's groups, and `load` remembers how busy the cluster has been.
 //! `run` holds a query's manifests, and `directory` tells workers about each other.
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
@@ -18,6 +18,7 @@
 //! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.
 
 mod admission;
+mod adoption;
 mod allowance;
 mod assignment;
 mod connections;
@@ -59,6 +60,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use adoption::{checkpoint::Resumable, orphans::Orphan};
 pub use allowance::{Allowance, Charge};
 use connections::{ControlThreads, Host, Reception};
 use control::Control;
@@ -151,6 +153,8 @@ struct Parts {
     janitor: Janitor,
     _cleaning: AbortOnDropHandle<()>,
     _checking: AbortOnDropHandle<()>,
+    started: std::time::Instant,
+    _checkpointing: AbortOnDropHandle<()>,
     _watching: AbortOnDropHandle<()>,
     _fencing: AbortOnDropHandle<()>,
     load: Arc<Mutex<Load>>,
@@ -192,6 +196,7 @@ impl Coordinator {
                     address: Some(known_as.clone()),
                     restore_revision,
                     workers: Some(workers),
+                    defers_cleaning: true,
                 };
                 Catalog::open_as(storage.clone(), takeover)
             };
@@ -223,6 +228,11 @@ impl Coordinator {
         };
         let load = Arc::<Mutex<Load>>::default();
         Ok(Self(Arc::new(Parts {
+            started: std::time::Instant::now(),
+            _checkpointing: crossdock_resources::spawn(essential(adoption::saving::run(
+                control.clone(),
+                catalog.clone(),
+            ))),
             _sampling: crossdock_resources::spawn(essential(load::keep_sampling(
                 control.clone(),
                 load.clone(),
@@ -379,6 +389,22 @@ impl Coordinator {
         Ok(QueryHandle::new(self.clone(), record, allowance))
     }
 
+    /// The long queries of earlier coordinators that may still be adopted.
+    pub async fn orphans(&self) -> Vec<Arc<Orphan>> {
+        self.0.control.orphans.loaded.cancelled().await;
+        self.0.control.orphans.all()
+    }
+
+    /// Has what is kept for `orphan` deleted, unless a query has adopted it.
+    pub fn give_up(&self, orphan: &Orphan) {
+        self.0.control.give_up(orphan);
+    }
+
+    /// Whether this coordinator has stopped taking statements, for good.
+    pub fn is_closed(&self) -> bool {
+        self.0.control.registry.is_closed()
+    }
+
     /// Ends a query with `reason`. Returns whether it was still in flight.
     pub fn cancel(&self, query: QueryId, reason: Error) -> bool {
         let control = &self.0.control;
@@ -427,7 +453,17 @@ impl Coordinator {
         self.0.control.registry.closed().await
     }
 
-    /// Fails the queries in flight, and deletes what they spooled.
+    /// Shuts down a coordinator that may have no successor for long. A result that a client has left unread would stay in
+    /// the spool all that time, so only queries that are still computing are kept for adoption.
+    pub async fn shut_down_alone(&self) {
+        let paths =
+            self.0.control.stop_checkpoints_of_streams().into_iter().map(adoption::checkpoint::path_of);
+        let deletions =
+            futures::future::join_all(paths.map(|path| async move { self.0.storage.delete(&path).await }));
+        _ = tokio::join!(self.shut_down(), tokio::time::timeout(LAST_SWEEP, deletions));
+    }
+
+    /// Fails the queries in flight, and deletes what they spooled, unless a successor may adopt it.
     pub async fn shut_down(&self) {
         self.0.control.close(ErrorKind::Superseded.with("the coordinator is shutting down"));
         self.0.catalog.leadership().note(crossdock_commit::PeerEvent::Resigned);

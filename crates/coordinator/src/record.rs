@@ -36,6 +36,8 @@ pub(crate) struct Report {
 
 pub(crate) struct Record {
     pub(crate) id: QueryId,
+    /// Set if it goes on with the stages of an earlier query. See [`Self::run_id`].
+    pub(crate) adopted_run: OnceLock<QueryId>,
     pub(crate) user_id: UserId,
     pub(crate) limits: OnceLock<Limits>,
     pub(crate) is_confidential: AtomicBool,
@@ -85,6 +87,7 @@ impl Record {
             user: user.into(),
             user_id,
             limits: OnceLock::new(),
+            adopted_run: OnceLock::new(),
             is_confidential: AtomicBool::new(false),
             withholds_error: AtomicBool::new(false),
             may_quote_hidden_rows: AtomicBool::new(false),
@@ -99,6 +102,11 @@ impl Record {
             run_ended: CancellationToken::new(),
             progress: Mutex::default(),
         }
+    }
+
+    /// The id that its stages, attempts and outputs are named by.
+    pub(crate) fn run_id(&self) -> QueryId {
+        *self.adopted_run.get().unwrap_or(&self.id)
     }
 
     fn age(&self) -> Duration {
@@ -209,6 +217,18 @@ impl Record {
         self.progress.lock().stages.insert(id.number, StageStatus { started: self.age(), ..planned });
     }
 
+    pub(crate) fn stage_adopted<'a>(&self, id: StageId, winners: impl Iterator<Item = &'a Manifest>) {
+        let progress = &mut *self.progress.lock();
+        progress.set_queued(false, self.age());
+        let Some(stage) = progress.stages.get_mut(&id.number) else { return };
+        for manifest in winners {
+            stage.committed_tasks += 1;
+            stage.output_rows += manifest.rows;
+            stage.output_bytes += manifest.bytes;
+            progress.reuse.adopted_tasks += 1;
+        }
+    }
+
     pub(crate) fn expect_work(&self, unplanned_work_bytes: Option<u64>) {
         self.progress.lock().unplanned_work_bytes = unplanned_work_bytes;
     }
@@ -240,7 +260,7 @@ impl Record {
         if progress.attempts <= MAX_LISTED_ATTEMPTS {
             progress.listed.insert(id, stage.attempts.len());
             stage.attempts.push(AttemptStatus {
-                id,
+                id: self.id.stage(id.task.stage.number).task(id.task.number).attempt(id.number),
                 worker,
                 cause,
                 state: AttemptState::Running,

@@ -54,6 +54,17 @@ impl Registry {
         Ok(record)
     }
 
+    /// Enters a query of an earlier coordinator in the history.
+    pub(crate) fn add_failed(&self, id: QueryId, user: &str, user_id: UserId, sql: &str, error: Error) {
+        let record = Arc::new(Record::new(id, user, user_id, sql));
+        self.entries.lock().records.insert(id, record.clone());
+        self.end(&record, Err(error));
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.close_reason.get().is_some()
+    }
+
     /// Ends a statement and its run. Returns whether this was the first ending.
     pub(crate) fn end(&self, record: &Record, outcome: Result<()>) -> bool {
         let is_first = self.end_statement(record, outcome);

@@ -4,15 +4,17 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use crossdock_plan::Partitioning;
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::Priority;
-use crossdock_protocol::{AttemptId, Layout, Manifest, Result, StageId, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, Layout, Manifest, QueryId, Result, StageId, TaskId, WorkerId};
 use crossdock_scheduler::AttemptCause;
 use tokio::sync::Notify;
 use uuid::Uuid;
 
+use crate::adoption::checkpoint::{Completed, Resumable, Trail};
 use crate::record::Record;
 use crate::spool_limit::SpoolLimit;
 use crate::stage_plan::EncodedStage;
@@ -31,7 +33,18 @@ const INLINE_TASK_BYTES: (u32, u32) = (16 << 10, 1 << 20);
 /// of these inline, its tasks get the least. Once it has the second, they get none.
 const INLINE_QUERY_BYTES: (u64, u64) = (6 << 20, 16 << 20);
 
+/// A query that has run for less than this is cheaper to run again than to save.
+const CHECKPOINT_AFTER: Duration = Duration::from_secs(2);
+
 pub(crate) struct Run {
+    /// It is `None` if the query cannot be adopted.
+    pub(crate) origin: Option<Origin>,
+    pub(crate) trail: Trail,
+    /// Whether it may yet adopt more stages.
+    pub(crate) is_adopting: bool,
+    /// The query whose checkpoint it goes on from, until it has saved one of its own.
+    pub(crate) inherited_checkpoint: Option<QueryId>,
+    first_attempt_at: Option<Instant>,
     pub(crate) record: Arc<Record>,
     /// Signalled when there may be something to take.
     pub(crate) news: Arc<Notify>,
@@ -50,7 +63,7 @@ pub(crate) struct Run {
     stopped: bool,
     /// Whether the client may read the result's winners.
     is_delivering: bool,
-    has_sent_rows: bool,
+    pub(crate) has_sent_rows: bool,
     /// How often the result has been discarded, which happens only before any row is sent.
     result_restarts: u32,
 }
@@ -65,11 +78,11 @@ struct Running {
     seed: u128,
 }
 
-/// A stage that has become complete for the first time.
-pub(crate) struct Completed {
-    pub(crate) stage: StageId,
-    pub(crate) manifests: Vec<Arc<Manifest>>,
-    pub(crate) homes: Arc<[WorkerId]>,
+/// The statement that a query belongs to, and how many queries it had begun before.
+#[derive(Clone)]
+pub(crate) struct Origin {
+    pub(crate) statement: Arc<dyn Resumable>,
+    pub(crate) ordinal: u32,
 }
 
 /// The next part of a query's result.
@@ -92,6 +105,11 @@ impl Run {
         Self {
             record,
             news: Arc::default(),
+            origin: None,
+            trail: Trail::new(),
+            is_adopting: false,
+            inherited_checkpoint: None,
+            first_attempt_at: None,
             stages: BTreeMap::new(),
             completed: Vec::new(),
             set_aside: HashMap::new(),
@@ -116,7 +134,17 @@ impl Run {
         self.stopped
     }
 
+    /// A run that is still adopting would replace its predecessor's checkpoint with one that has less.
+    pub(crate) fn deserves_checkpoints(&self) -> bool {
+        let has_adopted = self.record.run_id() != self.record.id;
+        let is_long =
+            has_adopted || self.first_attempt_at.is_some_and(|start| start.elapsed() >= CHECKPOINT_AFTER);
+        is_long && self.origin.is_some() && !self.is_adopting
+    }
+
     pub(crate) fn stop(&mut self) {
+        self.origin = None;
+        self.trail.clear();
         self.stopped = true;
         self.plan_bytes = 0;
         self.stages.clear();
@@ -194,6 +222,7 @@ impl Run {
         stage: &Stage,
         priority: Priority,
     ) -> u32 {
+        self.first_attempt_at.get_or_insert_with(Instant::now);
         let tasks = stage.task_count();
         let (least, most) = INLINE_TASK_BYTES;
         let in_stage = match stage.output {

@@ -1,6 +1,6 @@
 //! A stage as workers are sent it: the plan once, and a portion for each task.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use crossdock_link::MAX_MESSAGE_BYTES;
@@ -9,6 +9,8 @@ use crossdock_planner::Stage;
 use crossdock_protocol::messages::Assignment;
 use crossdock_protocol::{ErrorKind, Result};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Key;
 
 /// A worker receives a task, decodes it, and copies its constants into operators and expressions.
 const COPIES_OF_A_TASK: u64 = 4;
@@ -22,6 +24,7 @@ const MAX_ENCODED_BYTES: usize = MAX_MESSAGE_BYTES - (1 << 20);
 pub(crate) struct EncodedStage {
     pub(crate) stage: Arc<Stage>,
     plan: Bytes,
+    key: OnceLock<Option<Key>>,
     /// What [`Self::credentials`] was when the plan was encoded.
     encoded_credentials: u64,
     /// About what the plan takes on a worker before any row flows.
@@ -45,8 +48,14 @@ impl EncodedStage {
             decoded_bytes: COPIES_OF_A_TASK * plan.len() as u64 + operator_bytes,
             stage,
             plan,
+            key: OnceLock::new(),
             encoded_credentials,
         })
+    }
+
+    /// The first call goes through every task.
+    pub(crate) fn key(&self) -> Option<Key> {
+        *self.key.get_or_init(|| Key::of_stage(&self.stage))
     }
 
     /// Returns `None` if the plan is too large for that grant, in which case [`Self::fill_in`] fails.

@@ -3,6 +3,8 @@
 //! All of it takes a little for each task and for each worker. Where the partitions of an output lie is known
 //! only to the workers that hold them.
 
+pub(crate) mod image;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::RangeBounds;
 use std::sync::Arc;

@@ -112,6 +112,9 @@ pub struct Reuse {
     /// The splits whose partial aggregates were kept already, and all those whose are kept now.
     pub reused_splits: u32,
     pub aggregated_splits: u32,
+    /// The query of an earlier coordinator that this one goes on from, and how many finished tasks it has taken over.
+    pub adopted_from: Option<QueryId>,
+    pub adopted_tasks: u32,
 }
 
 impl Reuse {
@@ -122,6 +125,9 @@ impl Reuse {
                 Some(format!("the run of query {query}"))
             }
             Self { result_of: Some(query), .. } => Some(format!("the result of query {query}")),
+            Self { adopted_from: Some(query), adopted_tasks: tasks @ 1.., .. } => {
+                Some(format!("{tasks} finished tasks of query {query}"))
+            }
             Self { reused_splits: 0, .. } => None,
             Self { reused_splits, aggregated_splits, .. } => {
                 Some(format!("partial aggregates of {reused_splits} of {aggregated_splits} row groups"))

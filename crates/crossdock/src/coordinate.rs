@@ -59,7 +59,7 @@ pub async fn alone(
         if let Some(error) = shutdown.run_until_cancelled(deposed(&coordinator)).await {
             return Err(error);
         }
-        coordinator.shut_down().await;
+        coordinator.shut_down_alone().await;
         handover.save_audit_trail().await;
         Ok(())
     };

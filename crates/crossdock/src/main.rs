@@ -8,6 +8,7 @@ mod client;
 mod coordinate;
 mod demo;
 mod generate;
+mod job;
 mod load;
 mod local;
 mod node;
@@ -40,6 +41,9 @@ enum Command {
     Down(local::Target),
     /// Run SQL, in a shell or from a script
     Sql(shell::Options),
+    /// Submit, wait for, show or cancel a statement that runs detached
+    #[command(subcommand)]
+    Job(job::Command),
     /// Run a store, which keeps tables and the exchange spool
     Store(node::StoreOptions),
     /// Create a cluster on empty stores. Run it once, with the nodes' CROSSDOCK_SECRET
@@ -64,6 +68,7 @@ fn main() {
         Command::Up(options) => local::up(options),
         Command::Down(options) => local::down(options),
         Command::Sql(options) => shell::run(options),
+        Command::Job(command) => job::run(command),
         Command::Store(options) => node::store(options),
         Command::Init(stores) => operate::init(stores),
         Command::Recover(stores) => operate::recover(stores),

@@ -6,12 +6,13 @@
 import { login, signIn, signOut } from "./api.js";
 import { h, problem, render } from "./dom.js";
 import { editorPage } from "./editor.js";
+import { jobsPage } from "./jobs.js";
 import { queriesPage } from "./queries.js";
 import { queryPage } from "./query.js";
 import { tablesPage } from "./tables.js";
 import { workersPage } from "./workers.js";
 
-const PAGES = new Map(Object.entries({ workers: workersPage, tables: tablesPage, editor: editorPage }));
+const PAGES = new Map(Object.entries({ jobs: jobsPage, workers: workersPage, tables: tablesPage, editor: editorPage }));
 const RETRY_MILLISECONDS = 2000;
 const byId = id => document.getElementById(id);
 

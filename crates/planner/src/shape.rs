@@ -22,7 +22,7 @@ const TASKS_FOR_GROWTH: u64 = 2048;
 /// A task should have about this much for each worker, or pushing its output takes mostly requests.
 const LEAST_BYTES_PER_HOME: u64 = 128 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ClusterShape {
     pub workers: u32,
     /// Of all workers together.

@@ -158,7 +158,7 @@ impl Scheduler {
         let stage = query.stages.get_mut(&id.stage.number).expect("the task is wanted");
         let prepaid = stage.cpu_per_task();
         let warmth = stage.affinity(id.number).map(|affinity| self.affinities.record_read(affinity, worker));
-        let attempt = id.attempt(stage.history(id.number).attempts);
+        let attempt = id.attempt(query.first_attempt + stage.history(id.number).attempts);
         stage.history(id.number).attempts += 1;
         let task = query.task(id).expect("the task is wanted");
         let cause = task.wanted.take().expect("the task is wanted");

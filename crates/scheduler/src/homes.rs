@@ -39,11 +39,16 @@ impl Homes {
         let wanted = (pool.capacity().workers * SHARDS_PER_WORKER).max(MIN_SHARDS);
         // A query with very many partitions is one that workers may be added for.
         let shards = wanted.max(partitions / SHARDS_PER_WORKER).min(partitions);
+        Self::restored(pool, query, Layout { partitions, shards }, &[])
+    }
+
+    /// The shards stay at their `former` homes as far as they can.
+    pub(crate) fn restored(pool: &Pool, query: QueryId, layout: Layout, former: &[WorkerId]) -> Self {
         let mut homes = Self {
-            layout: Layout { partitions, shards },
-            by_shard: Arc::default(),
+            layout,
+            by_shard: former.into(),
             is_outdated: true,
-            moved: vec![0; shards as usize],
+            moved: vec![0; layout.shards as usize],
             deals: 0,
             dealt_since_tick: 0,
         };

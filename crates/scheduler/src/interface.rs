@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{
-    AttemptId, CopyTarget, Error, Fingerprint, Holding, Location, Near, QueryId, StageId, TaskId, UserId,
-    WinnerSet, WorkerId,
+    AttemptId, CopyTarget, Epoch, Error, Fingerprint, Holding, Location, Near, QueryId, StageId, TaskId,
+    UserId, WinnerSet, WorkerId,
 };
 use serde::{Serialize, Serializer};
+
+use crate::AdoptedStage;
 
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -58,6 +60,13 @@ pub enum Event {
     },
     /// Its inputs have been complete, and have not been released.
     StageAdded(StageSpec),
+    /// The query that has just started has the id of an earlier coordinator's, and this coordinator has `epoch`.
+    QueryContinued {
+        query: QueryId,
+        epoch: Epoch,
+    },
+    /// Adds stages from one checkpoint, in order.
+    StagesAdopted(Vec<AdoptedStage>),
     /// No stage that is added from now on reads this one.
     StageReleased(StageId),
     /// A client has read on. A horizon never moves back.

@@ -5,6 +5,8 @@
 //! worker. No cell has an entry of its own. Neighbouring shards that are held alike form a [`Band`], in which each
 //! holder has one compressed set of winners. Whole rows have a band of their own, which spans all shards.
 
+pub(crate) mod image;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;

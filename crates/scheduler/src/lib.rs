@@ -26,6 +26,7 @@
 //! that were lost computed again.
 
 mod admission;
+mod adoption;
 mod affinity;
 mod band;
 mod checkpoints;
@@ -61,6 +62,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use admission::{Admission, Standing};
+pub use adoption::{AdoptedStage, MAX_EPOCHS_ADOPTED};
 use affinity::Affinities;
 pub use crossdock_protocol::Near;
 use crossdock_protocol::{AttemptId, Error, Holding, Layout, QueryId, StageId, TaskId, WorkerId};
@@ -77,6 +79,7 @@ use query::{Query, heavy_cpu};
 pub use recovery::LOST_STORE_PATIENCE;
 use risk::Losses;
 use stage::Stage;
+pub use stage::image::StageImage;
 use task::Task;
 pub use timers::{STORE_PATIENCE, TICK};
 
@@ -186,6 +189,8 @@ impl Scheduler {
             Event::QueryStarted { query, user } => {
                 self.queries.entry(query).or_insert_with(|| Query::new(user, now));
             }
+            Event::QueryContinued { query, epoch } => self.continue_in(query, epoch),
+            Event::StagesAdopted(stages) => self.adopt(stages),
             Event::StageAdded(spec) => self.add_stage(spec),
             Event::StageReleased(stage) => self.change_stage(stage, |stage| stage.released = true),
             Event::HorizonMoved { stage, horizon } => {

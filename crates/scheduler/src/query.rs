@@ -32,6 +32,8 @@ pub(crate) struct Query {
     pub(crate) standing: Standing,
     pub(crate) started: Instant,
     pub(crate) wait: Wait,
+    /// The number of the first attempt at each task. Lower ones belong to earlier coordinators.
+    pub(crate) first_attempt: u32,
     /// Of attempts that have reported.
     pub(crate) cpu: Duration,
     /// Attempts that hold a slot, stopped ones too.
@@ -70,6 +72,7 @@ impl Query {
             standing: Standing::Small,
             started: now,
             wait: Wait::default(),
+            first_attempt: 0,
             cpu: Duration::ZERO,
             running: 0,
             ended: false,

@@ -4,6 +4,8 @@
 //! wait, if it needs another attempt and its inputs are being recomputed. When a winner's output is
 //! lost or deleted, its task waits again. Whether it then runs depends on whether anyone needs it.
 
+pub(crate) mod image;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};

@@ -10,6 +10,7 @@ use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 
 use crate::activity::{Backends, Signal};
+use crate::jobs::Runner;
 use crate::maintenance::{self, Statuses};
 use crate::revocation::Revoker;
 use crate::{Audit, Role, Session, User, Users};
@@ -26,6 +27,8 @@ pub struct Database {
     _upgrading: Option<Arc<AbortOnDropHandle<()>>>,
     maintenance: Arc<Statuses>,
     _maintaining: Option<Arc<AbortOnDropHandle<()>>>,
+    job_runner: Arc<Runner>,
+    _running_jobs: Option<Arc<AbortOnDropHandle<()>>>,
     started: SystemTime,
 }
 
@@ -52,13 +55,16 @@ impl Database {
             revoker,
             _revoking,
             _upgrading: None,
+            job_runner: Arc::default(),
+            _running_jobs: None,
             maintenance: Arc::default(),
             _maintaining: None,
             started: SystemTime::now(),
         };
         let _upgrading = crate::upgrade::start(database.clone()).await.map(Arc::new);
         let _maintaining = Some(Arc::new(spawn(Box::pin(maintenance::run(database.clone())))));
-        Ok(Self { _upgrading, _maintaining, ..database })
+        let running_jobs = spawn(essential(database.job_runner.clone().keep_running(database.clone())));
+        Ok(Self { _upgrading, _running_jobs: Some(Arc::new(running_jobs)), _maintaining, ..database })
     }
 
     pub fn coordinator(&self) -> &Coordinator {
@@ -86,6 +92,10 @@ impl Database {
 
     pub(crate) fn maintenance(&self) -> &Statuses {
         &self.maintenance
+    }
+
+    pub(crate) fn job_runner(&self) -> &Runner {
+        &self.job_runner
     }
 
     pub(crate) fn started(&self) -> SystemTime {
@@ -185,6 +195,10 @@ impl Database {
     pub async fn cancel(&self, user: &User, id: QueryId) -> Result<bool> {
         if self.query(user, id)?.status.user_id != user.id {
             self.confirm_right_to_stop_others().await?;
+        }
+        // Otherwise a successor might run the job again.
+        if let Some((job, _)) = self.job_runner.queries().into_iter().find(|&(_, query)| query == id) {
+            return Ok(self.cancel_job(user, &job).await? == crate::JobState::Cancelled);
         }
         let reason = format!("canceling statement at the request of {}", user.name);
         Ok(self.coordinator.cancel(id, ErrorKind::Cancelled.with(reason)))

@@ -45,12 +45,12 @@ impl Session {
         let cache = self.database.coordinator().cache();
         let key = || Key::builder("syntax").with(&self.user.id).with(&text).finish();
         let Some(key) = (text.len() <= MAX_TEXT_BYTES).then(key).flatten() else {
-            return self.parse_afresh(text).await;
+            return self.parse_and_resolve(text).await;
         };
         if let Some(query) = cache.get::<ParsedQuery>(&key) {
             return Ok(vec![query.statement(&self.allowance())?]);
         }
-        let statements = self.parse_afresh(text).await?;
+        let statements = self.parse_and_resolve(text).await?;
         if let Some(query) = ParsedQuery::of(&statements).filter(|query| query.bytes <= MAX_PLAN_BYTES) {
             let bytes = query.bytes;
             cache.insert(key, Arc::new(query), bytes);

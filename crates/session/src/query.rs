@@ -56,6 +56,9 @@ impl Session {
         declared: Vec<Option<DataType>>,
     ) -> BoxFuture<'a, Result<Description>> {
         Box::pin(async move {
+            if let Some(resumption) = &statement.resumption {
+                return self.describe_resumed(statement, resumption).await;
+            }
             match unless(self.interruption(), self.describe_statement(statement, declared)).await {
                 Ok(description) => Ok(description),
                 Err(error) => Err(self.database.coordinator().diagnose(error).await),
@@ -63,7 +66,7 @@ impl Session {
         })
     }
 
-    async fn describe_statement(
+    pub(crate) async fn describe_statement(
         &self,
         statement: &Statement,
         mut declared: Vec<Option<DataType>>,
@@ -89,6 +92,7 @@ impl Session {
         }
         if statement.parsed.query().is_none() {
             let columns = match statement.syntax() {
+                _ if statement.returns_a_job() => Some(Column::all_of(&crate::jobs::jobs_table(&[])?)),
                 Some(ast::Statement::ShowVariable { variable }) => {
                     Some(Column::all_of(&self.show(variable)?))
                 }
@@ -176,7 +180,10 @@ impl Session {
 
     /// From here on the statement shows in `system.queries`, and every kind of cancel reaches it.
     pub(crate) fn begin_query(&self, statement: &Statement) -> Result<(QueryHandle, Deadline)> {
-        let (handle, deadline) = self.begin_query_of(statement.shown_text())?;
+        let (mut handle, deadline) = self.begin_query_of(statement.shown_text())?;
+        if let Some(execution) = &self.execution {
+            execution.attach(&mut handle);
+        }
         if statement.has_masked_secrets() {
             handle.withhold_error();
         }
@@ -299,6 +306,7 @@ impl Session {
         }
         let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
         names.for_each(|name| self.catalog.note_read(name));
+        self.save_pins_of_job().await?;
         Ok((context, pinned, rows_charge))
     }
 

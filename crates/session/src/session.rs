@@ -19,6 +19,7 @@ use crate::audit::Details;
 use crate::canceller::unless;
 use crate::cursors::Cursors;
 use crate::query::Deadline;
+use crate::resumption::Execution;
 use crate::settings::Settings;
 use crate::tables::Ingestion;
 use crate::transaction::{Block, Moment, TransactionState};
@@ -48,6 +49,8 @@ pub struct Session {
     pub(crate) statement_began: Option<DateTime<Utc>>,
     /// See [`Self::after_waiting`].
     pub(crate) waited: Duration,
+    /// Present during a statement that may run a query.
+    pub(crate) execution: Option<Execution>,
     pub(crate) cursors: Cursors,
     pub(crate) canceller: Canceller,
     pub(crate) backend: Arc<Backend>,
@@ -117,6 +120,7 @@ impl Session {
             moment: Moment::default(),
             voided: None,
             statement_began: None,
+            execution: None,
             waited: Duration::ZERO,
             cursors: Cursors::default(),
             canceller,
@@ -177,7 +181,17 @@ impl Session {
         Box::pin(async move {
             self.database.audit().wait_for_room(&self.user).await;
             let mut entry = self.begin_entry("statement").of_statement(statement);
+            let own_settings = statement.resumption.as_ref().map(|resumption| {
+                let settings = self.settings.with_chosen(&self.user, &resumption.settings);
+                std::mem::replace(&mut self.settings, settings)
+            });
+            let parameters =
+                statement.resumption.as_ref().map_or(parameters, |resumption| resumption.parameters.clone());
             let outcome = self.execute_for(&entry, statement, parameters).await;
+            if let Some(settings) = own_settings {
+                self.settings = settings;
+            }
+            self.execution = None;
             self.stop_statement_clock();
             if statement.takes_a_snapshot() {
                 self.waited = Duration::ZERO;
@@ -215,6 +229,7 @@ impl Session {
         let entry = self.database.audit().begin(action, &self.user);
         self.details = entry.details();
         self.early_query.get_mut().take();
+        self.execution = None;
         if self.block.is_none() {
             self.catalog.forget_reliances();
         }
@@ -248,14 +263,24 @@ impl Session {
             let mut check = None;
             if statement.takes_a_snapshot() {
                 check = self.confirm_catalog(statement).await?;
+                if statement.resumption.is_some()
+                    || (statement.begins_with_a_query() && !statement.inserts_only_values())
+                {
+                    self.execution = Some(self.begin_execution(statement, &parameters).await?);
+                }
                 self.take_snapshot()?;
             }
             entry.note_start_of(statement);
             let statement = self.qualify(statement);
-            match check {
-                Some(check) => self.dispatch_beside(check, &statement, parameters).await,
-                None => self.dispatch(&statement, parameters).await,
-            }
+            let scope =
+                self.execution.as_ref().map(|execution| execution.facts.scope.clone()).unwrap_or_default();
+            let dispatch = async {
+                match check {
+                    Some(check) => self.dispatch_beside(check, &statement, parameters).await,
+                    None => self.dispatch(&statement, parameters).await,
+                }
+            };
+            scope.run(std::pin::pin!(dispatch)).await
         };
         let outcome = outcome.await;
         self.release_snapshot();
@@ -286,6 +311,10 @@ impl Session {
                     self.warnings.push(format!("query {id} had already ended"));
                 }
                 Outcome::done("CANCEL QUERY")
+            }
+            StatementKind::Job(job) => Box::pin(self.execute_job_statement(job)).await,
+            StatementKind::ResumeQuery(id) => {
+                Err(ErrorKind::Internal.with(format!("query {id} was not looked up")))
             }
             StatementKind::Connection(connection) => {
                 commit_unless(self.interruption(), self.change_connection(connection)).await

@@ -117,6 +117,24 @@ impl Settings {
         Self { at_login: at_login.into(), ..Self::default() }
     }
 
+    /// Returns the values that the client has chosen, and that may bear on what a statement does.
+    pub fn chosen(&self) -> BTreeMap<String, String> {
+        let all = self.at_login.iter().chain(&self.for_session).chain(&self.for_block);
+        let relevant = all.filter(|(name, _)| {
+            !["application_name", "session_authorization", "result_cache"].contains(name)
+        });
+        relevant.map(|(&name, value)| (name.to_owned(), value.clone())).collect()
+    }
+
+    /// Returns the settings of a new session of `user` that has `chosen` these. Those that this version lacks are left out.
+    pub fn with_chosen(&self, user: &User, chosen: &BTreeMap<String, String>) -> Self {
+        let mut settings = Self::new(user, self.reuses_results());
+        for (name, value) in chosen {
+            settings.set(name, Some(value), false).ok();
+        }
+        settings
+    }
+
     pub fn reuses_results(&self) -> bool {
         self.get("result_cache") == switch(true)
     }

@@ -12,6 +12,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ConnectionChange, Context, StatementKind, UserChange, ast};
 
 use crate::pg_catalog::{self, CatalogQuery};
+use crate::resumption::Resumption;
 use crate::{Column, PostgresType, copy, set_config, shorthand, system};
 
 /// The wire protocol counts parameters in 16 bits.
@@ -37,6 +38,8 @@ pub struct Statement {
     /// Present for the query of a materialized view.
     pub(crate) environment: Option<Arc<QueryEnvironment>>,
     pub(crate) catalog_query: Option<Arc<CatalogQuery>>,
+    /// Present if an earlier coordinator has begun this statement, or it is a job's.
+    pub(crate) resumption: Option<Arc<Resumption>>,
 }
 
 /// What a statement is for, as far as a coordinator that is handing over needs to know. Of several, the greatest counts.
@@ -61,7 +64,8 @@ impl ParsedQuery {
         let [statement] = statements else { return None };
         let is_plain = statement.is_plain_query()
             && statement.masked_text.is_none()
-            && statement.catalog_query.is_none();
+            && statement.catalog_query.is_none()
+            && statement.resumption.is_none();
         is_plain.then(|| Self {
             parsed: statement.parsed.clone(),
             parameter_count: statement.parameter_count,
@@ -139,7 +143,13 @@ impl Statement {
             parameter_types: Arc::default(),
             may_omit_last_columns: false,
             environment: None,
+            resumption: None,
         }
+    }
+
+    /// Its parameters have their values already.
+    pub(crate) fn resumed(self, resumption: Resumption) -> Self {
+        Self { resumption: Some(Arc::new(resumption)), parameter_count: 0, ..self }
     }
 
     /// Rewrites what the binder does not know.
@@ -255,10 +265,16 @@ impl Statement {
     /// A statement that returns rows changes no table.
     pub fn returns_rows(&self) -> bool {
         use ast::Statement::{Explain, Fetch, Query, ShowCreate, ShowVariable};
-        matches!(
-            self.syntax(),
-            Some(Query(_) | ShowCreate { .. } | Explain { .. } | ShowVariable { .. } | Fetch { .. })
-        )
+        self.returns_a_job()
+            || matches!(
+                self.syntax(),
+                Some(Query(_) | ShowCreate { .. } | Explain { .. } | ShowVariable { .. } | Fetch { .. })
+            )
+    }
+
+    pub(crate) fn returns_a_job(&self) -> bool {
+        use crossdock_sql::JobStatement::{Show, Submit, Wait};
+        matches!(self.parsed.kind, StatementKind::Job(Submit { .. } | Show(_) | Wait(_)))
     }
 
     /// Whether it is a query that calls `set_config`, and so must not be started until it is to run.

@@ -22,6 +22,7 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
             connections(&database.coordinator().catalog().list_connections())
         }
         "connections" => connections(&[]),
+        "jobs" => crate::jobs::jobs_table(&database.jobs(user)),
         "operators" => operators(&details()),
         "queries" => queries(&database.queries(user)),
         "roles" => groups::roles_table(&database.users().roles_visible_to(user)),
@@ -75,12 +76,13 @@ pub(crate) async fn catalog_table(
 }
 
 /// Every table, with no rows.
-pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 12]> {
+pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 13]> {
     Ok([
         ("attached_tables", attached_tables(&[])?),
         ("audit", audit::empty_table()?),
         ("connections", connections(&[])?),
         ("grants", rights::grants_table(&[])?),
+        ("jobs", crate::jobs::jobs_table(&[])?),
         ("operators", operators(&[])?),
         ("queries", queries(&[])?),
         ("roles", groups::roles_table(&[])?),

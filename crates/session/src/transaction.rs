@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 
 use crate::canceller::unless;
 use crate::query::MAX_TABLES;
+use crate::resumption::Execution;
 use crate::settings::Settings;
 use crate::{Outcome, Session, Statement};
 
@@ -112,6 +113,10 @@ impl Session {
 
     /// What `now()` gives, and what `statement_timestamp()` does.
     pub(crate) fn times(&self) -> (DateTime<Utc>, DateTime<Utc>) {
+        if let Some(resumption) = self.execution.as_ref().and_then(|execution| execution.resumption.as_ref())
+        {
+            return resumption.times;
+        }
         let statement = self.statement_began.unwrap_or_else(Utc::now);
         (self.block.as_ref().and_then(|block| block.began).unwrap_or(statement), statement)
     }
@@ -170,6 +175,9 @@ impl Session {
             self.catalog.reuse_snapshot();
         } else {
             self.catalog.take_snapshot();
+            if let Some(versions) = self.execution.as_ref().and_then(Execution::versions) {
+                self.catalog.return_to(versions)?;
+            }
         }
         if let Some(block) = &mut self.block {
             block.has_read = true;
@@ -274,6 +282,7 @@ impl Session {
                 self.watch_tables_read_for_update(statement)?;
                 let outcome =
                     unless(self.interruption(), self.change_tables(statement, parameters.clone())).await?;
+                self.end_job_with_transaction(&outcome)?;
                 self.commit_implicit_block().await.map(|()| outcome)
             };
             let error = match attempt.await {
@@ -285,6 +294,9 @@ impl Session {
                 return Err(error);
             }
             self.warnings.clear();
+            if let Some(execution) = &mut self.execution {
+                execution.keeps_versions = false;
+            }
         }
     }
 

@@ -27,7 +27,10 @@ pub use sqlparser::ast;
 pub use context::{ColumnStatistics, Context, ReadRights, ResolvedColumn, Table, TableStatistics, View};
 pub use files::{READ_FILES, arguments_of_stored_call, calls_of_files};
 pub use references::{DATABASE_NAME, any_table_name, copied_table, identifier, table_name, table_references};
-pub use syntax::{ConnectionChange, ConnectionStatement, Export, ObjectKind, RenameView, RightsChange};
+pub use syntax::{
+    ConnectionChange, ConnectionStatement, Export, JobStatement, ObjectKind, RenameView, RightsChange,
+    job_literal, submission,
+};
 pub use syntax::{
     Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within,
 };

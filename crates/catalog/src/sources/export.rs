@@ -81,7 +81,7 @@ impl Catalog {
         }
         let needs_empty_folder = !is_one_file && !appends;
 
-        let mut staging = Staging::new(&self.shared);
+        let mut staging = Staging::inherited_or_new(&self.shared);
         staging.storage = Some(storage.clone());
         let parent =
             destination.rsplit_once('/').filter(|_| is_one_file).map_or(&*destination, |(parent, _)| parent);
@@ -270,6 +270,8 @@ impl Export {
             hidden_folder: &self.target.folder,
             destination: &self.destination,
         });
+        let rows = files.iter().map(|file| file.rows).sum();
+        self.staging.begin_publishing(crate::Milestone::Publishing { rows, receipt: None }).await?;
         // In this order, any successor finds that the export has begun.
         if let Some(publication) = &publication {
             publication.begin(files.len()).await?;
@@ -297,7 +299,10 @@ impl Export {
         let leftovers =
             Leftovers { folder: Some(self.target.folder.clone()), has_lease: true, ..Leftovers::default() };
         let unmarked = Some(self.destination.clone());
-        self.staging.record(&Leftovers { unmarked, ..leftovers.clone() }).await.map_err(in_doubt)?;
+        self.staging
+            .record_completion(&Leftovers { unmarked, ..leftovers.clone() })
+            .await
+            .map_err(in_doubt)?;
         mark_success(&self.storage, &self.destination).await.map_err(in_doubt)?;
         // The export is complete. If this fails, the mark is merely written once more.
         self.staging.record(&leftovers).await.ok();

@@ -253,6 +253,11 @@ impl Transaction {
                 Some(folder.pin(self.past_of_folder(name), &observations).await?)
             }
         };
+        if let (Origin::Catalog(_), None, Some(snapshot_id)) =
+            (&name.origin, &name.version, table.as_ref().and_then(|table| table.version.snapshot_id))
+        {
+            crate::continuity::note_attached_table(name, snapshot_id);
+        }
         if let Some((pins, table)) = self.pins.as_ref().zip(table.clone()) {
             if is_created && table.version.snapshot_id.is_some() {
                 return Err(changed_meanwhile(name));
@@ -269,6 +274,13 @@ impl Transaction {
             pins.insert(name.clone(), Pin::Read { table, connections, is_administrator, time_zone });
         }
         Ok(table)
+    }
+
+    /// Makes this snapshot read an attached table as it was at `snapshot_id`.
+    pub(crate) fn pin_snapshot(&self, name: &TableRef, snapshot_id: i64) {
+        if let Some(pins) = &self.pins {
+            pins.tables.lock().insert(name.clone(), Pin::Written { snapshot_id, was_read: true });
+        }
     }
 
     /// Lets later statements see an insert into an attached table, which has committed by itself.

@@ -6,6 +6,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use crossdock_plan::{Origin, TableRef};
@@ -23,6 +24,7 @@ use uuid::Uuid;
 use super::publication::{Progress, Publication, delete_hidden};
 use super::{export, lease};
 use crate::Shared;
+use crate::continuity::{self, Milestone, StatementScope};
 use crate::expiry::unless_gone;
 use crate::files::Files;
 use crate::root::Root;
@@ -71,6 +73,9 @@ pub(crate) struct Leftovers {
     /// Whether the writer renews that lease. Earlier versions did not.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_lease: bool,
+    /// The write may have made rows visible, so no successor may inherit it. Only writes that could be inherited say so.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_publishing: bool,
 }
 
 impl Leftovers {
@@ -107,13 +112,67 @@ pub(crate) struct Staging {
     pub id: Uuid,
     /// The way to the files, once it is known.
     pub storage: Option<Storage>,
+    /// Whether a successor may learn of this write, and inherit it.
+    pub is_shared: Arc<AtomicBool>,
 }
 
 impl Staging {
     pub fn new(shared: &Arc<Shared>) -> Self {
-        let id = Uuid::new_v4();
+        let staging = Self::with_id(shared, Uuid::new_v4());
+        continuity::note_staging(&staging);
+        staging
+    }
+
+    fn with_id(shared: &Arc<Shared>, id: Uuid) -> Self {
         shared.stagings.live.lock().insert(id);
-        Self { shared: shared.clone(), id, storage: None }
+        Self { shared: shared.clone(), id, storage: None, is_shared: Arc::default() }
+    }
+
+    /// Goes on with the write that the statement has inherited, or else begins one.
+    pub fn inherited_or_new(shared: &Arc<Shared>) -> Self {
+        continuity::take_staging().inspect(continuity::note_staging).unwrap_or_else(|| Self::new(shared))
+    }
+
+    /// Takes over an earlier coordinator's write, if the root proves that it has published nothing.
+    pub fn inherit(shared: &Arc<Shared>, id: Uuid) -> Option<Self> {
+        let root = shared.ledger.root();
+        let record = root.leftovers.get(&id).filter(|record| record.folder.is_some())?;
+        let may_be_from_a_backup = record.may_be_complete || record.may_be_alive;
+        let is_taken = shared.stagings.live.lock().contains(&id);
+        let is_free = !(record.has_ended || record.is_publishing || may_be_from_a_backup || is_taken);
+        is_free.then(|| Self::with_id(shared, id)).inspect(|staging| staging.is_shared.store(true, SeqCst))
+    }
+
+    /// Call it before any step that may make rows visible. It costs a commit only if the write could be run again.
+    pub async fn begin_publishing(&self, milestone: Milestone) -> Result<()> {
+        let scope = StatementScope::current();
+        let hook = scope.as_ref().and_then(|scope| scope.hook.as_ref());
+        if hook.is_none() && !self.is_shared.load(SeqCst) {
+            return Ok(());
+        }
+        let commit = self.shared.ledger.commit(|root| {
+            root.leftovers.entry(self.id).and_modify(|record| record.is_publishing = true);
+            hook.map_or(Ok(()), |hook| hook(&milestone, &mut root.values))
+        });
+        commit.await
+    }
+
+    /// Replaces the record of an export with one that says that it is complete.
+    pub async fn record_completion(&self, leftovers: &Leftovers) -> Result<()> {
+        let scope = StatementScope::current();
+        let hook = scope.as_ref().and_then(|scope| scope.hook.as_ref());
+        let commit = self.shared.ledger.commit(|root| {
+            self.replace_record(root, leftovers);
+            hook.map_or(Ok(()), |hook| hook(&Milestone::Exported, &mut root.values))
+        });
+        commit.await
+    }
+
+    fn replace_record(&self, root: &mut Root, leftovers: &Leftovers) {
+        let is_publishing = root.leftovers.remove(&self.id).is_some_and(|record| record.is_publishing);
+        if *leftovers != Leftovers::default() {
+            root.leftovers.insert(self.id, Leftovers { is_publishing, ..leftovers.clone() });
+        }
     }
 
     /// Replaces the write's record. Like any commit, this fails if the coordinator has been replaced.
@@ -128,15 +187,12 @@ impl Staging {
         check: impl Fn(&Leftovers) -> Result<()>,
     ) -> Result<()> {
         let commit = self.shared.ledger.commit(|root| {
-            root.leftovers.remove(&self.id);
             let live = self.shared.stagings.live.lock();
             root.leftovers
                 .iter()
-                .filter(|(id, _)| live.contains(id))
+                .filter(|(id, _)| **id != self.id && live.contains(id))
                 .try_for_each(|(_, other)| check(other))?;
-            if *leftovers != Leftovers::default() {
-                root.leftovers.insert(self.id, leftovers.clone());
-            }
+            self.replace_record(root, leftovers);
             Ok(())
         });
         commit.await
@@ -210,6 +266,7 @@ struct Cleaner {
 
 /// It runs apart from the sweeper, which a bucket that is away must not hold up.
 pub(crate) async fn keep_cleaning(shared: Arc<Shared>) {
+    shared.may_clean.wait().await;
     let mut cleaner =
         Cleaner { shared, watched: HashMap::new(), running: HashMap::new(), tasks: JoinSet::new() };
     loop {

@@ -5,11 +5,12 @@ use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use crossdock_plan::{
     AggregateCall, Expression, ExpressionKind, Extension, Origin, Query, Relation, WindowFunction, has_part,
 };
+use crossdock_planner::Stage;
 use crossdock_protocol::Access;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Users share entries, so the digest is a cryptographic one. Otherwise a user could make up another's answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Key([u8; SHA256_OUTPUT_LEN]);
 
 /// Holds `None` once a part has turned out to have no key.
@@ -29,6 +30,18 @@ impl Key {
         relations.fold(Self::builder("plan"), KeyBuilder::with_relation).finish()
     }
 
+    /// Returns a digest of all that a stage's tasks are sent, and of how their outputs are used. Files are in it with
+    /// their versions and their delete files. Other stages are in it only by name.
+    pub(crate) fn of_stage(stage: &Stage) -> Option<Self> {
+        let mut plan = stage.plan();
+        remove_vended_credentials(&mut plan.0.fragment);
+        let usage = (stage.enough_rows, stage.is_last, stage.is_result, stage.is_reproducible());
+        let shared = Self::builder("stage").with(&plan).with(&usage).finish()?;
+        (0..stage.task_count()).try_fold(shared, |key, task| {
+            Self::builder("task").with(&key).with(&stage.portion(task)).finish()
+        })
+    }
+
     pub(crate) fn of_expression(expression: &Expression) -> Option<Self> {
         Self::builder("expression").with(expression).finish().filter(|_| is_stable(expression))
     }
@@ -40,7 +53,9 @@ impl KeyBuilder {
     }
 
     pub(crate) fn with_relation(self, relation: &Relation) -> Self {
-        if !relation.nodes().all(is_deterministic) {
+        let is_self_contained =
+            |node: &Relation| !matches!(node, Relation::Write { .. } | Relation::Exchange { .. });
+        if !relation.nodes().all(|node| is_self_contained(node) && is_deterministic(node)) {
             return Self(None);
         }
         if !relation.scans().any(|scan| matches!(scan.table.origin, Origin::Catalog(_))) {
@@ -62,12 +77,16 @@ fn remove_vended_credentials(relation: &mut Relation) {
         Relation::Scan(scan) if matches!(scan.table.origin, Origin::Catalog(_)) => {
             scan.files.access = Access::default();
         }
+        Relation::Write { input, target } => {
+            target.files.access = Access::default();
+            remove_vended_credentials(input);
+        }
         _ => relation.inputs_mut().into_iter().for_each(remove_vended_credentials),
     }
 }
 
 /// A choice that SQL leaves open, such as among ties, counts as deterministic: the earlier choice is still a right one.
-fn is_deterministic(node: &Relation) -> bool {
+pub(crate) fn is_deterministic(node: &Relation) -> bool {
     let is_stable_call = |call: &AggregateCall| call.arguments.iter().chain(&call.filter).all(is_stable);
     match node {
         Relation::Scan(scan) => scan.filter.iter().all(is_stable),
@@ -80,8 +99,9 @@ fn is_deterministic(node: &Relation) -> bool {
             WindowFunction::Aggregate(call) => is_stable_call(call),
             WindowFunction::Positional { arguments, .. } => arguments.iter().all(is_stable),
         }),
-        Relation::Write { .. } | Relation::Exchange { .. } => false,
-        Relation::Values(_)
+        Relation::Write { .. }
+        | Relation::Exchange { .. }
+        | Relation::Values(_)
         | Relation::Series { .. }
         | Relation::Shared { .. }
         | Relation::PreviousRound { .. }

@@ -19,4 +19,5 @@ pub(crate) mod results;
 pub(crate) mod shared_runs;
 
 pub use cache::Cache;
+pub(crate) use key::is_deterministic;
 pub use key::{Key, KeyBuilder};

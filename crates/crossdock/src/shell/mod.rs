@@ -7,6 +7,7 @@ mod pager;
 mod session;
 
 use std::io::IsTerminal;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -24,7 +25,13 @@ use crate::settings::URL_VARIABLE;
 )]
 pub struct Options {
     /// Statements to run. Without them, they are read from standard input
-    sql: Option<String>,
+    pub sql: Option<String>,
+    #[command(flatten)]
+    pub connection: Connection,
+}
+
+#[derive(Args)]
+pub struct Connection {
     /// Such as postgresql://admin@10.0.0.1:5432/crossdock [default: the running local cluster]
     #[arg(long, env = URL_VARIABLE, hide_env_values = true)]
     url: Option<String>,
@@ -34,14 +41,52 @@ pub struct Options {
     local: Target,
 }
 
-pub fn run(options: Options) -> Result<()> {
-    let url = match options.local.unless_local(options.url, URL_VARIABLE)? {
-        Some(url) => url,
-        None => options.local.access("--url")?.postgres_url(),
-    };
+/// A command that has lost its coordinator looks for a successor for this long.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(300);
+const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
+
+impl Connection {
+    fn url(&self) -> Result<String> {
+        Ok(match self.local.unless_local(self.url.clone(), URL_VARIABLE)? {
+            Some(url) => url,
+            None => self.local.access("--url")?.postgres_url(),
+        })
+    }
+}
+
+/// Runs a statement that is safe to repeat, and repeats it whenever the coordinator is lost.
+pub fn run_through_failovers(connection: Connection, sql: &str) -> Result<()> {
+    let config = client::config_for(&connection.url()?)?;
+    Runtime::new()?.block_on(async {
+        let mut client = Client::connect(config.clone()).await?;
+        loop {
+            let mut session = Session::new(client, connection.format, false)?;
+            match session.execute(sql).await {
+                Err(_) if session.has_lost_the_coordinator() => {
+                    crate::process::warn("the coordinator has gone: connecting again")
+                }
+                outcome => return outcome.map(drop),
+            }
+            let deadline = Instant::now() + RECONNECT_TIMEOUT;
+            client = loop {
+                tokio::select! {
+                    () = tokio::time::sleep(RECONNECT_PAUSE) => {}
+                    _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+                }
+                match Client::connect(config.clone()).await {
+                    Err(_) if Instant::now() < deadline => {}
+                    outcome => break outcome?,
+                }
+            };
+        }
+    })
+}
+
+pub fn run(Options { sql, connection: options }: Options) -> Result<()> {
+    let url = options.url()?;
     let runtime = Runtime::new()?;
     let client = runtime.block_on(Client::connect(client::config_for(&url)?))?;
-    let script = match options.sql {
+    let script = match sql {
         Some(sql) => sql,
         None if std::io::stdin().is_terminal() => {
             return interactive::run(client, options.format, &runtime, &options.local.home);

@@ -15,6 +15,8 @@ pub struct Session {
     interrupts: Signal,
     /// Ctrl-C has been pressed since [`Self::forget_interrupts`].
     is_interrupted: bool,
+    /// Whether the last statement failed because the coordinator has stopped serving.
+    is_superseded: bool,
 }
 
 /// How a statement ended, if not in an error.
@@ -29,7 +31,7 @@ impl Session {
     /// From now on Ctrl-C does not end the process.
     pub fn new(client: Client, format: Format, is_interactive: bool) -> Result<Self> {
         let interrupts = signal(SignalKind::interrupt())?;
-        Ok(Self { client, format, is_interactive, interrupts, is_interrupted: false })
+        Ok(Self { client, format, is_interactive, interrupts, is_interrupted: false, is_superseded: false })
     }
 
     pub fn forget_interrupts(&mut self) {
@@ -42,13 +44,21 @@ impl Session {
         self.is_interrupted |= self.interrupts.recv().now_or_never().is_some();
         ensure!(!self.is_interrupted, "interrupted: the remaining statements were not run");
         self.client.send(sql).await?;
-        self.print_result().await.map_err(|error| match error.downcast_ref() {
+        let outcome = self.print_result().await;
+        self.is_superseded = outcome
+            .as_ref()
+            .is_err_and(|error| ServerError::is(error, crossdock_protocol::ErrorKind::Superseded.sqlstate()));
+        outcome.map_err(|error| match error.downcast_ref() {
             Some(error) => explain(error, sql),
             None if self.client.is_lost() => {
                 anyhow!("{error:#}, so a change may have been saved: look before you repeat it")
             }
             None => error,
         })
+    }
+
+    pub fn has_lost_the_coordinator(&mut self) -> bool {
+        self.is_superseded || self.client.is_lost()
     }
 
     /// After Ctrl-C, rows that were already on their way are not shown.

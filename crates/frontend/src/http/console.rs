@@ -22,6 +22,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("editor.js", SCRIPT),
     embed!("format.js", SCRIPT),
     embed!("graph.js", SCRIPT),
+    embed!("jobs.js", SCRIPT),
     embed!("main.js", SCRIPT),
     embed!("profile.js", SCRIPT),
     embed!("queries.js", SCRIPT),

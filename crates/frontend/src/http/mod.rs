@@ -4,6 +4,7 @@
 mod console;
 mod error;
 mod iceberg;
+mod jobs;
 mod load;
 mod login;
 mod metrics;
@@ -66,6 +67,7 @@ const CONTENT_POLICY: &str = "default-src 'none'; script-src 'self'; style-src '
 fn router(database: Database, has_tls: bool) -> Router {
     let from_the_catalog = Router::new()
         .merge(load::routes())
+        .merge(jobs::routes())
         .merge(iceberg::routes(&database, has_tls))
         .route("/api/tables", get(status::tables))
         .route_layer(from_fn_with_state(database.clone(), confirm_epoch));

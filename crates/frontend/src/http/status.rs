@@ -121,9 +121,7 @@ fn query_json(query: &QueryStatus, sql_bytes: usize) -> Value {
         "spooled_bytes": query.spooled_bytes,
         "spilled_bytes": query.usage.spilled_bytes,
         "result_rows": query.result_rows,
-        "error": query.error.as_ref().map(|error| {
-            json!({"message": error.message, "sqlstate": error.kind.sqlstate(), "hint": error.hint})
-        }),
+        "error": query.error.as_ref().map(error_json),
     })
 }
 
@@ -163,6 +161,10 @@ fn attempt_json(attempt: &AttemptStatus) -> Value {
     ])
 }
 
-fn since_1970(time: SystemTime) -> f64 {
+pub(super) fn error_json(error: &crossdock_protocol::Error) -> Value {
+    json!({"message": error.message, "sqlstate": error.kind.sqlstate(), "hint": error.hint})
+}
+
+pub(super) fn since_1970(time: SystemTime) -> f64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs_f64()
 }

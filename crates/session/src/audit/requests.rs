@@ -67,6 +67,10 @@ impl Statement {
 
     /// Whether its secrets are known to be left out, or it runs a query, whose text is in the history anyway, with its secrets masked.
     fn is_understood(&self) -> bool {
+        // A submission may hold any text.
+        if matches!(self.parsed.kind, crossdock_sql::StatementKind::Job(_)) {
+            return false;
+        }
         self.parsed.query().is_some() || self.syntax().is_none_or(|syntax| target_of(syntax).is_some())
     }
 }

@@ -7,6 +7,7 @@
 mod calls;
 mod changes;
 mod grammar;
+mod jobs;
 mod lake;
 mod lexer;
 mod modifiers;
@@ -30,6 +31,7 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use crate::limits::too_deep;
 use grammar::{Grammar, MAX_NESTING, is};
+pub use jobs::{JobStatement, job_literal, submission};
 pub use lake::{ConnectionChange, ConnectionStatement, Export};
 pub(crate) use lexer::tokenize;
 pub use lexer::{Script, parse_name, split, with_numbered_parameters, without_comments};
@@ -63,6 +65,9 @@ pub enum StatementKind {
     Sql(Arc<ast::Statement>),
     /// `CANCEL QUERY 'id'`.
     CancelQuery(String),
+    /// `RESUME QUERY 'id'`.
+    ResumeQuery(String),
+    Job(JobStatement),
     Connection(Arc<ConnectionStatement>),
     Export(Arc<Export>),
     Rights(RightsChange),
@@ -324,6 +329,8 @@ impl Height {
                 optimize.order.visit(self)
             }
             CancelQuery(_)
+            | ResumeQuery(_)
+            | Job(_)
             | Connection(_)
             | Rights(_)
             | Membership { .. }

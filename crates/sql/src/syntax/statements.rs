@@ -29,12 +29,16 @@ impl Grammar {
     pub fn statement(&mut self) -> Result<StatementKind> {
         let kind = if self.eat("cancel query") {
             StatementKind::CancelQuery(self.borrow(Parser::parse_literal_string)?)
+        } else if self.eat("resume query") {
+            StatementKind::ResumeQuery(self.borrow(Parser::parse_literal_string)?)
         } else if self.at_one_of(0, "optimize vacuum") {
             StatementKind::Optimize(Arc::new(self.optimize()?))
         } else if self.eat("refresh materialized view") {
             // Readers are never held up, so every refresh is concurrent.
             self.eat("concurrently");
             StatementKind::Refresh(self.qualified_name()?)
+        } else if let Some(job) = self.job_statement()? {
+            StatementKind::Job(job)
         } else if let Some(kind) = self.lake_statement()? {
             kind
         } else if let Some(kind) = self.rights_statement()? {

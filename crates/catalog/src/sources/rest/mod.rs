@@ -5,6 +5,7 @@
 
 mod client;
 mod create;
+mod receipt;
 mod rewind;
 mod vending;
 mod write;

@@ -28,6 +28,7 @@ use super::create::unconfirmed;
 use super::rewind::is_unchanged_since;
 use super::vending::Renewal;
 use super::{AttachedCatalog, Loaded, in_doubt};
+use crate::continuity::{Milestone, Receipt, StatementScope};
 use crate::files::Files;
 use crate::layout::{built, changing, children_of, columns_of};
 use crate::manifest_writer::added_entries;
@@ -109,10 +110,14 @@ impl AttachedCatalog {
             loaded,
             Creation::None,
             HashMap::new(),
-            Staging::new(&self.shared),
+            Staging::inherited_or_new(&self.shared),
         )
         .await
     }
+}
+
+fn earlier_commit() -> Option<Receipt> {
+    StatementScope::current()?.earlier_commit.clone()
 }
 
 /// `kind` is `data` or `metadata`.
@@ -157,7 +162,8 @@ impl AttachedAppend {
             creation,
             folder,
             added: Vec::new(),
-            snapshot_id: new_snapshot_id(),
+            // With the same id, an earlier commit that lands late is taken for this one, and never added to.
+            snapshot_id: earlier_commit().map_or_else(new_snapshot_id, |receipt| receipt.snapshot_id),
             manifests: Vec::new(),
             undecided: Vec::new(),
             parents: HashSet::new(),
@@ -191,6 +197,7 @@ impl AttachedAppend {
         if rows == 0 && self.creation == Creation::None {
             return Ok(0);
         }
+        self.staging.begin_publishing(Milestone::Publishing { rows, receipt: Some(self.receipt()) }).await?;
         self.write_manifests().await?;
         if !self.leftovers.drops_table {
             // From here on only the other catalog can say whether the winners' files are wanted.
@@ -209,6 +216,19 @@ impl AttachedAppend {
             self.staging.record(&self.of_losing_attempts()).await.ok();
         }
         Ok(rows)
+    }
+
+    fn receipt(&self) -> Receipt {
+        earlier_commit().unwrap_or_else(|| Receipt {
+            table: if let Creation::Renamed(name) = &self.creation {
+                name.clone()
+            } else {
+                self.name.clone()
+            },
+            uuid: (self.creation == Creation::None).then(|| self.planned.uuid()),
+            snapshot_id: self.snapshot_id,
+            last_sequence: self.planned.last_sequence_number(),
+        })
     }
 
     /// What is waste even if the commit lands.

@@ -277,6 +277,8 @@ impl Checker {
             Event::ResultContradicted { .. } => self.count("result contradicted"),
             Event::Tick
             | Event::FloorSet { .. }
+            | Event::QueryContinued { .. }
+            | Event::StagesAdopted(_)
             | Event::Copied { .. }
             | Event::Finished { .. }
             | Event::HorizonMoved { .. } => {}

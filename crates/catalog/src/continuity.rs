@@ -1,0 +1,264 @@
+//! Lets a statement go on under another coordinator, with its table versions and the files that it has written.
+//!
+//! A statement runs in a [`StatementScope`], which notes its [`Footprint`]. A successor that finds the footprint turns
+//! it into an [`Inheritance`] before it cleans up, and gives that to the scope of the statement that goes on.
+//!
+//! A write is inherited only if the root proves that it has not committed and never will. A write to our own tables
+//! commits by closing its folder in the root. One outside the cluster tells the root before it publishes anything.
+//! The earlier coordinator can do neither any more.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ErrorKind, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::root::{Entry, Pointer, Root};
+use crate::sources::staging::Staging;
+use crate::sweep::Writer;
+use crate::{Catalog, Transaction};
+
+tokio::task_local! {
+    static SCOPE: Arc<StatementScope>;
+}
+
+/// What a statement reads and writes. It is stored, so later versions must go on reading this form.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Footprint {
+    tables: Vec<Arc<Pointer>>,
+    /// Tables of other catalogs, each with the id of its snapshot.
+    attached: Vec<(TableRef, i64)>,
+    write: Option<Uuid>,
+}
+
+/// Keeps a footprint's files from being deleted.
+pub struct Inheritance {
+    versions: Footprint,
+    write: Mutex<Option<Write>>,
+}
+
+enum Write {
+    Own(Arc<Writer>),
+    Outside(Staging),
+}
+
+/// The write that a statement has begun last.
+enum OpenWrite {
+    Own(Weak<Writer>),
+    Outside { id: Uuid, is_shared: Arc<AtomicBool> },
+}
+
+/// A step of a write outside the cluster that is recorded in the root.
+pub enum Milestone {
+    /// Its rows may become visible from now on. A write to another catalog has a receipt.
+    Publishing { rows: u64, receipt: Option<Receipt> },
+    /// An export to a folder is complete.
+    Exported,
+}
+
+/// Identifies a commit to another catalog. It is stored.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub(crate) table: TableRef,
+    /// It is `None` if the commit creates the table.
+    pub(crate) uuid: Option<Uuid>,
+    pub(crate) snapshot_id: i64,
+    /// The commit has a higher sequence number than this.
+    pub(crate) last_sequence: i64,
+}
+
+/// Changes the catalog's values in the commit that records a milestone. An error stops the write.
+pub type MilestoneHook = Box<dyn Fn(&Milestone, &mut BTreeMap<String, String>) -> Result<()> + Send + Sync>;
+
+#[derive(Default)]
+pub struct StatementScope {
+    versions: Mutex<Footprint>,
+    open_write: Mutex<Option<OpenWrite>>,
+    inherited_write: Mutex<Option<Write>>,
+    pub(crate) hook: Option<MilestoneHook>,
+    /// An earlier commit of the same statement, which may still land.
+    pub(crate) earlier_commit: Option<Receipt>,
+}
+
+impl StatementScope {
+    /// For a statement that must commit exactly once, however often it is run.
+    pub fn with_hook(hook: MilestoneHook, earlier_commit: Option<Receipt>) -> Self {
+        Self { hook: Some(hook), earlier_commit, ..Self::default() }
+    }
+
+    pub async fn run<T>(self: Arc<Self>, statement: impl Future<Output = T>) -> T {
+        SCOPE.scope(self, statement).await
+    }
+
+    pub(crate) fn current() -> Option<Arc<Self>> {
+        SCOPE.try_with(Arc::clone).ok()
+    }
+
+    /// Returns true if the inherited write is proved not to have committed, and no other statement has taken it.
+    pub fn take_write(&self, inheritance: &Inheritance) -> bool {
+        let mut own = self.inherited_write.lock();
+        *own = inheritance.write.lock().take();
+        own.is_some()
+    }
+
+    /// Returns the versions that the statement has read so far.
+    pub fn versions(&self) -> Footprint {
+        self.versions.lock().clone()
+    }
+
+    /// From now on the open write allows for a successor that has inherited it.
+    pub fn share_footprint(&self) -> Footprint {
+        let write = match &*self.open_write.lock() {
+            Some(OpenWrite::Own(writer)) => writer.upgrade().map(|writer| writer.share()),
+            Some(OpenWrite::Outside { id, is_shared }) => {
+                is_shared.store(true, SeqCst);
+                Some(*id)
+            }
+            None => None,
+        };
+        Footprint { write, ..self.versions() }
+    }
+}
+
+pub(crate) fn note_table(pointer: &Pointer) {
+    let Some(scope) = StatementScope::current() else { return };
+    let tables = &mut scope.versions.lock().tables;
+    tables.retain(|known| known.folder != pointer.folder);
+    // A copy holds no files, so the scope may outlast the statement.
+    tables.push(Arc::new(pointer.clone()));
+}
+
+pub(crate) fn note_attached_table(name: &TableRef, snapshot_id: i64) {
+    let Some(scope) = StatementScope::current() else { return };
+    let attached = &mut scope.versions.lock().attached;
+    attached.retain(|(known, _)| known != name);
+    attached.push((name.clone(), snapshot_id));
+}
+
+pub(crate) fn note_writer(writer: &Arc<Writer>) {
+    if let Some(scope) = StatementScope::current() {
+        *scope.open_write.lock() = Some(OpenWrite::Own(Arc::downgrade(writer)));
+    }
+}
+
+pub(crate) fn note_staging(staging: &Staging) {
+    if let Some(scope) = StatementScope::current() {
+        *scope.open_write.lock() =
+            Some(OpenWrite::Outside { id: staging.id, is_shared: staging.is_shared.clone() });
+    }
+}
+
+pub(crate) fn take_writer(table_folder: &str) -> Option<Arc<Writer>> {
+    let fits = |write: &mut Write| matches!(write, Write::Own(writer) if writer.table_folder() == table_folder && writer.is_open());
+    match StatementScope::current()?.inherited_write.lock().take_if(fits)? {
+        Write::Own(writer) => Some(writer),
+        Write::Outside(_) => None,
+    }
+}
+
+pub(crate) fn take_staging() -> Option<Staging> {
+    match StatementScope::current()?.inherited_write.lock().take()? {
+        Write::Outside(staging) => Some(staging),
+        Write::Own(_) => None,
+    }
+}
+
+/// Returns the folder of the table that the inherited write was going to create.
+pub(crate) fn folder_of_new_table(root: &Root) -> Option<String> {
+    match &*StatementScope::current()?.inherited_write.lock() {
+        Some(Write::Own(writer)) if root.pointer_in(writer.table_folder()).is_none() && writer.is_open() => {
+            Some(writer.table_folder().to_owned())
+        }
+        _ => None,
+    }
+}
+
+impl Catalog {
+    /// Call it before [`Self::begin_cleaning`].
+    pub fn inherit(&self, footprint: Footprint) -> Inheritance {
+        self.shared.ledger.watch_pins(&footprint.tables);
+        let inherit = |id| {
+            let own = Writer::inherit(&self.shared, id).map(Write::Own);
+            own.or_else(|| Staging::inherit(&self.shared, id).map(Write::Outside))
+        };
+        Inheritance {
+            write: Mutex::new(footprint.write.and_then(inherit)),
+            versions: Footprint { write: None, ..footprint },
+        }
+    }
+
+    /// See [`crate::Takeover::defers_cleaning`].
+    pub fn begin_cleaning(&self) {
+        self.shared.may_clean.set(()).ok();
+    }
+
+    /// Durably makes one `change` to any of the catalog's values. It may run more than once.
+    pub async fn change_values<T: Send>(
+        &self,
+        change: impl Fn(&mut BTreeMap<String, String>) -> Result<T> + Send + Sync,
+    ) -> Result<T> {
+        let commit = self.shared.ledger.commit(|root| {
+            crate::interruption::note_sent();
+            self.check_requester(root)?;
+            change(&mut root.values)
+        });
+        commit.await
+    }
+
+    pub fn with_values<T>(&self, read: impl FnOnce(&BTreeMap<String, String>) -> T) -> T {
+        read(&self.shared.ledger.root().values)
+    }
+}
+
+impl Footprint {
+    /// A value of the catalog whose key begins with this is a footprint in JSON. Its versions last as long as it does.
+    pub const KEY_PREFIX: &str = "pins/";
+
+    /// Returns the versions that are pinned by `values`.
+    pub(crate) fn pinned_by(values: &BTreeMap<String, String>) -> impl Iterator<Item = Arc<Pointer>> {
+        let stored = values
+            .range(Self::KEY_PREFIX.to_owned()..)
+            .take_while(|(key, _)| key.starts_with(Self::KEY_PREFIX));
+        stored
+            .filter_map(|(_, json)| serde_json::from_str::<Self>(json).ok())
+            .flat_map(|footprint| footprint.tables)
+    }
+}
+
+impl Inheritance {
+    pub fn versions(&self) -> &Footprint {
+        &self.versions
+    }
+}
+
+impl Transaction {
+    /// Whether it may read anything that no other session could: a temporary table, or a change that it has not committed.
+    pub fn has_changes(&self) -> bool {
+        !(self.changes.names.is_empty() && self.changes.drafts.is_empty() && self.changes.schemas.is_empty())
+    }
+
+    /// Puts the tables of the snapshot that has just been taken back to `versions`. Rights and views stay as they are now.
+    pub fn return_to(&mut self, versions: &Footprint) -> Result<()> {
+        self.catalog.shared.ledger.watch_pins(&versions.tables);
+        let mut root = Root::clone(&self.root());
+        for pointer in &versions.tables {
+            let gone = || {
+                ErrorKind::Conflict
+                    .with("a table that the statement was reading has been dropped or replaced")
+                    .with_hint("Nothing was changed. Send the statement again.")
+            };
+            let name = root.name_of(&pointer.folder).ok_or_else(gone)?;
+            root.schema_mut(&name.schema)?.insert(name.name, Entry::Table(pointer.clone()));
+        }
+        self.snapshot = Some(Arc::new(root));
+        for (name, snapshot_id) in &versions.attached {
+            self.pin_snapshot(name, *snapshot_id);
+        }
+        Ok(())
+    }
+}

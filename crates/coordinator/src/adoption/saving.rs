@@ -1,0 +1,142 @@
+//! Writes, reads and deletes checkpoints. No query waits for a write, and a failure costs only the work that it would have saved.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_catalog::Catalog;
+use crossdock_protocol::messages::GRACE_PERIOD;
+use crossdock_protocol::{ErrorKind, QueryId, Result};
+use crossdock_resources::{AbortOnDropHandle, blocking, spawn};
+use crossdock_scheduler::MAX_EPOCHS_ADOPTED;
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::checkpoint::{self, FOLDER, Head, Progress};
+use super::orphans::{Orphan, advice};
+use crate::control::Control;
+
+const SAVE_INTERVAL: Duration = Duration::from_millis(500);
+/// A large checkpoint is saved less often, so that one query's take no more than this.
+const BYTES_PER_SECOND: f64 = 2e6;
+const LOAD_TIMEOUT: Duration = Duration::from_secs(20);
+const CONCURRENT_LOADS: usize = 16;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// A write may land after its query has ended, so the sweeps go on for this long.
+const LATE_WRITE_MARGIN: Duration = Duration::from_secs(6);
+
+pub(crate) async fn run(control: Arc<Control>, catalog: Catalog) {
+    let mut found = Vec::new();
+    let outcome = timeout(LOAD_TIMEOUT, read_all(&control, &mut found)).await;
+    if !matches!(outcome, Ok(Ok(_))) {
+        tracing::warn!(?outcome, "cannot read the checkpoints of earlier queries");
+    }
+    let may_have_garbage = !matches!(outcome, Ok(Ok(0)));
+    add_orphans(&control, &catalog, found);
+    catalog.begin_cleaning();
+    control.orphans.loaded.cancel();
+    let expire = async {
+        sleep(GRACE_PERIOD).await;
+        for orphan in control.orphans.all() {
+            control.give_up(&orphan);
+        }
+    };
+    tokio::join!(expire, keep_saving(&control), keep_sweeping(&control, may_have_garbage));
+}
+
+/// Returns how many objects there are, including those that cannot be read.
+async fn read_all(control: &Control, found: &mut Vec<(Head, Option<Progress>)>) -> Result<usize> {
+    let objects = control.storage.list(FOLDER).await?;
+    let read = |path: String| async move {
+        let bytes = control.storage.get(&path).await?;
+        blocking(move || checkpoint::decode(&bytes)).await
+    };
+    let reads: Vec<_> = objects.iter().map(|object| read(object.path.clone())).collect();
+    let mut reads = stream::iter(reads).buffer_unordered(CONCURRENT_LOADS);
+    while let Some(outcome) = reads.next().await {
+        found.extend(outcome.inspect_err(|error| tracing::warn!(%error, "skipping a checkpoint")));
+    }
+    Ok(objects.len())
+}
+
+fn add_orphans(control: &Control, catalog: &Catalog, mut found: Vec<(Head, Option<Progress>)>) {
+    found.retain(|(head, _)| head.query.epoch < control.epoch);
+    found.sort_by_key(|(head, _)| std::cmp::Reverse(head.query));
+    for (head, progress) in found.into_iter().unique_by(|(head, _)| head.run) {
+        let Head { query, run, user, user_id, shown_sql, ordinal, footprint, statement, .. } = head;
+        let error =
+            ErrorKind::Superseded.with(format!("the query has lost its coordinator. {}", advice(query)));
+        control.registry.add_failed(query, &user, user_id, &shown_sql, error);
+        let progress = progress.filter(|_| control.epoch.0 - run.epoch.0 <= MAX_EPOCHS_ADOPTED).into();
+        let inheritance = catalog.inherit(footprint);
+        control.orphans.add(Orphan { query, run, user_id, statement, ordinal, inheritance, progress });
+    }
+}
+
+/// Each long query has a task of its own, so that a slow store holds up only the checkpoints that go to it.
+async fn keep_saving(control: &Arc<Control>) {
+    let mut savers = HashMap::<QueryId, AbortOnDropHandle<()>>::new();
+    loop {
+        sleep(SAVE_INTERVAL / 2).await;
+        let long_runs = control.long_runs();
+        savers.retain(|run, _| long_runs.contains(run));
+        for run in long_runs {
+            savers.entry(run).or_insert_with(|| spawn(keep_saving_run(control.clone(), run)));
+        }
+    }
+}
+
+async fn keep_saving_run(control: Arc<Control>, run: QueryId) {
+    let mut saved_checksum = None;
+    while let Some(snapshot) = control.snapshot(run) {
+        let query = snapshot.record.id;
+        let tasks = snapshot.winner_count();
+        let Ok(chunks) = blocking(move || snapshot.encode())
+            .await
+            .inspect_err(|error| tracing::warn!(%query, %error, "cannot make a checkpoint"))
+        else {
+            return;
+        };
+        let bytes: usize = chunks.iter().map(bytes::Bytes::len).sum();
+        let checksum = chunks.first().cloned();
+        if checksum != saved_checksum {
+            match control.storage.put_chunks(&checkpoint::path_of(query), chunks).await {
+                Ok(()) if saved_checksum.is_none() => {
+                    tracing::info!(%query, tasks, bytes, "saved a query's first checkpoint");
+                    saved_checksum = checksum;
+                    control.with_run(run, |run| run.inherited_checkpoint = None);
+                }
+                Ok(()) => saved_checksum = checksum,
+                Err(error) => tracing::warn!(%query, %error, "cannot save a checkpoint"),
+            }
+        }
+        sleep(SAVE_INTERVAL.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND))).await;
+    }
+}
+
+/// It makes no request while there have been no long queries.
+async fn keep_sweeping(control: &Control, may_have_garbage: bool) {
+    let mut sweep_until = may_have_garbage.then(Instant::now);
+    let mut seen_endings = 0;
+    loop {
+        let endings = control.checkpoint_endings();
+        if std::mem::replace(&mut seen_endings, endings) != endings {
+            sweep_until = Some(Instant::now() + LATE_WRITE_MARGIN);
+        }
+        if let Some(end) = sweep_until {
+            let choose = |mut paths: Vec<String>| {
+                paths.retain(|path| {
+                    checkpoint::query_at(path).is_some_and(|query| !control.needs_checkpoint(query))
+                });
+                std::future::ready(Ok(paths))
+            };
+            match control.storage.delete_chosen(FOLDER, choose).await {
+                Ok(()) if Instant::now() >= end => sweep_until = None,
+                Ok(()) => {}
+                Err(error) => tracing::warn!(%error, "cannot sweep the checkpoints"),
+            }
+        }
+        sleep(SWEEP_INTERVAL).await;
+    }
+}

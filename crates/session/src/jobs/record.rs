@@ -1,0 +1,207 @@
+//! A job as the catalog keeps it. Later versions must go on reading this form.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use crossdock_catalog::{Footprint, Receipt};
+use crossdock_protocol::{Error, ErrorKind, Result, UserId};
+use serde::{Deserialize, Serialize};
+
+pub(super) type Values = BTreeMap<String, String>;
+
+const KEY_PREFIX: &str = "job/";
+/// An ended job keeps its id taken for this long, so that a repeated submission does not run it again.
+const RETENTION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// Every commit rewrites the catalog's root, so beyond `FEW_JOBS` they are kept only for this long.
+const SHORT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
+const FEW_JOBS: usize = 200;
+const ENDED_TEXT_BYTES: usize = 300;
+const MAX_BYTES: usize = 4 << 20;
+const MAX_BYTES_PER_USER: usize = 2 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    Running,
+    /// It has begun to publish rows outside the cluster, and can no longer be cancelled.
+    Committing,
+    Succeeded,
+    Failed,
+    Cancelled,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Job {
+    pub id: String,
+    pub user: String,
+    pub(super) user_id: UserId,
+    /// It is cut short once the job has ended.
+    pub sql: String,
+    /// A digest of the whole text.
+    pub(super) digest: String,
+    pub(super) settings: BTreeMap<String, String>,
+    pub state: JobState,
+    /// This is also what `now()` gives in the statement.
+    pub submitted: SystemTime,
+    pub ended: Option<SystemTime>,
+    /// The command tag, such as `INSERT 0 12`. It holds only once the job has succeeded.
+    pub(super) tag: Option<String>,
+    pub(super) error: Option<StoredError>,
+    /// Set once a commit may have been sent to another catalog.
+    pub(super) receipt: Option<Receipt>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct StoredError {
+    /// An [`ErrorKind`], which another version may not have.
+    kind: serde_json::Value,
+    message: String,
+    hint: Option<String>,
+}
+
+impl JobState {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Running => "running",
+            Self::Committing => "committing",
+            Self::Succeeded => "succeeded",
+            Self::Failed => "failed",
+            Self::Cancelled => "cancelled",
+        }
+    }
+
+    pub fn has_ended(self) -> bool {
+        !matches!(self, Self::Running | Self::Committing)
+    }
+}
+
+pub(super) fn key_of(id: &str) -> String {
+    format!("{KEY_PREFIX}{id}")
+}
+
+/// The value with this key holds the job's table versions. It is empty or absent once the job has ended.
+pub(super) fn pins_key_of(id: &str) -> String {
+    format!("{}{}", Footprint::KEY_PREFIX, key_of(id))
+}
+
+fn under<'a>(values: &'a Values, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a String)> {
+    values.range(prefix.to_owned()..).map_while(move |(key, value)| Some((key.strip_prefix(prefix)?, value)))
+}
+
+pub(super) fn unended_ids(values: &Values) -> Vec<String> {
+    under(values, &pins_key_of(""))
+        .filter(|(_, pins)| !pins.is_empty())
+        .map(|(id, _)| id.to_owned())
+        .collect()
+}
+
+pub(super) fn to_json(value: &impl Serialize) -> Result<String> {
+    serde_json::to_string(value)
+        .map_err(|error| ErrorKind::Internal.with(format!("cannot encode a job: {error}")))
+}
+
+pub(super) fn no_such_job(id: &str) -> Error {
+    ErrorKind::UndefinedObject.with(format!("job \"{id}\" does not exist"))
+}
+
+impl Job {
+    pub fn result(&self) -> Option<&str> {
+        self.tag.as_deref().filter(|_| self.state == JobState::Succeeded)
+    }
+
+    pub fn error(&self) -> Option<Error> {
+        let StoredError { kind, message, hint } = self.error.clone()?;
+        Some(Error { hint, ..serde_json::from_value(kind).unwrap_or(ErrorKind::Internal).with(message) })
+    }
+
+    pub(super) fn decode(id: &str, json: Option<&str>) -> Result<Self> {
+        serde_json::from_str(json.ok_or_else(|| no_such_job(id))?).map_err(|error| {
+            ErrorKind::Corrupt.with(format!("the record of job \"{id}\" cannot be read: {error}"))
+        })
+    }
+
+    pub(super) fn find(values: &Values, id: &str) -> Result<Self> {
+        Self::decode(id, values.get(&key_of(id)).map(String::as_str))
+    }
+
+    pub(super) fn all(values: &Values) -> Vec<Self> {
+        under(values, KEY_PREFIX).flat_map(|(id, json)| Self::decode(id, Some(json))).collect()
+    }
+
+    /// Adds a new job, unless this is a repetition of its submission. Jobs that ended long ago make room.
+    pub(super) fn submit(&self, values: &mut Values) -> Result<()> {
+        if values.contains_key(&key_of(&self.id)) {
+            let earlier = Self::find(values, &self.id)?;
+            if earlier.user_id == self.user_id && earlier.digest == self.digest {
+                return Ok(());
+            }
+            return Err(ErrorKind::AlreadyExists
+                .with(format!("job \"{}\" already exists, with another statement or user", self.id)));
+        }
+        self.save(values)?;
+        values.insert(pins_key_of(&self.id), to_json(&Footprint::default())?);
+
+        let mut jobs = Self::all(values);
+        let retention = if jobs.len() > FEW_JOBS { SHORT_RETENTION } else { RETENTION };
+        for old in
+            jobs.extract_if(.., |job| job.ended.is_some_and(|ended| ended + retention < self.submitted))
+        {
+            values.remove(&key_of(&old.id));
+        }
+        values.retain(|key, pins| !(key.starts_with(Footprint::KEY_PREFIX) && pins.is_empty()));
+        let bytes_of = |job: &Self| values[&key_of(&job.id)].len();
+        let own_bytes: usize = jobs.iter().filter(|job| job.user_id == self.user_id).map(bytes_of).sum();
+        if own_bytes > MAX_BYTES_PER_USER || jobs.iter().map(bytes_of).sum::<usize>() > MAX_BYTES {
+            let message = format!(
+                "the records of jobs may take at most {} MiB, and {} MiB for one user",
+                MAX_BYTES >> 20,
+                MAX_BYTES_PER_USER >> 20
+            );
+            return Err(ErrorKind::Overloaded
+                .with(message)
+                .with_hint("A job that has ended is remembered for at least a day."));
+        }
+        Ok(())
+    }
+
+    pub(super) fn save(&self, values: &mut Values) -> Result<()> {
+        values.insert(key_of(&self.id), to_json(self)?);
+        if self.state.has_ended() {
+            values.remove(&pins_key_of(&self.id));
+        }
+        Ok(())
+    }
+
+    /// Every commit that a job makes passes through this, so none lands once the job has ended.
+    pub(super) fn unless_ended(self) -> Result<Self> {
+        if self.state.has_ended() {
+            return Err(ErrorKind::Cancelled.with(format!("job \"{}\" has already ended", self.id)));
+        }
+        Ok(self)
+    }
+
+    /// `outcome` is the command tag, or the error.
+    pub(super) fn end(mut self, outcome: Result<String>) -> Self {
+        let shorten = |text: &str| text[..text.floor_char_boundary(ENDED_TEXT_BYTES)].to_owned();
+        self.state = match &outcome {
+            Ok(_) => JobState::Succeeded,
+            Err(error) if error.kind == ErrorKind::Cancelled && self.state == JobState::Running => {
+                JobState::Cancelled
+            }
+            Err(_) => JobState::Failed,
+        };
+        self.error = outcome.as_ref().err().map(|error| StoredError {
+            kind: serde_json::to_value(error.kind).unwrap_or_default(),
+            message: shorten(&error.message),
+            hint: error.hint.clone(),
+        });
+        Self {
+            tag: outcome.ok(),
+            ended: Some(SystemTime::now()),
+            sql: shorten(&self.sql),
+            settings: BTreeMap::new(),
+            receipt: None,
+            ..self
+        }
+    }
+}

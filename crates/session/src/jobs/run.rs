@@ -1,0 +1,84 @@
+//! Ties the commits of a job's statement to the job's record.
+
+use std::sync::Arc;
+
+use crossdock_catalog::{Milestone, Receipt, StatementScope};
+use crossdock_protocol::Result;
+use crossdock_sql::ast;
+
+use super::record::{Job, JobState, Values, key_of, pins_key_of, to_json};
+use crate::resumption::Source;
+use crate::{Outcome, Session, Statement};
+
+/// One try at a job's statement.
+pub(crate) struct JobRun {
+    pub id: String,
+    /// See [`Job::receipt`].
+    pub(super) earlier_commit: Option<Receipt>,
+}
+
+impl JobRun {
+    /// Returns a scope in which a write outside the cluster keeps the job's record up to date.
+    pub fn scope(&self, statement: &Statement) -> StatementScope {
+        let id = self.id.clone();
+        let command = match statement.syntax() {
+            Some(ast::Statement::Insert(_)) => "INSERT 0",
+            Some(_) => "SELECT",
+            None => "COPY",
+        };
+        let hook = move |milestone: &Milestone, values: &mut Values| {
+            let job = Job::find(values, &id)?.unless_ended()?;
+            let job = match milestone {
+                Milestone::Publishing { rows, receipt } => Job {
+                    state: JobState::Committing,
+                    tag: Some(format!("{command} {rows}")),
+                    receipt: receipt.clone(),
+                    ..job
+                },
+                Milestone::Exported => {
+                    let tag = job.tag.clone().unwrap_or_default();
+                    job.end(Ok(tag))
+                }
+            };
+            job.save(values)
+        };
+        StatementScope::with_hook(Box::new(hook), self.earlier_commit.clone())
+    }
+}
+
+impl Session {
+    fn job(&self) -> Option<&JobRun> {
+        match &self.execution.as_ref()?.resumption.as_ref()?.source {
+            Source::Job(job) => Some(job),
+            Source::Query(_) => None,
+        }
+    }
+
+    /// Makes the versions that a job has just pinned outlast this coordinator.
+    pub(crate) async fn save_pins_of_job(&self) -> Result<()> {
+        let Some((job, execution)) = self.job().zip(self.execution.as_ref()) else { return Ok(()) };
+        let catalog = self.database.coordinator().catalog();
+        let pins = to_json(&execution.facts.scope.versions())?;
+        if catalog.value(&pins_key_of(&job.id)).as_ref() == Some(&pins) {
+            return Ok(());
+        }
+        let save = |values: &mut Values| {
+            Job::find(values, &job.id)?.unless_ended()?;
+            values.insert(pins_key_of(&job.id), pins.clone());
+            Ok(())
+        };
+        Box::pin(catalog.change_values(save)).await
+    }
+
+    /// Makes a job succeed if, and only if, the session's transaction commits.
+    pub(crate) fn end_job_with_transaction(&mut self, outcome: &Outcome) -> Result<()> {
+        let (Some(job), Outcome::Done(tag)) = (self.job(), outcome) else { return Ok(()) };
+        let id = job.id.clone();
+        let tag = tag.clone();
+        self.catalog.update_value(&pins_key_of(&id), Arc::new(|_| Ok(String::new())))?;
+        let key = key_of(&id);
+        let succeed =
+            move |json: Option<&str>| to_json(&Job::decode(&id, json)?.unless_ended()?.end(Ok(tag.clone())));
+        self.catalog.update_value(&key, Arc::new(succeed))
+    }
+}

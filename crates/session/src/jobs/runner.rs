@@ -1,0 +1,175 @@
+//! Runs each job that the catalog says has not ended, whichever coordinator it was submitted to.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crossdock_catalog::{Footprint, may_have_landed};
+use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
+use crossdock_resources::{AbortOnDropHandle, spawn};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use super::record::{Job, JobState, pins_key_of, unended_ids};
+use super::run::JobRun;
+use crate::resumption::{Resumption, Source, job_of};
+use crate::{Backend, Database, Outcome};
+
+/// A change may land after its author has been told that it failed, so the catalog is looked at this often anyway.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Under one coordinator, a job is tried this often if the cluster is to blame for its failures.
+const MAX_TRIES: u32 = 5;
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Runner {
+    tasks: Mutex<HashMap<String, Task>>,
+    pub(super) has_news: Notify,
+    /// Signalled after each look at the catalog.
+    pub(super) checks: watch::Sender<()>,
+}
+
+struct Task {
+    _running: AbortOnDropHandle<()>,
+    /// The session of its latest try.
+    session: Option<Arc<Backend>>,
+}
+
+impl Runner {
+    pub async fn keep_running(self: Arc<Self>, database: Database) {
+        let unended = database.coordinator().catalog().with_values(unended_ids);
+        for orphan in database.coordinator().orphans().await {
+            if job_of(&orphan).is_some_and(|id| !unended.contains(&id)) {
+                database.coordinator().give_up(&orphan);
+            }
+        }
+        loop {
+            self.follow_the_catalog(&database);
+            timeout(CHECK_INTERVAL, self.has_news.notified()).await.ok();
+        }
+    }
+
+    /// Starts the jobs that have no task, and stops those that have been cancelled.
+    fn follow_the_catalog(self: &Arc<Self>, database: &Database) {
+        let mut tasks = self.tasks.lock();
+        database.coordinator().catalog().with_values(|values| {
+            tasks.retain(|id, _| Job::find(values, id).is_ok_and(|job| job.state != JobState::Cancelled));
+            for id in unended_ids(values).into_iter().filter(|_| !database.coordinator().is_closed()) {
+                let start = || Task {
+                    _running: spawn(self.clone().see_through(database.clone(), id.clone())),
+                    session: None,
+                };
+                tasks.entry(id.clone()).or_insert_with(start);
+            }
+        });
+        self.checks.send_replace(());
+    }
+
+    pub(super) fn is_running(&self, id: &str) -> bool {
+        self.tasks.lock().contains_key(id)
+    }
+
+    /// Returns each job that has begun a query here, with its latest.
+    pub fn queries(&self) -> HashMap<String, QueryId> {
+        let query_of = |task: &Task| Some(task.session.as_ref()?.status.lock().query.as_ref()?.id());
+        self.tasks.lock().iter().filter_map(|(id, task)| Some((id.clone(), query_of(task)?))).collect()
+    }
+
+    async fn see_through(self: Arc<Self>, database: Database, id: String) {
+        let coordinator = database.coordinator();
+        let mut outcome = self.try_once(&database, &id, true).await;
+        for _ in 1..MAX_TRIES {
+            let Some(error) = outcome.as_ref().err().filter(|error| is_transient(error)) else { break };
+            // After a conflict the statement starts over on the present versions, as it does in any session.
+            let keeps_versions = error.kind != ErrorKind::Conflict;
+            sleep(RETRY_PAUSE).await;
+            outcome = self.try_once(&database, &id, keeps_versions).await;
+        }
+        let is_left_to_successor = || {
+            coordinator.is_closed()
+                || outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Superseded)
+        };
+        while !is_left_to_successor()
+            && let Err(error) = record_end(&database, &id, &outcome).await
+        {
+            tracing::warn!(job = id, %error, "cannot record the end of a job");
+            sleep(RETRY_PAUSE).await;
+        }
+        if is_left_to_successor() {
+            sleep(RETRY_PAUSE).await;
+        } else {
+            give_up_orphans(&database, &id).await;
+        }
+        let _own_task = self.tasks.lock().remove(&id);
+        self.has_news.notify_one();
+    }
+
+    /// Returns the command tag.
+    async fn try_once(&self, database: &Database, id: &str, keeps_versions: bool) -> Result<String> {
+        let catalog = database.coordinator().catalog();
+        catalog.settle().await?;
+        let job = catalog.with_values(|values| Job::find(values, id))?.unless_ended()?;
+        if let Some(receipt) = &job.receipt {
+            let unknown = || {
+                let message = "the other catalog no longer shows whether the job's commit has landed";
+                ErrorKind::Io.with(message).with_hint("Look at the table before you run the statement again.")
+            };
+            if catalog.has_landed(receipt).await?.ok_or_else(unknown)? {
+                return Ok(job.tag.unwrap_or_default());
+            }
+        }
+        let user = database.users().find(&job.user).filter(|user| user.id == job.user_id);
+        let user =
+            user.ok_or_else(|| ErrorKind::Forbidden.with(format!("user \"{}\" has been dropped", job.user)))?;
+        let mut session = database.session(user);
+        if let Some(task) = self.tasks.lock().get_mut(id) {
+            task.session = Some(session.backend().clone());
+        }
+        let pins = catalog.value(&pins_key_of(id)).filter(|_| keeps_versions);
+        let resumption = Resumption {
+            parameters: Vec::new(),
+            settings: job.settings,
+            times: (job.submitted.into(), job.submitted.into()),
+            versions: pins.and_then(|json| serde_json::from_str::<Footprint>(&json).ok()).unwrap_or_default(),
+            source: Source::Job(JobRun { id: job.id, earlier_commit: job.receipt.clone() }),
+        };
+        let statement = session.parse_resumed(job.sql, resumption).await?;
+        match (session.execute(&statement, Vec::new()).await, &job.receipt) {
+            (Ok(Outcome::Done(tag)), _) => Ok(tag),
+            // The earlier commit may have landed late, and taken the new table's name.
+            (Err(_), Some(receipt)) if catalog.has_landed(receipt).await? == Some(true) => {
+                Ok(job.tag.unwrap_or_default())
+            }
+            (Err(error), _) => Err(error),
+            _ => Err(ErrorKind::Internal.with("a job's statement has returned rows")),
+        }
+    }
+}
+
+fn is_transient(error: &Error) -> bool {
+    use ErrorKind::{Conflict, NotEnoughWorkers, Overloaded, StoreUnavailable};
+    matches!(error.kind, Conflict | NotEnoughWorkers | Overloaded | StoreUnavailable)
+        || may_have_landed(error)
+}
+
+/// A job whose own commit has ended it stays as it is.
+async fn record_end(database: &Database, id: &str, outcome: &Result<String>) -> Result<()> {
+    let catalog = database.coordinator().catalog();
+    if catalog.with_values(|values| Job::find(values, id).and_then(Job::unless_ended)).is_err() {
+        return Ok(());
+    }
+    let end = catalog.change_values(|values| match Job::find(values, id).and_then(Job::unless_ended) {
+        Ok(job) => job.end(outcome.clone()).save(values),
+        Err(_) => Ok(()),
+    });
+    end.await
+}
+
+pub(super) async fn give_up_orphans(database: &Database, id: &str) {
+    for orphan in database.coordinator().orphans().await {
+        if job_of(&orphan).as_deref() == Some(id) {
+            database.coordinator().give_up(&orphan);
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! Lets a statement go on from one that died with its coordinator.
+//!
+//! A statement that is *sent again* is a new one, with a new snapshot and a new time. It is only offered the dead one's
+//! work, and the coordinator adopts what is still right. `RESUME QUERY` stands for the dead statement itself, with its
+//! settings, its time and its table versions. Either is bound afresh, with the user's present rights.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use chrono::{DateTime, Utc};
+use crossdock_catalog::{Footprint, StatementScope};
+use crossdock_coordinator::{Key, Orphan, QueryHandle, Resumable};
+use crossdock_plan::Literal;
+use crossdock_protocol::messages::GRACE_PERIOD;
+use crossdock_protocol::{ErrorKind, QueryId, Result};
+use crossdock_sql::StatementKind;
+use datafusion_common::ScalarValue;
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+
+use crate::settings::Settings;
+use crate::{Purpose, Session, Statement, TransactionState};
+
+/// What a checkpoint says of its statement. Later versions must go on reading this form.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct StoredStatement {
+    /// A digest of the text, the parameters and the settings.
+    digest: Option<Key>,
+    /// It is `None` if the statement cannot be resumed by its id.
+    sql: Option<String>,
+    parameters: Vec<Literal>,
+    settings: BTreeMap<String, String>,
+    /// What `now()` and `statement_timestamp()` give, in microseconds.
+    times: (i64, i64),
+    job: Option<String>,
+}
+
+/// Takes the place of the session's own state while a statement goes on under another coordinator.
+pub(crate) struct Resumption {
+    pub parameters: Vec<ScalarValue>,
+    pub settings: BTreeMap<String, String>,
+    pub times: (DateTime<Utc>, DateTime<Utc>),
+    pub versions: Footprint,
+    pub source: Source,
+}
+
+pub(crate) enum Source {
+    Query(Arc<Orphan>),
+    Job(crate::jobs::JobRun),
+}
+
+/// The statement that a session is executing.
+pub(crate) struct Execution {
+    pub facts: Arc<Facts>,
+    pub resumption: Option<Arc<Resumption>>,
+    /// It is cleared when the statement starts over after a conflict.
+    pub keeps_versions: bool,
+    predecessors: Vec<Arc<Orphan>>,
+    queries_begun: AtomicU32,
+}
+
+/// Nothing is made of these unless one of the statement's queries is long, or an earlier coordinator has left some.
+pub(crate) struct Facts {
+    pub scope: Arc<StatementScope>,
+    parsed: crossdock_sql::Statement,
+    parameters: Vec<ScalarValue>,
+    settings: Settings,
+    times: (DateTime<Utc>, DateTime<Utc>),
+    can_resume: bool,
+    job: Option<String>,
+}
+
+impl Facts {
+    fn literals(&self) -> Vec<Literal> {
+        self.parameters.iter().cloned().map(Literal).collect()
+    }
+
+    fn digest(&self) -> Option<Key> {
+        Key::builder("statement")
+            .with(self.parsed.text())
+            .with(&self.literals())
+            .with(&self.settings.chosen())
+            .finish()
+    }
+}
+
+impl Resumable for Facts {
+    fn share_footprint(&self) -> Footprint {
+        self.scope.share_footprint()
+    }
+
+    fn description(&self) -> serde_json::Value {
+        let stored = StoredStatement {
+            digest: self.digest(),
+            sql: self.can_resume.then(|| self.parsed.text().to_owned()),
+            parameters: if self.can_resume { self.literals() } else { Vec::new() },
+            settings: self.settings.chosen(),
+            times: (self.times.0.timestamp_micros(), self.times.1.timestamp_micros()),
+            job: self.job.clone(),
+        };
+        serde_json::to_value(stored).unwrap_or_default()
+    }
+}
+
+fn stored_statement(orphan: &Orphan) -> StoredStatement {
+    StoredStatement::deserialize(&orphan.statement).unwrap_or_default()
+}
+
+pub(crate) fn job_of(orphan: &Orphan) -> Option<String> {
+    stored_statement(orphan).job
+}
+
+impl Execution {
+    /// Lets a new query of the statement adopt work, and be adopted.
+    pub fn attach(&self, handle: &mut QueryHandle) {
+        let ordinal = self.queries_begun.fetch_add(1, Relaxed);
+        handle.allow_adoption(self.facts.clone(), ordinal);
+        if let Some(orphan) = self.predecessors.iter().find(|orphan| orphan.ordinal == ordinal) {
+            handle.adopt(orphan.clone(), self.resumption.is_some());
+        }
+    }
+
+    pub fn versions(&self) -> Option<&Footprint> {
+        Some(&self.resumption.as_ref().filter(|_| self.keeps_versions)?.versions)
+    }
+}
+
+impl Session {
+    /// Puts in the place of each `RESUME QUERY` the statement that it stands for, so that every protocol can treat it as that.
+    pub(crate) async fn parse_and_resolve(&self, text: String) -> Result<Vec<Statement>> {
+        let mut statements = self.parse_afresh(text).await?;
+        for statement in &mut statements {
+            if let StatementKind::ResumeQuery(id) = &statement.parsed.kind {
+                *statement = self.statement_to_resume(id.parse()?).await?;
+            }
+        }
+        Ok(statements)
+    }
+
+    async fn statement_to_resume(&self, id: QueryId) -> Result<Statement> {
+        let is_it =
+            |orphan: &Arc<Orphan>| (orphan.query == id || orphan.run == id) && orphan.user_id == self.user.id;
+        let Some(orphan) = self.database.coordinator().orphans().await.into_iter().find(is_it) else {
+            let hint = format!(
+                "Only its own user can resume a long query, once, within {} s of a failover. Send the statement again.",
+                GRACE_PERIOD.as_secs()
+            );
+            return Err(ErrorKind::UndefinedObject
+                .with(format!("there is no query {id} to resume"))
+                .with_hint(hint));
+        };
+        let StoredStatement { sql: Some(sql), parameters, settings, times, .. } = stored_statement(&orphan)
+        else {
+            let message = format!(
+                "query {id} cannot be resumed, because it belonged to a transaction or a job, could read temporary tables, or held a secret"
+            );
+            return Err(ErrorKind::Unsupported
+                .with(message)
+                .with_hint("Send the statement again. It will adopt the finished work."));
+        };
+        let time = |micros| DateTime::from_timestamp_micros(micros).unwrap_or_default();
+        let resumption = Resumption {
+            parameters: parameters.into_iter().map(|literal| literal.0).collect(),
+            settings,
+            times: (time(times.0), time(times.1)),
+            versions: orphan.inheritance.versions().clone(),
+            source: Source::Query(orphan),
+        };
+        self.parse_resumed(sql, resumption).await
+    }
+
+    pub(crate) async fn parse_resumed(&self, sql: String, resumption: Resumption) -> Result<Statement> {
+        let statement = self.parse_afresh(sql).await?.pop();
+        Ok(statement
+            .ok_or_else(|| ErrorKind::Corrupt.with("the stored statement is empty"))?
+            .resumed(resumption))
+    }
+
+    pub(crate) async fn describe_resumed(
+        &self,
+        statement: &Statement,
+        resumption: &Resumption,
+    ) -> Result<crate::Description> {
+        let mut session = self.database.session(self.user.clone());
+        session.settings = self.settings.with_chosen(&self.user, &resumption.settings);
+        session.shows_exact_numbers = self.shows_exact_numbers;
+        let declared = resumption.parameters.iter().map(|value| Some(value.data_type())).collect();
+        let description = Box::pin(session.describe_statement(statement, declared)).await?;
+        Ok(crate::Description { parameters: Vec::new(), ..description })
+    }
+
+    /// Call it once the statement's clock has started, and before it takes its snapshot.
+    pub(crate) async fn begin_execution(
+        &self,
+        statement: &Statement,
+        parameters: &[ScalarValue],
+    ) -> Result<Execution> {
+        let resumption = statement.resumption.clone();
+        if resumption.is_some() && !self.is_first_of_implicit_transaction() {
+            return Err(ErrorKind::ActiveTransaction.with("RESUME QUERY cannot run inside a transaction block, or in a session that has temporary tables"));
+        }
+        let source = resumption.as_ref().map(|resumption| &resumption.source);
+        let job = if let Some(Source::Job(job)) = source { Some(job) } else { None };
+        let is_independent = if self.stores_rows {
+            self.is_first_of_implicit_transaction()
+        } else {
+            !self.catalog.has_changes()
+        };
+        let facts = Arc::new(Facts {
+            scope: Arc::new(job.map(|job| job.scope(statement)).unwrap_or_default()),
+            parsed: statement.parsed.clone(),
+            parameters: parameters.to_vec(),
+            settings: self.settings.clone(),
+            times: resumption.as_ref().map_or_else(|| self.times(), |resumption| resumption.times),
+            can_resume: is_independent && job.is_none() && !statement.has_masked_secrets(),
+            job: job.map(|job| job.id.clone()),
+        });
+        let mut predecessors = self.orphans_for(statement).await;
+        match source {
+            Some(Source::Query(wanted)) => predecessors.retain(|orphan| Arc::ptr_eq(orphan, wanted)),
+            Some(Source::Job(_)) => predecessors.retain(|orphan| job_of(orphan) == facts.job),
+            None => predecessors.retain(|orphan| {
+                let stored = stored_statement(orphan);
+                stored.job.is_none() && stored.digest.is_some() && stored.digest == facts.digest()
+            }),
+        }
+        if self.stores_rows {
+            let uncommitted =
+                predecessors.iter().find(|orphan| facts.scope.take_write(&orphan.inheritance)).cloned();
+            // A job's own record proves that it has not committed.
+            if uncommitted.is_some() || job.is_none() {
+                predecessors = Vec::from_iter(uncommitted);
+            }
+        }
+        if let (Some(Source::Query(orphan)), []) = (source, &predecessors[..]) {
+            let message = format!("query {} can no longer be resumed", orphan.query);
+            return Err(ErrorKind::UndefinedObject
+                .with(message)
+                .with_hint("If it is a write, it may have committed. Look before you send it again."));
+        }
+        Ok(Execution {
+            facts,
+            resumption,
+            keeps_versions: true,
+            predecessors,
+            queries_begun: AtomicU32::new(0),
+        })
+    }
+
+    /// The cluster can be watched while a new coordinator is still reading the checkpoints.
+    async fn orphans_for(&self, statement: &Statement) -> Vec<Arc<Orphan>> {
+        let coordinator = self.database.coordinator();
+        let mut orphans = match coordinator.orphans().now_or_never() {
+            Some(orphans) => orphans,
+            None if statement.purpose() == Purpose::Other => coordinator.orphans().await,
+            None => Vec::new(),
+        };
+        orphans.retain(|orphan| orphan.user_id == self.user.id);
+        orphans
+    }
+
+    fn is_first_of_implicit_transaction(&self) -> bool {
+        self.transaction_state() == TransactionState::Idle
+            && !self.catalog.has_changes()
+            && !self.catalog.has_snapshot()
+    }
+}
