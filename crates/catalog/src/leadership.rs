@@ -29,8 +29,8 @@ const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_QUEUED_REQUESTS: usize = 256;
 /// A caller waits this long for the check that is under way, and then has its own begin beside that one.
 const SHARING_WAIT: Duration = Duration::from_millis(1);
-/// S3's slowest answers take several times its median. So a caller that has waited this long asks once more.
-const HEDGE_WAIT: Duration = Duration::from_millis(40);
+/// S3's answers vary widely, and the quicker of two takes a third less. So a caller that has waited this long asks again.
+const HEDGE_WAIT: Duration = Duration::from_millis(10);
 /// A store that has let no check end for this long is away, and more requests would not help.
 const LONGEST_HURRY: Duration = Duration::from_millis(400);
 

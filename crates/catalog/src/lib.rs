@@ -23,6 +23,7 @@ mod checksum;
 mod column_types;
 mod commit;
 mod commit_dates;
+mod commit_order;
 mod continuity;
 mod copies;
 mod definitions;
@@ -92,6 +93,7 @@ use std::sync::Arc;
 pub use alter::{ColumnChange, TableChange};
 pub use append::Append;
 pub use bootstrap::{bootstrap, recover};
+pub use commit_order::CommittedFile;
 pub use continuity::{Footprint, Inheritance, Milestone, Receipt, StatementScope};
 pub use crossdock_commit::errors::may_have_landed;
 use crossdock_datafile::{Cache, Reader};
@@ -137,7 +139,10 @@ pub use top::Top;
 pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 pub use types::table_type;
 use version::Version;
-pub use view::{QUERY, QUERY_ENVIRONMENT, QueryEnvironment, SourceColumn, Unresolved, View, ViewSource};
+pub use view::{
+    QUERY, QUERY_ENVIRONMENT, QueryEnvironment, REFRESH_CHECKPOINT, SourceColumn, Unresolved, View,
+    ViewSource,
+};
 
 pub const DEFAULT_SCHEMA: &str = "public";
 
@@ -247,6 +252,11 @@ impl Catalog {
     /// The latest commit.
     pub fn checkpoint(&self) -> Checkpoint {
         self.shared.ledger.root().checkpoint()
+    }
+
+    /// The reader through which planning gets the footers of data files.
+    pub fn reader(&self) -> &Reader {
+        &self.shared.files.reader
     }
 
     /// The commit protocol, to which the coordinator reports what its workers and predecessors do.

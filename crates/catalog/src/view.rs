@@ -10,6 +10,8 @@ use uuid::Uuid;
 pub const QUERY: &str = "crossdock.query";
 /// The property that holds that query's [`QueryEnvironment`], as JSON.
 pub const QUERY_ENVIRONMENT: &str = "crossdock.resolved-query";
+/// This property says what a materialized view was last computed from.
+pub const REFRESH_CHECKPOINT: &str = "crossdock.refresh-checkpoint";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -26,6 +26,7 @@ use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::control::Control;
+use crate::footers::{Footers, SentFooters};
 use crate::send_queue::SendQueue;
 use crate::stage_plan::EncodedStage;
 use crate::tenure::Tenure;
@@ -210,6 +211,7 @@ pub(crate) struct Host {
     pub(crate) catalog: Catalog,
     pub(crate) tenure: Arc<Tenure>,
     pub(crate) stores: Stores,
+    pub(crate) footers: Footers,
 }
 
 impl Host {
@@ -370,6 +372,7 @@ impl Host {
     ) -> Error {
         let mut waiting = Vec::new();
         let mut queue = SendQueue::default();
+        let sent_footers = SentFooters::new();
         loop {
             tokio::select! {
                 biased;
@@ -385,7 +388,8 @@ impl Host {
                     Outgoing::Messages(messages) => {
                         messages.into_iter().try_for_each(|message| queue.push(message))
                     }
-                    Outgoing::Start { news, assignment, stage, inline_input_bytes } => {
+                    Outgoing::Start { mut news, assignment, stage, inline_input_bytes } => {
+                        news.extend(self.footers.ahead_of(&assignment, &stage.stage, &sent_footers));
                         let attempt = assignment.attempt;
                         let filled = stage.fill_in(assignment, inline_input_bytes);
                         let start = filled

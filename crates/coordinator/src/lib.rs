@@ -29,6 +29,7 @@ mod distributed;
 mod driver;
 mod explain;
 mod fencing;
+mod footers;
 mod handle;
 mod identity;
 mod janitor;
@@ -218,6 +219,7 @@ impl Coordinator {
             catalog: catalog.clone(),
             tenure: tenure.clone(),
             stores,
+            footers: footers::Footers::new(catalog.reader().clone()),
         });
         threads.serve(reception, host.clone());
         let janitor = Janitor {

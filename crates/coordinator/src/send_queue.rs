@@ -74,6 +74,7 @@ impl SendQueue {
 fn query_of(message: &ToWorker) -> Option<QueryId> {
     match message {
         ToWorker::Plan { stage, .. }
+        | ToWorker::FileTail { stage, .. }
         | ToWorker::Homes { stage, .. }
         | ToWorker::Winners { stage, .. }
         | ToWorker::Saved { stage, .. } => Some(stage.query),

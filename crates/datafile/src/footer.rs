@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 
 use crate::calendar::LegacyCalendar;
 use crate::checksums::BlockChecksums;
-use crate::fetch::{read_tail, tail_of};
+use crate::fetch::read_tail;
 use crate::limits::{check_chunk_paths, check_footer_limits};
 use crate::prune::Bounds;
 use crate::statistics::Trust;
@@ -98,14 +98,13 @@ impl EncodedFooter {
 
 impl Footer {
     /// For planning, where no attempt's share covers a footer. Large ones take turns, across the whole process.
-    pub(crate) async fn read(file: &FileId, storage: &Storage) -> Result<Arc<Self>> {
+    pub(crate) async fn read(file: &FileId, tail: &Bytes, storage: &Storage) -> Result<Arc<Self>> {
         static FETCHING: Semaphore = Semaphore::const_new(MAX_BYTES_IN_TURN);
         static DECODING: Semaphore = Semaphore::const_new(MAX_BYTES_IN_TURN);
         let permits = |bytes: usize| bytes.min(MAX_BYTES_IN_TURN) as u32;
 
-        let tail = read_tail(storage, file, tail_of(file)).await?;
-        let Some(range) = EncodedFooter::longer_tail(file, &tail)? else {
-            return EncodedFooter::in_tail(file, &tail)?.decode();
+        let Some(range) = EncodedFooter::longer_tail(file, tail)? else {
+            return EncodedFooter::in_tail(file, tail)?.decode();
         };
         let fetching = FETCHING.acquire_many(permits((range.end - range.start) as usize)).await;
         // Others wait for the turn, so it is not kept through a long outage.

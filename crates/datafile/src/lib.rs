@@ -31,6 +31,7 @@ mod zstd_frames;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 pub use cache::{Cache, ColumnCache, TableCache};
 pub use checksums::ChecksumWriter;
 use crossdock_batch::{BatchStream, from_flat};
@@ -97,15 +98,29 @@ impl Reader {
     pub async fn footer(&self, file: &FileId) -> Result<Arc<Footer>> {
         // A cached footer must not bypass the check of access.
         self.storage.check_access(&file.url)?;
-        let read = Footer::read(file, &self.storage).or_else(|error| self.footer_of_any_copy(file, error));
+        let read = self.read_footer(file).or_else(|error| self.footer_of_any_copy(file, error));
         self.cache.footers.get_or_load(file.clone(), read).await
+    }
+
+    async fn read_footer(&self, file: &FileId) -> Result<Arc<Footer>> {
+        let tail = fetch::read_tail(&self.storage, file, fetch::tail_of(file)).await?;
+        let footer = Footer::read(file, &tail, &self.storage).await?;
+        if self.storage.resolve(&file.url)?.0.is_service() {
+            self.cache.planning_tails.insert(file.clone(), tail);
+        }
+        Ok(footer)
+    }
+
+    /// Returns the last bytes of a file whose [`Self::footer`] was lately read from a distant store.
+    pub fn kept_tail(&self, file: &FileId) -> Option<Bytes> {
+        self.cache.planning_tails.get(file)
     }
 
     /// For a footer whose read has failed with `error`. If that is for damage, another copy may be sound.
     async fn footer_of_any_copy(&self, file: &FileId, error: Error) -> Result<Arc<Footer>> {
         if error.kind == ErrorKind::Corrupt {
             for copy in self.each_copy(file) {
-                if let Ok(footer) = Box::pin(Footer::read(file, &copy.storage)).await {
+                if let Ok(footer) = Box::pin(copy.read_footer(file)).await {
                     return Ok(footer);
                 }
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crossdock_plan::{Partitioning, Portion, Relation, SourceId};
+use crossdock_plan::{FileSplit, Partitioning, Portion, Relation, SourceId};
 use crossdock_protocol::StageId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -93,12 +93,17 @@ impl Stage {
 
     /// How many splits of files were dealt to a task.
     pub fn split_count(&self, number: u32) -> usize {
-        let count = |(id, leaf): (&SourceId, &Leaf)| match (leaf, self.portions[number as usize].get(id)) {
-            (Leaf::Files { .. }, Some(Slice::Units(units))) => units.len(),
-            (Leaf::Files { splits, .. }, _) => splits.len(),
-            _ => 0,
-        };
-        self.leaves.iter().map(count).sum()
+        self.splits(number).map(<[_]>::len).sum()
+    }
+
+    /// Returns a task's splits for each of its scans.
+    pub fn splits(&self, number: u32) -> impl Iterator<Item = &[FileSplit]> {
+        let portion = &self.portions[number as usize];
+        self.leaves.iter().filter_map(|(id, leaf)| match (leaf, portion.get(id)) {
+            (Leaf::Files { splits, .. }, Some(Slice::Units(units))) => Some(&splits[units.clone()]),
+            (Leaf::Files { splits, .. }, _) => Some(&splits[..]),
+            _ => None,
+        })
     }
 
     /// The same for tasks, of any query, that start on the same bytes of a file.

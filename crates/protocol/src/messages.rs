@@ -16,8 +16,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, Checkpoint, CopyOrder, Error, Holding, Input, Layout, Manifest, Profile, QueryId, StageId,
-    Winner, WinnerSet, WorkerId,
+    AttemptId, Checkpoint, CopyOrder, Error, FileId, Holding, Input, Layout, Manifest, Profile, QueryId,
+    StageId, Winner, WinnerSet, WorkerId,
 };
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -118,6 +118,12 @@ pub enum ToWorker {
     /// Answers a heartbeat's `known_stages`: drop their plans, homes and logs. They are sent afresh if need be.
     Forget {
         stages: Vec<StageId>,
+    },
+    /// The last bytes of a Parquet file that the stage's next `Start` reads, for the worker's table cache.
+    FileTail {
+        stage: StageId,
+        file: FileId,
+        tail: Bytes,
     },
     Start(Assignment),
     Stop {

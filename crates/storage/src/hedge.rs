@@ -2,29 +2,62 @@
 //!
 //! Neither kind of hedge fetches a body twice, so they add nothing to a link that is already full.
 //! - If the *head* of an answer is later than 95% of recent ones, the request is sent again. The first head to
-//!   arrive wins, and the other connection is closed.
+//!   arrive wins, and the other connection is closed. A short query waits for the slowest of a dozen requests, so
+//!   each of those is sent again as soon as it is later than the median, and then once more.
 //! - If a *body* arrives far more slowly than the others on the same link, the rest is asked for on a new connection.
 //!
 //! Both compare with this node's other requests, so a full link, which slows them all, sets off neither.
-//! Both draw on one budget, which requests earn and which throttling empties.
+//! Both draw on a budget, which requests earn and which throttling empties.
 
 use std::collections::VecDeque;
-use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 const SAMPLES: usize = 128;
-/// Until there are this many samples, the delay is `FIRST_DELAY`.
+/// Until there are this many samples, the delay is a policy's `first_delay`.
 const MIN_SAMPLES: usize = 20;
-const FIRST_DELAY: Duration = Duration::from_millis(150);
 /// A store that answers sooner than this is late only because some machine is busy.
 const MIN_DELAY: Duration = Duration::from_millis(25);
-const HEDGES_EARNED_BY_A_REQUEST: f64 = 0.07;
-const MAX_SAVED_HEDGES: f64 = 8.0;
+
+/// Says how eagerly a request is hedged, as one of its extensions.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) enum Urgency {
+    #[default]
+    Usual,
+    Interactive,
+}
+
+struct Policy {
+    /// A request is late once it has taken longer than this many percent of recent ones.
+    percentile: usize,
+    first_delay: Duration,
+    max_hedges_of_a_request: usize,
+    hedges_earned_by_a_request: f64,
+    max_saved_hedges: f64,
+}
+
+/// By [`Urgency`].
+const POLICIES: [Policy; 2] = [
+    Policy {
+        percentile: 95,
+        first_delay: Duration::from_millis(150),
+        max_hedges_of_a_request: 1,
+        hedges_earned_by_a_request: 0.07,
+        max_saved_hedges: 8.0,
+    },
+    Policy {
+        percentile: 50,
+        first_delay: Duration::from_millis(40),
+        max_hedges_of_a_request: 2,
+        hedges_earned_by_a_request: 0.8,
+        max_saved_hedges: 64.0,
+    },
+];
 
 /// How often a body's progress is compared with the others'.
 pub(crate) const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,7 +77,8 @@ pub(crate) struct Hedger {
 #[derive(Debug)]
 struct State {
     latencies: VecDeque<Duration>,
-    budget: f64,
+    /// By [`Urgency`].
+    budgets: [f64; 2],
 }
 
 /// Follows one body as it arrives.
@@ -58,32 +92,39 @@ pub(crate) struct Progress<'a> {
 
 impl Hedger {
     pub fn new() -> Self {
-        let state = State { latencies: VecDeque::with_capacity(SAMPLES), budget: MAX_SAVED_HEDGES / 2.0 };
+        let budgets = POLICIES.map(|policy| policy.max_saved_hedges / 2.0);
+        let state = State { latencies: VecDeque::with_capacity(SAMPLES), budgets };
         Self { state: Mutex::new(state), bodies: 0.into(), received_bytes: 0.into() }
     }
 
-    /// Calls `send`, and once more if that is slow. Fails only if every call that was made fails.
-    pub async fn race<T, E, F: Future<Output = Result<T, E>>>(&self, send: impl Fn() -> F) -> Result<T, E> {
+    /// Calls `send`, and again if that is slow. Fails only if every call that was made fails.
+    pub async fn race<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        urgency: Urgency,
+        send: impl Fn() -> F,
+    ) -> Result<T, E> {
         let began = Instant::now();
-        let delay = self.state.lock().delay();
-        let mut first = pin!(send());
-        let outcome = match timeout(delay, &mut first).await {
-            Ok(outcome) => outcome,
-            Err(_) if self.spend() => match select(first, pin!(send())).await {
-                Either::Left((Err(_), other)) | Either::Right((Err(_), other)) => other.await,
-                Either::Left((answer, _)) | Either::Right((answer, _)) => answer,
-            },
-            Err(_) => first.await,
-        };
-        if outcome.is_ok() {
-            self.state.lock().record(began.elapsed());
+        let policy = &POLICIES[urgency as usize];
+        let delay = self.state.lock().delay(policy);
+        let mut hedges_left = policy.max_hedges_of_a_request;
+        let mut calls = FuturesUnordered::from_iter([send()]);
+        loop {
+            tokio::select! {
+                biased;
+                Some(outcome) = calls.next() => if outcome.is_ok() || calls.is_empty() {
+                    return outcome.inspect(|_| self.state.lock().record(urgency, began.elapsed()));
+                },
+                () = sleep(delay), if hedges_left > 0 => {
+                    hedges_left -= 1;
+                    calls.extend(self.spend(urgency).then(&send));
+                }
+            }
         }
-        outcome
     }
 
     /// A store that is throttling us needs no extra requests.
     pub fn hold_back(&self) {
-        self.state.lock().budget = -1.0;
+        self.state.lock().budgets.fill(-1.0);
     }
 
     pub fn follow_body(&self) -> Progress<'_> {
@@ -91,32 +132,35 @@ impl Hedger {
         Progress { hedger: self, own_bytes: 0, total_bytes_before: self.received_bytes.load(Relaxed) }
     }
 
-    fn spend(&self) -> bool {
-        let mut state = self.state.lock();
-        let can_afford = state.budget >= 1.0;
+    fn spend(&self, urgency: Urgency) -> bool {
+        let budget = &mut self.state.lock().budgets[urgency as usize];
+        let can_afford = *budget >= 1.0;
         if can_afford {
-            state.budget -= 1.0;
+            *budget -= 1.0;
         }
         can_afford
     }
 }
 
 impl State {
-    fn delay(&self) -> Duration {
+    fn delay(&self, policy: &Policy) -> Duration {
         if self.latencies.len() < MIN_SAMPLES {
-            return FIRST_DELAY;
+            return policy.first_delay;
         }
         let mut latencies = Vec::from_iter(self.latencies.iter().copied());
-        let rank = latencies.len() * 95 / 100 - 1;
+        let rank = latencies.len() * policy.percentile / 100 - 1;
         MIN_DELAY.max(*latencies.select_nth_unstable(rank).1)
     }
 
-    fn record(&mut self, latency: Duration) {
+    fn record(&mut self, urgency: Urgency, latency: Duration) {
         if self.latencies.len() == SAMPLES {
             self.latencies.pop_front();
         }
         self.latencies.push_back(latency);
-        self.budget = (self.budget + HEDGES_EARNED_BY_A_REQUEST).min(MAX_SAVED_HEDGES);
+        // Every request earns for the usual budget, since any body may lag.
+        for (budget, policy) in self.budgets[..=urgency as usize].iter_mut().zip(&POLICIES) {
+            *budget = (*budget + policy.hedges_earned_by_a_request).min(policy.max_saved_hedges);
+        }
     }
 }
 
@@ -136,7 +180,7 @@ impl Progress<'_> {
             0 => own_bytes < LONE_BODY_BYTES,
             others => own_bytes * LAG_FACTOR < others_bytes / others,
         };
-        lags && self.hedger.spend()
+        lags && self.hedger.spend(Urgency::Usual)
     }
 }
 
@@ -162,7 +206,20 @@ mod tests {
             }
             Ok::<_, ()>(calls.get())
         };
-        assert_eq!(Hedger::new().race(send).await, Ok(2));
+        assert_eq!(Hedger::new().race(Urgency::Usual, send).await, Ok(2));
+    }
+
+    #[tokio::test]
+    async fn an_interactive_request_outlasts_a_hedge_that_fails() {
+        let calls = Cell::new(0);
+        let send = || async {
+            match calls.replace(calls.get() + 1) {
+                0 => std::future::pending().await,
+                1 => Err(()),
+                hedge => Ok(hedge),
+            }
+        };
+        assert_eq!(Hedger::new().race(Urgency::Interactive, send).await, Ok(2));
     }
 
     #[tokio::test]
@@ -171,11 +228,14 @@ mod tests {
         let calls = Cell::new(0);
         let send = || async {
             calls.set(calls.get() + 1);
-            tokio::time::sleep(3 * FIRST_DELAY).await;
+            tokio::time::sleep(3 * POLICIES[0].first_delay).await;
             Ok::<_, ()>(())
         };
-        futures::future::join_all((0..200).map(|_| hedger.race(send))).await;
-        assert!(calls.get() <= 218, "{}", calls.get());
+        for (urgency, most_calls) in [(Urgency::Usual, 218), (Urgency::Interactive, 392)] {
+            calls.set(0);
+            futures::future::join_all((0..200).map(|_| hedger.race(urgency, send))).await;
+            assert!(calls.get() <= most_calls, "{}", calls.get());
+        }
     }
 
     #[test]

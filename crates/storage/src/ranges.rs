@@ -14,7 +14,7 @@ use tokio::time::{Instant, interval_at};
 
 use crate::bulk::Bulk;
 use crate::failover::Absence;
-use crate::hedge::PROGRESS_INTERVAL;
+use crate::hedge::{PROGRESS_INTERVAL, Urgency};
 use crate::paced_client::BulkDownload;
 use crate::placement::is_spooled;
 use crate::progress::Direction;
@@ -22,7 +22,7 @@ use crate::retry::SMALL_REQUEST_BYTES;
 use crate::shard::Shard;
 use crate::transport::SILENCE_LIMIT;
 use crate::wire::{MAX_READ_BYTES, MAX_READ_RANGES};
-use crate::{Storage, missing, parse};
+use crate::{Priority, Storage, missing, parse};
 
 /// How many requests one call may have under way.
 const CONCURRENT_REQUESTS: usize = 16;
@@ -187,7 +187,7 @@ impl Storage {
     ) -> Result<Bytes> {
         let location = parse(path)?;
         let demand = self.read(range.end - range.start);
-        let download = Mutex::new(Download { range, received: Vec::new(), e_tag });
+        let download = Mutex::new(Download { range, received: Vec::new(), e_tag, priority: self.priority });
         shard.persist(demand, || async { download.lock().await.resume(shard, &location).await }).await?;
         Ok(download.into_inner().received.into())
     }
@@ -215,6 +215,7 @@ struct Download {
     received: Vec<u8>,
     /// That of the first answer. The rest must come from the same version of the object.
     e_tag: Option<String>,
+    priority: Priority,
 }
 
 impl Download {
@@ -229,6 +230,9 @@ impl Download {
             return Ok(());
         }
         let mut options = GetOptions::new().with_range(Some(rest.clone())).with_if_match(self.e_tag.clone());
+        if self.priority == Priority::Interactive {
+            options.extensions.insert(Urgency::Interactive);
+        }
         if rest.end - rest.start >= SMALL_REQUEST_BYTES {
             options.extensions.insert(BulkDownload);
         }

@@ -109,7 +109,8 @@ impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         match &self.hedger {
             Some(hedger) if matches!(*request.method(), Method::GET | Method::HEAD) => {
-                hedger.race(|| self.send(request.clone())).await
+                let urgency = request.extensions().get().copied().unwrap_or_default();
+                hedger.race(urgency, || self.send(request.clone())).await
             }
             _ => self.send(request).await,
         }

@@ -284,6 +284,7 @@ impl Lease<'_> {
             ToWorker::Homes { stage, homes } => self.stages.set_homes(stage, homes),
             ToWorker::Winners { stage, first, winners } => self.stages.extend_log(stage, first, winners)?,
             ToWorker::Forget { stages } => self.stages.forget(&stages),
+            ToWorker::FileTail { file, tail, .. } => self.worker.cache.add_tail(&file, tail),
             ToWorker::Start(assignment) => {
                 self.deferred.push(self.stages.work_for(assignment));
                 self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);

@@ -193,7 +193,7 @@ impl Known {
                 *version += winners.len() as u32;
                 log.extend(winners);
             }
-            ToWorker::Homes { .. } => {}
+            ToWorker::Homes { .. } | ToWorker::FileTail { .. } => {}
             ToWorker::Forget { ref stages } => {
                 self.plans.retain(|stage, _| !stages.contains(stage));
                 self.logs.retain(|stage, _| !stages.contains(stage));

@@ -30,7 +30,7 @@ use self::disk::Disk;
 pub use self::lru::Cache;
 use crate::Footer;
 use crate::deleted_keys::DeletedKeys;
-use crate::fetch::Downloads;
+use crate::fetch::{Downloads, tail_of};
 
 /// Change this when an entry's meaning changes. Entries on disk from before are then never found.
 const FORMAT_VERSION: u8 = 1;
@@ -44,6 +44,8 @@ pub struct TableCache {
     pub(crate) footers: Arc<Cache<FileId, Arc<Footer>>>,
     /// By the digest of their list.
     pub(crate) deleted_keys: Arc<Cache<u128, ListedKeys>>,
+    /// The tails from which planning has read footers. It stays empty on a worker.
+    pub(crate) planning_tails: Arc<Cache<FileId, Bytes>>,
     pub(crate) downloads: Arc<Downloads>,
     memory: Arc<Cache<Key, Bytes>>,
     memory_bytes: usize,
@@ -77,6 +79,7 @@ impl TableCache {
     pub fn in_memory(memory_bytes: usize) -> Self {
         Self {
             footers: Arc::new(Cache::new(memory_bytes / 4, |footer| footer.memory_bytes())),
+            planning_tails: Arc::new(Cache::new(memory_bytes / 16, Bytes::len)),
             downloads: Arc::default(),
             deleted_keys: Arc::new(Cache::new(memory_bytes / 8, |(list, keys)| {
                 keys.memory_bytes()
@@ -101,6 +104,14 @@ impl TableCache {
     /// What the disk tier holds.
     pub fn disk_bytes(&self) -> u64 {
         self.disk.as_ref().map_or(0, |disk| disk.bytes())
+    }
+
+    /// Takes what another node's [`crate::Reader::kept_tail`] returned.
+    pub fn add_tail(&self, file: &FileId, tail: Bytes) {
+        let range = tail_of(file);
+        if range.end - range.start == tail.len() as u64 {
+            self.memory.insert(Key::of_block(file, &range), tail);
+        }
     }
 
     /// Counts as one read of the entry, whether or not it is there.

@@ -193,3 +193,19 @@ fn the_cache_gives_nothing_to_a_scan_that_has_no_access() {
     scan.files.access = Access::to(Vec::new());
     assert_eq!(file.read(&scan, &Resources::standalone(ROOMY)).unwrap_err().kind, ErrorKind::Forbidden);
 }
+
+#[test]
+fn a_tail_that_planning_has_read_is_not_fetched_again() {
+    let mut file = file_of(1, plain());
+    let id = file.whole.file.clone();
+    let planner = Reader::new(file.storage.clone(), 64 << 20).with_access(&file.scan(None).files.access);
+    Resources::standalone(ROOMY).wait(planner.footer(&id)).unwrap();
+    let tail = planner.kept_tail(&id).unwrap();
+    let mut fetched_given = |tail| {
+        let cache = TableCache::in_memory(64 << 20);
+        cache.add_tail(&id, tail);
+        file.reader = Reader::with_cache(file.storage.clone(), cache);
+        usage_of(&file, &file.scan(None), ROOMY).fetched_bytes
+    };
+    assert_eq!(fetched_given(tail.slice(1..)) - fetched_given(tail.clone()), tail.len() as u64);
+}
