@@ -36,12 +36,19 @@ def test_the_trail_says_who_did_what_and_outlasts_the_coordinator(start_cluster,
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             connection.execute("DELETE FROM t")
     assert http(f"{cluster.http_url}/iceberg/v1/namespaces/public/tables/t", (name, password))[0] == 403
+    with cluster.connect() as connection, ThreadPoolExecutor() as pool:
+        endless = pool.submit(connection.execute, "SELECT max(n + m) FROM t, generate_series(1, 1e14::bigint) AS s(m)")
+        wait_until(lambda: cluster.value("SELECT count(*) FROM system.queries WHERE sql LIKE 'SELECT max%' AND tasks > 0 AND elapsed_seconds > 1"),
+                   "the query has run for a second")
+        connection.cancel()
+        assert isinstance(endless.exception(), psycopg.errors.QueryCanceled)
     cluster.coordinator.terminate()
     cluster.coordinator.wait()
     cluster.restore()
     assert cluster.query(f"SELECT action, objects, sql, sqlstate FROM system.audit WHERE user_name = '{name}' ORDER BY started_at") == [
         ("login", "", None, "28P01"), ("login", "", None, None), ("statement", "public.t, public.v", "SELECT n FROM v", None),
         ("statement", "public.t", "DELETE FROM t", "42501"), ("login", "", None, None), ("open table", "public.t", None, "42501")]
+    assert "max(" in cluster.value("SELECT profile FROM system.audit WHERE sql LIKE 'SELECT max%'")
     assert cluster.query(f"SELECT result_rows FROM system.history WHERE user_name = '{name}'") == [(3,)]
     assert cluster.value("SELECT count(*) FROM system.audit WHERE action = 'load' AND objects LIKE '%public.t%'") == 1
     assert cluster.value("SELECT count(*) FROM system.audit WHERE address IS NULL") == 0

@@ -8,7 +8,7 @@ use crossdock_planner::{Describer, Stage};
 use crossdock_protocol::{OperatorUsage, describe_bytes};
 use serde_json::{Value, json};
 
-use crate::{AttemptCause, OperatorStatus, QueryStatus, StageStatus};
+use crate::{AttemptCause, OperatorStatus, QueryDetail, QueryStatus, StageStatus};
 
 /// What the descriptions of one stage's operators may take, unless that leaves each with too little.
 const STAGE_TEXT_BYTES: usize = 64 << 10;
@@ -29,6 +29,13 @@ impl ExplainFormat {
             Self::Text => text(stages, status),
             Self::Json => vec![format!("{:#}", json(stages, status))],
         }
+    }
+}
+
+impl QueryDetail {
+    /// Returns the text of `EXPLAIN ANALYZE`.
+    pub fn profile(&self) -> String {
+        text(&self.stages, Some(&self.status)).join("\n")
     }
 }
 

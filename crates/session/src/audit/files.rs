@@ -354,5 +354,6 @@ pub(super) fn batch_of(events: &[Event]) -> Result<RecordBatch> {
         .seconds("cpu_seconds", |event| event.cpu)
         .integer("input_bytes", |event| event.input_bytes)
         .integer("result_rows", |event| event.result_rows)
+        .optional_text("profile", |event| event.profile.as_ref())
         .finish()
 }

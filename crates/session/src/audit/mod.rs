@@ -32,6 +32,9 @@ pub(crate) const HISTORY: &str = "SELECT query_id, started_at, user_name, addres
     elapsed_seconds, cpu_seconds, input_bytes, result_rows FROM system.audit WHERE query_id IS NOT NULL";
 
 const MAX_TEXT_BYTES: usize = 8 << 10;
+/// A query's profile is kept if it took this long, on the clock or on all cores together.
+const PROFILED_FROM: Duration = Duration::from_secs(1);
+const MAX_PROFILE_BYTES: usize = 64 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Event {
@@ -49,6 +52,7 @@ pub(crate) struct Event {
     cpu: Option<Duration>,
     input_bytes: u64,
     result_rows: u64,
+    profile: Option<String>,
 }
 
 /// A cheap handle; clones share everything.
@@ -112,6 +116,7 @@ impl Audit {
             cpu: None,
             input_bytes: 0,
             result_rows: 0,
+            profile: None,
         };
         let draft = Arc::new(Mutex::new(Draft {
             event,
@@ -247,6 +252,9 @@ impl Draft {
             event.cpu = Some(event.cpu.unwrap_or_default() + status.usage.cpu);
             event.input_bytes += status.usage.input_bytes;
             event.result_rows = status.result_rows;
+            if status.tasks > 0 && status.elapsed.max(status.usage.cpu) >= PROFILED_FROM {
+                coordinator.query(status.id).inspect(|query| event.add_profile(&query.profile()));
+            }
             if self.event.error.is_none() {
                 event.error = status.error.map(|error| error.kind.with(recorded(&error.message)));
             }
@@ -263,6 +271,13 @@ impl Event {
         self.error = Some(error.kind.with(recorded(&error.message)));
     }
 
+    fn add_profile(&mut self, profile: &str) {
+        let all = self.profile.get_or_insert_default();
+        all.extend([&crossdock_sql::with_urls_masked(profile), "\n"]);
+        all.truncate(all.floor_char_boundary(MAX_PROFILE_BYTES));
+        all.shrink_to_fit();
+    }
+
     fn note_sent(&mut self, batch: &Result<RecordBatch>) {
         match batch {
             Ok(batch) => self.result_rows += batch.num_rows() as u64,
@@ -273,7 +288,7 @@ impl Event {
     fn bytes(&self) -> usize {
         let texts =
             self.objects.iter().chain(&self.sql).chain(self.error.as_ref().map(|error| &error.message));
-        size_of::<Self>() + self.user.len() + texts.map(String::len).sum::<usize>()
+        size_of::<Self>() + self.user.len() + texts.chain(&self.profile).map(String::len).sum::<usize>()
     }
 }
 
