@@ -23,6 +23,8 @@ TILES = {
     "a grand total": "SELECT count(*), avg(charged_amount) FROM events",
     "a sliding window": """SELECT depot_id, count(*), avg(charged_amount) FROM events
         WHERE occurred_at > {now} - INTERVAL '180 days' AND occurred_at <= {now} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10""",
+    "a window of one depot": """SELECT event_type, count(*), sum(charged_amount) FROM events
+        WHERE depot_id = {depot} AND occurred_at > {now} - INTERVAL '180 days' GROUP BY 1 ORDER BY 1""",
     "totals of a join": "SELECT region, count(*), sum(charged_amount) FROM events JOIN depots USING (depot_id) GROUP BY 1 ORDER BY 1",
     "pages of a ranking": """SELECT customer_id, sum(quoted_amount) FROM orders
         GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 20 OFFSET 20 * {viewer}""",
@@ -69,7 +71,8 @@ def main() -> None:
                 cluster.query(APPEND)
                 for name, (plain, reusing) in tallies.items():
                     clock = f"TIMESTAMP '2026-12-31' + INTERVAL '{number} minutes {{}} seconds'"
-                    queries = [TILES[name].format(viewer=viewer, now=clock.format(viewer)) for viewer in range(arguments.viewers)]
+                    queries = [TILES[name].format(viewer=viewer, now=clock.format(viewer), depot=1 + number * arguments.viewers + viewer)
+                               for viewer in range(arguments.viewers)]
                     assert plain.load(queries) == reusing.load(queries), f"{name}: the answers differ"
             for name, (plain, reusing) in tallies.items():
                 print(f"{name:26} off: {plain}   on: {reusing}")

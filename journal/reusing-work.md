@@ -76,10 +76,31 @@ They were planted in one build, each behind a variable.
 
 ## Not done
 
-`REFRESH` reuses states from memory, so after a restart it reads everything once, and a view without an aggregate is always recomputed.
-Profiles still end with the coordinator.
+`REFRESH` of an aggregate reuses states from memory, so after a restart it reads everything once.
 
 ## What a shared run must not hold
 
 A review found two things of the leader's that held up others. The run kept its leader's place among a group's `max_queries` after a cancel, so each query now passes its own gates before it leads or follows.
 And a run that waited for its leader's share of the clients' memory kept other users waiting, so it is no longer shared from then on.
+
+## Slices
+
+A dashboard for each depot sends the same aggregate with another `depot_id = ...`, so no state was ever reused. The equality's column is now one more key of the states.
+
+| Question | Answer | Why |
+|---|---|---|
+| When? | At the third value that is asked of most of the row groups | By estimate, grouping every row costs about three filtered scans. Most days of the interactive mix are asked for only once or twice |
+| Where? | One entry of the cache for each row group | The states are hundreds of times as many, and one entry for all would be copied at each append |
+| What about `x / kind` where `kind = 1`? | Only if no expression can fail | The scout reads rows that the query excludes |
+| And joins? | No | Without its filter a join may multiply rows without bound |
+
+We did not time it against other thresholds.
+
+## Refreshing from appended files
+
+| Option | Verdict |
+|---|---|
+| Record each source's version, and compare snapshots | Not built. The old version may have expired, and every kind of commit would need a rule |
+| Record a digest of the plan, the sources' files and the view's own files | Built. If the sources' first files still give that digest, the rest were appended. Any other change is a mismatch |
+
+The price is that a compaction of a source or of the view, or another order of joins, costs one recomputation. The fuzzer compares a view of a join after each refresh.

@@ -100,6 +100,70 @@ def test_a_refresh_aggregates_only_what_was_appended(analyst):
     assert analyst.run("TABLE m ORDER BY 1") == analyst.run(totals + " ORDER BY 1")
 
 
+def test_one_scan_serves_every_value_of_an_equality(analyst):
+    sql = "SELECT n < 500, count(*), sum(n), max(kind) FROM t WHERE kind {} GROUP BY 1 ORDER BY 1"
+    assert [analyst.ask(sql.format(f"= {kind}")) for kind in (0, 1, 2)] == [("", 1000)] * 3
+    assert analyst.ask(sql.format("IN (0, 2)")) == ("partial aggregates of 10 of 10 row groups", 0)
+    analyst.append(1000)
+    assert analyst.ask(sql.format("= 0")) == ("partial aggregates of 10 of 11 row groups", 100)
+    assert analyst.ask(sql.format("= 1")) == ("partial aggregates of 11 of 11 row groups", 0)
+
+
+@pytest.mark.parametrize("total", ["sum(n / (kind + 1))", "sum(huge)"])
+def test_the_rows_of_other_values_cannot_fail_a_query(analyst, total):
+    huge = f"(CASE WHEN n % 6 = 0 THEN {'9' * 38} ELSE n END)::numeric(38)"
+    analyst.run(f"CREATE TABLE u AS SELECT n, n % 6 - 1 AS kind, {huge} AS huge FROM t")
+    reused = [analyst.ask(f"SELECT {total} FROM u WHERE kind = {kind}")[0] for kind in range(5)]
+    assert bool(reused[-1]) == (total == "sum(huge)")
+
+
+def refresh(analyst, query):
+    """Refreshes the view `m`, and compares it with `query`. Returns the rows that the refresh read from files."""
+    sql = f"REFRESH MATERIALIZED VIEW {analyst.schema}.m"
+    analyst.run(sql)
+    assert sorted(map(str, analyst.run("TABLE m"))) == sorted(map(str, analyst.run(query)))
+    latest = "SELECT query_id FROM system.queries WHERE sql = %s ORDER BY submitted_at DESC LIMIT 1"
+    return analyst.cluster.value(f"SELECT sum(input_rows) FROM system.operators WHERE query_id = ({latest}) AND description LIKE 'Scan%%'", [sql]) or 0
+
+
+def test_a_refresh_filters_only_what_was_appended(analyst):
+    query = "SELECT n * 2 AS twice FROM t WHERE kind <> 1"
+    analyst.run(f"CREATE MATERIALIZED VIEW m AS {query}")
+    assert refresh(analyst, query) == 0
+    analyst.append(1000)
+    assert refresh(analyst, query) == 100
+    analyst.run("DELETE FROM t WHERE n = 3")
+    assert refresh(analyst, query) > 1000
+    analyst.append(1100)
+    assert refresh(analyst, query) == 100
+
+
+@pytest.mark.parametrize("join", ["JOIN u", "LEFT JOIN u", "FULL JOIN u", "JOIN t AS u", "JOIN (SELECT DISTINCT n FROM u) AS u"])
+def test_a_refresh_of_a_join_follows_appends_to_either_side_and_to_both(analyst, join):
+    query = f"SELECT t.n, u.n AS other FROM t {join} ON t.n = u.n + 50"
+    analyst.run(f"CREATE TABLE u AS SELECT n FROM t WHERE n % 10 = 0; CREATE MATERIALIZED VIEW m AS {query}")
+    analyst.append(1000)
+    assert (refresh(analyst, query) <= 200) == (join not in ("FULL JOIN u", "JOIN t AS u"))
+    analyst.run("INSERT INTO u VALUES (10), (11), (1001), (1101)")
+    refresh(analyst, query)
+    analyst.append(1100)
+    analyst.run("INSERT INTO u VALUES (12), (1102)")
+    refresh(analyst, query)
+    added = "SELECT added_rows FROM system.table_versions WHERE table_schema = %s AND table_name = 'm' ORDER BY version DESC LIMIT 1"
+    assert (analyst.cluster.value(added, [analyst.schema]) == 3) == (join == "JOIN u")
+
+
+def test_two_refreshes_at_once_do_not_both_append(analyst):
+    analyst.run("CREATE MATERIALIZED VIEW m AS SELECT n FROM t")
+    analyst.append(1000)
+    analyst.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM m")
+    analyst.cluster.query(f"REFRESH MATERIALIZED VIEW {analyst.schema}.m")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        analyst.run("REFRESH MATERIALIZED VIEW m; COMMIT")
+    analyst.run("ROLLBACK")
+    assert refresh(analyst, "SELECT n FROM t") == 0
+
+
 def test_states_are_kept_apart_when_a_join_shuffles_the_row_groups(analyst):
     analyst.run("CREATE TABLE u AS SELECT n, n % 2 AS family FROM t WHERE n < 500; SET crossdock.broadcast_bytes = 1; SET crossdock.task_bytes = 2000")
     sql = "SELECT family, sum(n * family + kind), count(*) FROM t LEFT JOIN u USING (n) GROUP BY 1 ORDER BY 1"

@@ -15,7 +15,8 @@ from harness import Cluster
 STEPS = 700
 PASSWORD = "a-long-phrase"
 WINDOWS = ["true", "id >= {low}", "id BETWEEN {low} AND {high}", "id >= {low} AND kind <> {kind}", "id < {high} AND amount > 0",
-           "at >= timestamptz '2026-01-01 00:00+00' + {low} * interval '1 hour'", "(id < {low} OR kind = {kind})", "rate < 1e9"]
+           "at >= timestamptz '2026-01-01 00:00+00' + {low} * interval '1 hour'", "(id < {low} OR kind = {kind})", "rate < 1e9",
+           "kind = {kind}", "kind IN ({kind}, 3) AND id >= {low}", "label = 'a label of some length {kind}' AND id < {high}"]
 QUERIES = [
     "SELECT count(*), count(amount), sum(amount), avg(amount), min(label), max(at), sum(rate) FROM facts WHERE {window}",
     "SELECT kind, count(*), sum(amount), avg(rate), count(*) FILTER (WHERE amount > 20) FROM facts WHERE {window} GROUP BY 1",
@@ -55,6 +56,7 @@ CHANGES = [APPEND] * 8 + [
     "ALTER TABLE facts ADD extra int", "ALTER TABLE facts DROP extra", "ALTER TABLE facts DROP rate, ADD rate float8",
     "ALTER TABLE facts ALTER id TYPE bigint", VIEW, VIEW,
     "CREATE TEMPORARY TABLE kinds AS SELECT {kind} AS kind, 1 AS family", "DISCARD TEMP", "REFRESH MATERIALIZED VIEW totals",
+    *["REFRESH MATERIALIZED VIEW joined"] * 5,
     "GRANT SELECT ON {relation} TO {user}", "GRANT SELECT ON facts, kinds, shown TO {user}", "REVOKE SELECT ON {relation} FROM {user}",
     "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ", "COMMIT", "COMMIT", "ROLLBACK",
 ]
@@ -98,6 +100,7 @@ class Play:
         for template in ["CREATE SCHEMA {user}", "CREATE SCHEMA {user}_other", "CREATE TABLE facts AS " + ROWS, *[APPEND] * 9, VIEW,
                          "CREATE MATERIALIZED VIEW totals AS SELECT kind, count(*), sum(amount) FROM facts GROUP BY 1",
                          "CREATE TABLE kinds AS SELECT n::int AS kind, (n % 2)::int AS family FROM generate_series(1, 6) AS s(n)",
+                         "CREATE MATERIALIZED VIEW joined AS SELECT id, amount, family FROM facts JOIN kinds USING (kind) WHERE amount > 9",
                          "CREATE TABLE {user}_other.kinds AS SELECT 2 AS kind, 1 AS family", "GRANT SELECT ON facts, kinds, shown TO {user}"]:
             assert self.run(0, self.fill(template))[0].isalpha()
 
@@ -133,7 +136,9 @@ class Play:
             elif draw < 0.08:
                 self.run(self.random.randrange(3), self.fill(self.random.choice(SETTINGS)))
             elif draw < 0.25:
-                self.run(self.random.randrange(2), self.fill(self.random.choice(CHANGES)))
+                session = self.random.randrange(2)
+                if self.run(session, self.fill(self.random.choice(CHANGES))) == "REFRESH MATERIALIZED VIEW":
+                    self.run(session, "SELECT * FROM joined")
             else:
                 self.run(self.random.randrange(3), self.fill(self.random.choice(dashboard)))
 

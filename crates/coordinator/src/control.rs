@@ -309,7 +309,7 @@ impl Control {
         state.held_bytes += run.held_bytes();
         let query = record.run_id();
         state.runs.insert(query, run);
-        let floor = record.limits.get().and_then(|limits| limits.floor);
+        let floor = record.floor();
         let (user, percent) = floor.map_or((record.user_id, 0), |Floor { group, percent }| (group, percent));
         self.apply(state, Event::FloorSet { user, percent }, None);
         self.apply(state, Event::QueryStarted { query, user }, None);

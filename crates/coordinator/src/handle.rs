@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
-use crossdock_plan::Query;
+use crossdock_plan::{Expression, Query};
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -25,6 +25,9 @@ use crate::{
     Allowance, Charge, Coordinator, ExplainFormat, Limits, Pinned, QueryDetail, Tuning, explain, local,
 };
 use crate::{Key, distributed};
+
+/// Says whether an expression may be evaluated for rows that its query excludes. The optimizer knows.
+pub type CannotFail = fn(&Expression) -> bool;
 
 /// One statement. Dropping it before it has ended cancels it.
 pub struct QueryHandle {
@@ -90,8 +93,8 @@ impl QueryHandle {
     }
 
     /// Lets the query use what others have computed.
-    pub fn allow_reuse(&self) {
-        self.record.may_reuse.store(true, Relaxed);
+    pub fn allow_reuse(&self, cannot_fail: CannotFail) {
+        self.record.cannot_fail.get_or_init(|| cannot_fail);
     }
 
     pub fn id(&self) -> QueryId {
@@ -252,7 +255,7 @@ enum Source {
 
 impl Source {
     async fn open(handle: &QueryHandle, query: Arc<Query>, tables: Pinned) -> Result<Self> {
-        if let Some(&plan) = handle.plan_key.get().filter(|_| handle.record.may_reuse.load(Relaxed)) {
+        if let Some(&plan) = handle.plan_key.get().filter(|_| handle.record.may_reuse()) {
             return Box::pin(results::open(handle, plan, query, tables)).await.map(Self::Reusable);
         }
         let query = Arc::unwrap_or_clone(query);

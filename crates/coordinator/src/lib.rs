@@ -76,7 +76,7 @@ pub use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
 use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 use futures::future::BoxFuture;
-pub use handle::{QueryControl, QueryHandle, Results};
+pub use handle::{CannotFail, QueryControl, QueryHandle, Results};
 pub use identity::{init, recover};
 use janitor::Janitor;
 pub use limits::{Floor, Limits, Permits, Seat};

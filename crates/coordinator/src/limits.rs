@@ -16,7 +16,7 @@ pub struct Limits {
 }
 
 /// A group that takes its turns as if it were one user, and is owed a part of the cluster whenever it has work.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Floor {
     pub group: UserId,
     pub percent: u32,

@@ -13,9 +13,10 @@ use crossdock_scheduler::{AttemptCause, AttemptState};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::Limits;
 use crate::stage_run::spooled_bytes;
-use crate::{AttemptStatus, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus};
+use crate::{
+    AttemptStatus, CannotFail, Floor, Limits, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus,
+};
 
 /// Later attempts are counted in their stage's totals, but not listed.
 const MAX_LISTED_ATTEMPTS: u32 = 50_000;
@@ -44,7 +45,8 @@ pub(crate) struct Record {
     pub(crate) withholds_error: AtomicBool,
     pub(crate) may_quote_hidden_rows: AtomicBool,
     pub(crate) is_kept: AtomicBool,
-    pub(crate) may_reuse: AtomicBool,
+    /// It is set if the query may reuse work.
+    pub(crate) cannot_fail: OnceLock<CannotFail>,
     /// Whether cutting its plan into stages takes less time than waking another thread for that.
     pub(crate) has_small_plan: AtomicBool,
     user: Arc<str>,
@@ -92,7 +94,7 @@ impl Record {
             withholds_error: AtomicBool::new(false),
             may_quote_hidden_rows: AtomicBool::new(false),
             is_kept: AtomicBool::new(true),
-            may_reuse: AtomicBool::new(false),
+            cannot_fail: OnceLock::new(),
             has_small_plan: AtomicBool::new(false),
             sql: shortened(sql, MAX_TEXT_BYTES).into(),
             submitted: (SystemTime::now(), Instant::now()),
@@ -176,6 +178,10 @@ impl Record {
         self.check().expect_err("only a failure cancels the token")
     }
 
+    pub(crate) fn floor(&self) -> Option<Floor> {
+        self.limits.get()?.floor
+    }
+
     pub(crate) fn check_scanned(&self) -> Result<()> {
         self.limits.get().map_or(Ok(()), |limits| limits.check_scanned(|| self.status().usage))
     }
@@ -184,9 +190,13 @@ impl Record {
         self.progress.lock().set_queued(queued, self.age());
     }
 
+    pub(crate) fn may_reuse(&self) -> bool {
+        self.cannot_fail.get().is_some()
+    }
+
     /// Reused states could show in the order of a confidential query's rows.
     pub(crate) fn may_reuse_states(&self) -> bool {
-        self.may_reuse.load(Relaxed) && !self.is_confidential.load(Relaxed)
+        self.may_reuse() && !self.is_confidential.load(Relaxed)
     }
 
     pub(crate) fn note_reuse(&self, note: impl FnOnce(&mut Reuse)) {

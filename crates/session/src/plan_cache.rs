@@ -106,7 +106,7 @@ impl Session {
         }
         handle.set_plan_key(plan.key);
         if self.settings.reuses_results() {
-            handle.allow_reuse();
+            handle.allow_reuse(crossdock_sql::cannot_fail);
         }
         Ok((plan, pinned))
     }

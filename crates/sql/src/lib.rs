@@ -39,6 +39,7 @@ pub use syntax::{
     with_urls_masked, without_comments,
 };
 pub use syntax::{default_placeholder, position_of_default, written_text};
+pub use tree::safety::cannot_fail;
 pub use typing::likeness::compares_like;
 pub use typing::names::{data_type, sql_type};
 pub use typing::zone::in_zone;

@@ -47,6 +47,12 @@ impl Key {
     }
 }
 
+impl std::fmt::Display for Key {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        self.0.iter().try_for_each(|byte| write!(formatter, "{byte:02x}"))
+    }
+}
+
 impl KeyBuilder {
     pub fn with(self, part: &(impl Serialize + ?Sized)) -> Self {
         Self(self.0.and_then(|bytes| postcard::to_io(part, bytes).ok()))

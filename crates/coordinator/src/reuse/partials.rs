@@ -45,9 +45,24 @@ impl Decomposition {
         let state_types = aggregate.calls.iter().map(state_types).collect::<Option<Vec<_>>>()?.concat();
         let mut partial =
             Aggregate { phase: AggregatePhase::Partial { state_types }, ..Aggregate::clone(aggregate) };
-        let tag = add_tag(&mut partial.input, source)?;
+        let tag = expose(&mut partial.input, source, |scan| {
+            let tag = TableColumn::new(TableColumn::SPLIT_TAG_ID, TAG_NAME, DataType::Int32);
+            scan.columns.push(TableColumn { stored_names: Vec::new(), ..tag });
+            scan.columns.len() - 1
+        })?;
         partial.keys.insert(0, tag);
         Some(Self { partial, source })
+    }
+
+    /// Returns the same with another filter on the scan, and with one of the scan's columns as its second key.
+    pub(crate) fn keyed_by(&self, column: usize, filter: Option<Expression>) -> Option<Self> {
+        let mut partial = self.partial.clone();
+        let key = expose(&mut partial.input, self.source, |scan| {
+            scan.filter = filter;
+            column
+        })?;
+        partial.keys.insert(1, key);
+        Some(Self { partial, source: self.source })
     }
 
     /// Begins the key of the states. The scan's filter is not in it, nor any file.
@@ -78,21 +93,24 @@ pub(crate) fn tagged(split: &FileSplit, number: usize) -> FileSplit {
     FileSplit { constants: split.constants.iter().cloned().chain([tag]).collect(), ..split.clone() }
 }
 
-/// Makes the tag of the scan `source` the last column of `relation`, and returns its place. Returns `None` unless
-/// `relation` treats each of that scan's rows by itself.
-fn add_tag(relation: &mut Relation, source: SourceId) -> Option<usize> {
-    let column = |tag| Expression::column(tag, DataType::Int32);
+/// Makes the column that `choose` picks of the scan `source` the last column of `relation`, and returns its place.
+/// Returns `None` unless `relation` treats each of that scan's rows by itself.
+fn expose(
+    relation: &mut Relation,
+    source: SourceId,
+    choose: impl FnOnce(&mut Scan) -> usize,
+) -> Option<usize> {
+    let column = |place: usize, input: &Relation| Expression::column(place, input.types().swap_remove(place));
     match relation {
-        Relation::Scan(Scan { columns, output, .. }) => {
-            output.push(columns.len());
-            let tag = TableColumn::new(TableColumn::SPLIT_TAG_ID, TAG_NAME, DataType::Int32);
-            columns.push(TableColumn { stored_names: Vec::new(), ..tag });
+        Relation::Scan(scan) => {
+            let chosen = choose(scan);
+            scan.output.push(chosen);
         }
-        Relation::Filter { input, .. } => return add_tag(input, source),
-        Relation::Project { input, columns } => columns.push(column(add_tag(input, source)?)),
+        Relation::Filter { input, .. } => return expose(input, source, choose),
+        Relation::Project { input, columns } => columns.push(column(expose(input, source, choose)?, input)),
         Relation::Expand { input, projections } => {
-            let tag = add_tag(input, source)?;
-            projections.iter_mut().for_each(|columns| columns.push(column(tag)));
+            let place = expose(input, source, choose)?;
+            projections.iter_mut().for_each(|columns| columns.push(column(place, input)));
         }
         Relation::Join(join) => {
             let is_left = join.left.scans().any(|scan| scan.source == source);
@@ -100,7 +118,7 @@ fn add_tag(relation: &mut Relation, source: SourceId) -> Option<usize> {
             if !join.kind.may_replicate(side.other()) {
                 return None;
             }
-            let tag = add_tag(join.side_mut(side), source)?;
+            let tag = expose(join.side_mut(side), source, choose)?;
             let tag = if is_left { tag } else { join.left.types().len() + tag };
             let moved = |place: usize| place + usize::from(place >= tag);
             join.residual = join.residual.as_ref().map(|residual| residual.with_columns_moved(&moved));
@@ -116,6 +134,27 @@ fn remove_filter(relation: &mut Relation, source: SourceId) {
         Relation::Scan(scan) if scan.source == source => scan.filter = None,
         _ => relation.inputs_mut().into_iter().for_each(|input| remove_filter(input, source)),
     }
+}
+
+/// Returns the states of each tag below `count`, without the tags.
+pub(crate) fn by_tag(computed: &RecordBatch, count: usize) -> Result<Vec<RecordBatch>> {
+    let (rows, states) = rows_by_tag(computed, count)?;
+    let take = |rows: Vec<usize>| {
+        let picked: Vec<_> = rows.into_iter().map(|row| (0, row)).collect();
+        detached(&interleave_record_batch(&[&states], &picked)?)
+    };
+    rows.into_iter().map(take).collect()
+}
+
+/// Returns the numbers of each tag's rows, and `computed` without the tags.
+fn rows_by_tag(computed: &RecordBatch, count: usize) -> Result<(Vec<Vec<usize>>, RecordBatch)> {
+    let (tags, columns) = computed.columns().split_first().expect("the tag is the first key");
+    let mut rows = vec![Vec::new(); count];
+    for (row, &tag) in tags.as_primitive::<Int32Type>().values().iter().enumerate() {
+        rows[tag as usize].push(row);
+    }
+    let schema = schema_of(columns.iter().map(|column| column.data_type().clone()));
+    Ok((rows, batch_of(&schema, columns.to_vec(), computed.num_rows())?))
 }
 
 /// The states of some splits.
@@ -142,11 +181,7 @@ impl States {
     /// Returns the states of all `splits`, taking those that are missing from `computed`, whose tags are places in
     /// `splits`. Other splits stay for as long as that leaves no more than `most_rows`.
     pub(crate) fn extended(&self, splits: &[Key], computed: &RecordBatch, most_rows: usize) -> Result<Self> {
-        let (tags, columns) = computed.columns().split_first().expect("the tag is the first key");
-        let mut computed_rows = vec![Vec::new(); splits.len()];
-        for (row, &tag) in tags.as_primitive::<Int32Type>().values().iter().enumerate() {
-            computed_rows[tag as usize].push((1, row));
-        }
+        let (computed_rows, computed) = rows_by_tag(computed, splits.len())?;
         let mut picked = Vec::new();
         let mut ranges = HashMap::new();
         for (place, split) in splits.iter().chain(self.ranges.keys()).enumerate() {
@@ -157,11 +192,10 @@ impl States {
             let start = picked.len();
             match self.ranges.get(split) {
                 Some(range) => picked.extend(range.clone().map(|row| (0, row))),
-                None => picked.append(&mut computed_rows[place]),
+                None => picked.extend(computed_rows[place].iter().map(|&row| (1, row))),
             }
             ranges.insert(*split, start..picked.len());
         }
-        let computed = batch_of(self.rows.schema_ref(), columns.to_vec(), computed.num_rows())?;
         Ok(Self { rows: detached(&interleave_record_batch(&[&self.rows, &computed], &picked)?)?, ranges })
     }
 

@@ -168,7 +168,7 @@ fn bytes_of(batch: &RecordBatch) -> usize {
 }
 
 /// Returns a batch that keeps no larger buffer alive.
-pub(super) fn detached(batch: &RecordBatch) -> Result<RecordBatch> {
+pub(crate) fn detached(batch: &RecordBatch) -> Result<RecordBatch> {
     let columns = batch.columns().iter().map(detach_column).collect::<Result<_>>()?;
     batch_of(batch.schema_ref(), columns, batch.num_rows())
 }

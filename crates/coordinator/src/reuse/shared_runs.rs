@@ -52,6 +52,10 @@ impl<T: Clone + Send + Sync + 'static> SharedRuns<T> {
         if leader.has_ended() || leader.user_id != query.user_id && !leader.has_attempts() {
             return None;
         }
+        // The run is scheduled as its leader's, so a query with a floor of its own would lose it.
+        if query.floor().is_some_and(|floor| leader.floor() != Some(floor)) {
+            return None;
+        }
         let run = run.upgrade()?;
         leader.add_follower();
         let follower = Follower { control: self.control.clone(), leader: leader.clone() };

@@ -8,6 +8,7 @@
 //! - `values`: what is the value of a subquery that a scan's column is compared with?
 //! - `key_ranges`: between which values do the keys of a join's small side lie?
 //! - `partial_aggregates`: what are an aggregate's states for the row groups that no earlier query has aggregated?
+//! - `slices`: what are they for every value of a column that queries compare with one value after another?
 //! - `trial`: do a few row groups give all the rows that a `LIMIT` wants of a join or a `DISTINCT`?
 
 mod descent;
@@ -16,6 +17,7 @@ mod key_ranges;
 mod late_materialization;
 mod lookups;
 mod partial_aggregates;
+mod slices;
 mod trial;
 mod values;
 

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use crossdock_plan::cardinality::ColumnEstimate;
-use crossdock_plan::{Expression, JoinKind, Query, Relation, Scan};
+use crossdock_plan::{Expression, FileSplit, JoinKind, Query, Relation, Scan};
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
@@ -18,8 +19,8 @@ use crate::reuse::partials::{Decomposition, States, TAG_NAME, tagged};
 /// With fewer splits there is too little to save, and with more their keys would take the coordinator too long.
 const SPLITS: std::ops::RangeInclusive<usize> = 4..=20_000;
 /// Bounds on the states of one aggregate, which pass through the coordinator and become a part of the plan.
-const MAX_STATE_ROWS: usize = 100_000;
-const MAX_STATE_BYTES: u64 = 8 << 20;
+pub(super) const MAX_STATE_ROWS: usize = 100_000;
+pub(super) const MAX_STATE_BYTES: u64 = 8 << 20;
 /// Up to this many rows, a scout runs to its end even if its states turn out too many. That saves it a stage.
 const SHORT_SCAN_ROWS: u64 = 100_000_000;
 /// They run one after another.
@@ -28,7 +29,7 @@ const MAX_AGGREGATES: usize = 2;
 /// Stands in the cache for an aggregate that was expected to have too many states. It is tried if it comes again.
 struct SeenOnce;
 /// Stands in the cache for an aggregate that did have too many.
-struct TooManyStates;
+pub(super) struct TooManyStates;
 
 impl Scouts<'_> {
     pub(super) async fn reuse_partial_aggregates(&mut self, query: &mut Query) -> Result<()> {
@@ -56,7 +57,13 @@ impl Scouts<'_> {
         let Relation::Aggregate(aggregate) = node else { return None };
         let scan = aggregate.input.scans().max_by_key(|scan| self.rows_of(scan))?;
         // A scan of no columns reads nothing anyway.
-        if scan.columns.is_empty() || !SPLITS.contains(&self.files[&scan.source].len()) {
+        if scan.columns.is_empty() {
+            return None;
+        }
+        let may_be_sliced =
+            || scan.filter.iter().flat_map(Expression::conjuncts).any(|test| test.as_lookup().is_some());
+        if !SPLITS.contains(&self.files[&scan.source].len()) && (node.scans().count() > 1 || !may_be_sliced())
+        {
             return None;
         }
         Some((scan, Decomposition::of(node, scan.source)?))
@@ -65,6 +72,12 @@ impl Scouts<'_> {
     /// Returns `None` if the aggregate is to run as usual.
     async fn merge_of_states(&mut self, node: &Relation) -> Result<Option<Relation>> {
         let Some((scan, decomposition)) = self.decomposed(node) else { return Ok(None) };
+        if let Some(states) = self.slice_of_states(node, scan, &decomposition).await? {
+            return Ok(Some(decomposition.final_phase(states)));
+        }
+        if !SPLITS.contains(&self.files[&scan.source].len()) {
+            return Ok(None);
+        }
         let Some((key, splits)) = self.keys(node, scan, &decomposition).await? else { return Ok(None) };
         let cache = self.driver.coordinator.cache();
         let mut states = match cache.get::<States>(&key) {
@@ -82,17 +95,11 @@ impl Scouts<'_> {
         let missing: Vec<_> = missing.map(|place| tagged(&self.files[&scan.source][place], place)).collect();
         let reused = splits.len() - missing.len();
         if !missing.is_empty() {
-            if let Some(table) = Arc::make_mut(&mut self.estimates).get_mut(&scan.table) {
-                let tags =
-                    ColumnEstimate { domain: missing.len() as f64, ..ColumnEstimate::unknown(table.rows) };
-                table.columns.insert(TAG_NAME.to_owned(), tags);
-            }
             let mut root = decomposition.partial_phase();
             if missing.iter().map(|split| split.rows).sum::<u64>() > SHORT_SCAN_ROWS {
                 root = Relation::Limit { input: Box::new(root), skip: 0, fetch: Some(MAX_STATE_ROWS as u64) };
             }
-            let computed =
-                self.ask_for_at_most(MAX_STATE_BYTES, root, Files::from([(scan.source, missing)])).await?;
+            let computed = self.ask_for_states(MAX_STATE_BYTES, root, scan, missing).await?;
             let Some(computed) = computed.filter(|computed| computed.num_rows() < MAX_STATE_ROWS) else {
                 cache.insert(key, Arc::new(TooManyStates), 0);
                 return Ok(None);
@@ -105,11 +112,30 @@ impl Scouts<'_> {
         if rows.num_rows() > MAX_STATE_ROWS || rows.get_array_memory_size() as u64 > MAX_STATE_BYTES {
             cache.insert(key, Arc::new(TooManyStates), 0);
         }
-        self.driver.record.note_reuse(|reuse| {
-            reuse.reused_splits += reused as u32;
-            reuse.aggregated_splits += splits.len() as u32;
-        });
+        self.note_reused_states(reused, splits.len());
         Ok(Some(decomposition.final_phase(rows)))
+    }
+
+    /// Runs a partial phase over some [`tagged`] splits of `scan`.
+    pub(super) async fn ask_for_states(
+        &mut self,
+        most_bytes: u64,
+        root: Relation,
+        scan: &Scan,
+        splits: Vec<FileSplit>,
+    ) -> Result<Option<RecordBatch>> {
+        if let Some(table) = Arc::make_mut(&mut self.estimates).get_mut(&scan.table) {
+            let tags = ColumnEstimate { domain: splits.len() as f64, ..ColumnEstimate::unknown(table.rows) };
+            table.columns.insert(TAG_NAME.to_owned(), tags);
+        }
+        self.ask_for_at_most(most_bytes, root, Files::from([(scan.source, splits)])).await
+    }
+
+    pub(super) fn note_reused_states(&self, reused_splits: usize, splits: usize) {
+        self.driver.record.note_reuse(|reuse| {
+            reuse.reused_splits += reused_splits as u32;
+            reuse.aggregated_splits += splits as u32;
+        });
     }
 
     /// Returns the key of the aggregate's states, and that of each split. A condition that is proven for no split is in

@@ -7,6 +7,7 @@ pub(crate) mod declarations;
 mod defaults;
 mod definition;
 mod drop;
+mod incremental;
 mod ingest;
 mod kinds;
 pub(crate) mod lake;

@@ -9,11 +9,13 @@ use crossdock_catalog::{
     ColumnChange, NewColumn, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table,
     TableChange, TableDefinition, View,
 };
-use crossdock_plan::{Assignment, Extension, TableColumn, TableRef, is_row, with_strings_as};
+use crossdock_coordinator::{Pinned, QueryHandle};
+use crossdock_plan::{Assignment, Extension, Query, TableColumn, TableRef, is_row, with_strings_as};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 
 use super::declarations::quoted;
+use super::incremental::{Inputs, Refresh};
 use super::kinds::wrong_kind;
 use super::replace::urls_of;
 use super::unsupported;
@@ -115,7 +117,7 @@ impl Session {
         source.environment = Some(environment.into());
         let (handle, _deadline) = self.begin_query(statement)?;
         if self.settings.reuses_results() {
-            handle.allow_reuse();
+            handle.allow_reuse(crossdock_sql::cannot_fail);
         }
         let mut widenings = Vec::new();
         let plan = handle.attend(async {
@@ -152,11 +154,42 @@ impl Session {
         if !widenings.is_empty() {
             self.catalog.alter_table(name, widenings).await?;
         }
-        let given = positions_of(&[], table.columns())?;
-        let written = self.write(handle, name, &table, &given, bound.query, pinned).await;
-        let append = written.map_err(|error| if is_confidential { error.withheld() } else { error })?;
+        let stored = self.store_result(handle, name, &table, bound.query, pinned).await;
+        let rows = stored.map_err(|error| if is_confidential { error.withheld() } else { error })?;
         self.catalog.pass_on_placers(name, placers)?;
-        self.catalog.replace(append, urls_of(&table.data_files(None).await?), Rewrite::Exclusive)
+        Ok(rows)
+    }
+
+    /// Makes the rows of a materialized `view` those of `query`. Returns how many it wrote.
+    async fn store_result(
+        &mut self,
+        handle: QueryHandle,
+        name: &TableRef,
+        view: &Table,
+        query: Query,
+        mut pinned: Pinned,
+    ) -> Result<u64> {
+        let mut inputs = None;
+        let mut refresh = Refresh::Recompute;
+        if self.settings.reuses_results() {
+            inputs = handle.attend(Inputs::of(&query, &pinned)).await?;
+        }
+        if let Some(inputs) = &inputs {
+            refresh = handle.attend(inputs.plan_refresh(view, &query, &mut pinned)).await?;
+        }
+        let (query, removed) = match refresh {
+            Refresh::Nothing => return handle.succeed().map(|()| 0),
+            Refresh::Append(gained) => (*gained, HashSet::new()),
+            Refresh::Recompute => (query, urls_of(&handle.attend(view.data_files(None)).await?)),
+        };
+        let given = positions_of(&[], view.columns())?;
+        let append = self.write(handle, name, view, &given, query, pinned).await?;
+        let rows = self.catalog.replace(append, removed, Rewrite::Exclusive)?;
+        if let Some(inputs) = inputs {
+            let checkpoint = inputs.checkpoint(&*self.table(name).await?).await?;
+            self.catalog.alter_table(name, vec![checkpoint]).await?;
+        }
+        Ok(rows)
     }
 }
 
