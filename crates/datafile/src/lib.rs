@@ -105,7 +105,8 @@ impl Reader {
     async fn read_footer(&self, file: &FileId) -> Result<Arc<Footer>> {
         let tail = fetch::read_tail(&self.storage, file, fetch::tail_of(file)).await?;
         let footer = Footer::read(file, &tail, &self.storage).await?;
-        if self.storage.resolve(&file.url)?.0.is_service() {
+        // The tail of a tiny file is all of it, and rows must not pass through the coordinator.
+        if (tail.len() as u64) < file.bytes && self.storage.resolve(&file.url)?.0.is_service() {
             self.cache.planning_tails.insert(file.clone(), tail);
         }
         Ok(footer)
