@@ -67,3 +67,14 @@ def test_lists_that_need_not_be_large_are_not(start_cluster):
     assert cluster.value(f"SELECT (array_agg(n ORDER BY n DESC))[1] {rows}") == 4000000
     assert cluster.query(f"SELECT count(DISTINCT n), array_agg(n) FILTER (WHERE n = 7) {rows}") == [(4000000, [7])]
     assert cluster.value(f"SELECT count(*) {rows} WHERE n = ANY (ARRAY(SELECT n * 2 {rows}))") == 2000000
+
+
+@pytest.mark.parametrize("step", [1, 10**12], ids=["bitmap", "bloom"])
+def test_a_runtime_filter_leaves_no_incomplete_group_for_an_expression_to_fail_on(cluster, step):
+    """The filter drops too little to test every batch, and the two rows of each key lie in different batches."""
+    facts, keys = f"paired_rows_{step}", f"most_keys_{step}"
+    cluster.query(f"CREATE TABLE {facts} AS SELECT i % 30000 * {step} AS k, 1 AS x FROM generate_series(0, 59999) i")
+    cluster.query(f"CREATE TABLE {keys} AS SELECT i * {step} AS k FROM generate_series(0, 29999) i WHERE i % 10 <> 3")
+    groups = f"SELECT k, sum(x) / (count(*) - 1) AS r FROM {facts} GROUP BY k"
+    assert cluster.value(f"SELECT sum(r) FROM {keys} JOIN ({groups}) g USING (k)") == 54000
+    cluster.query(f"DROP TABLE {facts}, {keys}")

@@ -3,7 +3,7 @@
 //! Every operator's output passes through a [`Guard`], so an operator that pulls from its input
 //! obeys a stop without checking for one, never sees an empty batch, and may pull past the end.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use crossdock_batch::{Batch, BatchStream, flattened, from_flat};
 use crossdock_expression::{StopCheck, stoppable};
@@ -22,7 +22,7 @@ use crate::{
 #[derive(Clone)]
 pub(crate) struct PromisedFilter {
     pub column: usize,
-    pub filter: Arc<OnceLock<Arc<dyn KeyFilter>>>,
+    pub filter: Arc<OnceLock<Arc<join::BuildKeys>>>,
 }
 
 #[derive(Clone)]
@@ -106,6 +106,9 @@ impl Pipeline {
             }
             Relation::Join(plan) => join::open(plan, filters, false, self),
             Relation::Aggregate(plan) => {
+                let on_keys = filters.iter().filter(|promised| promised.column < plan.keys.len());
+                let watched =
+                    on_keys.map(|promised| (promised.column, Arc::downgrade(&promised.filter))).collect();
                 let filters = move_filters(filters, |column| plan.keys.get(column).copied());
                 let input = match &plan.input {
                     Relation::Join(join) if join::only_build_side_gives(join, &plan.keys) => {
@@ -113,10 +116,11 @@ impl Pipeline {
                     }
                     input => below.open_filtered(input, filters)?,
                 };
-                if aggregate::by_split::suits(plan) {
-                    return Ok(aggregate::by_split::open(input, plan, schema, resources, aggregate::open));
-                }
-                aggregate::open(input, plan, schema, resources)
+                let groups = match aggregate::by_split::suits(plan) {
+                    true => aggregate::by_split::open(input, plan, schema, resources, aggregate::open),
+                    false => aggregate::open(input, plan, schema, resources)?,
+                };
+                Ok(only_whole_groups(groups, watched))
             }
             Relation::Window(plan) => {
                 window::open(below.open_flat(&plan.input)?, plan, schema, resources).map(from_flat)
@@ -177,10 +181,31 @@ impl Pipeline {
         let stand_in = self.resources.reservation("scan");
         Ok(deferred(move || {
             drop(stand_in);
-            let known = |promised: &PromisedFilter| Some((promised.column, promised.filter.get()?.clone()));
+            let known = |promised: &PromisedFilter| {
+                Some((promised.column, promised.filter.get()?.clone() as Arc<dyn KeyFilter>))
+            };
             leaves.scan(&scan, filters.iter().filter_map(known).collect()).map(batch::bounded)
         }))
     }
+}
+
+/// A scan applies a filter only where that pays, so it may drop just some rows of a key. The join would discard such
+/// a group, but an expression on the way could fail on its false totals. So every group that a filter rejects ends here.
+fn only_whole_groups(
+    groups: BatchStream,
+    filters: Vec<(usize, Weak<OnceLock<Arc<join::BuildKeys>>>)>,
+) -> BatchStream {
+    deferred(move || {
+        // A scan that was promised a filter holds it until the first pull.
+        let known =
+            filters.iter().filter_map(|(column, filter)| Some((*column, filter.upgrade()?.get()?.clone())));
+        let known: Vec<_> = known.collect();
+        Ok(Box::new(groups.map(move |batch| {
+            known.iter().try_fold(batch?, |batch, (column, filter)| {
+                Ok(batch.filter(&filter.always_passes(&batch.column(*column)?.flatten()?)?))
+            })
+        })))
+    })
 }
 
 fn name_of(relation: &Relation) -> &'static str {

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, ArrayRef, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::compute::kernels::cmp::{gt_eq, lt_eq};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use crossdock_batch::{Bounds, Width};
 use crossdock_expression::trimmed;
@@ -38,7 +39,7 @@ const MAX_BITMAP_BITS_PER_KEY: u64 = 256;
 const REST_ROWS: usize = 16 * BATCH_ROWS;
 
 #[derive(Debug)]
-pub(super) struct BuildKeys {
+pub(crate) struct BuildKeys {
     bounds: Option<(ScalarValue, ScalarValue)>,
     /// With it, `words` has a bit for each value from this one on. Without, it is a Bloom filter.
     bitmap_start: Option<i64>,
@@ -80,7 +81,7 @@ impl BuildKeys {
         let mut filter = Self {
             bounds: range.map(|range| bounds(keys, range)).transpose()?,
             bitmap_start: narrow.map(|range| *range.start()),
-            words: Arc::new(vec![0; bits / 64 + 1]),
+            words: Arc::new(vec![0; bits / 64 + 2]),
             rows_to_rest: AtomicUsize::new(0),
         };
         for start in (0..keys.len()).step_by(BATCH_ROWS) {
@@ -92,6 +93,19 @@ impl BuildKeys {
 
     pub fn memory_bytes(&self) -> usize {
         size_of_val(self.words.as_slice())
+    }
+
+    /// The keys that no scan drops, neither by testing them nor by the bounds.
+    pub fn always_passes(&self, keys: &ArrayRef) -> Result<BooleanBuffer> {
+        let mut passed = self.test(keys)?;
+        if let Some(nulls) = keys.logical_nulls() {
+            passed &= nulls.inner();
+        }
+        if let (Some((least, greatest)), None) = (&self.bounds, self.bitmap_start) {
+            passed &= gt_eq(keys, &least.to_scalar()?)?.values();
+            passed &= lt_eq(keys, &greatest.to_scalar()?)?.values();
+        }
+        Ok(passed)
     }
 
     /// Whatever lies under a null may be inserted too, which is harmless.
@@ -185,8 +199,40 @@ impl KeyFilter for BuildKeys {
     /// Only a filter of integers has bounds. Decimals may be narrow too, but they are hashed in another way.
     fn may_match_narrow(&self, keys: &[i32], nulls: Option<&NullBuffer>) -> Option<BooleanBuffer> {
         self.bounds.as_ref()?;
-        self.unless_resting(keys.len(), nulls, || Ok(self.test_integers(keys))).ok()
+        let test = || {
+            #[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
+            if let Some(passed) = self.bitmap_start.and_then(|start| gather_bits(&self.words, start, keys)) {
+                return Ok(passed);
+            }
+            Ok(self.test_integers(keys))
+        };
+        self.unless_resting(keys.len(), nulls, test).ok()
     }
+}
+
+/// Tests eight keys at a time against a bitmap whose last word stands for no key. `None` unless all its values fit 32 bits.
+#[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
+fn gather_bits(words: &[u64], start: i64, keys: &[i32]) -> Option<BooleanBuffer> {
+    use std::arch::x86_64::*;
+
+    let start = i32::try_from(start).ok()?;
+    let last_bit = i32::try_from((words.len() * 64).checked_sub(1)?).ok()?;
+    // A key below the start then wraps around to beyond the last bit.
+    start.checked_add(last_bit)?;
+    // SAFETY: this is compiled only for processors that have these instructions. The load reads one array of eight
+    // keys, and the gather reads halves of `words`, since no offset passes the last bit.
+    let test_eight = |keys: &[i32; 8]| unsafe {
+        let offsets = _mm256_sub_epi32(_mm256_loadu_si256(keys.as_ptr().cast()), _mm256_set1_epi32(start));
+        let offsets = _mm256_min_epu32(offsets, _mm256_set1_epi32(last_bit));
+        let halves = _mm256_i32gather_epi32::<4>(words.as_ptr().cast(), _mm256_srli_epi32::<5>(offsets));
+        let as_signs = _mm256_sllv_epi32(halves, _mm256_andnot_si256(offsets, _mm256_set1_epi32(31)));
+        _mm256_movemask_ps(_mm256_castsi256_ps(as_signs)) as u8
+    };
+    let (groups, rest) = keys.as_chunks();
+    let mut bytes = Vec::with_capacity(groups.len() + 1);
+    bytes.extend(groups.iter().map(test_eight));
+    bytes.push(test_eight(&std::array::from_fn(|lane| rest.get(lane).copied().unwrap_or(start))));
+    Some(BooleanBuffer::new(bytes.into(), 0, keys.len()))
 }
 
 fn bounds(keys: &ArrayRef, range: RangeInclusive<i64>) -> Result<(ScalarValue, ScalarValue)> {
@@ -250,6 +296,19 @@ mod tests {
     use arrow::array::{Decimal128Array, Int64Array};
 
     use super::*;
+
+    #[test]
+    fn a_bitmap_is_exact_at_the_ends_of_the_narrow_range() {
+        let around = |middle: i32| (-200..=200).map(move |distance| middle.saturating_add(distance));
+        let keys: Vec<_> = [i32::MIN, 0, i32::MAX].into_iter().flat_map(around).collect();
+        for least in [-(1 << 31) - 9, -(1 << 31), -70, (1 << 31) - 200, (1 << 31) - 9] {
+            let held = vec![least, least + 31, least + 63];
+            let array: ArrayRef = Arc::new(Int64Array::from(held.clone()));
+            let filter = BuildKeys::new(&array, 1 << 20, &Resources::standalone(1 << 20)).unwrap().unwrap();
+            let expected: BooleanBuffer = keys.iter().map(|&key| held.contains(&key.into())).collect();
+            assert_eq!(filter.may_match_narrow(&keys, None), Some(expected));
+        }
+    }
 
     #[test]
     fn narrow_integers_pass_as_flat_ones_do_and_narrow_decimals_are_declined() {

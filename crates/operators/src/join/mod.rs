@@ -36,6 +36,7 @@ use crossdock_resources::{Reservation, Resources};
 use self::build::{Build, BuildRows};
 pub(crate) use self::index::Index;
 use self::jobs::JobQueue;
+pub(crate) use self::key_filter::BuildKeys;
 use self::probe::{Chunk, Probe};
 use self::shape::{Shape, Source, matchable};
 use self::shared::{SharedTable, State, TableKey};
