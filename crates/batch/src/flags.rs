@@ -92,6 +92,9 @@ pub fn set_rows(flags: &BooleanBuffer) -> Vec<u32> {
         table
     };
     let count = flags.count_set_bits();
+    if count * WORD_ROWS / 2 < flags.len() {
+        return few_set_rows(flags, count);
+    }
     // Each byte writes eight numbers without a branch, and the next overwrites those that were too many.
     let mut rows = vec![0; count + 8];
     let mut end = 0;
@@ -101,6 +104,28 @@ pub fn set_rows(flags: &BooleanBuffer) -> Vec<u32> {
             rows[end..end + 8]
                 .copy_from_slice(&POSITIONS[usize::from(byte)].map(|bit| first + u32::from(bit)));
             end += byte.count_ones() as usize;
+        }
+    }
+    rows.truncate(count);
+    rows
+}
+
+/// Each word writes a few numbers without a branch, which is nearly always enough.
+fn few_set_rows(flags: &BooleanBuffer, count: usize) -> Vec<u32> {
+    const STEP: usize = 3;
+    let mut rows = vec![0; count + STEP];
+    let mut end = 0;
+    for (index, mut word) in flags.bit_chunks().iter_padded().enumerate() {
+        loop {
+            let taken = STEP.min(word.count_ones() as usize);
+            for row in &mut rows[end..end + STEP] {
+                *row = (index * WORD_ROWS) as u32 + word.trailing_zeros();
+                word &= word.wrapping_sub(1);
+            }
+            end += taken;
+            if word == 0 {
+                break;
+            }
         }
     }
     rows.truncate(count);

@@ -20,8 +20,9 @@ use crate::rows::Rows;
 
 /// What a chunk costs apart from its pieces, with its place in the cache's table.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
+const CACHE_LINE_BYTES: usize = 64;
 /// Values are picked out one by one if fewer than one in this many are wanted.
-const SPARSE: usize = 5;
+const SPARSE: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct PackedChunk {
@@ -136,6 +137,9 @@ impl Piece {
     fn read(&self, rows: &Rows) -> Result<Column> {
         let start = rows.first % BATCH_ROWS;
         let is_sparse = rows.wanted_count() < rows.count / SPARSE;
+        if let Self::Packed(packed) = self {
+            packed.prefetch(start, rows);
+        }
         match (self, rows.wanted()) {
             (Self::Shared(column), None) => Ok(column.slice(start, rows.count)),
             (Self::Shared(column), _) if is_sparse => {
@@ -159,6 +163,15 @@ impl Packed {
         let distances = values.iter().map(|&value| (Width::widen(value) - bounds.min) as u32);
         let distances = bit_packing::pack(bounds.bits() as usize, distances);
         Some(Self { distances, bounds, nulls: nulls.cloned(), meaning })
+    }
+
+    /// A piece is too short for the processor to fetch ahead by itself.
+    fn prefetch(&self, start: usize, rows: &Rows) {
+        let width = self.bounds.bits() as usize;
+        let lines = (start * width / 8..(start + rows.count) * width / 8).step_by(CACHE_LINE_BYTES);
+        if rows.wanted_count() >= lines.len() {
+            lines.for_each(|line| crossdock_keys::prefetch(&self.distances, line));
+        }
     }
 
     fn nulls_within(&self, start: usize, count: usize) -> Option<NullBuffer> {

@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 use arrow::buffer::BooleanBuffer;
 use crossdock_batch::set_rows;
 
-/// Some of the `count` rows from `first`. A column is asked for later rows each time.
+/// Some of the `count` rows from `first`. Unless it is cached, a column is asked for later rows each time.
 pub(crate) struct Rows {
     pub first: usize,
     pub count: usize,

@@ -10,15 +10,15 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::buffer::BooleanBuffer;
-use crossdock_batch::{Batch, Column, Values};
-use crossdock_plan::{BATCH_ROWS, FileSplit, KeyFilter, TableColumn};
+use crossdock_batch::{Batch, Column};
+use crossdock_plan::{BATCH_ROWS, FileSplit, TableColumn};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use parquet::basic::{Encoding, Type as PhysicalType};
 use parquet::file::metadata::ColumnChunkMetaData;
 
 use super::indexes::Narrowed;
 use super::summary::{Summary, SummaryBuilder};
-use super::{Job, TestKind};
+use super::{Job, conditions};
 use crate::Footer;
 use crate::decode::{
     ColumnDecoder, FILLED_LEAF_BYTES, PAGE_CRC_MISMATCH, all_leaves, decoded_bytes, leaves, reopening,
@@ -63,6 +63,7 @@ pub(super) struct Group {
     /// Which rows no delete file has removed. `None` if that is all of them, or before the first read.
     live: Option<BooleanBuffer>,
     has_given_rows: bool,
+    may_reorder_tests: bool,
     ahead: ReadAhead,
     /// Of the first test's column. It becomes `summary` at the first read.
     missing_summary: Option<Summary>,
@@ -87,6 +88,18 @@ impl Selected {
             Some(self.footer.chunks_for(self.group, field?, &job.columns[column]))
         };
         self.fields(job).into_iter().filter_map(chunks).flatten().collect::<Vec<_>>().into_iter()
+    }
+
+    /// A conversion may fail for a row that an earlier test is there to drop.
+    fn tests_columns_as_stored(&self, job: &Job) -> bool {
+        self.tests.iter().flat_map(|&test| &job.tests[test].columns).all(|&column| {
+            let column = self.split.in_file(&job.columns[column]);
+            self.footer.locate(&column).is_none_or(|field| {
+                *self.footer.fields()[field].data_type() == column.data_type
+                    && !self.footer.needs_validation(field, &column)
+                    && !(column.data_type.is_temporal() && self.footer.legacy_calendar(field).is_some())
+            })
+        })
     }
 
     fn ranges(&self, job: &Job) -> Vec<Range<u64>> {
@@ -192,6 +205,7 @@ impl Group {
             fetcher.start();
         }
         Ok(Self {
+            may_reorder_tests: selected.tests.len() > 1 && selected.tests_columns_as_stored(job),
             selected,
             columns,
             bulky,
@@ -324,6 +338,10 @@ impl Group {
         if rows.wanted_count() == 0 {
             return Ok(RecordBatch::new_empty(job.schema.clone()).into());
         }
+        // A summary is made from what the first test reads.
+        if self.may_reorder_tests && self.summary.is_none() {
+            conditions::reorder(&mut self.selected.tests, &job.tests);
+        }
         // Each of these holds exactly the wanted rows.
         let mut decoded = BTreeMap::new();
         for (position, &test) in self.selected.tests.iter().enumerate() {
@@ -332,19 +350,19 @@ impl Group {
             if let Some(summary) = self.summary.as_mut().filter(|_| position == 0) {
                 summary.add(&columns[0].flatten()?);
             }
-            let passed = match &test.kind {
-                TestKind::Predicate { evaluator, schema, .. } => {
-                    evaluator.select_batch(&Batch::new(schema, columns, rows.wanted_count()))?
-                }
-                TestKind::Keys(keys) => rows_that_may_match(keys.as_ref(), &columns[0])?,
-            };
-            match passed.count_set_bits() {
+            let (passed, passed_count) = test.run(columns, rows.wanted_count())?;
+            match passed_count {
                 0 => return Ok(RecordBatch::new_empty(job.schema.clone()).into()),
                 count if count == rows.wanted_count() => continue,
                 _ => rows.narrow(&passed),
             }
             let later_tests = &self.selected.tests[position + 1..];
-            decoded.retain(|column, _| Selected::needed(job, later_tests).any(|needed| needed == *column));
+            let next_columns = later_tests.first().map_or(&job.output, |&next| &job.tests[next].columns);
+            // Reading a cached column again costs less than filtering it after each test.
+            decoded.retain(|column, _| match self.columns[column] {
+                ColumnDecoder::Cached(_) => next_columns.contains(column),
+                _ => Selected::needed(job, later_tests).any(|needed| needed == *column),
+            });
             for column in decoded.values_mut() {
                 *column = column.filter(&passed)?;
             }
@@ -391,14 +409,4 @@ fn gather(
         }
     }
     Ok(wanted.iter().map(|column| decoded[column].clone()).collect())
-}
-
-fn rows_that_may_match(filter: &dyn KeyFilter, keys: &Column) -> Result<BooleanBuffer> {
-    if let Column::Narrow(narrow) = keys
-        && let Values::I32(values) = narrow.integers().values()
-        && let Some(passed) = filter.may_match_narrow(values, narrow.integers().nulls())
-    {
-        return Ok(passed);
-    }
-    Ok(filter.may_match(&keys.flatten()?)?.into_parts().0)
 }

@@ -1,5 +1,6 @@
 //! Turns splits into batches: one row group is decoded while later ones' bytes arrive.
 
+mod conditions;
 mod group;
 mod indexes;
 mod prefetch;
@@ -11,9 +12,9 @@ use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::SchemaRef;
+use conditions::{RuntimeFilter, Test, TestKind};
 use crossdock_batch::Batch;
-use crossdock_expression::Evaluator;
-use crossdock_plan::{Expression, FileSplit, KeyFilter, Scan, TableColumn, schema_of};
+use crossdock_plan::{FileSplit, KeyFilter, Scan, TableColumn, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::Resources;
 use group::{Group, Selected};
@@ -39,22 +40,6 @@ struct Job {
     schema: SchemaRef,
 }
 
-/// A condition that rows must pass. Tests run in order, each on the rows that are left.
-struct Test {
-    columns: Vec<usize>,
-    kind: TestKind,
-}
-
-enum TestKind {
-    /// The evaluator sees only the test's columns.
-    Predicate {
-        predicate: Expression,
-        evaluator: Box<Evaluator>,
-        schema: SchemaRef,
-    },
-    Keys(Arc<dyn KeyFilter>),
-}
-
 pub(crate) struct Scanner {
     job: Job,
     deletes: Deletes,
@@ -71,15 +56,8 @@ impl Scanner {
         key_filters: Vec<(usize, Arc<dyn KeyFilter>)>,
         resources: Resources,
     ) -> Result<Self> {
-        let predicates = scan.filter.iter().flat_map(Expression::conjuncts);
-        let mut tests =
-            predicates.map(|predicate| Test::of(predicate, scan, &resources)).collect::<Result<Vec<_>>>()?;
-        tests.extend(
-            key_filters.into_iter().map(|(output, keys)| Test {
-                columns: vec![scan.output[output]],
-                kind: TestKind::Keys(keys),
-            }),
-        );
+        let mut tests = Test::all_of(scan, &resources)?;
+        tests.extend(key_filters.into_iter().map(|(output, keys)| Test::of_keys(output, keys, scan)));
         let schema = schema_of(scan.output.iter().map(|&column| scan.columns[column].data_type.clone()));
         let remnants = Remnants::new(schema.clone());
         let memory = Memory::new(resources.reservation("a scan"));
@@ -164,7 +142,7 @@ impl Job {
                     wanted = &wanted & &outcomes.may_be_true;
                     Some(outcomes)
                 }
-                TestKind::Keys(keys) => {
+                TestKind::Keys(RuntimeFilter { keys, .. }) => {
                     let column = bounds(test.columns[0]);
                     // A join may match nulls, of which its bounds say nothing.
                     let null_may_match =
@@ -200,24 +178,5 @@ impl Job {
                 }
             })
             .collect()
-    }
-}
-
-impl Test {
-    fn of(predicate: &Expression, scan: &Scan, resources: &Resources) -> Result<Self> {
-        let columns: Vec<_> = predicate.columns().into_iter().collect();
-        let evaluator = Evaluator::new(
-            &predicate.with_columns_moved(&|column| columns.partition_point(|&other| other < column)),
-        )?
-        .with_resources(resources);
-        let schema = schema_of(columns.iter().map(|&column| scan.columns[column].data_type.clone()));
-        Ok(Self {
-            columns,
-            kind: TestKind::Predicate {
-                predicate: predicate.clone(),
-                evaluator: Box::new(evaluator),
-                schema,
-            },
-        })
     }
 }

@@ -217,3 +217,36 @@ fn key_filters_skip_row_groups_and_rows() {
         (1000..2000).step_by(2).collect::<Vec<_>>()
     );
 }
+
+/// Passes nulls, and strings of under ten bytes.
+#[derive(Debug)]
+struct ShortKeys;
+
+impl KeyFilter for ShortKeys {
+    fn bounds(&self) -> Option<(ScalarValue, ScalarValue)> {
+        None
+    }
+
+    fn may_match(&self, keys: &ArrayRef) -> Result<BooleanArray> {
+        Ok(keys.as_string_view().iter().map(|key| Some(key.is_none_or(|key| key.len() < 10))).collect())
+    }
+}
+
+#[test]
+fn a_key_filter_follows_each_row_groups_own_dictionary() {
+    let rows = random_rows(5, 30_000);
+    let file = File::new(
+        &rows,
+        encode(&rows, WriterProperties::builder().set_max_row_group_row_count(Some(10_000))),
+    );
+    let scan = file.scan(Some(compare(file.column("small"), crossdock_plan::BinaryOperator::NotEqual, 3)));
+    let word = rows.schema_ref().index_of("word").unwrap();
+    let filters = vec![(word, Arc::new(ShortKeys) as _)];
+    let batches = file.reader.scan(&scan, vec![file.whole.clone()], filters, Resources::standalone(ROOMY));
+    let unfiltered = file.expected(&scan);
+    let passed = ShortKeys.may_match(unfiltered.column(word)).unwrap();
+    assert!(
+        gather(&scan, batches.unwrap()).unwrap()
+            == arrow::compute::filter_record_batch(&unfiltered, &passed).unwrap()
+    );
+}
