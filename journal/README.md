@@ -51,6 +51,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Reusing work](reusing-work.md): results, runs, partial aggregates and plans.
 - [Checking the epoch quickly](checking-the-epoch-quickly.md): beside the query, with a small root.
 - [The table cache, and affinity](the-table-cache.md): what a worker keeps on disk, and how tasks find it.
+- [The column cache](the-column-cache.md): warm scans decode no Parquet.
+- [Filters in the scan](filters-in-the-scan.md): their order, and how far the keys of a join reach.
 
 **From SQL to stages**
 

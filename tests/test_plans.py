@@ -39,3 +39,15 @@ def test_plans_are_those_recorded(start_cluster, harrowgate, suite):
         path.write_text("\n".join(lines[1:]) + "\n")
     changes = list(difflib.unified_diff(path.read_text().splitlines(), lines[1:], "recorded", "now", lineterm=""))
     assert not changes, "\n".join([*changes[:200], __doc__])
+
+
+@pytest.mark.parametrize("inner", [
+    "SELECT row_number() OVER (PARTITION BY order_id ORDER BY occurred_at) AS n FROM events",
+    "SELECT count(*) OVER (PARTITION BY order_id, event_type) AS n FROM events",
+    "SELECT count(*) AS n FROM events GROUP BY order_id, event_type",
+])
+def test_a_filter_on_a_computed_column_is_not_estimated_at_one_row(cluster, inner):
+    sql = f"FROM ({inner}) t WHERE n = 1"
+    [line] = [line for line, in cluster.query(f"EXPLAIN SELECT n {sql}") if "Filter" in line]
+    estimated = int(re.search(r"about (\d+) rows", line)[1])
+    assert 1 / 20 < estimated / cluster.value(f"SELECT count(*) {sql}") < 20

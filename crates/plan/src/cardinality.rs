@@ -8,7 +8,9 @@ use std::collections::HashMap;
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
-use crate::{BinaryOperator, Expression, ExpressionKind, JoinKind, Literal, UnaryOperator};
+use crate::{
+    BinaryOperator, Expression, ExpressionKind, JoinKind, Literal, UnaryOperator, WindowCall, WindowFunction,
+};
 
 /// The share of rows that pass a condition about which nothing is known.
 const UNKNOWN_SHARE: f64 = 0.3;
@@ -19,6 +21,9 @@ const MIN_NULL_SHARE: f64 = 0.05;
 pub const UNKNOWN_COUNT: f64 = 10.0;
 /// A semi join is written to drop rows, so it is never expected to keep them all.
 const MAX_SEMI_SHARE: f64 = 0.7;
+const RANKS: [&str; 3] = ["row_number", "rank", "dense_rank"];
+/// Nobody ranks rows that are each alone in their partition.
+const MIN_PARTITION_ROWS: f64 = 1.5;
 
 /// What a table's statistics say.
 #[derive(Clone, Debug, PartialEq)]
@@ -37,19 +42,27 @@ pub struct ColumnEstimate {
     pub source_rows: f64,
     pub range: Option<(f64, f64)>,
     pub null_share: f64,
+    /// Whether the query computes it. Its domain is then only an upper bound, and any one value may be common.
+    pub is_computed: bool,
 }
 
 impl ColumnEstimate {
     pub fn unknown(rows: f64) -> Self {
-        Self { domain: rows, source_rows: rows, range: None, null_share: 0.0 }
+        Self { domain: rows, source_rows: rows, range: None, null_share: 0.0, is_computed: false }
+    }
+
+    /// The result of an aggregate, a window or another function, for each of `rows` rows.
+    pub fn computed(rows: f64) -> Self {
+        Self { is_computed: true, ..Self::unknown(rows) }
     }
 
     /// A column of a union of `rows` rows, from that of each input.
     pub fn of_union(sources: impl Iterator<Item = Option<Self>> + Clone, rows: f64) -> Self {
         let domain =
             sources.clone().map(|source| source.map_or(rows, |source| source.domain)).fold(1.0, f64::max);
+        let is_computed = sources.clone().flatten().any(|source| source.is_computed);
         let source_rows = sources.flatten().map(|source| source.source_rows).fold(domain, f64::max);
-        Self { domain, ..Self::unknown(source_rows) }
+        Self { domain, is_computed, ..Self::unknown(source_rows) }
     }
 }
 
@@ -143,7 +156,23 @@ impl ColumnEstimates {
             .into_iter()
             .map(of_column)
             .max_by(|left, right| left.domain.total_cmp(&right.domain));
-        ColumnEstimate { range: None, ..widest.unwrap_or(ColumnEstimate::unknown(1.0)) }
+        ColumnEstimate { range: None, is_computed: true, ..widest.unwrap_or(ColumnEstimate::unknown(1.0)) }
+    }
+
+    /// Ranks count from one in each partition.
+    pub fn of_window(
+        &self,
+        call: &WindowCall,
+        partition: impl IntoIterator<Item = usize>,
+        rows: f64,
+    ) -> ColumnEstimate {
+        match &call.function {
+            WindowFunction::Positional { function, .. } if RANKS.contains(&function.as_str()) => {
+                let domain = (rows / self.groups(partition, rows)).max(MIN_PARTITION_ROWS);
+                ColumnEstimate { domain, range: Some((1.0, domain + 1.0)), ..ColumnEstimate::unknown(rows) }
+            }
+            _ => ColumnEstimate::computed(rows),
+        }
     }
 
     /// Keys from one table have no more combinations than it has rows.
@@ -199,11 +228,8 @@ impl ColumnEstimates {
         let operand = |index: usize| self.of(&condition.operands[index], rows);
         let share = |index: usize| self.share(&condition.operands[index], rows);
         let equal = || {
-            1.0 / if condition.operands[0].as_column().is_some() {
-                operand(0).domain
-            } else {
-                operand(0).domain.min(UNKNOWN_COUNT)
-            }
+            let ColumnEstimate { domain, is_computed, .. } = operand(0);
+            1.0 / if is_computed { domain.min(UNKNOWN_COUNT) } else { domain }
         };
         let share = match condition.kind {
             ExpressionKind::Binary(BinaryOperator::And) => share(0) * share(1),

@@ -7,7 +7,9 @@ use std::collections::HashMap;
 use arrow::datatypes::DataType;
 use crossdock_expression::check_for_stop;
 use crossdock_plan::cardinality::{ColumnEstimate, ColumnEstimates, KeySide, joined_rows, pairs_per_match};
-use crossdock_plan::{Aggregate, AggregatePhase, Expression, Join, JoinKey, JoinKind, Relation, Scan};
+use crossdock_plan::{
+    Aggregate, AggregatePhase, Expression, Join, JoinKey, JoinKind, Relation, Scan, Window,
+};
 
 use crate::StageGraph;
 use crate::leaf::Leaf;
@@ -46,13 +48,20 @@ impl StageGraph {
         self.visit_estimates(relation, &mut |_, _, _| {})
     }
 
+    /// The size of each node, by its address.
+    pub(crate) fn estimate_nodes(&self, relation: &Relation) -> HashMap<*const Relation, Estimate> {
+        let mut sizes = HashMap::new();
+        self.visit_estimates(relation, &mut |node, size, _| {
+            sizes.insert(std::ptr::from_ref(node), Estimate { columns: ColumnEstimates::default(), ..*size });
+        });
+        sizes
+    }
+
     /// The rows of each node, parents first.
     pub(crate) fn estimated_rows(&self, relation: &Relation) -> Vec<u64> {
-        let mut rows = HashMap::new();
-        self.visit_estimates(relation, &mut |node, size, _| {
-            rows.insert(std::ptr::from_ref(node), size.rows.ceil() as u64);
-        });
-        relation.nodes().map(|node| rows.get(&std::ptr::from_ref(node)).copied().unwrap_or(0)).collect()
+        let sizes = self.estimate_nodes(relation);
+        let rows = |node| sizes.get(&std::ptr::from_ref(node)).map_or(0, |size| size.rows.ceil() as u64);
+        relation.nodes().map(rows).collect()
     }
 
     /// What the stages that `relation` will be cut into are likely to read: its leaves, and whatever
@@ -122,6 +131,7 @@ impl StageGraph {
             ),
             Relation::Join(join) => Estimate::joined(join, &inputs[0], &inputs[1]),
             Relation::Aggregate(aggregate) => self.estimate_aggregate(aggregate, input()),
+            Relation::Window(window) => input().windowed(window),
             Relation::Sort { limit: Some(rows), .. } | Relation::Limit { fetch: Some(rows), .. } => {
                 input().at_most(*rows as f64)
             }
@@ -151,7 +161,10 @@ impl StageGraph {
         let is_partial = matches!(aggregate.phase, AggregatePhase::Partial { .. });
         let tasks = if is_partial { self.shape.tasks_for(input.bytes(&aggregate.input.types())) } else { 1 };
         let input_rows = input.rows.max(1.0);
-        let groups = input.grouped(&aggregate.keys);
+        let mut groups = input.grouped(&aggregate.keys);
+        for call in 0..aggregate.calls.len() {
+            groups.columns.set(aggregate.keys.len() + call, ColumnEstimate::computed(groups.rows.max(1.0)));
+        }
         Estimate { rows: (groups.rows * tasks as f64).min(input_rows), ..groups }
     }
 }
@@ -208,6 +221,14 @@ impl Estimate {
             columns: columns.iter().map(|value| Some(self.columns.of(value, self.rows.max(1.0)))).collect(),
             ..self
         }
+    }
+
+    fn windowed(mut self, window: &Window) -> Self {
+        for (call, column) in window.calls.iter().zip(window.input.types().len()..) {
+            let result = self.columns.of_window(call, window.partition.iter().copied(), self.rows.max(1.0));
+            self.columns.set(column, result);
+        }
+        self
     }
 
     fn keeping(self, share: f64) -> Self {

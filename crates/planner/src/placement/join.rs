@@ -11,6 +11,9 @@ use crate::StageGraph;
 use crate::estimate::held_bytes;
 use crate::flow::{Flow, Hashed, Spread};
 
+/// A stage with more waves of tasks than this has large tasks, beside which a small hash table costs nothing.
+const MAX_COUNTED_WAVES: u64 = 3;
+
 /// One input of a join.
 struct Input {
     side: Side,
@@ -46,7 +49,11 @@ impl StageGraph {
     fn place_sides(&mut self, join: &mut Join) -> Option<Flow> {
         let (left, right) = (self.place(&mut join.left), self.place(&mut join.right));
         let (left, right) = (self.input(join, Side::Left, left?), self.input(join, Side::Right, right?));
-        let (small, mut large) = if left.bytes < right.bytes { (left, right) } else { (right, left) };
+        let (small, mut large) =
+            match smaller_side(join, [&left, &right].map(|input| (input.bytes, input.held_bytes))) {
+                Side::Left => (left, right),
+                Side::Right => (right, left),
+            };
         large.flow.work_bytes = large.flow.work_bytes.saturating_add(self.pairing_work(join));
         large.flow = large.flow.with_cost(self.probing_cost(join, large.side));
 
@@ -74,8 +81,11 @@ impl StageGraph {
 
     /// Holds one side back, exchanges and all, if the other's keys would spare it most of its work.
     fn run_selective_side_first(&mut self, join: &mut Join) -> Option<()> {
-        let (left, right) = (self.bytes(&join.left), self.bytes(&join.right));
-        let side = if left < right { Side::Left } else { Side::Right };
+        let sizes = |side: &Relation| {
+            let size = self.estimate(side);
+            (size.bytes(&side.types()), size.bytes_to_hold(&side.types()))
+        };
+        let side = smaller_side(join, [&join.left, &join.right].map(sizes));
         let Some(target) = self.reduction_target(join, side).filter(|target| target.is_behind_exchange)
         else {
             return Some(());
@@ -85,8 +95,8 @@ impl StageGraph {
         if input.measured {
             return self.reduce(join, side, target);
         }
-        let count =
-            self.shape.partitions_for(left.saturating_add(right), input.held_bytes, input.flow.work_bytes);
+        let work_bytes = input.bytes.saturating_add(self.bytes(join.side(side.other())));
+        let count = self.shape.partitions_for(work_bytes, input.held_bytes, input.flow.work_bytes);
         self.partition(join, input, &Scheme::of_all_keys(join, count));
         None
     }
@@ -113,7 +123,7 @@ impl StageGraph {
         }
         let (whole, driving) =
             if join.kind.may_replicate(small.side) { (small, large) } else { (large, small) };
-        if self.is_cheap_to_repeat(join, &whole) {
+        if self.is_cheap_to_repeat(join, &whole, &driving) {
             // A task holds its own share, and streams the broadcast side past it, if that is far less.
             let share_bytes = driving.bytes / driving.flow.tasks(&self.shape).max(1);
             if whole.bytes > self.shape.broadcast_bytes / 8 && share_bytes < whole.bytes / 2 {
@@ -138,7 +148,9 @@ impl StageGraph {
             return Some(partitioned(join, small, large));
         }
         let may_broadcast = join.kind.may_replicate(small.side);
-        if may_broadcast && self.is_cheap_to_repeat(join, &small) && self.broadcast_pays(small.bytes, &large)
+        if may_broadcast
+            && self.is_cheap_to_repeat(join, &small, &large)
+            && self.broadcast_pays(small.bytes, &large)
         {
             return Some(broadcast(join, small, large));
         }
@@ -176,18 +188,26 @@ impl StageGraph {
         None
     }
 
-    /// Whether every task may simply read, or compute, this input for itself.
-    fn is_cheap_to_repeat(&self, join: &Join, input: &Input) -> bool {
+    /// Whether every task of `driving` may simply read, or compute, this input for itself. Otherwise it becomes a
+    /// stage, whose hash table the tasks on a worker share.
+    fn is_cheap_to_repeat(&self, join: &Join, input: &Input, driving: &Input) -> bool {
         let work_bytes = input.flow.work_bytes.saturating_add(input.flow.broadcast_bytes);
+        // The first wave of tasks would wait as long for a shared table.
+        let waves = driving.flow.tasks(&self.shape).saturating_sub(1) / u64::from(self.shape.cores);
+        let repeated_bytes = work_bytes.max(input.held_bytes.saturating_mul(waves.min(MAX_COUNTED_WAVES)));
         input.measured
-            || (work_bytes <= self.shape.least_task_bytes() / 8 && is_repeatable(join.side(input.side)))
+            || (repeated_bytes <= self.shape.least_task_bytes() / 8 && is_repeatable(join.side(input.side)))
     }
 
     /// A broadcast is built once on every core, and saves moving the large side.
     fn broadcast_pays(&self, bytes: u64, large: &Input) -> bool {
         let copies = large.flow.tasks(&self.shape).min(self.shape.cores.into());
         let fits = bytes.saturating_add(large.flow.broadcast_bytes) <= self.shape.broadcast_bytes;
-        fits && bytes.saturating_mul(copies) <= large.bytes.saturating_mul(2).max(self.shape.task_bytes)
+        fits && self.copies_pay(bytes, copies, large.bytes)
+    }
+
+    pub(super) fn copies_pay(&self, bytes: u64, copies: u64, unmoved_bytes: u64) -> bool {
+        bytes.saturating_mul(copies) <= unmoved_bytes.saturating_mul(2).max(self.shape.task_bytes)
     }
 
     fn scheme(&self, join: &Join, input: &Input) -> Option<Scheme> {
@@ -202,6 +222,14 @@ impl StageGraph {
         let columns = scheme.keys.iter().map(|&key| join.keys[key].column(input.side)).collect();
         self.cut(join.side_mut(input.side), input.flow, Partitioning::Hash { columns, count: scheme.count });
     }
+}
+
+/// Each side comes with its bytes, and with those of a hash table of it. An inner join can broadcast either side, so
+/// the table decides: many narrow rows cost more than few wide ones.
+fn smaller_side(join: &Join, sides: [(u64, u64); 2]) -> Side {
+    let [left, right] =
+        sides.map(|(bytes, held_bytes)| if join.kind == JoinKind::Inner { held_bytes } else { bytes });
+    if left < right { Side::Left } else { Side::Right }
 }
 
 /// Whether rows that match are in partitions of the same number.

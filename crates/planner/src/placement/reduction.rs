@@ -14,12 +14,17 @@ use crate::StageGraph;
 /// A side that keeps more of its table than this drops too little to pay for a second join.
 const MAX_KEPT: f64 = 0.3;
 
+/// Rows that are worth no more tasks than this are moved as quickly as a filter is waited for.
+const MIN_TASKS: u64 = 2;
+
 /// Where a filter would go: the way down from one side of a join, and the key columns there.
 pub(super) struct Target {
     path: Vec<usize>,
     columns: Vec<usize>,
     /// Whether there is likely an exchange on the way.
     pub is_behind_exchange: bool,
+    /// The largest relation on the way. A filter of a dimension thins out the facts that are joined to it too.
+    thinned_bytes: u64,
     /// The size of the Bloom filter, if the keys themselves are too large.
     bloom_words: Option<u64>,
 }
@@ -33,31 +38,61 @@ impl StageGraph {
         if join.keys.is_empty() || join.kind.keeps_unmatched(other) || size.kept > MAX_KEPT || already_done {
             return None;
         }
-        let mut target = Target {
-            path: Vec::new(),
-            columns: join.key_columns(other),
-            is_behind_exchange: false,
-            bloom_words: None,
-        };
-        let mut relation = join.side(other);
-        while let Some((input, columns)) = follow(relation, &target.columns) {
-            target.is_behind_exchange |= self.needs_exchange(relation, input);
-            (target.columns, relation) = (columns, relation.inputs()[input]);
-            target.path.push(input);
-        }
-        let (types, bytes) = (source.types(), self.bytes(relation));
+        let (mut target, relation) = self.descend(join.side(other), join.key_columns(other));
+        let (types, bytes) = (source.types(), target.thinned_bytes);
         let key_bytes = size
             .bytes(&join.key_columns(selective).iter().map(|&key| types[key].clone()).collect::<Vec<_>>());
         let copies = self.shape.tasks_for(bytes).min(self.shape.cores.into());
-        let pays = |sent: u64| sent <= self.shape.broadcast_bytes / 2 && sent.saturating_mul(copies) <= bytes;
+        let most_bytes = self.bytes(relation).min(self.shape.broadcast_bytes / 2);
+        let pays = |sent: u64| sent <= most_bytes && sent.saturating_mul(copies) <= bytes;
         target.bloom_words = (!pays(key_bytes)).then(|| bloom::words_for(size.rows));
         // A Bloom filter takes two more stages to build, so it must save more.
         let pays =
             target.bloom_words.is_none_or(|words| pays(words.saturating_mul(2 * bloom::BYTES_PER_WORD)));
-        let has_moved = matches!(relation, Relation::Exchange { .. } | Relation::Shared { .. });
         let is_being_sampled =
             whole_leaf(self, relation).is_some_and(|leaf| self.presamples.contains_key(&leaf));
-        (pays && bytes > self.shape.task_bytes && !has_moved && !is_being_sampled).then_some(target)
+        (pays
+            && bytes > MIN_TASKS * self.shape.least_task_bytes()
+            && !has_moved(relation)
+            && !is_being_sampled)
+            .then_some(target)
+    }
+
+    /// Follows `columns` down as far as they go, and returns the relation there too. Where both inputs of a join have
+    /// the keys, the way leads into the larger.
+    fn descend<'a>(&self, mut relation: &'a Relation, columns: Vec<usize>) -> (Target, &'a Relation) {
+        let sizes = self.estimate_nodes(relation);
+        let bytes = |node: &Relation| {
+            sizes.get(&std::ptr::from_ref(node)).map_or(0, |size| size.bytes(&node.types()))
+        };
+        let mut target = Target {
+            path: Vec::new(),
+            columns,
+            is_behind_exchange: false,
+            thinned_bytes: bytes(relation),
+            bloom_words: None,
+        };
+        loop {
+            let inputs = relation.inputs();
+            let ways = follow(relation, &target.columns)
+                .into_iter()
+                .chain(follow_equal_keys(relation, &target.columns));
+            let best = ways.max_by_key(|&(input, _)| (!has_moved(inputs[input]), bytes(inputs[input])));
+            let Some((input, columns)) = best else { return (target, relation) };
+            target.is_behind_exchange |= match relation {
+                Relation::Aggregate(_) | Relation::Window(_) => true,
+                Relation::Join(join) => {
+                    let other = [Side::Right, Side::Left][input];
+                    !join.kind.may_replicate(other)
+                        || !self.would_broadcast(bytes(join.side(other)), bytes(inputs[input]))
+                }
+                _ => false,
+            };
+            relation = inputs[input];
+            target.columns = columns;
+            target.thinned_bytes = target.thinned_bytes.max(bytes(relation));
+            target.path.push(input);
+        }
     }
 
     /// The `selective` side must be a finished stage.
@@ -95,13 +130,25 @@ impl StageGraph {
         Some(())
     }
 
-    fn needs_exchange(&self, relation: &Relation, input: usize) -> bool {
-        match relation {
-            Relation::Aggregate(_) | Relation::Window(_) => true,
-            Relation::Join(_) => self.bytes(relation.inputs()[1 - input]) > self.shape.broadcast_bytes,
-            _ => false,
-        }
+    /// Whether one side of a join is likely to be sent to the tasks that read the other.
+    fn would_broadcast(&self, bytes: u64, other_bytes: u64) -> bool {
+        let copies = self.shape.tasks_for(other_bytes).min(self.shape.cores.into());
+        bytes <= other_bytes.min(self.shape.broadcast_bytes) && self.copies_pay(bytes, copies, other_bytes)
     }
+}
+
+fn has_moved(relation: &Relation) -> bool {
+    matches!(relation, Relation::Exchange { .. } | Relation::Shared { .. })
+}
+
+/// The other input of a join than [`follow`] gives, if the join's keys make some of its columns equal to those.
+fn follow_equal_keys(relation: &Relation, columns: &[usize]) -> Option<(usize, Vec<usize>)> {
+    let Relation::Join(join) = relation else { return None };
+    let (input, columns) =
+        follow(relation, columns).filter(|_| matches!(join.kind, JoinKind::Inner | JoinKind::Semi))?;
+    let side = [Side::Left, Side::Right][input];
+    let equal = |column| Some(join.keys.iter().find(|key| key.column(side) == column)?.column(side.other()));
+    Some((1 - input, columns.into_iter().map(equal).collect::<Option<_>>()?))
 }
 
 /// The input that `columns` come from unchanged, and their numbers there; provided that dropping

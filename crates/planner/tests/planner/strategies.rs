@@ -145,9 +145,28 @@ fn a_selective_side_filters_the_scan_below_the_other_sides_aggregate() {
         filter(filter(unique(&mut tables, 200), less(column(0), number(9))), less(column(1), number(3)));
     let groups = aggregate(unique(&mut tables, 4000), vec![0], vec![call("count", vec![])]);
     let run = run(&tables, joined(join(few, JoinKind::Left, groups, &[(0, 0)])), tiny_shape(8, 2000));
+    assert!(has_filtered_scan(&run));
+}
+
+fn has_filtered_scan(run: &Run) -> bool {
     let is_scan = |node: &Relation| matches!(node, Relation::Scan(_));
     let is_filtered_scan = |node: &Relation| matches!(node, Relation::Join(join) if join.kind == JoinKind::Semi && is_scan(&join.left));
-    assert!(run.stages.iter().flat_map(|stage| stage.fragment.nodes()).any(is_filtered_scan));
+    run.stages.iter().flat_map(|stage| stage.fragment.nodes()).any(is_filtered_scan)
+}
+
+#[test]
+fn a_filter_crosses_an_inner_join_to_the_larger_input_but_no_full_join() {
+    for (kind, is_filtered) in [(JoinKind::Inner, true), (JoinKind::Full, false)] {
+        let mut tables = Tables::default();
+        let few =
+            filter(filter(unique(&mut tables, 40), less(column(0), number(9))), less(column(1), number(3)));
+        let groups = aggregate(unique(&mut tables, 4000), vec![0], vec![call("count", vec![])]);
+        let pairs = joined(join(unique(&mut tables, 50), kind, groups, &[(0, 0)]));
+        let run = run(&tables, joined(join(few, JoinKind::Left, pairs, &[(0, 0)])), tiny_shape(8, 2000));
+        assert_eq!(has_filtered_scan(&run), is_filtered);
+        let partial = run.stages.iter().find(|stage| stage.writes_partial_states());
+        assert_eq!(!partial.unwrap().inputs.is_empty(), is_filtered);
+    }
 }
 
 #[test]

@@ -49,6 +49,7 @@ impl StoredTable {
             source_rows: rows,
             range,
             null_share: statistics.nulls.unwrap_or(0) as f64 / rows,
+            is_computed: false,
         })
     }
 }
@@ -92,15 +93,34 @@ impl Estimator {
                 inputs[1],
                 input * inputs[1] * self.match_share(node, conditions, inputs),
             ),
-            Operator::Aggregate { keys, .. } => self.columns.aggregate(keys.iter().map(|key| key.0), input),
+            Operator::Aggregate { keys, calls } => {
+                let groups = self.columns.aggregate(keys.iter().map(|key| key.0), input);
+                calls
+                    .iter()
+                    .for_each(|(column, _)| self.columns.set(column.0, ColumnEstimate::computed(groups)));
+                groups
+            }
+            Operator::Window { partition, calls, .. } => {
+                for (column, call) in calls {
+                    self.columns.set(
+                        column.0,
+                        self.columns.of_window(call, partition.iter().map(|key| key.0), input),
+                    );
+                }
+                input
+            }
+            Operator::Unnest(lists) => {
+                let rows = input * UNKNOWN_COUNT;
+                lists
+                    .iter()
+                    .for_each(|(column, _)| self.columns.set(column.0, ColumnEstimate::computed(rows)));
+                rows
+            }
             Operator::Limit { fetch: Some(fetch), .. } => input.min(*fetch as f64),
             Operator::Union(columns) => self.union(columns, inputs.iter().sum()),
             Operator::InBlocks(_) | Operator::LimitBy(_) => input,
-            Operator::Recursion { .. } | Operator::Unnest(_) => inputs.iter().sum::<f64>() * UNKNOWN_COUNT,
-            Operator::Window { .. }
-            | Operator::Sort(_)
-            | Operator::Barrier { .. }
-            | Operator::Limit { .. } => input,
+            Operator::Recursion { .. } => inputs.iter().sum::<f64>() * UNKNOWN_COUNT,
+            Operator::Sort(_) | Operator::Barrier { .. } | Operator::Limit { .. } => input,
         };
         rows.max(1.0)
     }

@@ -15,6 +15,8 @@ use crate::tree::{Column, ColumnSet, Node, Operator, Scalar};
 /// With fewer rows, another stage costs more than it saves.
 const MIN_ROWS: f64 = 250_000.0;
 const MIN_ROWS_PER_GROUP: f64 = 4.0;
+/// Less is enough if each joined row would otherwise be grouped by several strings of the other side.
+const MIN_ROWS_PER_GROUP_OF_STRINGS: f64 = 1.5;
 /// If the join drops more of the side than this, it is better done first.
 const MIN_JOINED_SHARE: f64 = 0.5;
 
@@ -78,7 +80,9 @@ impl JoinOrderer<'_> {
                 return None;
             }
             let side_rows = self.estimator.rows_from_scratch(input);
-            let shrinks = self.estimator.groups(&keys, side_rows) * MIN_ROWS_PER_GROUP <= side_rows;
+            let strings = needed.difference(&own).filter(|&&column| self.columns.type_of(column).is_string());
+            let least = if strings.count() > 1 { MIN_ROWS_PER_GROUP_OF_STRINGS } else { MIN_ROWS_PER_GROUP };
+            let shrinks = self.estimator.groups(&keys, side_rows) * least <= side_rows;
             (side_rows >= MIN_ROWS && shrinks && rows >= side_rows * MIN_JOINED_SHARE)
                 .then_some((side, keys, side_rows))
         })
