@@ -194,7 +194,8 @@ impl StageGraph {
         let work_bytes = input.flow.work_bytes.saturating_add(input.flow.broadcast_bytes);
         // The first wave of tasks would wait as long for a shared table.
         let waves = driving.flow.tasks(&self.shape).saturating_sub(1) / u64::from(self.shape.cores);
-        let repeated_bytes = work_bytes.max(input.held_bytes.saturating_mul(waves.min(MAX_COUNTED_WAVES)));
+        let hashed_bytes = if join.keys.is_empty() { 0 } else { input.held_bytes };
+        let repeated_bytes = work_bytes.max(hashed_bytes.saturating_mul(waves.min(MAX_COUNTED_WAVES)));
         input.measured
             || (repeated_bytes <= self.shape.least_task_bytes() / 8 && is_repeatable(join.side(input.side)))
     }
