@@ -56,3 +56,5 @@ CPU seconds of all nodes, three workers of 4 GiB on three cores of a busy machin
 
 We expected 1.9 times on TPC-H, and got 1.55. At these scales many queries count as short, and had their pages cached already.
 What was left of the scans was [their filters](filters-in-the-scan.md).
+
+The run that fills the cache pays for fresh memory. That is about 6% on the main job, and was 22% in one run with UUIDs as text, which is not packed.
