@@ -17,6 +17,9 @@ took 12 s by `WHERE` and 0.2 s by its own URL.
 - Chosen: bind once to the first and last partitions, let the scans' filters choose folders level by level, and use that part only if its columns are the same.
   Anything unusual, such as a loose file or a name of another type, lists everything as before. It costs a second bind, and a few requests for a large folder that has no filter.
 
-A column that only other partitions have is missing from such a query's `*`. It would have been null in every row.
+**A wrong guess.** At first this was done for inferred columns too, since a column that only other partitions have would be null in every row. A tester added a column in month 10
+of 12. The last folder by name is month 9, so `INSERT INTO c SELECT * FROM e WHERE month = 3` stored its values one column to the left, and `price / 2` divided integers.
+A table must have one schema whatever the filter. So the listing is now shortened only where the columns are declared. For inferred ones, only a sample that is the same for every query would do,
+and the newest files, which half of the sample is, cannot be found without listing them all.
 
 In `tests/test_large_folders.py`, a query of one day lists 3 of 60 partitions. No times were measured.

@@ -11,6 +11,7 @@ from lake.proxy import s3_error
 
 DAYS = [f"year={year}/day={day}" for year in (2025, 2026, 2027) for day in range(10, 30)]
 FILES_A_DAY = 70
+COLUMNS = "n bigint, day int"
 
 
 def parquet(**columns):
@@ -58,6 +59,9 @@ class Bucket:
         return (f'<Contents><Key>{name}</Key><Size>{len(self.objects[name])}</Size><ETag>"e"</ETag>'
                 "<LastModified>2026-01-01T00:00:00.000Z</LastModified></Contents>")
 
+    def declared(self, pattern=""):
+        return f"read_parquet('{self.events}{pattern}', columns => '{COLUMNS}')"
+
     def listed_days(self):
         return {prefix.removeprefix("events/").rstrip("/") for prefix, _ in self.pages} & set(DAYS)
 
@@ -71,11 +75,11 @@ def place(start_cluster, seaweedfs):
 
 def test_filters_choose_the_partitions_that_are_listed(place):
     bucket = Bucket(place)
-    bucket.cluster.query(f"CREATE EXTERNAL TABLE events LOCATION '{bucket.events}'")
+    bucket.cluster.query(f"CREATE EXTERNAL TABLE events ({COLUMNS}) LOCATION '{bucket.events}'")
     for sql, days in [
         ("SELECT sum(n) FROM events WHERE year = 2026 AND day = 17", {"year=2026/day=17"}),
-        (f"SELECT sum(n) FROM '{bucket.events}/*/*/*.parquet' WHERE day = 12", set(DAYS[2::20])),
-        (f"SELECT sum(n) FROM '{bucket.events}/**/*.parquet' WHERE year = 2025 AND day < 12", set(DAYS[:2])),
+        (f"SELECT sum(n) FROM {bucket.declared('/*/*/*.parquet')} WHERE day = 12", set(DAYS[2::20])),
+        (f"SELECT sum(n) FROM {bucket.declared('/**/*.parquet')} WHERE year = 2025 AND day < 12", set(DAYS[:2])),
         ("SELECT (SELECT sum(n) FROM events WHERE year = 2026 AND day = 11) + sum(n) FROM events WHERE year = 2026 AND day = 13",
          {"year=2026/day=11", "year=2026/day=13"}),
     ]:
@@ -91,21 +95,22 @@ def test_what_the_first_and_last_partitions_do_not_show_is_still_found(place):
 
     bucket.objects = usual | {key: parquet(n=[1], note=["x"]) for key in usual if "year=2026" in key}
     assert query(f"SELECT DISTINCT * {one_day}") == [(1, "x", 2026, 17)]
+    assert query(f"SELECT DISTINCT * FROM '{bucket.events}' WHERE year = 2025 AND day = 17") == [(1, None, 2025, 17)]
     assert query(f"SELECT count(note) {one_day}") == [(FILES_A_DAY,)]
 
     bucket.objects = usual | {"events/year=2026/late/day=17/0.parquet": parquet(n=[1000])}
-    assert query(f"SELECT sum(n) {one_day}") == [(FILES_A_DAY + 1000,)]
+    assert query(f"SELECT sum(n) FROM {bucket.declared()} WHERE year = 2026 AND day = 17") == [(FILES_A_DAY + 1000,)]
 
     bucket.objects = usual | {"events/year=2026/day=unknown/0.parquet": parquet(n=[1000])}
     assert query(f"SELECT DISTINCT day {one_day}") == [("17",)]
 
     bucket.objects = usual | {"events/year=2026/loose.parquet": parquet(n=[1000])}
-    assert query(f"SELECT sum(n) FROM '{bucket.events}' WHERE year = 2026 AND day IS NULL") == [(1000,)]
+    assert query(f"SELECT sum(n) FROM {bucket.declared()} WHERE year = 2026 AND day IS NULL") == [(1000,)]
 
 
 def test_a_repeatable_read_keeps_the_partitions_that_its_first_query_left_out(place):
     bucket = Bucket(place)
-    count = f"SELECT count(*) FROM '{bucket.events}' WHERE year = 2026 AND day = "
+    count = f"SELECT count(*) FROM {bucket.declared()} WHERE year = 2026 AND day = "
     with bucket.cluster.connect() as connection:
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
         assert connection.execute(count + "17").fetchone() == (FILES_A_DAY,)

@@ -30,10 +30,7 @@ impl Session {
             return Ok(table.clone());
         }
         // Whatever reads the folder again in this snapshot may need other partitions as they were now.
-        let is_read_once = statement.private_tables.is_empty() && !self.is_in_repeatable_block();
-        // A statement is described before its parameters have values, and its columns must not depend on those.
-        let has_fixed_columns = statement.parameter_count() == 0 || !set.columns.is_empty();
-        if !is_read_once || !has_fixed_columns {
+        if !statement.private_tables.is_empty() || self.is_in_repeatable_block() {
             return Ok(None);
         }
         let survey = self.catalog.survey(set.clone(), self.is_administrator(), self.time_zone());
@@ -63,8 +60,7 @@ fn scans_of_folder(bound: &Bound) -> Vec<Scan> {
     bound.query.scans().filter(|scan| matches!(scan.table.origin, Origin::Files(_))).cloned().collect()
 }
 
-/// What fails on some partitions, such as a column that they lack, may succeed on all. An outage would only be waited
-/// for twice.
+/// What fails on some partitions may succeed on all. An outage would only be waited for twice.
 fn unless_failed<T>(outcome: Result<Option<T>>) -> Result<Option<T>> {
     outcome.or_else(|error| if error.kind == ErrorKind::StoreUnavailable { Err(error) } else { Ok(None) })
 }

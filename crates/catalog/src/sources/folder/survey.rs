@@ -2,6 +2,7 @@
 //!
 //! Filters are known only once a query is bound, and binding needs columns. So the first and the last partition stand
 //! in for the folder, and the scans of the query that is bound to them choose the others, one level at a time.
+//! A table's columns must not depend on a filter, so this is done only where they are declared.
 //! Wherever the layout or a type is in doubt the survey gives up, and the whole folder is listed.
 
 use std::sync::Arc;
@@ -61,14 +62,14 @@ impl Level {
 }
 
 impl Survey {
-    /// `None` unless the folder is in a bucket, is partitioned, and takes more than a page to list.
+    /// `None` unless the folder is in a bucket, has declared columns, is partitioned, and takes more than a page to list.
     pub(in crate::sources) async fn begin(
         folder: Folder,
         observations: Arc<Observations>,
     ) -> Result<Option<Self>> {
         let given = Given::check(&folder.set.options, OPTIONS)?;
-        let is_sampled = given.flag("hive_partitioning", true)? && !given.flag("union_by_name", false)?;
-        let ([named], true) = (&folder.set.patterns[..], is_sampled) else { return Ok(None) };
+        let is_suited = given.flag("hive_partitioning", true)? && !folder.set.columns.is_empty();
+        let ([named], true) = (&folder.set.patterns[..], is_suited) else { return Ok(None) };
         let (pattern, storage) = (absolute_url(named)?, folder.files()?.storage);
         let (base, listings) = (fixed_part(&pattern), &observations.listings);
         let may_be_file = base == pattern && !named.ends_with('/');
@@ -83,7 +84,10 @@ impl Survey {
             Walker { top: Level { folders: vec![base.to_owned()], rest }, folder, observations, storage };
         let (first, levels) = walker.follow(|_| 0).await?;
         let (last, other_levels) = walker.follow(|count| count - 1).await?;
-        if levels.is_empty() || levels != other_levels {
+        // Only of the outermost level are all the names seen, and so only its type can be inferred.
+        let declared = &walker.folder.set.columns;
+        let is_declared = |level: &String| declared.iter().any(|(name, _)| name.eq_ignore_ascii_case(level));
+        if levels.is_empty() || levels != other_levels || !levels[1..].iter().all(is_declared) {
             return Ok(None);
         }
         let mut ends: Vec<_> = first.patterns().chain(last.patterns()).collect();
