@@ -112,10 +112,7 @@ impl Elements {
         }
         let mut elements = Self::of(&node.inputs[0], outer, columns)?;
         match &node.operator {
-            Operator::Filter(conditions) => {
-                let condition = elements.placed(&scalar::all(conditions.clone()))?;
-                elements.steps.push(ElementStep::Filter(condition));
-            }
+            Operator::Filter(conditions) => elements.filter(conditions, outer)?,
             Operator::Map(added) => {
                 for (column, value) in added {
                     elements.steps.push(ElementStep::Compute(elements.placed(value)?));
@@ -128,9 +125,7 @@ impl Elements {
                 elements.steps.push(ElementStep::Distinct(keys));
             }
             &Operator::Limit { skip, fetch } => {
-                // An element that is past the limit must not fail in the select list.
-                let last = elements.steps.iter().rposition(|step| !matches!(step, ElementStep::Compute(_)));
-                elements.steps.insert(last.map_or(0, |last| last + 1), ElementStep::Limit { skip, fetch });
+                elements.add_early(ElementStep::Limit { skip, fetch }, &ColumnSet::default())
             }
             _ => return None,
         }
@@ -149,6 +144,27 @@ impl Elements {
             elements.order = vec![ascending(ordinal)];
         }
         elements
+    }
+
+    /// A condition on the outer row alone decides whether the lists are made at all, since making them may fail.
+    fn filter(&mut self, conditions: &[Expression], outer: &ColumnSet) -> Option<()> {
+        let (guards, others): (Vec<_>, Vec<_>) =
+            conditions.iter().cloned().partition(|condition| condition.reads().is_subset(outer));
+        for list in self.operands[..self.lists].iter_mut().filter(|_| !guards.is_empty()) {
+            *list = scalar::when(scalar::all(guards.clone()), list.clone(), scalar::null(&list.data_type));
+        }
+        for condition in others {
+            self.add_early(ElementStep::Filter(self.placed(&condition)?), &condition.reads());
+        }
+        Some(())
+    }
+
+    /// An element that `step` drops must not fail in a select list. So it goes before the last values that it does not read.
+    fn add_early(&mut self, step: ElementStep, reads: &ColumnSet) {
+        let latest = self.steps.iter().rev().zip(self.layout.iter().rev());
+        let passed = latest
+            .take_while(|(step, column)| matches!(step, ElementStep::Compute(_)) && !reads.contains(column));
+        self.steps.insert(self.steps.len() - passed.count(), step);
     }
 
     fn position(&self, column: Column) -> Option<usize> {
