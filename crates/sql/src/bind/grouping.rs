@@ -257,11 +257,11 @@ impl Binder<'_> {
         });
         let groupings = groupings.collect::<Result<_>>()?;
         let (node, results) = match &sets {
-            Some(sets) => (sets.aggregate(columns, input, &sources, calls), &sets.keys),
+            Some(sets) => (sets.aggregate(&mut self.tree, input, &sources, calls), &sets.keys),
             None => (input.aggregate(&sources, calls), &sources),
         };
 
-        let mut keys = group_by.keys.iter().map(fold).zip(columns.values(results)).collect_vec();
+        let mut keys = group_by.keys.iter().map(fold).zip(self.tree.columns.values(results)).collect_vec();
         keys.extend(keys.iter().filter_map(|(key, result)| strings::same_key(key, result)).collect_vec());
         let regrouping = Regrouping { keys, hidden, fields: &level.fields };
         for (index, item) in items.into_iter().enumerate() {

@@ -1,5 +1,7 @@
 //! Turns calls such as `count(DISTINCT x)` into two plain aggregations, so that no group has to
 //! hold a set of values: the first groups by `x` too, and the second counts those groups.
+//! Calls with different values see different copies of each row. If the values are many, each call reads the input
+//! by itself instead, so that its keys are short and it decides alone whether a partial aggregation pays.
 //! Over a window, such a call becomes a plain one of the rows in which each value first appears.
 
 use crossdock_plan::{
@@ -8,25 +10,36 @@ use crossdock_plan::{
 use itertools::Itertools;
 
 use super::ordered_sets::ORDERED_SETS;
+use super::sharing::is_cheap;
+use super::two_passes::{self, MIN_ROWS, Rewriter};
 use crate::sugar::partial::{Calls, Levels, can_combine};
+use crate::sugar::sets::union_as;
 use crate::tree::scalar::Scalar;
-use crate::tree::{Column, Columns, Node, Operator, depends_on_order, scalar};
+use crate::tree::{Column, Columns, Node, Operator, Tree, depends_on_order, scalar};
+
+/// With more rows in a group, a partial aggregation absorbs the copies of a row for less than another scan costs.
+const MAX_ROWS_FOR_EACH_GROUP: f64 = 100.0;
 
 /// Such a call then reads a plain aggregation, and can be rewritten like any other median.
-pub fn split_distinct_medians(node: Node, columns: &mut Columns) -> Node {
-    let is_concerned =
-        |(_, call): &(Column, AggregateCall)| call.distinct && ORDERED_SETS.contains(&call.function.as_str());
-    node.rewrite(&mut |node| match &node.operator {
-        Operator::Aggregate { calls, .. } if calls.iter().any(is_concerned) => split(node, columns),
-        _ => node,
-    })
+pub fn split_distinct_medians(tree: &mut Tree) {
+    fn is_concerned(operator: &Operator) -> bool {
+        has_call(operator, |call| call.distinct && ORDERED_SETS.contains(&call.function.as_str()))
+    }
+    two_passes::rewrite(tree, is_concerned, |node, rewriter| {
+        node.rewrite(&mut |node| if is_concerned(&node.operator) { split(node, rewriter) } else { node })
+    });
 }
 
-pub fn split_distinct_calls(node: Node, columns: &mut Columns) -> Node {
-    node.rewrite(&mut |node| split(node, columns))
+pub fn split_distinct_calls(tree: &mut Tree) {
+    let is_concerned = |operator: &Operator| has_call(operator, |call| call.distinct);
+    two_passes::rewrite(tree, is_concerned, |node, rewriter| node.rewrite(&mut |node| split(node, rewriter)));
 }
 
-fn split(mut node: Node, columns: &mut Columns) -> Node {
+fn has_call(operator: &Operator, test: fn(&AggregateCall) -> bool) -> bool {
+    matches!(operator, Operator::Aggregate { calls, .. } if calls.iter().any(|(_, call)| test(call)))
+}
+
+fn split(mut node: Node, rewriter: &mut Rewriter) -> Node {
     let Operator::Aggregate { keys, calls } = &mut node.operator else { return node };
     for (_, call) in calls.iter_mut() {
         call.distinct &= !["min", "max", "bool_and", "bool_or"].contains(&call.function.as_str());
@@ -40,8 +53,16 @@ fn split(mut node: Node, columns: &mut Columns) -> Node {
     let (distinct, mut plain): (Calls, Calls) = calls.drain(..).partition(|(_, call)| can_split(call));
     let values: Vec<_> = distinct.iter().map(|(_, call)| distinct_values(call)).unique().collect();
     let mut input = node.inputs.remove(0);
-    let value_columns = if values.len() == 1 && plain.iter().all(|(_, call)| can_combine(call)) {
+    let is_simple = values.len() == 1 && plain.iter().all(|(_, call)| can_combine(call));
+    let reads_again = !is_simple && has_many_values(&input, keys, &values, rewriter);
+    let columns = &mut rewriter.tree.columns;
+    let value_columns = if is_simple {
         vec![columns.compute(&mut input, values[0].clone())]
+    } else if reads_again {
+        values
+            .iter()
+            .map(|own| own.iter().map(|value| columns.add(value.data_type.clone())).collect())
+            .collect()
     } else {
         separate(&mut input, &values, &mut plain, columns)
     };
@@ -53,13 +74,65 @@ fn split(mut node: Node, columns: &mut Columns) -> Node {
         arguments.extend_from_slice(&call.arguments[own.len()..]);
         levels.totals.push((result, scalar::aggregate(&call.function, arguments, call.data_type)));
     }
-    input
-        .aggregate(
+    let groups = if reads_again {
+        group_separately(&input, keys, &values, &value_columns, levels.parts, columns)
+    } else {
+        input.aggregate(
             &keys.iter().chain(value_columns.iter().flatten()).copied().unique().collect_vec(),
             levels.parts,
         )
-        .aggregate(keys, levels.totals)
-        .map(levels.results)
+    };
+    groups.aggregate(keys, levels.totals).map(levels.results)
+}
+
+/// Whether `input` is cheap to read again, and some call has enough distinct values to repay that.
+fn has_many_values(
+    input: &Node,
+    keys: &[Column],
+    values: &[Vec<Expression>],
+    rewriter: &mut Rewriter,
+) -> bool {
+    is_cheap(input)
+        && values.iter().any(|own| {
+            let grouped =
+                own.iter().flat_map(Scalar::reads).chain(keys.iter().copied()).unique().collect_vec();
+            rewriter
+                .measure(input, &grouped)
+                .is_some_and(|(rows, groups)| groups >= MIN_ROWS.max(rows / MAX_ROWS_FOR_EACH_GROUP))
+        })
+}
+
+/// The union of one aggregation for each list of `values`, and of one for the `parts`. Each has nulls in the columns of
+/// the others.
+fn group_separately(
+    input: &Node,
+    keys: &[Column],
+    values: &[Vec<Expression>],
+    value_columns: &[Vec<Column>],
+    parts: Calls,
+    columns: &mut Columns,
+) -> Node {
+    let part_columns = parts.iter().map(|(column, _)| column);
+    let outputs =
+        keys.iter().chain(value_columns.iter().flatten()).chain(part_columns).copied().unique().collect_vec();
+    let mut branches = Vec::new();
+    for (own_columns, own_values) in value_columns.iter().zip(values) {
+        let computed = own_columns.iter().copied().zip(own_values.iter().cloned()).collect();
+        branches.push(input.clone().map(computed).aggregate(&[keys, own_columns].concat(), Vec::new()));
+    }
+    if !parts.is_empty() {
+        branches.push(input.clone().aggregate(keys, parts));
+    }
+    let padded = |branch: Node| {
+        let own = branch.visible();
+        let value_of = |&column: &Column| {
+            if own.contains(&column) { columns.value(column) } else { scalar::null(columns.type_of(column)) }
+        };
+        let values = outputs.iter().map(value_of).collect_vec();
+        columns.project(branch, values).copy(columns)
+    };
+    let branches = branches.into_iter().map(padded).collect();
+    union_as(columns, branches, &outputs).node
 }
 
 pub fn count_first_appearances(node: Node, columns: &mut Columns) -> Node {

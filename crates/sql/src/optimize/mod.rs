@@ -62,10 +62,10 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     each_output(tree, existence::keep_deciding_rows);
     each_output(tree, |node, _| dependent_keys::compute_after_grouping(node));
     large_partitions::group_whole_partitions(tree);
-    each_output(tree, distinct::split_distinct_medians);
+    distinct::split_distinct_medians(tree);
     ordered_sets::find_deciding_rows(tree);
     each_output(tree, distinct::count_first_appearances);
-    each_output(tree, distinct::split_distinct_calls);
+    distinct::split_distinct_calls(tree);
     large_partitions::cut_into_ranges(tree);
     prune::prune(tree);
     each_output(tree, |node, _| first_rows::limit_inputs(node));

@@ -1,5 +1,8 @@
 //! Grouping sets as one aggregation: each row is repeated for every set, with the keys that are
 //! not in that set made null, and the number of the set is one more key.
+//!
+//! Where that would repeat very many groups, the finest set is computed once, and the coarser ones from its groups.
+//! `journal/large-groupings.md` has the measurements.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +12,13 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use super::partial::{Calls, Levels, can_combine};
-use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, scalar};
+use super::sets::{has_at_most, union_as};
+use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Tree, scalar};
+
+/// Repeating groups until there are this many rows costs less than the two stages that another level takes.
+const MAX_REPEATED_GROUPS: u64 = 2_000_000;
+/// Estimates shrink far more slowly from level to level than real groups do, since keys depend on each other.
+const MAX_SHARED_LEVELS: usize = 2;
 
 pub struct GroupingSets {
     /// Which of the keys each set groups by.
@@ -41,54 +50,116 @@ impl GroupingSets {
     }
 
     /// `sources` are the columns of `input` that hold the keys.
-    pub fn aggregate(
-        &self,
-        columns: &mut Columns,
-        mut input: Node,
-        sources: &[Column],
-        mut calls: Calls,
-    ) -> Node {
-        calls.iter_mut().for_each(|(_, call)| draw_beforehand(columns, &mut input, call));
+    pub fn aggregate(&self, tree: &mut Tree, mut input: Node, sources: &[Column], mut calls: Calls) -> Node {
+        calls.iter_mut().for_each(|(_, call)| draw_beforehand(&mut tree.columns, &mut input, call));
+        SomeSets { all: self, numbers: (0..self.sets.len()).collect(), sources }.aggregate(tree, input, calls)
+    }
+}
+
+/// The sets that are still to be computed.
+struct SomeSets<'a> {
+    all: &'a GroupingSets,
+    numbers: Vec<usize>,
+    sources: &'a [Column],
+}
+
+impl SomeSets<'_> {
+    fn aggregate(&self, tree: &mut Tree, input: Node, calls: Calls) -> Node {
+        let sources = self.used_sources();
         if sources.is_empty() || !calls.iter().all(|(_, call)| can_combine(call)) {
-            return self.expand_and_aggregate(columns, input, sources, calls);
+            return self.expand_and_aggregate(&mut tree.columns, input, calls);
         }
         // Repeating the groups of all the keys together is cheaper than repeating the rows.
-        let levels = Levels::of(calls, columns);
-        self.expand_and_aggregate(columns, input.aggregate(sources, levels.parts), sources, levels.totals)
-            .map(levels.results)
+        let levels = Levels::of(calls.clone(), &mut tree.columns);
+        let mut groups = input.aggregate(&sources, levels.parts);
+        let is_worth_sharing = || {
+            groups.can_be_shared()
+                && !has_at_most(tree, &groups, MAX_REPEATED_GROUPS / self.numbers.len() as u64)
+        };
+        let Some((finest, coarser)) = self.split_off_finest().filter(|_| is_worth_sharing()) else {
+            return self.expand_and_aggregate(&mut tree.columns, groups, levels.totals).map(levels.results);
+        };
+
+        let mut values = vec![integer(finest)];
+        values.extend((0..self.sources.len()).map(|key| self.key_in(finest, key, &tree.columns)));
+        values.extend(calls.iter().map(|(_, call)| result_among(&mut groups, call, &mut tree.columns)));
+        let groups = tree.materialize(groups);
+        let finest_rows = tree.columns.project(groups.clone(), values);
+
+        let results = calls.iter().map(|(result, _)| result);
+        let outputs =
+            [&self.all.number].into_iter().chain(&self.all.keys).chain(results).copied().collect_vec();
+        let node = coarser.aggregate(tree, groups, levels.totals).map(levels.results);
+        let coarser_rows = Output { node, columns: outputs.clone() }.copy(&mut tree.columns);
+        union_as(&mut tree.columns, vec![finest_rows, coarser_rows], &outputs).node
     }
 
-    fn expand_and_aggregate(
-        &self,
-        columns: &mut Columns,
-        mut input: Node,
-        sources: &[Column],
-        mut calls: Calls,
-    ) -> Node {
+    /// The keys that any of these sets groups by.
+    fn used_keys(&self) -> BTreeSet<usize> {
+        self.numbers.iter().flat_map(|&number| &self.all.sets[number]).copied().collect()
+    }
+
+    fn used_sources(&self) -> Vec<Column> {
+        self.used_keys().into_iter().map(|key| self.sources[key]).collect()
+    }
+
+    /// The number of the set that has all the keys, and the other sets, if those together have fewer.
+    fn split_off_finest(&self) -> Option<(usize, Self)> {
+        let keys = self.used_keys();
+        let position = self.numbers.iter().position(|&number| self.all.sets[number] == keys)?;
+        let mut coarser = Self { numbers: self.numbers.clone(), ..*self };
+        let finest = coarser.numbers.remove(position);
+        let shared_levels = self.all.sets.len() - coarser.numbers.len();
+        let is_allowed = shared_levels <= MAX_SHARED_LEVELS && !coarser.numbers.is_empty();
+        (is_allowed && coarser.used_keys() != keys).then_some((finest, coarser))
+    }
+
+    /// The value that a key has in the rows of a set.
+    fn key_in(&self, number: usize, key: usize, columns: &Columns) -> Expression {
+        let source = self.sources[key];
+        if self.all.sets[number].contains(&key) {
+            columns.value(source)
+        } else {
+            scalar::null(columns.type_of(source))
+        }
+    }
+
+    fn expand_and_aggregate(&self, columns: &mut Columns, mut input: Node, mut calls: Calls) -> Node {
+        let numbers = self.numbers.iter().copied();
         let mut added: Vec<(Column, Vec<_>)> =
-            vec![(self.number, (0..self.sets.len()).map(integer).collect())];
-        for (index, (&key, &source)) in self.keys.iter().zip(sources).enumerate() {
-            let value_in = |set: &BTreeSet<usize>| {
-                if set.contains(&index) {
-                    columns.value(source)
-                } else {
-                    scalar::null(columns.type_of(source))
-                }
-            };
-            added.push((key, self.sets.iter().map(value_in).collect()));
+            vec![(self.all.number, numbers.clone().map(integer).collect())];
+        for (index, &key) in self.all.keys.iter().enumerate() {
+            added.push((key, numbers.clone().map(|number| self.key_in(number, index, columns)).collect()));
         }
         let keys: Vec<_> = added.iter().map(|(column, _)| *column).collect();
-        let empty_sets = self.sets.iter().positions(BTreeSet::is_empty);
+        let empty_sets = numbers.filter(|&number| self.all.sets[number].is_empty());
         let is_total: Vec<_> =
-            empty_sets.map(|index| scalar::equal(columns.value(self.number), integer(index))).collect();
+            empty_sets.map(|index| scalar::equal(columns.value(self.all.number), integer(index))).collect();
         let mut conditions = Vec::new();
         // An empty set has its group even when there are no rows, so one is made up for it alone.
         if !is_total.is_empty() {
-            let is_real = add_row_of_nulls(columns, &mut input, sources, &mut calls);
+            let is_real = add_row_of_nulls(columns, &mut input, &self.used_sources(), &mut calls);
             conditions.push(scalar::any([is_real].into_iter().chain(is_total)));
         }
         input.under(Operator::Expand(added)).filter(conditions).aggregate(&keys, calls)
     }
+}
+
+/// The result of `call` for each of the `groups`. It becomes one of their calls, unless one already gives its value.
+fn result_among(groups: &mut Node, call: &AggregateCall, columns: &mut Columns) -> Expression {
+    let Operator::Aggregate { calls, .. } = &mut groups.operator else {
+        unreachable!("groups come from an aggregation")
+    };
+    // A partial sum has the same value, in a type with less room.
+    let has_value = |other: &AggregateCall| {
+        *other == AggregateCall { data_type: other.data_type.clone(), ..call.clone() }
+    };
+    if let Some((column, _)) = calls.iter().find(|(_, other)| has_value(other)) {
+        return scalar::cast(columns.value(*column), &call.data_type);
+    }
+    let column = columns.add(call.data_type.clone());
+    calls.push((column, call.clone()));
+    columns.value(column)
 }
 
 /// Every set must see the same draws for a row.
@@ -122,8 +193,7 @@ fn add_row_of_nulls(
         real.copy(columns),
         columns.project(Node::default(), nulls.into_iter().chain([scalar::boolean(false)])),
     ];
-    let Output { mut node, columns: united } = columns.union(inputs);
-    node.operator.rename(&united.iter().copied().zip(carried.iter().copied()).collect());
+    let Output { node, columns: united } = union_as(columns, inputs, &carried);
     *input = node;
 
     let is_real = columns.value(united[carried.len()]);

@@ -92,7 +92,9 @@ pub fn literal_behind(output: &Output, position: usize) -> Option<Expression> {
 /// since restoring it would take a sort in which nearly all rows tie.
 pub fn union_all(tree: &mut Tree, mut inputs: Vec<Output>) -> Output {
     let is_worth_stating = |input: &Output| {
-        !input.node.order().is_empty() || input.node.has_exactly_one_row() || is_small(tree, &input.node)
+        !input.node.order().is_empty()
+            || input.node.has_exactly_one_row()
+            || has_at_most(tree, &input.node, MAX_ROWS_IN_TURN)
     };
     if !inputs.iter().all(is_worth_stating) && inputs.iter().all(|input| input.node.free().is_empty()) {
         return tree.columns.union(inputs);
@@ -128,8 +130,17 @@ pub fn union_all(tree: &mut Tree, mut inputs: Vec<Output>) -> Output {
     Output { node: union.node.sort(order), ..union }
 }
 
-/// Before conditions have been moved into joins, the estimate for even the smallest tables can be large.
-fn is_small(tree: &Tree, node: &Node) -> bool {
+/// A union whose first columns are `names`, which no input may define.
+pub fn union_as(columns: &mut Columns, inputs: Vec<Output>, names: &[Column]) -> Output {
+    let mut union = columns.union(inputs);
+    union.node.operator.rename(&union.columns.iter().copied().zip(names.iter().copied()).collect());
+    union.columns[..names.len()].copy_from_slice(names);
+    union
+}
+
+/// Whether `node` is likely to have no more rows than that. Before conditions have been moved into joins, the estimate
+/// for even the smallest tables can be large.
+pub(super) fn has_at_most(tree: &Tree, node: &Node, most_rows: u64) -> bool {
     let mut pending = vec![node];
     let mut seen = HashSet::new();
     let mut rows = 0_u64;
@@ -143,30 +154,48 @@ fn is_small(tree: &Tree, node: &Node) -> bool {
             _ => {}
         }
     }
-    rows <= MAX_ROWS_IN_TURN || estimated_rows(tree, node) <= MAX_ROWS_IN_TURN as f64
+    rows <= most_rows || estimated_rows(tree, node) <= most_rows as f64
 }
 
-/// `kind` is `Semi` for `INTERSECT` and `Anti` for `EXCEPT`. With `ALL`, the nth copy of a row
-/// matches only the nth copy on the other side.
+/// `kind` is `Semi` for `INTERSECT` and `Anti` for `EXCEPT`. With `ALL`, both sides count the copies of each row,
+/// and the left one is then repeated as often as those counts say.
 pub fn intersect_or_except(
     columns: &mut Columns,
-    mut left: Output,
+    left: Output,
     kind: JoinKind,
-    mut right: Output,
+    right: Output,
     all: bool,
 ) -> Output {
     let result = left.columns.clone();
-    if all {
-        for side in [&mut left, &mut right] {
-            let copy = columns.number_rows(&mut side.node, side.columns.clone(), Vec::new());
-            side.columns.push(copy);
-        }
-    } else {
-        left.node = left.node.distinct(&left.columns);
-    }
     let pairs = columns.values(&left.columns).into_iter().zip(columns.values(&right.columns));
     let conditions = pairs.map(|(left, right)| scalar::not_distinct(left, right)).collect();
-    Output { node: left.node.join(kind, right.node, conditions), columns: result }
+    if !all {
+        return Output {
+            node: left.node.distinct(&result).join(kind, right.node, conditions),
+            columns: result,
+        };
+    }
+    let (left, left_count) = count_copies(columns, left);
+    let (right, right_count) = count_copies(columns, right);
+    let (kind, copies) = if kind == JoinKind::Semi {
+        let has_fewer = Expression::predicate(left_count.clone(), BinaryOperator::Less, right_count.clone());
+        (JoinKind::Inner, scalar::when(has_fewer, left_count, right_count))
+    } else {
+        let removed = scalar::coalesce(right_count, scalar::bigint(0));
+        (JoinKind::Left, scalar::arithmetic(left_count, BinaryOperator::Subtract, removed))
+    };
+    let bounds = vec![scalar::bigint(1), copies, scalar::bigint(1)];
+    let series = scalar::call("generate_series", bounds, typing::list_of(DataType::Int64));
+    let repeat = Operator::Unnest(vec![(columns.add(DataType::Int64), series)]);
+    Output { node: left.join(kind, right, conditions).under(repeat), columns: result }
+}
+
+/// The distinct rows, and how often each of them occurs.
+fn count_copies(columns: &mut Columns, rows: Output) -> (Node, Expression) {
+    let count = columns.add(DataType::Int64);
+    let call = scalar::aggregate("count", Vec::new(), DataType::Int64);
+    let keys = rows.columns.into_iter().unique().collect_vec();
+    (rows.node.aggregate(&keys, vec![(count, call)]), columns.value(count))
 }
 
 /// The first row, by `order`, for each value of `keys`.

@@ -5,6 +5,7 @@ mod describe;
 mod engine;
 mod errors;
 mod grammar;
+mod groupings;
 mod logic;
 mod plans;
 

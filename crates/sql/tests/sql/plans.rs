@@ -196,12 +196,14 @@ fn not_in_is_an_anti_join_on_its_key() {
 
 #[test]
 fn distinct_calls_become_two_plain_levels() {
-    for calls in [
-        "count(DISTINCT store), avg(price), min(name)",
-        "count(DISTINCT store), sum(DISTINCT price), stddev(price)",
+    for (calls, table, expected) in [
+        ("count(DISTINCT id), avg(price), min(name)", "sales", 2),
+        ("count(DISTINCT id), sum(DISTINCT price), stddev(price)", "stores", 2),
+        // With many values, the first level is one aggregation for each.
+        ("count(DISTINCT id), sum(DISTINCT price), stddev(price)", "sales", 4),
     ] {
-        let query = plan(&format!("SELECT {calls} FROM sales GROUP BY item"));
-        assert_eq!(aggregations(&query).len(), 2);
+        let query = plan(&format!("SELECT {calls} FROM {table} GROUP BY name"));
+        assert_eq!(aggregations(&query).len(), expected);
         assert!(
             aggregations(&query).iter().flat_map(|aggregate| &aggregate.calls).all(|call| !call.distinct)
         );

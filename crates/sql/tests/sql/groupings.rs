@@ -1,0 +1,65 @@
+//! The plans for large groupings give the same answers as those for small ones.
+
+use crossdock_plan::Relation;
+use itertools::Itertools;
+
+use crate::engine::Engine;
+use crate::plan;
+
+/// These are the same 1,999 rows whatever `length` is, but the planner expects about that many.
+fn rows(length: u64) -> String {
+    format!(
+        "(SELECT nullif(i & 3, 0) AS a, nullif(i >> 2 & 7, 1)::text AS b, i * i & 63 AS c, i & 1 AS d, i, \
+         (nullif(i & 15, 2) * 1.25)::numeric(9, 2) AS narrow, (i * 1e30)::numeric(38, 0) AS wide \
+         FROM generate_series(1, {length}) AS s(i) WHERE least(i, 2000) <> 2000) AS t"
+    )
+}
+
+/// `sql` has `$t` in place of its table. Returns the plans for the small estimate and for the large one.
+fn assert_same_answers(sql: &str) -> [crossdock_plan::Query; 2] {
+    let texts = [2000, 3_000_000].map(|length| sql.replace("$t", &rows(length)));
+    let [small, large] =
+        texts.each_ref().map(|sql| Engine::default().run(sql).unwrap().rows.into_iter().sorted());
+    assert_eq!(small.collect_vec(), large.collect_vec(), "{sql}");
+    texts.map(|sql| plan(&sql))
+}
+
+#[test]
+fn coarser_sets_are_computed_from_the_finest_when_groups_are_many() {
+    let calls =
+        "count(*), count(a), sum(narrow), avg(narrow), sum(wide), sum(i) FILTER (WHERE d = 1), min(b)";
+    for (sets, levels) in [
+        ("ROLLUP (a, b, c, d)", 2),
+        ("d, ROLLUP (a, (b, c))", 2),
+        ("GROUPING SETS ((a), (a, b, c, d), (b), (), (a))", 1),
+        ("GROUPING SETS ((a, b, c, d), ())", 1),
+        ("GROUPING SETS ((a, b, c, d), (a, b, c, d), (a))", 0),
+        ("CUBE (a, b, c, d)", 0),
+    ] {
+        let select = format!("SELECT a, b, c, d, grouping(a, b, c, d), {calls} FROM $t");
+        let plans = assert_same_answers(&format!("{select} GROUP BY {sets}"));
+        assert_eq!(plans.map(|plan| plan.shared.len()), [0, levels], "{sets}");
+    }
+    // The grand total has its row even without input.
+    let [_, large] = assert_same_answers(&format!(
+        "SELECT a, {calls} FROM $t WHERE least(i, 0) <> 0 GROUP BY ROLLUP (a, c)"
+    ));
+    assert!(!large.shared.is_empty());
+}
+
+#[test]
+fn distinct_calls_with_many_values_do_not_repeat_rows() {
+    let distinct =
+        "count(DISTINCT i), count(DISTINCT b) FILTER (WHERE d = 1), sum(DISTINCT narrow), count(DISTINCT a)";
+    for sql in [
+        format!("SELECT a, {distinct} FROM $t GROUP BY a"),
+        format!("SELECT a, d, {distinct}, count(*), sum(wide), avg(narrow), stddev(c) FROM $t GROUP BY a, d"),
+        format!("SELECT {distinct}, count(*), max(b) FROM $t"),
+        format!("SELECT {distinct}, count(*), max(b) FROM $t WHERE least(i, 0) <> 0"),
+    ] {
+        let repeats = |plan: crossdock_plan::Query| {
+            plan.root.nodes().any(|node| matches!(node, Relation::Expand { .. }))
+        };
+        assert_eq!(assert_same_answers(&sql).map(repeats), [true, false], "{sql}");
+    }
+}
