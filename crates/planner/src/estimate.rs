@@ -235,7 +235,7 @@ impl Estimate {
         Self { rows: self.rows * share, kept: self.kept * share, ..self }
     }
 
-    fn at_most(self, rows: f64) -> Self {
+    pub fn at_most(self, rows: f64) -> Self {
         if self.rows <= rows {
             return self;
         }

@@ -5,6 +5,7 @@ use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Relation, SortKey,
 
 use super::take;
 use crate::StageGraph;
+use crate::estimate::Estimate;
 use crate::flow::Flow;
 
 impl StageGraph {
@@ -79,6 +80,16 @@ impl StageGraph {
         })
     }
 
+    /// A partial aggregation is estimated as if each task met every group. Planning for that gives hundreds of tiny
+    /// blocks, so this takes the geometric mean of that bound and of the groups themselves.
+    fn likely_size(&self, relation: &Relation) -> Estimate {
+        let bound = self.estimate(relation);
+        let Relation::Aggregate(aggregate) = relation else { return bound };
+        let groups = self.estimate(&aggregate.input).grouped(&aggregate.keys);
+        let rows = (groups.rows * bound.rows).sqrt();
+        bound.at_most(rows)
+    }
+
     /// Brings rows that agree on `columns` to one task. The tasks will hold `held_bytes` between them.
     fn cluster(
         &mut self,
@@ -110,10 +121,11 @@ impl StageGraph {
     }
 
     fn cut_by_keys(&mut self, input: &mut Relation, flow: Flow, columns: &[usize]) {
-        let bytes = self.bytes(input);
+        let size = self.likely_size(input);
+        let bytes = size.bytes(&input.types());
         // After a few joins `bytes` can be far too low, while the work that makes the rows is measured.
         let producers = flow.tasks(&self.shape).min(self.shape.cores.into()) as u32;
-        let by_size = self.shape.partitions_for(bytes, self.bytes_to_hold(input), flow.work_bytes);
+        let by_size = self.shape.partitions_for(bytes, size.bytes_to_hold(&input.types()), flow.work_bytes);
         let count = self.shape.even_for_workers(by_size.max(producers).into());
         let output = match columns {
             [] => Partitioning::Whole,
