@@ -10,10 +10,12 @@ mod dimensions;
 mod encoder;
 mod hash;
 mod jsonb;
+mod strings;
 mod variants;
 
 pub use crossdock_batch::prefetch;
 pub use encoder::KeyEncoder;
 pub use hash::{hash_columns, hash_encoded};
 pub use jsonb::jsonb_key;
+pub use strings::same_bytes;
 pub use variants::{has_variants, normalize};

@@ -18,8 +18,8 @@ use super::count::Count;
 use super::exact_sum::{Exact, ExactSum, Leading, narrow_centred, narrow_variance};
 use super::few_groups::only_group;
 use super::numeric_sum::{self, exact_statistic};
-use super::words::{Words, prefetch_states};
-use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+use super::words::{Words, for_each_state, prefetch_states};
+use super::{Function, capacity_bytes, grow_to, reserve_for, wanted_rows};
 use crate::cast::cast;
 use crate::functions;
 use crate::kernels::out_of_range;
@@ -269,13 +269,10 @@ impl Function for Moments {
             self.sums.iter_mut().zip(self.statistic.terms().iter().map(|&term| TERMS[term]))
         {
             let (sums, left) = (sums.as_mut_slice(), values(left));
-            prefetch_states(sums, groups);
             match right.map(values) {
-                None => {
-                    for_each_row(groups, wanted.as_ref(), |row, group| grown += sums[group].add(left[row]))
-                }
-                Some(right) => for_each_row(groups, wanted.as_ref(), |row, group| {
-                    grown += sums[group].add_product(left[row], right[row]);
+                None => for_each_state(sums, groups, wanted.as_ref(), |row, sum| grown += sum.add(left[row])),
+                Some(right) => for_each_state(sums, groups, wanted.as_ref(), |row, sum| {
+                    grown += sum.add_product(left[row], right[row]);
                 }),
             }
         }

@@ -3,9 +3,10 @@
 //! With many groups, updating a state means waiting for memory. When a group's states are side by
 //! side, one cache line serves eight calls, and it can be asked for before the first needs it.
 
+use arrow::buffer::BooleanBuffer;
 use crossdock_keys::prefetch;
 
-use super::reserve_for;
+use super::{for_each_row, reserve_for};
 
 /// A table smaller than this is in the cache already.
 pub(super) const CACHED_BYTES: usize = 256 << 10;
@@ -104,4 +105,24 @@ pub(super) fn prefetch_states<T>(states: &[T], groups: &[u32]) {
     if size_of_val(states) > CACHED_BYTES {
         groups.iter().for_each(|&group| prefetch(states, group as usize));
     }
+}
+
+/// Calls `visit` with each wanted row and its group's state, which it has prefetched some rows earlier.
+#[inline(always)]
+pub(super) fn for_each_state<T>(
+    states: &mut [T],
+    groups: &[u32],
+    wanted: Option<&BooleanBuffer>,
+    mut visit: impl FnMut(usize, &mut T),
+) {
+    const PREFETCH_ROWS: usize = 48;
+    for_each_row(
+        groups,
+        wanted,
+        #[inline(always)]
+        |row, group| {
+            prefetch(states, groups.get(row + PREFETCH_ROWS).map_or(0, |&later| later as usize));
+            visit(row, &mut states[group]);
+        },
+    );
 }

@@ -5,7 +5,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::SortOptions;
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNanoType};
-use crossdock_keys::prefetch;
+use crossdock_keys::{prefetch, same_bytes};
 use crossdock_plan::BinaryOperator::{self, *};
 use crossdock_plan::Numeric;
 use crossdock_protocol::Result;
@@ -145,22 +145,6 @@ impl<'a> Strings<'a> {
                 .get_unchecked(view.buffer_index as usize)
                 .get_unchecked(start..start + view.length as usize)
         }
-    }
-}
-
-/// The strings have the same length. Short ones are compared without a call.
-#[inline]
-fn same_bytes(left: &[u8], right: &[u8]) -> bool {
-    match left.len() {
-        length @ 16..=64 => {
-            // The last pieces overlap, so that no branch depends on the length.
-            let same_at = |start: usize| {
-                let start = start.min(length - 16);
-                left[start..start + 16] == right[..length][start..start + 16]
-            };
-            same_at(0) & same_at(16) & same_at(32) & same_at(48)
-        }
-        _ => left == right,
     }
 }
 

@@ -3,7 +3,8 @@
 //! A large dictionary is mostly outside the cache. So strings are looked up many at a time, in passes
 //! that each ask for the memory that the next will need: first the slots, then the stored strings.
 
-use crossdock_keys::prefetch;
+use arrow::array::BinaryViewArray;
+use crossdock_keys::{prefetch, same_bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// How many strings to look up at once.
@@ -35,9 +36,9 @@ struct Slot {
 }
 
 impl Dictionary {
-    /// Calls `found` with the position and the number of each of at most [`PASS_STRINGS`] strings.
-    /// Equal strings get the same number.
-    pub fn number_all(&mut self, strings: &[&[u8]], mut found: impl FnMut(usize, u32)) {
+    /// The numbers of the strings in at most [`PASS_STRINGS`] rows. Equal strings get the same number, and none gets zero.
+    pub fn number_rows(&mut self, column: &BinaryViewArray, rows: &[u32]) -> [u32; PASS_STRINGS] {
+        let strings: Vec<_> = rows.iter().map(|&row| column.value(row as usize)).collect();
         self.make_room(self.len + strings.len());
         let mask = self.slots.len() - 1;
         let mut hashes = [0; PASS_STRINGS];
@@ -53,9 +54,15 @@ impl Dictionary {
                 prefetch(&self.bytes, start_of(slot.number) + string.len().min(64));
             }
         }
-        for (position, (string, &hash)) in strings.iter().zip(&hashes).enumerate() {
-            found(position, self.find_or_add(string, hash));
+        let mut numbers = [0; PASS_STRINGS];
+        for ((number, string), hash) in numbers.iter_mut().zip(strings).zip(hashes) {
+            *number = self.find_or_add(string, hash);
         }
+        numbers
+    }
+
+    pub fn prefetch(&self, number: u32) {
+        prefetch(&self.bytes, start_of(number));
     }
 
     #[inline]
@@ -64,7 +71,7 @@ impl Dictionary {
         let mut index = hash as usize & mask;
         while self.slots[index].number != 0 {
             let slot = self.slots[index];
-            if slot.hash == hash && self.string(slot.number) == string {
+            if slot.hash == hash && same_bytes(self.string(slot.number), string) {
                 return slot.number;
             }
             index = (index + 1) & mask;

@@ -7,30 +7,24 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BooleanArray, make_array, make_view, new_null_array,
+    Array, ArrayData, ArrayRef, AsArray, BinaryViewArray, BooleanArray, make_array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use arrow::row::{RowConverter, SortField};
 use crossdock_batch::{Column, Integers, Width, with_values};
 use crossdock_keys::normalize;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 
-use super::dictionary::{Dictionary, PASS_STRINGS};
-
-const LONGEST_INLINE_STRING: u32 = 12;
-
-const RECENT_VIEWS: usize = 1024;
-
-/// No string has this length.
-const NULL_STRING: u64 = u32::MAX as u64;
+use super::dictionary::Dictionary;
+use super::key_strings::{self, EntryNumbers, NULL_STRING, StringWords};
 
 pub(super) struct KeyLayout {
     fields: Vec<Field>,
     /// Words that hold only null flags are left out until a null needs them.
     pub words: usize,
     pub most_words: usize,
-    pub dictionary: Dictionary,
+    dictionary: Dictionary,
 }
 
 struct Field {
@@ -38,6 +32,7 @@ struct Field {
     kind: Kind,
     value: Place,
     null: Place,
+    entry_numbers: EntryNumbers,
 }
 
 enum Kind {
@@ -85,7 +80,13 @@ impl KeyLayout {
                 _ => (Kind::Nested(RowConverter::new(vec![SortField::new(data_type.clone())])?), 128),
             };
             let value = allocate(&mut used, bits);
-            fields.push(Field { data_type: data_type.clone(), kind, value, null: Place::default() });
+            fields.push(Field {
+                data_type: data_type.clone(),
+                kind,
+                value,
+                null: Place::default(),
+                entry_numbers: EntryNumbers::default(),
+            });
         }
         let words = used.len();
         for field in fields.iter_mut().filter(|field| !field.is_string()) {
@@ -101,54 +102,51 @@ impl KeyLayout {
             .any(|(field, column)| field.null.word >= self.words && column.nulls().is_some())
     }
 
-    /// Replaces `keys` by the words of each row in turn.
-    pub fn pack(&mut self, columns: &[Column], keys: &mut Vec<u64>) -> Result<()> {
+    /// What the long strings take.
+    pub fn memory_bytes(&self) -> usize {
+        self.dictionary.memory_bytes()
+            + self.fields.iter().map(|field| field.entry_numbers.memory_bytes()).sum::<usize>()
+    }
+
+    /// Forgets the long strings.
+    pub fn clear(&mut self) {
+        self.dictionary = Dictionary::default();
+        self.fields.iter_mut().for_each(|field| field.entry_numbers = EntryNumbers::default());
+    }
+
+    /// Replaces `keys` by the words of each row in turn. Work on a column's own dictionary is remembered if that has no
+    /// more than `most_entries`.
+    pub fn pack(&mut self, columns: &[Column], most_entries: usize, keys: &mut Vec<u64>) -> Result<()> {
         keys.clear();
         keys.resize(columns[0].len() * self.words, 0);
-        for (field, column) in self.fields.iter().zip(columns) {
+        for (field, column) in self.fields.iter_mut().zip(columns) {
+            let mut strings = StringWords {
+                keys,
+                words: self.words,
+                word: field.value.word,
+                dictionary: &mut self.dictionary,
+            };
+            if let (Column::Dictionary(coded), Kind::String) = (column, &field.kind)
+                && field.entry_numbers.try_pack(coded, most_entries, &mut strings)
+            {
+                field.set_nulls(keys, self.words, coded.nulls());
+                continue;
+            }
             if let Column::Narrow(narrow) = column {
                 field.put_integers(keys.chunks_exact_mut(self.words), narrow.integers());
                 field.set_nulls(keys, self.words, narrow.integers().nulls());
                 continue;
             }
             let column = normalize(&column.flatten()?);
-            let place = field.value;
-            let rows = keys.chunks_exact_mut(self.words);
             match &field.kind {
                 Kind::AlwaysNull => continue,
-                Kind::Boolean => {
-                    let bits = column.as_boolean().values();
-                    rows.zip(bits).for_each(|(key, bit)| key[place.word] |= u64::from(bit) << place.shift);
-                }
-                Kind::Fixed(1) => put::<u8>(rows, &column, place, u64::from),
-                Kind::Fixed(2) => put::<u16>(rows, &column, place, u64::from),
-                Kind::Fixed(4) => put::<u32>(rows, &column, place, u64::from),
-                Kind::Fixed(8) => put::<u64>(rows, &column, place, u64::from),
-                Kind::NarrowDecimal => put::<i128>(rows, &column, place, |value| value as u64),
-                Kind::Fixed(_) => {
-                    let data = column.to_data();
-                    for (key, value) in rows.zip(data.buffer::<u64>(0).chunks_exact(2)) {
-                        key[place.word..place.word + 2].copy_from_slice(value);
-                    }
-                }
-                Kind::String => match column.as_string_view_opt() {
-                    Some(text) => put_strings(
-                        keys,
-                        self.words,
-                        &text.clone().to_binary_view(),
-                        place,
-                        &mut self.dictionary,
-                    ),
-                    None => {
-                        put_strings(keys, self.words, column.as_binary_view(), place, &mut self.dictionary)
-                    }
-                },
+                Kind::String => strings.pack(&key_strings::as_bytes(&column)),
                 Kind::Nested(converter) => {
                     let encoded = converter.convert_columns(&[column])?;
-                    let strings = BinaryViewArray::from_iter_values(encoded.iter().map(|row| row.data()));
-                    put_strings(keys, self.words, &strings, place, &mut self.dictionary);
+                    strings.pack(&BinaryViewArray::from_iter_values(encoded.iter().map(|row| row.data())));
                     continue;
                 }
+                _ => field.put_fixed(keys.chunks_exact_mut(self.words), &column),
             }
             field.set_nulls(keys, self.words, column.nulls());
         }
@@ -188,6 +186,8 @@ impl KeyLayout {
             Some(NullBuffer::new(BooleanBuffer::collect_bool(rows.len(), is_valid)))
                 .filter(|nulls| nulls.null_count() > 0)
         };
+        let strings =
+            || key_strings::unpack(rows.clone().map(|key| [key[word], key[word + 1]]), &self.dictionary);
         let buffer: Buffer = match &field.kind {
             Kind::AlwaysNull => return Ok(new_null_array(&field.data_type, rows.len())),
             Kind::Boolean => {
@@ -195,13 +195,13 @@ impl KeyLayout {
                 return Ok(Arc::new(BooleanArray::new(bits, nulls())));
             }
             Kind::String if field.data_type.is_string() => {
-                let strings = self.strings(keys, word)?;
+                let strings = strings()?;
                 // SAFETY: each is a whole string of a text column, which `pack` copied.
                 return Ok(Arc::new(unsafe { strings.to_string_view_unchecked() }));
             }
-            Kind::String => return Ok(Arc::new(self.strings(keys, word)?)),
+            Kind::String => return Ok(Arc::new(strings()?)),
             Kind::Nested(converter) => {
-                let (strings, parser) = (self.strings(keys, word)?, converter.parser());
+                let (strings, parser) = (strings()?, converter.parser());
                 return Ok(converter
                     .convert_rows(strings.iter().flatten().map(|bytes| parser.parse(bytes)))?
                     .swap_remove(0));
@@ -221,38 +221,33 @@ impl KeyLayout {
             ArrayData::builder(field.data_type.clone()).len(rows.len()).add_buffer(buffer).nulls(nulls());
         Ok(make_array(data.build()?))
     }
-
-    /// A short string's words are its view already. A long one is copied out of the dictionary.
-    fn strings(&self, keys: &[u64], word: usize) -> Result<BinaryViewArray> {
-        let keys = keys.chunks_exact(self.words);
-        let is_long = |length: u64| length != NULL_STRING && length as u32 > LONGEST_INLINE_STRING;
-        let long_bytes: u64 = keys.clone().map(|key| key[word]).filter(|&length| is_long(length)).sum();
-        if long_bytes > u64::from(u32::MAX) {
-            return Err(ErrorKind::OutOfMemory.with("the keys of one batch of groups exceed 4 GiB"));
-        }
-        let mut buffer = Vec::with_capacity(long_bytes as usize);
-        let views = keys.clone().map(|key| match key[word] {
-            NULL_STRING => 0,
-            length if is_long(length) => {
-                let string = self.dictionary.string(key[word + 1] as u32);
-                let view = make_view(string, 0, buffer.len() as u32);
-                buffer.extend_from_slice(string);
-                view
-            }
-            low => u128::from(low) | u128::from(key[word + 1]) << 64,
-        });
-        let views: Vec<_> = views.collect();
-        let nulls = NullBuffer::from_iter(keys.map(|key| key[word] != NULL_STRING));
-        let nulls = (nulls.null_count() > 0).then_some(nulls);
-        let buffers: Vec<_> = (!buffer.is_empty()).then(|| Buffer::from_vec(buffer)).into_iter().collect();
-        // SAFETY: a short view is a copy of a valid one, and a long one was made for its place in the buffer.
-        Ok(unsafe { BinaryViewArray::new_unchecked(views.into(), buffers.into(), nulls) })
-    }
 }
 
 impl Field {
     fn is_string(&self) -> bool {
         matches!(self.kind, Kind::String | Kind::Nested(_))
+    }
+
+    fn put_fixed(&self, rows: KeysMut, column: &ArrayRef) {
+        let place = self.value;
+        match self.kind {
+            Kind::Boolean => {
+                let bits = column.as_boolean().values();
+                rows.zip(bits).for_each(|(key, bit)| key[place.word] |= u64::from(bit) << place.shift);
+            }
+            Kind::Fixed(1) => put::<u8>(rows, column, place, u64::from),
+            Kind::Fixed(2) => put::<u16>(rows, column, place, u64::from),
+            Kind::Fixed(4) => put::<u32>(rows, column, place, u64::from),
+            Kind::Fixed(8) => put::<u64>(rows, column, place, u64::from),
+            Kind::NarrowDecimal => put::<i128>(rows, column, place, |value| value as u64),
+            Kind::Fixed(_) => {
+                let data = column.to_data();
+                for (key, value) in rows.zip(data.buffer::<u64>(0).chunks_exact(2)) {
+                    key[place.word..place.word + 2].copy_from_slice(value);
+                }
+            }
+            Kind::AlwaysNull | Kind::String | Kind::Nested(_) => unreachable!("these have no fixed width"),
+        }
     }
 
     /// Gives each value the bits that it would get from a flat column.
@@ -298,57 +293,4 @@ type KeysMut<'a> = std::slice::ChunksExactMut<'a, u64>;
 fn put<T: ArrowNativeType>(keys: KeysMut, column: &ArrayRef, place: Place, bits: impl Fn(T) -> u64) {
     let data = column.to_data();
     keys.zip(data.buffer::<T>(0)).for_each(|(key, &value)| key[place.word] |= bits(value) << place.shift);
-}
-
-/// `keys` has `words` words for each row.
-fn put_strings(
-    keys: &mut [u64],
-    words: usize,
-    strings: &BinaryViewArray,
-    place: Place,
-    dictionary: &mut Dictionary,
-) {
-    let views = &strings.views()[..];
-    let mut has_long = false;
-    for (key, &view) in keys.chunks_exact_mut(words).zip(views) {
-        key[place.word..place.word + 2].copy_from_slice(&[view as u64, (view >> 64) as u64]);
-        has_long |= view as u32 > LONGEST_INLINE_STRING;
-    }
-    if !has_long {
-        return;
-    }
-    let mut is_long =
-        BooleanBuffer::collect_bool(views.len(), |row| views[row] as u32 > LONGEST_INLINE_STRING);
-    if let Some(nulls) = strings.nulls() {
-        is_long &= nulls.inner();
-    }
-    let mut set = |row: usize, number: u32| {
-        keys[row * words + place.word..][..2].copy_from_slice(&[u64::from(views[row] as u32), number.into()]);
-    };
-    // Rows from one dictionary of a file have the same views, so most strings need not be hashed.
-    let mut recent = [(0, 0); RECENT_VIEWS];
-    let place_in_recent =
-        |view: u128| ((view >> 96) as usize).wrapping_mul(0x9e37_79b9) / 0x40_0000 % RECENT_VIEWS;
-    let mut long_rows = is_long.set_indices().peekable();
-    let mut unknown_rows = Vec::with_capacity(PASS_STRINGS);
-    let mut unknown_strings = Vec::with_capacity(PASS_STRINGS);
-    while long_rows.peek().is_some() {
-        for row in long_rows.by_ref() {
-            match recent[place_in_recent(views[row])] {
-                (view, number) if view == views[row] => set(row, number),
-                _ => unknown_rows.push(row),
-            }
-            if unknown_rows.len() == PASS_STRINGS {
-                break;
-            }
-        }
-        unknown_strings.extend(unknown_rows.iter().map(|&row| strings.value(row)));
-        dictionary.number_all(&unknown_strings, |position, number| {
-            let row = unknown_rows[position];
-            set(row, number);
-            recent[place_in_recent(views[row])] = (views[row], number);
-        });
-        unknown_rows.clear();
-        unknown_strings.clear();
-    }
 }

@@ -9,7 +9,6 @@ use crossdock_batch::{Column, Runs};
 use crossdock_keys::{has_variants, prefetch};
 use crossdock_protocol::Result;
 
-use super::dictionary::Dictionary;
 use super::first_values::FirstValues;
 use super::key_layout::KeyLayout;
 use crate::buckets::{Buckets, PASS_ROWS, hash_words, wrong_guesses};
@@ -55,7 +54,7 @@ impl KeyTable {
         size_of::<u64>() * self.keys.capacity() / self.layout.words * self.layout.most_words
             + self.buckets.memory_bytes()
             + self.firsts.iter().map(|(_, firsts)| firsts.memory_bytes()).sum::<usize>()
-            + self.layout.dictionary.memory_bytes()
+            + self.layout.memory_bytes()
     }
 
     /// Makes room for `groups` in all.
@@ -110,7 +109,9 @@ impl KeyTable {
             self.add_null_words();
         }
         let mut packed = std::mem::take(&mut self.packed);
-        self.layout.pack(columns, &mut packed)?;
+        // Two entries for each group that has room take a small part of the memory that is left for growth.
+        let most_entries = 2 * self.keys.capacity() / self.layout.words;
+        self.layout.pack(columns, most_entries, &mut packed)?;
         groups.resize(columns[0].len(), 0);
         let words = self.layout.words;
         for (keys, groups) in packed.chunks(PASS_ROWS * words).zip(groups.chunks_mut(PASS_ROWS)) {
@@ -185,6 +186,6 @@ impl KeyTable {
         self.firsts.iter_mut().for_each(|(_, firsts)| *firsts = FirstValues::default());
         self.keys = Vec::new();
         self.buckets = Buckets::default();
-        self.layout.dictionary = Dictionary::default();
+        self.layout.clear();
     }
 }

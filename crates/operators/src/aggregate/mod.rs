@@ -10,6 +10,7 @@ mod first_values;
 mod groups;
 mod input;
 mod key_layout;
+mod key_strings;
 mod key_table;
 mod memo;
 mod partial;

@@ -11,7 +11,7 @@ use arrow::array::{
 };
 use arrow::compute::SortOptions;
 use crossdock_batch::{Column, Runs, flags_of, flatten_all, set_rows, take_values};
-use crossdock_keys::{hash_columns, normalize, prefetch};
+use crossdock_keys::{hash_columns, normalize, prefetch, same_bytes};
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
@@ -314,7 +314,7 @@ impl Equality {
             }
             KeyEquality::Text { probed, held } => match probed.views()[position] {
                 view if view as u32 <= MAX_INLINE_VIEW_LEN => view == held.views()[row],
-                _ => probed.value(position) == held.value(row),
+                _ => same_bytes(probed.value(position).as_bytes(), held.value(row).as_bytes()),
             },
             KeyEquality::Other(compare) => compare(position, row).is_eq(),
         })

@@ -7,7 +7,7 @@
 //! Those bytes are raw, `hexadecimal` or `fsst`, as the byte before them says.
 
 use arrow::array::MAX_INLINE_VIEW_LEN;
-use crossdock_keys::prefetch;
+use crossdock_keys::{prefetch, same_bytes};
 use crossdock_protocol::Result;
 
 use super::fsst::{self, Symbols};
@@ -19,9 +19,9 @@ use crate::block::wire::{Input, capacity_bytes, damaged};
 const RAW: u8 = 0;
 const FSST: u8 = 1;
 const MAX_PREFIX_BYTES: usize = 16;
-/// A short string is copied as this many bytes, which is one instruction where its exact length
+/// A short string is copied as this many bytes, which is two instructions where its exact length
 /// would be a call. Every buffer that is copied into has this much room after its last string.
-const STRIDE: usize = 32;
+const STRIDE: usize = 64;
 
 /// Where a string starts in a [`List`], and its length.
 pub type Span = [i64; 2];
@@ -49,17 +49,7 @@ impl List {
 
     #[inline]
     pub fn are_equal(&self, span: Span, other: Span) -> bool {
-        let (left, right) = (self.get(span), self.get(other));
-        // Two overlapping loads from each save a call, for the lengths that identifiers have.
-        match (
-            left.first_chunk::<16>().zip(left.last_chunk::<16>()),
-            right.first_chunk().zip(right.last_chunk()),
-        ) {
-            (Some(left_ends), Some(right_ends)) if left.len() <= 32 => {
-                left.len() == right.len() && left_ends == right_ends
-            }
-            _ => left == right,
-        }
+        span[1] == other[1] && same_bytes(self.get(span), self.get(other))
     }
 
     pub fn clear(&mut self) {
@@ -123,12 +113,17 @@ impl List {
     /// What all these strings begin with.
     fn prefix(&self, spans: &[Span]) -> &[u8] {
         let Some(&[first, _]) = spans.first() else { return &[] };
-        // A head may run into the next string, but the prefix is no longer than the shortest.
-        let shortest = spans.iter().map(|&[_, length]| length).min().unwrap_or(0);
         let head = head_at(&self.bytes, first as usize);
-        let differing =
-            spans.iter().fold(0, |bits, &[start, _]| bits | (head ^ head_at(&self.bytes, start as usize)));
-        self.get([first, shortest.min((differing.trailing_zeros() / 8).into())])
+        let mut shared = MAX_PREFIX_BYTES as i64;
+        for &[start, length] in spans {
+            // A head may run into the next string, but the prefix is no longer than the shortest.
+            let differing = head ^ head_at(&self.bytes, start as usize);
+            shared = shared.min(length).min((differing.trailing_zeros() / 8).into());
+            if shared == 0 {
+                break;
+            }
+        }
+        self.get([first, shared])
     }
 
     /// Makes room for more bytes, and returns where they start.
