@@ -1,20 +1,15 @@
 //! The columns of a whole build side that pairs read: in [`Records`] if they are integers, and otherwise each by itself.
 
-use std::sync::Arc;
-
 use arrow::array::new_null_array;
 use arrow::buffer::NullBuffer;
-use arrow::datatypes::{DataType, SchemaRef};
-use crossdock_batch::{Batch, Column, Entries, Integers, concat_nulls, take_nulls};
+use arrow::datatypes::SchemaRef;
+use crossdock_batch::{Batch, Column, Integers, concat_nulls, take_nulls};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 
 use super::held::{Encoding, HeldColumn};
 use super::records::Records;
 use crate::gather;
-
-/// The views of more rows are outside the cache, and whoever looks up a code does not prefetch them.
-const MAX_CODED_ROWS: usize = 1 << 17;
 
 pub(super) struct Payload {
     schema: SchemaRef,
@@ -24,8 +19,6 @@ pub(super) struct Payload {
 
 enum Stored {
     Whole(Column),
-    /// The strings of a small build side. The number of a row is their code, so a later operator works once on each.
-    Coded(Arc<Entries>),
     /// Nulls take so little that they stay in the cache by themselves.
     Field {
         field: usize,
@@ -46,14 +39,7 @@ impl Payload {
     }
 
     pub fn store_whole(&mut self, index: usize, column: Column) {
-        self.columns[index] = match column {
-            Column::Flat(ref array)
-                if *array.data_type() == DataType::Utf8View && array.len() <= MAX_CODED_ROWS =>
-            {
-                Stored::Coded(Entries::new(column))
-            }
-            _ => Stored::Whole(column),
-        };
+        self.columns[index] = Stored::Whole(column);
     }
 
     /// Each of `columns` comes with its index, and has a field in the empty `records`. Call this at most once.
@@ -84,12 +70,11 @@ impl Payload {
         let columns = columns.iter().map(|&index| &self.columns[index]);
         let fields = columns.clone().filter_map(|column| match column {
             Stored::Field { field, .. } => Some(*field),
-            Stored::Whole(_) | Stored::Coded(_) => None,
+            Stored::Whole(_) => None,
         });
         let mut values = self.records.gather(&fields.collect::<Vec<_>>(), rows).into_iter();
         let gather = |column: &Stored| match column {
             Stored::Whole(column) => gather::encoded(column, rows),
-            Stored::Coded(entries) => Ok(Column::dictionary(entries.clone(), rows.to_vec().into(), None)),
             Stored::Field { encoding, nulls, .. } => {
                 let values = values.next().expect("every field was gathered");
                 Ok(encoding.column(values.with_nulls(take_nulls(nulls.as_ref(), rows))))
@@ -110,7 +95,6 @@ impl Payload {
     pub fn largest_value_bytes(&self, index: usize) -> usize {
         match &self.columns[index] {
             Stored::Whole(column) => column.largest_row_bytes(),
-            Stored::Coded(entries) => entries.column().largest_row_bytes(),
             Stored::Field { encoding, .. } => {
                 encoding.column(Integers::repeated(None, 0)).largest_row_bytes()
             }
