@@ -75,9 +75,11 @@ Groups were already remembered by build row. They are now also remembered by dic
 
 ## Building a shared table together
 
-Tasks that wait for a broadcast table make its index and its runtime filters while the builder makes its records. **No gain could be measured**: the stage took a median of 0.72 s alone and 0.73
+We let tasks that wait for a broadcast table make its index and its runtime filters while the builder made its records. **No gain could be measured**: the stage took a median of 0.72 s alone and 0.73
 together, in eleven runs on cores that other work kept busy. By the profile it should take about a quarter off the time for which three cores wait. Reading the rows, which is about half, is
 still done by one task. Dividing it would multiply the requests for every small broadcast, because a task does not know the size of its input.
+
+A second series, on TPC-H's customers and again on busy cores, gave 0.05 s both ways as the least of 21 runs. So the commit "Build a shared hash table on one thread" removed it.
 
 ## What it costs elsewhere
 

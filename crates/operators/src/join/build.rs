@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crossdock_batch::{Batch, Column};
+use crossdock_batch::Batch;
 use crossdock_plan::Side;
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
 use super::held::{Addition, HeldColumn, Size};
 use super::index::Index;
-use super::jobs::{Job, JobQueue};
 use super::key_filter::BuildKeys;
 use super::payload::Payload;
 use super::ranges::Ranges;
@@ -142,11 +141,10 @@ impl BuildRows {
         self.batches.into_iter().map(batch).collect()
     }
 
-    /// Makes a runtime filter from each of the `filtering` key columns, if there is room. Offers work to `queue`.
+    /// Makes a runtime filter from each of the `filtering` key columns, if there is room.
     pub fn finish(
         mut self,
         filtering: &[usize],
-        queue: Option<&JobQueue>,
         memory: &mut Reservation,
         resources: &Resources,
     ) -> Result<Build> {
@@ -163,22 +161,14 @@ impl BuildRows {
             .map(|(index, key)| Ok((index, key.into_column()?)))
             .collect::<Result<BTreeMap<_, _>>>()?;
 
-        let index = self.index_job(&keys);
         // A finished index leaves at least this much of its room.
         let room_bytes = memory.available().saturating_sub(needed_bytes) + rows * size_of::<u32>();
-        let filters: Vec<_> =
-            filtering.iter().map(|column| filter_job(&keys[column], room_bytes / filtering.len())).collect();
-        let all_at_once_bytes = needed_bytes + column_bytes + filtering.len() * BuildKeys::most_bytes(rows);
-        if let Some(queue) = queue.filter(|_| memory.try_resize(all_at_once_bytes)) {
-            filters.iter().for_each(|filter| queue.offer(filter));
-            queue.offer(&index);
-        }
-
         let mut payload = self.lay_out(others, column_bytes, memory, resources)?;
-        keys.into_iter()
-            .filter(|(index, _)| own.gathered.contains(index))
-            .for_each(|(index, key)| payload.store_whole(index, key));
-        let mut index = index.finish(resources)?;
+        for (&index, key) in keys.iter().filter(|(index, _)| own.gathered.contains(index)) {
+            payload.store_whole(index, key.clone());
+        }
+        let ordered_keys: Vec<_> = own.keys.iter().map(|index| keys[index].clone()).collect();
+        let mut index = Index::new(&ordered_keys, &shape.nulls_match, rows, resources)?;
         let ranges = match &mut index.groups {
             Some(groups) => Ranges::new(&shape.lines, side, &payload, Arc::make_mut(groups), resources)?,
             None => None,
@@ -197,17 +187,11 @@ impl BuildRows {
             payload: Arc::new(payload),
             column_bytes,
         };
-        for (&column, filter) in filtering.iter().zip(filters) {
-            build.filters.extend(filter.finish(resources)?.map(|filter| (column, filter)));
+        for &column in filtering {
+            let filter = BuildKeys::new(&keys[&column].flatten()?, room_bytes / filtering.len(), resources)?;
+            build.filters.extend(filter.map(|filter| (column, filter)));
         }
         Ok(build)
-    }
-
-    fn index_job(&self, keys: &BTreeMap<usize, Column>) -> Arc<Job<Index>> {
-        let keys: Vec<_> = self.shape.side(self.side).keys.iter().map(|index| keys[index].clone()).collect();
-        let nulls_match = self.shape.nulls_match.clone();
-        let rows = self.rows;
-        Job::new(move |resources| Index::new(&keys, &nulls_match, rows, resources))
     }
 
     /// Integers become records only if there is room to hold them twice for a moment. Spilling would cost far more.
@@ -247,11 +231,6 @@ impl BuildRows {
         value_bytes / self.rows.max(1)
             + nested.map(|&index| payload.largest_value_bytes(index)).sum::<usize>()
     }
-}
-
-fn filter_job(key: &Column, room_bytes: usize) -> Arc<Job<Option<BuildKeys>>> {
-    let key = key.clone();
-    Job::new(move |resources| BuildKeys::new(&key.flatten()?, room_bytes, resources))
 }
 
 /// A key counts as flat, since the index or a runtime filter may need it so.

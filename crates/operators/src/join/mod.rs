@@ -13,7 +13,6 @@ mod build;
 mod candidates;
 mod held;
 mod index;
-mod jobs;
 mod key_filter;
 mod payload;
 mod places;
@@ -35,7 +34,6 @@ use crossdock_resources::{Reservation, Resources};
 
 use self::build::{Build, BuildRows};
 pub(crate) use self::index::Index;
-use self::jobs::JobQueue;
 pub(crate) use self::key_filter::BuildKeys;
 use self::probe::{Chunk, Probe};
 use self::shape::{Shape, Source, matchable};
@@ -201,12 +199,10 @@ impl HashJoin {
     }
 
     fn start(&mut self, Inputs { build_side, build, probe, promises, table_key }: Inputs) -> Result<()> {
-        let read = |join: &mut Self, queue: Option<&JobQueue>| {
-            join.read_build_side(build_side, build, &promises, queue)
-        };
+        let read = |join: &mut Self| join.read_build_side(build_side, build, &promises);
         let outcome = match table_key {
             Some(key) => self.find_or_build(key, read)?,
-            None => read(self, None)?,
+            None => read(self)?,
         };
         match outcome {
             BuildOutcome::NothingToJoin => Ok(()),
@@ -222,7 +218,7 @@ impl HashJoin {
     fn find_or_build(
         &mut self,
         key: TableKey,
-        read: impl FnOnce(&mut Self, Option<&JobQueue>) -> Result<BuildOutcome>,
+        read: impl FnOnce(&mut Self) -> Result<BuildOutcome>,
     ) -> Result<BuildOutcome> {
         let table = SharedTable::find_or_add(key);
         let mut state = table.lock(&self.resources)?;
@@ -236,9 +232,9 @@ impl HashJoin {
             // This task must neither hold up the others, nor keep a table alive that it has not reserved.
             drop(state);
             drop(table);
-            return read(self, None);
+            return read(self);
         }
-        let outcome = read(self, Some(&table.jobs))?;
+        let outcome = read(self)?;
         match &outcome {
             BuildOutcome::NothingToJoin => {}
             BuildOutcome::InMemory(built) => {
@@ -255,7 +251,6 @@ impl HashJoin {
         side: Side,
         mut build: BatchStream,
         promises: &[(usize, PromisedFilter)],
-        queue: Option<&JobQueue>,
     ) -> Result<BuildOutcome> {
         let mut rows = BuildRows::new(&self.shape, side);
         rows.keep_spare(self.partition_buffer_bytes());
@@ -271,12 +266,7 @@ impl HashJoin {
         // A promise that nobody else holds did not reach a scan.
         let awaited = promises.iter().filter(|(_, promise)| Arc::strong_count(&promise.filter) > 1);
         let filtering: Vec<_> = awaited.map(|&(column, _)| column).collect();
-        Ok(BuildOutcome::InMemory(Box::new(rows.finish(
-            &filtering,
-            queue,
-            &mut self.memory,
-            &self.resources,
-        )?)))
+        Ok(BuildOutcome::InMemory(Box::new(rows.finish(&filtering, &mut self.memory, &self.resources)?)))
     }
 
     fn start_probing(
@@ -329,7 +319,7 @@ impl HashJoin {
             block += 1;
         }
         chunk.is_last = block == pair.build.blocks();
-        let build = rows.finish(&[], None, &mut self.memory, &self.resources)?;
+        let build = rows.finish(&[], &mut self.memory, &self.resources)?;
         self.probe =
             Some(Probe::new(self.shape.clone(), build, pair.probe.read_encoded(), chunk, &self.resources));
         self.pair = Some((pair, block));

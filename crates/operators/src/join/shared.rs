@@ -1,12 +1,12 @@
 //! Lets the tasks of a stage that run on one worker share the hash table of a broadcast join.
 //!
-//! The first task to need the table reads its rows and lays them out, while the others make its index and its
-//! runtime filters: see `jobs`. If that task ends first, the next takes over.
+//! The first task to need the table builds it, while the others wait. If that task ends first, the next takes over.
 //! A table lives only as long as some task is using it, and every such task reserves
 //! all of its memory. So sharing saves time and reads, but the memory accounts know nothing of it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use crossdock_plan::{Expression, Relation, Side, SourceId};
 use crossdock_protocol::Result;
@@ -14,7 +14,9 @@ use crossdock_resources::Resources;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::build::Build;
-use super::jobs::{JobQueue, lock_polling};
+
+/// How often a waiting task looks for a stop.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Holds an entry for each table in use, and those that have been dropped since the last was added.
 static TABLES: Mutex<BTreeMap<TableKey, Weak<SharedTable>>> = Mutex::new(BTreeMap::new());
@@ -58,7 +60,6 @@ pub(super) enum State {
 #[derive(Default)]
 pub(super) struct SharedTable {
     state: Mutex<State>,
-    pub jobs: JobQueue,
 }
 
 impl SharedTable {
@@ -73,8 +74,13 @@ impl SharedTable {
         table
     }
 
-    /// Waits until no other task is building the table, and helps it meanwhile.
+    /// Waits until no other task is building the table.
     pub fn lock(&self, resources: &Resources) -> Result<MutexGuard<'_, State>> {
-        lock_polling(&self.state, || resources.check().and_then(|()| self.jobs.run_one(resources)))
+        loop {
+            resources.check()?;
+            if let Some(state) = self.state.try_lock_for(POLL_INTERVAL) {
+                return Ok(state);
+            }
+        }
     }
 }
