@@ -20,6 +20,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Bounded connections](bounded-connections.md): a worker's sockets do not grow with the cluster.
 - [Receive windows](receive-windows.md): one budget for pushes and downloads.
 - [Packing rows](packing-rows.md): records first, then partitions.
+- [Wide vectors](wide-vectors.md): AVX-512 at run time, and the main job's steps beside their floors.
 - [Timing the third exchange](timing-the-third-exchange.md): what those changes gained together.
 - [Bytes in flight](bytes-in-flight.md): a window keeps a link full and its queue short.
 - [The block format](the-block-format.md): cheap encodings in place of a general compressor.
@@ -76,6 +77,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Reading Parquet](parquet-decoder.md): our own decoder for flat columns, and three caches.
 - [Fetching ahead in scans](fetching-ahead.md): few large requests, many row groups at once.
 - [The spilling hash join](the-spilling-hash-join.md): one operator for every kind of join.
+- [Large groupings](large-groupings.md): rollups by levels, several `DISTINCT`s, and set operations that count.
 - [Joins and aggregates on encoded columns](encoded-joins-and-aggregates.md): a row-major build side, fused updates, and why the join does not partition itself to the cache.
 - [Joins without equal keys](joins-without-equal-keys.md): ranges are searched in the hash join, and an `OR` is split.
 - [The first rows of each group](first-rows-of-each-group.md): a shortlist before the exchange, and percentiles over counted values.
