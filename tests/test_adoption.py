@@ -1,4 +1,6 @@
 """A statement that is sent again, or resumed by its id, goes on from the work of one that died with its coordinator."""
+import socket
+
 import psycopg
 import pytest
 from harness import Running, wait_until
@@ -116,6 +118,31 @@ def test_a_write_adopts_its_files_and_the_replaced_coordinator_neither_commits_n
     with pytest.raises(psycopg.errors.UndefinedObject):
         cluster.query(f"RESUME QUERY '{query}'")
     assert cluster.query("SELECT count(DISTINCT digest), sum(n) FROM digests") == ANSWER
+
+
+def test_a_coordinator_that_wakes_up_without_its_lease_leaves_the_workers_their_copies(start_cluster):
+    pair = Pair(start_cluster)
+    cluster, (old, new) = with_numbers(pair.cluster), pair.coordinators
+    sql = GROUPED.replace("150", "1000")
+    first = Running(cluster, sql, SMALL_TASKS)
+    query = pause_half_done(cluster, old)
+
+    def has_the_lease():
+        with socket.socket() as probe:
+            return probe.connect_ex((new.host, cluster.worker_port)) == 0
+
+    wait_until(has_the_lease, "the standby to take the lease", interval_s=0.001)
+    # The workers are then still with the old one.
+    new.pause()
+    old.resume()
+    with pytest.raises(psycopg.OperationalError):
+        first.rows()
+    new.resume()
+    pair.serving()
+    cluster.wait_for_workers(2)
+    assert send_again(cluster, sql) == ANSWER
+    assert adopted_tasks(cluster, query)
+    assert not cluster.value("SELECT count(*) FROM system.tasks WHERE cause = 'recomputation'")
 
 
 @pytest.mark.parametrize("is_export", [False, True])

@@ -139,7 +139,7 @@ impl Run {
         let has_adopted = self.record.run_id() != self.record.id;
         let is_long =
             has_adopted || self.first_attempt_at.is_some_and(|start| start.elapsed() >= CHECKPOINT_AFTER);
-        is_long && self.origin.is_some() && !self.is_adopting
+        is_long && self.origin.is_some() && !self.is_adopting && !self.record.has_ended()
     }
 
     pub(crate) fn stop(&mut self) {

@@ -130,7 +130,10 @@ pub async fn with_standbys(
                 }
                 return Err(error);
             }
-            lost = &mut holding => return lost?.map(drop),
+            lost = &mut holding => {
+                coordinator.step_down();
+                return lost?.map(drop);
+            }
             never = watch_workers(&coordinator, &lacks_workers) => match never {},
             () = drain => {}
         }

@@ -106,6 +106,9 @@ async fn keep_saving_run(control: Arc<Control>, run: QueryId) {
                     tracing::info!(%query, tasks, bytes, "saved a query's first checkpoint");
                     saved_checksum = checksum;
                     control.with_run(run, |run| run.inherited_checkpoint = None);
+                    if run != query {
+                        control.note_garbage_checkpoint();
+                    }
                 }
                 Ok(()) => saved_checksum = checksum,
                 Err(error) => tracing::warn!(%query, %error, "cannot save a checkpoint"),

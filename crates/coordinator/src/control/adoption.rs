@@ -139,7 +139,7 @@ impl Control {
     pub(crate) fn give_up(&self, orphan: &Orphan) {
         self.orphans.remove(orphan.run);
         orphan.progress.lock().take();
-        self.checkpoint_endings.fetch_add(1, Relaxed);
+        self.note_garbage_checkpoint();
         self.garbage.send_replace(());
     }
 
@@ -153,6 +153,10 @@ impl Control {
         }
         self.checkpoint_endings.fetch_add(queries.len() as u64, Relaxed);
         queries
+    }
+
+    pub(crate) fn note_garbage_checkpoint(&self) {
+        self.checkpoint_endings.fetch_add(1, Relaxed);
     }
 
     /// Rises whenever a checkpoint may have become garbage.
@@ -188,7 +192,7 @@ impl Control {
     /// A run that ends because the coordinator does is left to the successor.
     pub(super) fn note_end_of_run(&self, state: &mut State, id: QueryId) {
         if !self.registry.is_closed() && state.checkpointed.remove(&id) {
-            self.checkpoint_endings.fetch_add(1, Relaxed);
+            self.note_garbage_checkpoint();
         }
     }
 }
