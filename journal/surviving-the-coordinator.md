@@ -1,0 +1,51 @@
+# Surviving the coordinator
+
+**The problem.** A pause of 4 s made every worker delete its copies, and cost a job of 41 s another 28. With a standby, a kill or a pause of 2.5 s
+ended the job, and sending it again cost 57 s more. A long write also died with its client's connection.
+
+## What each part gains
+
+These are single runs of the reconciliation on capped links, on a machine with a load of over 100. Every answer was checked.
+
+| Change | Fault | Calm | With the fault | More than calm, before |
+|---|---|---|---|---|
+| A lapse keeps the registration | The coordinator pauses for 4 s; 30 s of wire | 38.0 s | 46.1 s | 28 s |
+| Adoption | It is killed, and the job is sent to the standby; 60 s of wire | 90.7 s | 96.5 s | 57 s |
+| Jobs | A `CREATE TABLE AS` bound by CPU, with 3 failovers, 18 kills among 4 workers, and appends | 244 s | 284 s | It failed |
+
+The pause still costs twice its length. No finished task runs again, but the lapse stopped 15 attempts, whose 60 MB had to cross the narrow link again.
+Suspending them would save that. We did not try it, because a cut-off worker must have stopped a cancelled query's tasks within 5 s.
+
+## Choices
+
+The alternatives here were rejected by reasoning, and not built.
+
+**A lapse keeps the connection.** A worker could register again and report its copies. But the waking coordinator would first see every old connection closed,
+and withdraw all winners. On the old connection nothing has to be taken back. The worker gives it up if some coordinator answers a new one and the lease stays unrenewed.
+
+**A checkpoint is one moment of the whole query.** A log of winners would be smaller, but its reader would have to work out again which outputs were made from which.
+A copy of the scheduler's state, fingerprints included, turns adoption into a loss of attempts and copies, which recovery already keeps exact.
+Each save replaces one object, so a lost or late write does no harm. Saves are paced to 2 MB a second.
+
+**The adopting query keeps the dead one's ids.** Blocks are sealed with their names. An alias for each winner would have reached every part of the exchange.
+Instead, each epoch has its own range of numbers for attempts and objects.
+
+**The planner is replayed, and the result is checked.** Storing the planner's state would have tied a format to all of its insides, and would prove nothing about a new snapshot.
+The checkpoint has the planner's inputs instead, and a digest of what each stage's tasks were sent. Runtime filters, sort ranges, files and `now()` are in that digest or in an input stage.
+
+**Checkpoints are not in the root.** A read would then commit, and could be held up like a write. A successor reads them before it sweeps anything.
+A job's record and pins are in the root, since its success must be one commit with its rows.
+
+**A write's folder is inherited.** Copying its files would take as long as writing them. So once a write has a checkpoint, its coordinator no longer deletes the folder without asking the root.
+
+## What went wrong
+
+With a pause of 2.5 s and a standby, the first version took 143 s and kept nothing. The old coordinator woke up, found its lease gone and dropped its clients.
+It then took their queries for abandoned, and had the workers delete their copies. The tests had missed that, since they woke it only after the workers had moved.
+It now closes first.
+
+## Left to do
+
+- A coordinator that is cut off from all workers, and not paused, still gives their copies up after 1.5 s.
+- Scouts run again. So does all of a `REFRESH` that reads as the view's owner, and the last stage of a `CREATE TABLE AS` in another catalog.
+- A checkpoint is written whole. Its size and cost at 10 TB have not been measured.
