@@ -33,6 +33,10 @@ The machine was overloaded throughout, and most figures are single runs. The sam
 | The parts of a split hot partition fetch its other side from the producers. Twenty of them had shared one home's link | The small run's join takes 0.9 s, not 2.3 |
 | A heavy query's task that runs away from its home does the same. The deep run's join had ended with two seconds in which one link was full and the cores were idle | Not measured by itself |
 | The largest stage is scheduled first. The smaller scan had begun in the express lane, where its tasks all ended at once | A gap of 1 s on the store's link is gone, but the stage ends less evenly: 37.9 s against 38.5, which is within the noise |
+| A heavy query's result of up to 16 MiB rides in its reports, and skips the store | In the faster small run below, the last stage and the client's read take 0.18 s, not 0.28 |
+
+The small run was also made with 6.2 s of wire, five times with each build in turn. The median was 1.29 of the wire, against 1.37, and most of the gain was in the join.
+That build had all of these changes, and also the window on the backlog that was later removed. Its one deep run took 82.3 s, with under three cores for much of its join.
 
 Returning the grant takes the place of fetching ahead across tasks. It needs no guess at which worker gets the next task, and it serves joins as well as scans.
 
@@ -45,7 +49,22 @@ Returning the grant takes the place of fetching ahead across tasks. It needs no 
 | Splits below a row group for the last tasks | Not built. Without a page index, each part would download the whole of every column |
 | [Probing during the scan](probing-during-the-scan.md) | No gain |
 
+## A shuffle that overflows
+
+With `--spill-limit 200MiB`, nearly all of the deep run's shuffle goes through the store, whose link then needs 1.71 times the wire. The job took 2.08 and 2.13 times, where it had taken 2.34.
+It made 19,558 and 15,318 GETs, of which the scans take 2,800. We had guessed that the homes' objects were too small, and that readers fetched each in several parts.
+But doubling a reader's buffer made no difference that we could tell from the noise.
+
+A trace of one worker's requests showed another cause. Its own partitions lay in about 20 objects. The shard with the hot key lay in about 100 small ones, since each spare saved its share in every round.
+The worker opened them all, with two requests each, and then read them for that shard's tasks. Hedges repeated 8% of all requests.
+
+So in overflow, a hot shard now stays at its home unless it would add half to that home's bytes. Earlier stages are also evicted first: the final aggregate had taken 3 s instead of 0.5,
+partly reading from the store. Neither change has been measured.
+
 ## What is left
 
 The deep run's join is bound by CPU: 31 CPU s on eight cores, which the store and the network's emulation share.
 In the small run a row group takes 2.3 s to cross a worker's link, and each worker has only six or seven of the larger table's. Those that have seven finish alone.
+
+On 96 workers the small run took 2.6 times the wire, against 3.5, and 2.7 against 3.8 with a kill. It has fewer row groups than workers, so that says little about a wide cluster.
+Its events took 18% more bytes than before, probably because that scan now starts first, with a short query's smaller grants.

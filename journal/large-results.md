@@ -50,6 +50,9 @@ That is less than we hoped, and does not show in a whole query. 22 million rows 
 PostgreSQL's protocol, and 14.3 and 14.6 s through Flight SQL. Before, they took 15.0 to 16.6 s. Faster links were not measured. One thread decodes a result
 and another hashes and sends it, so those are the next limits.
 
+The coordinator once seemed to need 25 to 40% more CPU for this result after the exchange was rewritten. That compared builds with different compiler settings.
+Two runs each of two release builds gave 11.6 to 12.3 CPU s before and 11.6 to 13.6 after for PostgreSQL's protocol, and 7.1 to 8.3 before and 8.2 after for Flight SQL.
+
 ## A cancel that seemed to take ten seconds
 
 In a storm of 300 clients that cancel, one once waited 10 s for its error. We suspected the queue of connections, and then a wait for the store. But a client in a
