@@ -127,17 +127,18 @@ def test_a_coordinator_that_wakes_up_without_its_lease_leaves_the_workers_their_
     first = Running(cluster, sql, SMALL_TASKS)
     query = pause_half_done(cluster, old)
 
-    def has_the_lease():
+    def listens(node, port):
         with socket.socket() as probe:
-            return probe.connect_ex((new.host, cluster.worker_port)) == 0
+            return probe.connect_ex((node.host, port)) == 0
 
-    wait_until(has_the_lease, "the standby to take the lease", interval_s=0.001)
+    wait_until(lambda: listens(new, cluster.worker_port), "the standby to take the lease", interval_s=0.001)
     # The workers are then still with the old one.
     new.pause()
     old.resume()
     with pytest.raises(psycopg.OperationalError):
         first.rows()
     new.resume()
+    wait_until(lambda: any(listens(node, cluster.postgres_port) for node in (old, new)), "either to serve")
     pair.serving()
     cluster.wait_for_workers(2)
     assert send_again(cluster, sql) == ANSWER

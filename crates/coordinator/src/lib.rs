@@ -455,10 +455,13 @@ impl Coordinator {
         self.0.control.registry.closed().await
     }
 
-    /// Fails the queries in flight, and leaves their work to the standby that has taken over. If their connections were
-    /// merely dropped, they would count as abandoned, and workers would be told to delete it.
+    /// Leaves the workers, and the work of the queries in flight, to the standby that has taken over. Call it before the
+    /// clients' connections are dropped. Otherwise their queries count as abandoned, and workers are told to delete it.
     pub fn step_down(&self) {
-        self.0.control.close(ErrorKind::Superseded.with("a standby has taken over from this coordinator"));
+        self.0
+            .control
+            .registry
+            .close(ErrorKind::Superseded.with("a standby has taken over from this coordinator"));
     }
 
     /// Shuts down a coordinator that may have no successor for long. A result that a client has left unread would stay in
