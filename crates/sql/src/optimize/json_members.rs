@@ -5,6 +5,7 @@
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
 use itertools::Itertools;
 
+use crate::tree::safety::cannot_fail;
 use crate::tree::{Column, Columns, Node, Operator, Scalar};
 
 pub fn find_before_filters(mut node: Node, columns: &mut Columns) -> Node {
@@ -38,7 +39,7 @@ fn share_with_filter(mut node: &mut Node, columns: &mut Columns) {
     }
     // The conditions that came first may be what keeps the value from failing. Those on plain columns suit a scan.
     let is_early = |index: usize, condition: &Expression| {
-        index < place || (condition.height() <= 2 && !condition.is_volatile())
+        index < place || (condition.height() <= 2 && cannot_fail(condition))
     };
     let (early, late): (Vec<_>, Vec<_>) =
         conditions.drain(..).enumerate().partition(|(index, condition)| is_early(*index, condition));
