@@ -62,7 +62,7 @@ impl Database {
             started: SystemTime::now(),
         };
         let _upgrading = crate::upgrade::start(database.clone()).await.map(Arc::new);
-        let _maintaining = Some(Arc::new(spawn(Box::pin(maintenance::run(database.clone())))));
+        let _maintaining = Some(Arc::new(spawn(maintenance::run(database.clone()))));
         let running_jobs = spawn(essential(database.job_runner.clone().keep_running(database.clone())));
         Ok(Self { _upgrading, _running_jobs: Some(Arc::new(running_jobs)), _maintaining, ..database })
     }

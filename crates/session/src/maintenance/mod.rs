@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use crossdock_catalog::{Catalog, Table};
 use crossdock_protocol::{ErrorKind, Result};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
@@ -66,7 +67,12 @@ struct Schedule {
     failures: u32,
 }
 
-pub(crate) async fn run(database: Database) {
+/// Boxed because the future is otherwise nested too deeply for the crates that open a database.
+pub(crate) fn run(database: Database) -> BoxFuture<'static, ()> {
+    Box::pin(keep_maintaining(database))
+}
+
+async fn keep_maintaining(database: Database) {
     let catalog = database.coordinator().catalog();
     let mut revision = 0;
     let existing = catalog.tables_written_since(&mut revision).into_iter();
