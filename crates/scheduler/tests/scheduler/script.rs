@@ -101,6 +101,7 @@ scripts! {
     store_too_full_for_a_precaution
     upload_hangs_or_fails
     gather_misses_a_silent_producer
+    save_misses_a_silent_holder
     isolated_replica_uploads
     own_runaways_make_room
     runaways_give_up_their_places
@@ -161,7 +162,7 @@ fn uploads_that_failed_in_an_outage_do_not_turn_a_moments_silence_into_a_loss() 
     let other = if worker == WorkerId(2) { "w3" } else { "w2" };
     play(&format!("mute {other}"));
     play("wait 600ms");
-    assert_eq!(play(&format!("copied by {worker} error=Corrupt")), []);
+    assert_eq!(play(&format!("copied by {worker} missed")), []);
     play(&format!("heal {other}"));
     uploader(play("wait 300ms"));
     // Nor do they lengthen the wait for an uploader that hangs.

@@ -11,7 +11,9 @@ use crossdock_scheduler::{AttemptState, Command, Event, StageSpec};
 /// How often each thing worth testing came about.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
-pub const MUST_HAPPEN: [&str; 27] = [
+pub const MUST_HAPPEN: [&str; 29] = [
+    "save of another's output",
+    "limit changed its length",
     "save of shards",
     "peers unreachable",
     "input lost",
@@ -59,7 +61,8 @@ pub struct Checker {
     pub coverage: Coverage,
     digest: DefaultHasher,
     workers: BTreeMap<WorkerId, Worker>,
-    started: BTreeSet<AttemptId>,
+    /// Every attempt so far, with its worker.
+    started: BTreeMap<AttemptId, WorkerId>,
     running: BTreeMap<AttemptId, Running>,
     stages: BTreeMap<StageId, Stage>,
     winners: BTreeMap<TaskId, (AttemptId, u64)>,
@@ -99,8 +102,8 @@ struct Stage {
     spec: StageSpec,
     released: bool,
     complete: bool,
-    /// How often it has become complete.
-    completions: u32,
+    /// How many tasks its output had when it was last complete.
+    output_tasks: Option<u32>,
     deleted: bool,
     log: Vec<AttemptId>,
 }
@@ -259,7 +262,7 @@ impl Checker {
                     spec: spec.clone(),
                     released: false,
                     complete: false,
-                    completions: 0,
+                    output_tasks: None,
                     deleted: false,
                     log: Vec::new(),
                 };
@@ -342,6 +345,11 @@ impl Checker {
                 }
                 let is_whole = bits(shards) == self.stages[&stage].all_shards();
                 self.count(if is_whole { "save of whole rows" } else { "save of shards" });
+                if is_whole
+                    && winners.iter().any(|position| self.started[&self.logged(stage, position)] != worker)
+                {
+                    self.count("save of another's output");
+                }
                 let earlier = self.saves.insert(id, (stage, shards.clone(), winners.clone()));
                 assert!(earlier.is_none(), "the name of object {id} was used twice");
             }
@@ -389,7 +397,7 @@ impl Checker {
     }
 
     fn start(&mut self, now: Duration, attempt: AttemptId, id: WorkerId, memory_bytes: u64) {
-        assert!(self.started.insert(attempt), "the name {attempt} was used twice");
+        assert!(self.started.insert(attempt, id).is_none(), "the name {attempt} was used twice");
         assert!(self.is_wanted(attempt.task), "{attempt} was started for nothing");
         assert!(attempt.task.number < self.stages[&attempt.task.stage].spec.tasks, "{attempt} has no task");
         let stage = attempt.task.stage;
@@ -478,13 +486,16 @@ impl Checker {
         let rows: u64 = (0..tasks).map(rows_of).sum();
         let stage = self.stages.get_mut(&id).unwrap();
         assert!(!std::mem::replace(&mut stage.complete, true), "{id} completed twice");
-        stage.completions += 1;
-        if stage.completions > 1 {
+        let earlier_tasks = stage.output_tasks.replace(tasks);
+        if earlier_tasks.is_some() {
             self.recomputed = Some(id);
         }
         if tasks != stage.spec.tasks {
             assert!(stage.spec.enough_rows.is_some_and(|enough| rows >= enough), "{id} ended short of rows");
             self.count("stage ended early");
+        }
+        if earlier_tasks.is_some_and(|earlier| earlier != tasks) {
+            self.count("limit changed its length");
         }
         self.forget(id.task(tasks)..=id.task(u32::MAX));
     }

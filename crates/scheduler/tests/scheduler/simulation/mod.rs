@@ -1,7 +1,7 @@
 //! Runs the real scheduler in a simulated cluster, with faults drawn from a seed.
 //!
-//! `world` plays the network, the workers and the store, `queries` the planner and the clients, and
-//! `rows` what attempts compute.
+//! `world` plays the network, the workers and the store, `queries` the planner and the clients, `selections` what
+//! tasks read, and `rows` what attempts compute.
 //! `checker` sees only what goes into and comes out of the scheduler. A run has faults for a while,
 //! and must then finish every query and leave nothing behind.
 //!
@@ -17,6 +17,7 @@
 mod checker;
 mod queries;
 mod rows;
+mod selections;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -25,7 +26,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use checker::Coverage;
-use crossdock_protocol::CopyTarget;
+use crossdock_protocol::{CopyTarget, Selection};
 use crossdock_scheduler::{AttemptState, Command, Event, StageSpec};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -59,6 +60,8 @@ struct Scenario {
     is_short_of_room: bool,
     /// Changes the scheduler's answer to an event, to show that the checker notices.
     defect: Option<fn(&Event, &mut Vec<Command>)>,
+    /// Likewise changes a selection that the planner has made of an output with so many tasks.
+    planning_defect: Option<fn(&mut Selection, u32)>,
 }
 
 /// What happens to the machines every few seconds, until every query has ended.
@@ -101,6 +104,7 @@ impl Scenario {
             churn: None,
             is_short_of_room: workers < 100 && random.random_ratio(1, 4),
             defect: None,
+            planning_defect: None,
         }
     }
 
@@ -132,6 +136,10 @@ impl Scenario {
             is_short_of_room: false,
             ..Self::with_partial_faults(seed)
         }
+    }
+
+    fn with_mass_crashes(seed: u64) -> Self {
+        Self { churn: Some(Churn::MassCrashes), queries: 60, most_tasks: 20, ..Self::with_churn(seed) }
     }
 
     fn sparing_nobody(seed: u64) -> Self {
@@ -330,9 +338,12 @@ fn assert_caught(complaint: &str, defect: fn(&Event, &mut Vec<Command>)) {
 }
 
 fn assert_caught_in(scenario: fn(u64) -> Scenario, complaint: &str, defect: fn(&Event, &mut Vec<Command>)) {
+    assert_complaint(complaint, |seed| Scenario { defect: Some(defect), ..scenario(seed) });
+}
+
+fn assert_complaint(complaint: &str, scenario: impl Fn(u64) -> Scenario) {
     let is_caught = |seed| {
-        let scenario = Scenario { defect: Some(defect), ..scenario(seed) };
-        let outcome = catch_unwind(AssertUnwindSafe(|| World::new(scenario, false).run()));
+        let outcome = catch_unwind(AssertUnwindSafe(|| World::new(scenario(seed), false).run()));
         outcome
             .is_err_and(|panic| panic.downcast_ref::<String>().is_some_and(|text| text.contains(complaint)))
     };
@@ -347,6 +358,31 @@ fn the_checker_catches_a_late_attempt_being_accepted() {
         {
             *state = AttemptState::Committed;
         }
+    });
+}
+
+/// A `LIMIT` that is computed again may need more tasks than its reader was planned for.
+#[test]
+fn the_checker_catches_a_selection_that_ends_where_the_first_output_of_a_limit_did() {
+    let defect = |selection: &mut Selection, tasks| {
+        selection.producers.iter_mut().for_each(|producers| producers.tasks = producers.tasks_among(tasks));
+    };
+    assert_complaint("lacks or repeats rows", |seed| Scenario {
+        planning_defect: Some(defect),
+        ..Scenario::with_mass_crashes(seed)
+    });
+}
+
+/// A task that is computed again may write more segments.
+#[test]
+fn the_checker_catches_a_selection_that_ends_at_a_fixed_segment() {
+    let defect = |selection: &mut Selection, _| {
+        let later = selection.producers.iter_mut().filter(|producers| producers.segments.start > 0);
+        later.for_each(|producers| producers.segments.end = 2);
+    };
+    assert_complaint("lacks or repeats rows", |seed| Scenario {
+        planning_defect: Some(defect),
+        ..Scenario::from_seed(seed)
     });
 }
 

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use crossdock_protocol::{ErrorKind, QueryId};
+use crossdock_protocol::{ErrorKind, QueryId, Selection};
 use crossdock_scheduler::{Event, StageSpec};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
-use super::rows::{Lineage, StageRows, Variation};
+use super::rows::{Lineage, Reading, StageRows, Variation};
+use super::selections::Division;
 
 /// How many result tasks may run ahead of a client.
 pub const LOOKAHEAD: u32 = 64;
@@ -39,11 +40,15 @@ pub struct Query {
     pub ended: bool,
     /// The winners of each complete stage, as its readers are told them.
     pub outputs: BTreeMap<u32, Rc<StageRows>>,
+    /// For each stage that has been added, by its inputs.
+    pub divisions: BTreeMap<u32, Vec<Division>>,
     pub is_delivering: bool,
     /// Of the rows that the client has read.
     pub lineage: Lineage,
     /// Result tasks that the client has read.
     pub consumed: u32,
+    /// What each of those tasks read.
+    pub readings: Vec<Vec<Reading>>,
     added: Vec<bool>,
     released: Vec<bool>,
 }
@@ -104,7 +109,9 @@ impl Query {
             flaw,
             ended: false,
             outputs: BTreeMap::new(),
+            divisions: BTreeMap::new(),
             consumed: 0,
+            readings: Vec::new(),
             added,
             released,
         }
@@ -115,11 +122,18 @@ impl Query {
     }
 
     /// Adds the stages whose inputs are complete, and releases those whose readers have all been added.
-    pub fn plan(&mut self) -> Vec<Event> {
+    pub fn plan(&mut self, defect: Option<fn(&mut Selection, u32)>) -> Vec<Event> {
         let mut events = Vec::new();
         for (stage, added) in self.stages.iter().zip(&mut self.added) {
             if !*added && stage.inputs.iter().all(|input| self.outputs.contains_key(input)) {
                 *added = true;
+                let divide = |&input: &u32| {
+                    let tasks = self.outputs[&input].winners.len() as u32;
+                    let mut division = Division::new(stage, &self.stages[input as usize], tasks);
+                    defect.inspect(|defect| division.selections.iter_mut().for_each(|it| defect(it, tasks)));
+                    division
+                };
+                self.divisions.insert(stage.id.number, stage.inputs.iter().map(divide).collect());
                 events.push(Event::StageAdded(stage.clone()));
             }
         }

@@ -14,7 +14,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::{FAULTS_END, Happening, Harm, World};
-use crate::simulation::rows::StageRows;
+use crate::simulation::rows::{Reading, StageRows};
+use crate::simulation::selections::Division;
 
 /// How many of an input's tasks a reader really looks for, which keeps large runs quick.
 const SAMPLED_INPUTS: u32 = 12;
@@ -26,9 +27,10 @@ pub(super) struct Copies {
     cells: Vec<(Holder, Range<u32>)>,
 }
 
-/// What an attempt has been told of one of its inputs. It reads one shard of some tasks.
+/// What an attempt has been told of one of its inputs. Of all that it has selected, it looks for one shard of some tasks.
 pub(super) struct Input {
     pub(super) rows: Rc<StageRows>,
+    pub(super) reading: Reading,
     shard: u32,
     tasks: Range<u32>,
     holdings: Vec<Holding>,
@@ -55,6 +57,7 @@ impl World {
         &mut self,
         index: usize,
         attempt: AttemptId,
+        segments: u32,
         homes: &[WorkerId],
         may_push: bool,
     ) -> Location {
@@ -85,7 +88,7 @@ impl World {
             }
         }
         let is_stored = !may_push || (spare.is_none() && !strays.is_empty());
-        let location = Location { segments: 1, inline: None, is_stored, producer: Some(producer), strays };
+        let location = Location { segments, inline: None, is_stored, producer: Some(producer), strays };
         if is_stored {
             self.store.insert(attempt);
         } else {
@@ -94,14 +97,22 @@ impl World {
         location
     }
 
-    pub(super) fn describe_input(&self, attempt: AttemptId, rows: Rc<StageRows>) -> Input {
-        let stage = attempt.query().stage(rows.number);
-        let shard = attempt.task.number * 7 % self.scheduler.layout(stage).shards;
-        let count = rows.winners.len() as u32;
-        let first = if count > SAMPLED_INPUTS { attempt.task.number % count } else { 0 };
-        let tasks = first..count.min(first + SAMPLED_INPUTS);
-        let holdings = self.scheduler.holdings(stage, shard..shard + 1, || tasks.clone());
-        Input { rows, shard, tasks, holdings }
+    pub(super) fn describe_input(&self, attempt: AttemptId, division: &Division) -> Input {
+        let selection = &division.selections[attempt.task.number as usize];
+        let rows = self.queries[&attempt.query()].outputs[&selection.stage.number].clone();
+        let layout = self.scheduler.layout(selection.stage);
+        let total = rows.total(layout.partitions).wrapping_mul(division.readers_per_row.into());
+        let reading = Reading { checksum: rows.checksum(selection), total };
+
+        let turn = attempt.task.number;
+        let shards = layout.shards_of(selection.partitions.clone());
+        let shard = shards.start + turn * 7 % shards.len() as u32;
+        let selected = selection.producers[0].tasks_among(rows.winners.len() as u32);
+        let count = selected.len() as u32;
+        let first = selected.start + if count > SAMPLED_INPUTS { turn % count } else { 0 };
+        let tasks = first..selected.end.min(first + SAMPLED_INPUTS);
+        let holdings = self.scheduler.holdings(selection.stage, shard..shard + 1, || tasks.clone());
+        Input { rows, reading, shard, tasks, holdings }
     }
 
     fn reaches(&self, from: usize, worker: WorkerId) -> bool {

@@ -336,10 +336,8 @@ impl World {
         self.note_long_work(&command);
         match command {
             Command::Start { worker, attempt, memory_bytes, homes, .. } => {
-                let query = &self.queries[&attempt.query()];
-                let inputs = &query.stages[attempt.task.stage.number as usize].inputs;
-                let inputs =
-                    inputs.iter().map(|input| self.describe_input(attempt, query.outputs[input].clone()));
+                let divisions = &self.queries[&attempt.query()].divisions[&attempt.task.stage.number];
+                let inputs = divisions.iter().map(|division| self.describe_input(attempt, division));
                 self.assignments.insert(attempt, (inputs.collect(), homes));
                 self.send_down(worker, Order::Start(attempt, memory_bytes));
             }
@@ -360,8 +358,9 @@ impl World {
             Command::StageComplete { stage, tasks } => {
                 // A later command of the same step may have discarded the stage already.
                 let winners = (0..tasks).map(|task| self.checker.last_winner(stage.task(task))).collect();
-                let rows = Rc::new(StageRows::of(stage.number, winners, &self.outputs));
-                self.queries.get_mut(&stage.query).unwrap().outputs.insert(stage.number, rows);
+                let query = self.queries.get_mut(&stage.query).unwrap();
+                let rows = StageRows::of(&query.stages[stage.number as usize], winners, &self.outputs);
+                query.outputs.insert(stage.number, Rc::new(rows));
                 self.within(Duration::from_millis(5), Happening::Plan(stage.query));
             }
             Command::Withdraw(task) => {
@@ -404,7 +403,7 @@ impl World {
 
     /// Half of the tasks that read anything prefer the worker that holds some of it.
     fn plan(&mut self, id: QueryId) {
-        for mut event in self.queries.get_mut(&id).unwrap().plan() {
+        for mut event in self.queries.get_mut(&id).unwrap().plan(self.scenario.planning_defect) {
             if let Event::StageAdded(stage) = &mut event
                 && let Some(&input) = stage.inputs.first()
             {
@@ -448,6 +447,11 @@ impl World {
             let query = self.queries.get_mut(&id).unwrap();
             query.lineage.add(&self.outputs[&winner].lineage);
             assert!(!query.lineage.is_mixed, "the result of {id} mixes two runs of some task");
+            query.readings.push(self.outputs[&winner].readings.clone());
+            if query.readings.len() == tasks as usize {
+                query.lineage.check_readings(&query.readings);
+            }
+            assert!(!query.lineage.is_misread, "the result of {id} lacks or repeats rows of some stage");
             assert!(self.store.contains(&winner), "the result {winner} is gone, but still needed");
             query.consumed += 1;
             if query.consumed == 1 {
@@ -691,14 +695,14 @@ impl World {
         inputs: &[Input],
         homes: &[WorkerId],
     ) -> Output {
-        let inputs = &Vec::from_iter(inputs.iter().map(|input| input.rows.clone()));
+        let inputs = &Vec::from_iter(inputs.iter().map(|input| (&*input.rows, input.reading)));
         let query = &self.queries[&attempt.query()];
         let number = attempt.task.stage.number as usize;
         let (stage, variation) = (&query.stages[number], query.variations[number]);
         let rows = Rows::compute(stage, variation, attempt.task.number, inputs, &mut self.random);
         // A small output rides in the report, which is as safe as the store.
         let may_push = stage.horizon.is_none() && self.random.random_ratio(9, 10);
-        let location = self.place_output(index, attempt, homes, may_push);
+        let location = self.place_output(index, attempt, rows.segments, homes, may_push);
         let output = Output { rows: rows.count, fingerprint: rows.fingerprint, bytes: 4 << 20, location };
         self.outputs.insert(attempt, rows);
         output
