@@ -496,6 +496,7 @@ fn spec_of(stage: &Stage, horizon: Option<u32>) -> StageSpec {
         // About a nanosecond for each decoded byte.
         task_cpu: Duration::from_nanos(stage.work_bytes / u64::from(stage.task_count().max(1))),
         inputs: stage.inputs.iter().map(|input| input.number).collect(),
+        partitions_read: stage.partitions_read(),
         enough_rows: stage.enough_rows,
         horizon,
         affinity: (0..stage.task_count()).map(|task| stage.affinity(task)).collect(),

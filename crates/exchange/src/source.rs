@@ -157,6 +157,11 @@ impl Source {
         self.chosen.iter().filter_map(|&(position, _)| self.winner(position).location.producer)
     }
 
+    /// A holding may name entries that are newer than the source's log.
+    pub(crate) fn find_winner(&self, position: u32) -> Option<&Winner> {
+        self.log.get(position as usize)
+    }
+
     pub(crate) fn wants(&self) -> impl Iterator<Item = Want> + Send + use<> {
         let source = self.clone();
         (0..self.chosen.len()).flat_map(move |choice| {

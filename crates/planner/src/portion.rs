@@ -45,6 +45,15 @@ impl Stage {
         reads
     }
 
+    /// Returns [`Self::reads`] for every task, by the number of the input.
+    pub fn partitions_read(&self) -> BTreeMap<u32, Vec<Range<u32>>> {
+        let mut by_input = BTreeMap::<u32, Vec<_>>::new();
+        for (input, partitions) in (0..self.task_count()).flat_map(|task| self.reads(task)) {
+            by_input.entry(input.number).or_default().push(partitions);
+        }
+        by_input
+    }
+
     /// Returns a range that has all the tasks of `input` whose output a task reads.
     pub fn producers_read(&self, number: u32, input: StageId, input_tasks: u32) -> Range<u32> {
         let outputs = self.leaves.keys().filter_map(|id| Some((id, self.output_read_by(*id)?)));

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::QueryId;
+use roaring::RoaringBitmap;
 
 use crate::Scheduler;
 use crate::ledger::Span;
@@ -15,8 +16,16 @@ use crate::query::Query;
 use crate::risk::Hazard;
 use crate::stage::{Demand, Stage};
 
-/// Saving this many bytes takes as much from a worker as running a task for a second.
-const SAVED_BYTES_PER_SECOND: f64 = 200e6;
+/// A save shares its worker's link with the tasks. This is the part of its time that it takes from one of them.
+const INTERFERENCE: f64 = 0.25;
+
+/// The speed of saves is judged by about this many of their latest bytes. At first those are taken to need that long.
+const MEASURED_BYTES: f64 = 100e6;
+const UNMEASURED_SECONDS: f64 = 2.0;
+const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
+
+/// Room is made by the queries that have at least this part of what the largest has outside the store.
+const ROOM_DIVISOR: u64 = 4;
 
 /// What an object costs besides its bytes, including the requests of those who may read it.
 const OBJECT_SECONDS: f64 = 0.1;
@@ -30,7 +39,60 @@ const MIN_INTERVAL: Duration = Duration::from_secs(1);
 /// After a save, workers take this long to hear of it and to say whether they are still short of room.
 const EVICTION_DELAY: Duration = Duration::from_millis(300);
 
+/// How fast one save gets on, as a moving average.
+pub(crate) struct SaveSpeed {
+    seconds_per_byte: f64,
+}
+
+/// What decides whether a checkpoint pays, besides the stage itself.
+#[derive(Clone, Copy)]
+struct Prospect {
+    /// How long the output is expected to be needed.
+    time_left: Duration,
+    workers: u32,
+    cost_per_byte: f64,
+}
+
+impl Default for SaveSpeed {
+    fn default() -> Self {
+        Self { seconds_per_byte: UNMEASURED_SECONDS / MEASURED_BYTES }
+    }
+}
+
+impl SaveSpeed {
+    /// An outage must not make saving seem so dear that it is never tried again, so very slow saves count as less slow.
+    pub(crate) fn record(&mut self, bytes: u64, elapsed: Duration) {
+        let seconds = (elapsed.as_secs_f64() - OBJECT_SECONDS).max(0.0);
+        let seconds_per_byte = (seconds / bytes.max(1) as f64).min(1.0 / SLOWEST_BYTES_PER_SECOND);
+        let weight = (bytes as f64 / MEASURED_BYTES).min(0.5);
+        self.seconds_per_byte += weight * (seconds_per_byte - self.seconds_per_byte);
+    }
+}
+
 impl Scheduler {
+    /// Due every tick. Saving a small query would cost it many objects, and make next to no room.
+    pub(crate) fn make_room(&mut self) {
+        if !self.is_short_of_room {
+            return;
+        }
+        let now = self.now;
+        let most_bytes = self.queries.values().map(evictable_by_saving).max().unwrap_or(0);
+        for query in self.queries.values_mut() {
+            let is_news_under_way = query.last_saved.is_some_and(|then| now - then < EVICTION_DELAY);
+            let is_large = evictable_by_saving(query) >= most_bytes / ROOM_DIVISOR;
+            if is_news_under_way || !is_large || now - query.started < MIN_AGE_TO_MAKE_ROOM {
+                continue;
+            }
+            for stage in query.stages.values_mut() {
+                stage.ledger.has_overflowed = true;
+                let savable = savable(stage);
+                if !savable.is_empty() && savable.is_disjoint(&stage.ledger.due) {
+                    stage.save_all(now);
+                }
+            }
+        }
+    }
+
     /// Due every tick.
     pub(crate) fn consider_checkpoints(&mut self, id: QueryId) {
         let now = self.now;
@@ -38,30 +100,59 @@ impl Scheduler {
         if query.stages.values().all(|stage| stage.ledger.unstored.is_empty()) {
             return;
         }
-        let hazard = self.losses.hazard(now);
-        let workers = self.pool.capacity().workers;
-        let is_news_under_way = query.last_saved.is_some_and(|then| now - then < EVICTION_DELAY);
-        let must_make_room =
-            self.is_short_of_room && !is_news_under_way && now - query.started >= MIN_AGE_TO_MAKE_ROOM;
-        // A query that has run for some time is expected to need its outputs for as long again.
-        let time_left = time_in_sight(query, self.pool.capacity().cores).max(now - query.started);
-        for (number, loss_per_second) in expected_losses(query, hazard) {
+        let capacity = self.pool.capacity();
+        let prospect = Prospect {
+            // A stage that has run for some time is expected to need its inputs and outputs for as long again.
+            time_left: time_in_sight(query, capacity.cores.max(query.running))
+                .max(now - query.last_stage_added),
+            workers: capacity.workers,
+            cost_per_byte: self.save_speed.seconds_per_byte * INTERFERENCE,
+        };
+        for (number, winner_loss) in expected_losses(query, self.losses.hazard(now)) {
             let stage = query.stages.get_mut(&number).expect("it has just been listed");
-            let is_saving = !stage.ledger.due.is_disjoint(&stage.ledger.unstored);
-            if (must_make_room && !is_saving) || pays(stage, loss_per_second, time_left, workers, now) {
+            if pays(stage, winner_loss, prospect, now) {
+                let for_risk = (&stage.ledger.unstored - &stage.ledger.due) | &stage.ledger.due_for_risk;
                 stage.save_all(now);
+                stage.ledger.due_for_risk = for_risk;
+            } else if prospect.gain_per_winner(stage, winner_loss) < 0.0 {
+                stage.ledger.due -= std::mem::take(&mut stage.ledger.due_for_risk);
             }
         }
     }
 }
 
-/// How long the tasks that wait would take on all of the `cores`.
-fn time_in_sight(query: &Query, cores: u32) -> Duration {
-    let work = |stage: &Stage| stage.mean_elapsed().unwrap_or_default() * stage.waiting_tasks();
-    query.stages.values().map(work).sum::<Duration>() / cores.max(1)
+impl Prospect {
+    /// The work that saving one winner is expected to spare, less that of saving its bytes.
+    fn gain_per_winner(self, stage: &Stage, winner_loss: f64) -> f64 {
+        let bytes = stage.ledger.bytes_per_winner(&Span::Whole);
+        winner_loss * self.time_left.as_secs_f64() - bytes as f64 * self.cost_per_byte
+    }
 }
 
-/// For each needed stage that has winners which no checkpoint covers: the work that they are expected to cost in
+/// The winners that a checkpoint would put in the store.
+fn savable(stage: &Stage) -> RoaringBitmap {
+    match stage.demand {
+        Demand::Needed => &stage.ledger.unstored - &stage.ledger.incomplete,
+        Demand::Kept | Demand::Unneeded => RoaringBitmap::new(),
+    }
+}
+
+/// The bytes of copies that a checkpoint would let go. They include inputs that are kept only until then.
+fn evictable_by_saving(query: &Query) -> u64 {
+    if query.stages.values().all(|stage| savable(stage).is_empty()) {
+        return 0;
+    }
+    let bytes = |stage: &Stage| stage.ledger.unstored.len() * stage.ledger.bytes_per_winner(&Span::Whole);
+    query.stages.values().map(bytes).sum()
+}
+
+/// How long the tasks that wait would take in so many `slots`.
+fn time_in_sight(query: &Query, slots: u32) -> Duration {
+    let work = |stage: &Stage| stage.mean_elapsed().unwrap_or_default() * stage.waiting_tasks();
+    query.stages.values().map(work).sum::<Duration>() / slots.max(1)
+}
+
+/// For each needed stage that has winners outside the store: the work that each of them is expected to cost in
 /// each second that passes.
 fn expected_losses(query: &Query, hazard: Hazard) -> Vec<(u32, f64)> {
     let mut losses = Vec::new();
@@ -75,28 +166,26 @@ fn expected_losses(query: &Query, hazard: Hazard) -> Vec<(u32, f64)> {
         let input_seconds: f64 = stage.spec.inputs.iter().filter_map(|input| work_at_stake.get(input)).sum();
         let winner_seconds = task_seconds + input_seconds / tasks;
         work_at_stake.insert(number, unstored * winner_seconds);
-        let uncovered = stage.ledger.unstored.difference_len(&stage.ledger.due) as f64;
-        if stage.demand != Demand::Needed || uncovered == 0.0 {
+        if stage.demand != Demand::Needed || unstored == 0.0 {
             continue;
         }
         // If any output comes out differently, all of the readers start over. They are taken to cost as much as it did.
         let restarts = if stage.spec.is_reproducible { 0.0 } else { hazard.incidents_per_second };
-        losses.push((number, uncovered * winner_seconds * (hazard.share_per_second + restarts)));
+        losses.push((number, winner_seconds * (hazard.share_per_second + restarts)));
     }
     losses
 }
 
-fn pays(stage: &Stage, loss_per_second: f64, time_left: Duration, workers: u32, now: Instant) -> bool {
+fn pays(stage: &Stage, winner_loss: f64, prospect: Prospect, now: Instant) -> bool {
     let ledger = &stage.ledger;
     let uncovered = ledger.unstored.difference_len(&ledger.due);
-    let byte_seconds = (uncovered * ledger.bytes_per_winner(&Span::Whole)) as f64 / SAVED_BYTES_PER_SECOND;
     let objects =
-        u64::from(workers).max(ledger.band_count()).min(uncovered * u64::from(ledger.layout.shards));
+        u64::from(prospect.workers).max(ledger.band_count()).min(uncovered * u64::from(ledger.layout.shards));
     let object_seconds = objects as f64 * OBJECT_SECONDS;
-    let is_worthwhile = loss_per_second * time_left.as_secs_f64() > byte_seconds + object_seconds;
+    let is_worthwhile = uncovered as f64 * prospect.gain_per_winner(stage, winner_loss) > object_seconds;
     // While more winners are coming, waiting makes for fewer objects. As in Young's formula, the wait ends when the
     // risk that it has run equals what the objects cost.
     let waited = now - stage.last_checkpoint;
-    let risk_run = loss_per_second * waited.as_secs_f64() / 2.0;
+    let risk_run = uncovered as f64 * winner_loss * waited.as_secs_f64() / 2.0;
     is_worthwhile && (stage.is_complete() || (risk_run > object_seconds && waited >= MIN_INTERVAL))
 }

@@ -65,7 +65,11 @@ impl Scheduler {
             return stage.drop_job(id.number);
         }
         let job = stage.jobs.get_mut(&id.number).expect("it has not been dropped");
-        let Some(worker) = job.choose_worker(id, &stage.ledger, &self.pool, current.is_some(), now) else {
+        let choice = job.choose_worker(id, &stage.ledger, &self.pool, current.is_some(), now);
+        if job.transfer.is_refill() && (choice != job.transfer.first_choice || current.is_some()) {
+            return stage.drop_job(id.number);
+        }
+        let Some(worker) = choice else {
             job.paused_until = now + RETRY_PAUSE;
             return;
         };
@@ -99,13 +103,13 @@ impl Scheduler {
         let Some(job) = job else { return };
         job.progress = Progress::Running(worker);
         job.ordered = self.now;
-        let winners = WinnerSet::from(&*job.transfer.winners & &stage.ledger.unstored);
+        let winners = WinnerSet::from(&*job.transfer.winners & job.transfer.eligible(&stage.ledger));
         let target = job.target_for(worker);
         let shards = stage.ledger.shards_of(&job.transfer.span);
         let sources = stage.ledger.sources(&job.transfer.span, &winners, &self.pool);
         self.last_copy_number += 1;
         let transfer = Transfer { winners: winners.clone(), target, ..job.transfer.clone() };
-        let order = Order { id: self.last_copy_number, job: id, transfer };
+        let order = Order { id: self.last_copy_number, job: id, given: self.now, transfer };
         self.commands.push(Command::Copy {
             worker,
             stage: id.stage,
@@ -120,13 +124,24 @@ impl Scheduler {
 
     pub(crate) fn finish_order(&mut self, worker: WorkerId, id: u64, outcome: Result<WinnerSet, Error>) {
         let order = self.pool.change(worker, |worker| worker.orders.end(id, outcome.is_ok(), self.now));
-        let Some(Order { job, transfer, .. }) = order.flatten() else { return };
+        let Some(Order { job, given, transfer, .. }) = order.flatten() else { return };
+        if transfer.target == CopyTarget::Store && outcome.is_ok() {
+            self.save_speed.record(transfer.bytes, self.now - given);
+        }
         self.workers_with_jobs.insert(worker);
         let Some(stage) = self.stage(job.stage).filter(|stage| id >= stage.first_object) else { return };
         // A worker that was given up for slow may answer after all. Its copy counts, but not its trouble.
         let is_in_charge =
             stage.jobs.get(&job.number).is_some_and(|job| job.progress == Progress::Running(worker));
         match outcome {
+            _ if transfer.is_refill() => {
+                outcome
+                    .iter()
+                    .for_each(|missed| record_copy(&mut stage.ledger, worker, id, &transfer, missed));
+                // The worker has to be told again that it may evict these.
+                stage.newly_saved |= &*transfer.winners & &stage.ledger.saved;
+                stage.drop_job(job.number);
+            }
             Ok(missed) => {
                 record_copy(&mut stage.ledger, worker, id, &transfer, &missed);
                 let missed = &*missed & &stage.ledger.unstored;

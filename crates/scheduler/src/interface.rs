@@ -1,5 +1,6 @@
 //! What the scheduler is told, and what it asks for.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -216,6 +217,8 @@ pub struct StageSpec {
     pub task_cpu: Duration,
     /// The numbers of the stages that it reads.
     pub inputs: Vec<u32>,
+    /// By input and then by task: a range with all the partitions that it reads. An input that is left out is read whole.
+    pub partitions_read: BTreeMap<u32, Vec<Range<u32>>>,
     /// The stage is complete as soon as its first few tasks hold this many rows.
     pub enough_rows: Option<u64>,
     /// Set if a client reads the tasks' output. Tasks from this one on wait until it has read more.

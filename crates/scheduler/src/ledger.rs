@@ -27,6 +27,16 @@ pub(crate) struct Ledger {
     pub(crate) unstored: RoaringBitmap,
     /// The winners that should go to the store, however many copies they have.
     pub(crate) due: RoaringBitmap,
+    /// Those of `due` that may be left unsaved once the risk no longer pays for it.
+    pub(crate) due_for_risk: RoaringBitmap,
+    /// The winners that workers held, and have saved in full.
+    pub(crate) saved: RoaringBitmap,
+    /// The winners that cannot be saved in full, because they have lost a cell of a finished shard.
+    pub(crate) incomplete: RoaringBitmap,
+    /// These are shards, not winners. No task is going to read them.
+    pub(crate) finished_shards: RoaringBitmap,
+    /// Whether winners have been saved to make room.
+    pub(crate) has_overflowed: bool,
     /// The winners that could not be copied shard by shard. Each is saved whole, or found to be lost.
     pub(crate) doubted: RoaringBitmap,
     /// The unstored winners that readers cannot fetch.
@@ -97,6 +107,11 @@ impl Ledger {
             log: Vec::new(),
             unstored: RoaringBitmap::new(),
             due: RoaringBitmap::new(),
+            due_for_risk: RoaringBitmap::new(),
+            saved: RoaringBitmap::new(),
+            incomplete: RoaringBitmap::new(),
+            finished_shards: RoaringBitmap::new(),
+            has_overflowed: false,
             doubted: RoaringBitmap::new(),
             unreadable: RoaringBitmap::new(),
             whole_rows: RoaringBitmap::new(),
@@ -191,7 +206,7 @@ impl Ledger {
         self.rows.refresh(pool);
         self.backlog.everything = false;
         self.backlog.whole = true;
-        if !self.scattered_rows.is_disjoint(&self.unstored) {
+        if !self.scattered_rows.is_disjoint(&(&self.unstored | &self.saved)) {
             runs(homes).for_each(|(_, shards)| self.split_at(shards.start));
             self.revisit(&Span::Shards(self.whole.shards.clone()));
         }
@@ -283,6 +298,10 @@ impl Ledger {
         (&self.unstored & accounted) - &self.band(span).saved
     }
 
+    pub(crate) fn is_finished(&self, span: &Span) -> bool {
+        self.finished_shards.contains_range(self.shards_of(span))
+    }
+
     /// The unstored winners of which every cell has been saved by now.
     pub(crate) fn wholly_saved(&mut self) -> RoaringBitmap {
         let mut saved = self.unstored.clone();
@@ -304,6 +323,7 @@ impl Ledger {
     pub(crate) fn close(&mut self, position: u32) {
         self.unstored.remove(position);
         self.unreadable.remove(position);
+        self.saved.remove(position);
     }
 
     pub(crate) fn has_whole_objects(&self) -> bool {
@@ -357,6 +377,7 @@ impl Ledger {
         // Readers wait until all of such a winner is in the store, so the other bands must save it too.
         self.backlog.everything |= *span != Span::Whole && !unreadable.is_subset(&self.due);
         self.due |= &unreadable;
+        self.due_for_risk -= &unreadable;
         self.unreadable |= unreadable;
         self.backlog.whole |= !doubted.is_empty();
         self.doubted |= doubted;

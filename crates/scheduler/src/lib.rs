@@ -23,7 +23,7 @@
 //!
 //! `homes` says where outputs are pushed, and each stage's `ledger` where they are. `durability` has what is left with
 //! one copy copied again, `checkpoints` has outputs saved when their `risk` pays for it, and `recovery` has those
-//! that were lost computed again.
+//! that were lost computed again. `readers` spares them the shards that have been read.
 
 mod admission;
 mod adoption;
@@ -46,6 +46,7 @@ mod overdue;
 mod pool;
 mod preemption;
 mod query;
+mod readers;
 mod recovery;
 mod repair;
 mod risk;
@@ -64,6 +65,7 @@ use std::time::Instant;
 use admission::{Admission, Standing};
 pub use adoption::{AdoptedStage, MAX_EPOCHS_ADOPTED};
 use affinity::Affinities;
+use checkpoints::SaveSpeed;
 pub use crossdock_protocol::Near;
 use crossdock_protocol::{AttemptId, Error, Holding, Layout, QueryId, StageId, TaskId, WorkerId};
 use fairness::{Lane, Turns};
@@ -110,6 +112,7 @@ pub struct Scheduler {
     last_preemption: [Instant; 2],
     last_relief: Instant,
     losses: Losses,
+    save_speed: SaveSpeed,
     /// Whether any worker was short of room for copies at the last tick.
     is_short_of_room: bool,
     /// Jobs and orders for copies are numbered from this one sequence.
@@ -140,6 +143,7 @@ impl Scheduler {
             last_preemption: [now; 2],
             last_relief: now,
             losses: Losses::default(),
+            save_speed: SaveSpeed::default(),
             is_short_of_room: false,
             last_copy_number: 0,
             workers_with_jobs: BTreeSet::new(),
@@ -271,6 +275,7 @@ impl Scheduler {
         stage.set_homes(homes);
         let previous = query.stages.insert(id.number, stage);
         assert!(previous.is_none(), "stage {id} was added twice");
+        query.last_stage_added = self.now;
         query.locate_tasks(id.number, &self.pool);
         self.complete_if_due(id);
         self.review(id.query);

@@ -31,6 +31,7 @@ pub(crate) struct Query {
     pub(crate) lane: Lane,
     pub(crate) standing: Standing,
     pub(crate) started: Instant,
+    pub(crate) last_stage_added: Instant,
     pub(crate) wait: Wait,
     /// The number of the first attempt at each task. Lower ones belong to earlier coordinators.
     pub(crate) first_attempt: u32,
@@ -71,6 +72,7 @@ impl Query {
             lane: Lane::Express,
             standing: Standing::Small,
             started: now,
+            last_stage_added: now,
             wait: Wait::default(),
             first_attempt: 0,
             cpu: Duration::ZERO,

@@ -80,6 +80,7 @@ impl Scheduler {
     /// Gives up a task's output. The caller must [`Self::review`] the query.
     pub(crate) fn withdraw(&mut self, task: TaskId) {
         self.stage(task.stage).expect("the task has a winner").withdraw(task.number);
+        self.live_query(task.stage.query).expect("the query is live").reopen_inputs(task.stage.number);
         self.commands.push(Command::Withdraw(task));
     }
 
@@ -87,6 +88,7 @@ impl Scheduler {
     fn discard(&mut self, id: StageId) {
         let next_object = self.last_copy_number + 1;
         let tasks = self.stage(id).expect("the query is live").reset(next_object);
+        self.live_query(id.query).expect("the query is live").reopen_inputs(id.number);
         self.commands.push(Command::Discard(id));
         tasks.into_iter().for_each(|task| self.stop_attempts(task));
     }

@@ -199,6 +199,11 @@ impl Stage {
         self.winners.by_task.get(&task).copied()
     }
 
+    pub(crate) fn tasks_without_winners(&self) -> impl Iterator<Item = u32> {
+        let mut won = self.winners.by_task.keys().peekable();
+        (0..self.spec.tasks).filter(move |task| won.next_if_eq(&task).is_none())
+    }
+
     /// The tasks whose winners' output is in the store or the coordinator.
     pub(crate) fn stored_tasks(&self) -> Vec<u32> {
         let stored = self.winners.by_task.iter().filter(|(_, winner)| winner.stored_at.is_some());
@@ -361,6 +366,7 @@ impl Stage {
 
     pub(crate) fn mark_stored(&mut self, position: u32, now: Instant) {
         self.ledger.close(position);
+        self.ledger.saved.insert(position);
         self.newly_saved.insert(position);
         let task = self.ledger.task(position);
         self.winners.by_task.entry(task).and_modify(|winner| winner.stored_at = Some(now));
@@ -369,13 +375,22 @@ impl Stage {
     /// Has all the winners that it has now put in the store.
     pub(crate) fn save_all(&mut self, now: Instant) {
         self.ledger.due |= &self.ledger.unstored;
+        self.ledger.due_for_risk.clear();
         self.ledger.backlog.everything = true;
         self.last_checkpoint = now;
     }
 
+    /// Once readers have begun, they would fetch the same cells as a refill. After an overflow there is no room for one.
+    pub(crate) fn may_refill(&self) -> bool {
+        !self.released && !self.ledger.has_overflowed && std::env::var_os("NO_REFILL").is_none()
+    }
+
     /// False once the job's winners are all stored or lost, or nothing is going to read them.
     pub(crate) fn has_use_for(&self, job: u64) -> bool {
-        let has_winners = |job: &Job| !job.transfer.winners.is_disjoint(&self.ledger.unstored);
+        let has_winners = |Job { transfer, .. }: &Job| {
+            !transfer.winners.is_disjoint(transfer.eligible(&self.ledger))
+                && (!transfer.is_refill() || self.may_refill())
+        };
         self.demand == Demand::Needed && self.jobs.get(&job).is_some_and(has_winners)
     }
 

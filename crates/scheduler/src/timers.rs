@@ -107,6 +107,7 @@ impl Scheduler {
             self.enqueue(task);
         }
         self.is_short_of_room = self.pool.iter().any(|worker| worker.health.is_short_of_room);
+        self.make_room();
         for query in self.live_query_ids() {
             self.unpark_if_due(query);
             self.tend_copies(query);

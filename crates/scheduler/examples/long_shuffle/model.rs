@@ -190,6 +190,9 @@ impl Model {
             tasks: stage.tasks,
             task_cpu: stage.task_time,
             inputs: Vec::from_iter(input),
+            partitions_read: BTreeMap::from_iter(
+                input.map(|input| (input, (0..stage.tasks).map(|task| task..task + 1).collect())),
+            ),
             enough_rows: None,
             horizon: reader.is_none().then_some(stage.tasks),
             affinity: (0..stage.tasks).map(|task| input.is_none().then_some(task.into())).collect(),

@@ -290,21 +290,26 @@ impl Player {
             ["query", name, ..] => {
                 Event::QueryStarted { query: query(name), user: UserId(number("user").unwrap_or(1) as u32) }
             }
-            ["stage", name, ..] => Event::StageAdded(StageSpec {
-                id: stage(name),
-                tasks: number("tasks").unwrap_or(1) as u32,
-                task_cpu: Duration::from_millis(number("cpu").unwrap_or(20)),
-                inputs: numbers("reads").collect(),
-                enough_rows: number("enough"),
-                horizon: number("horizon").map(|task| task as u32),
-                affinity: Vec::new(),
-                near: numbers("near")
-                    .map(|partition| Some(Near::Partition { input: 1, partition }))
-                    .collect(),
-                partitions: number("partitions").unwrap_or(0) as u32,
-                is_reproducible: words.contains(&"reproducible"),
-                splits_input_tasks: false,
-            }),
+            ["stage", name, ..] => {
+                Event::StageAdded(StageSpec {
+                    id: stage(name),
+                    tasks: number("tasks").unwrap_or(1) as u32,
+                    task_cpu: Duration::from_millis(number("cpu").unwrap_or(20)),
+                    inputs: numbers("reads").collect(),
+                    partitions_read: BTreeMap::from_iter(option("near").map(|_| {
+                        (1, numbers("near").map(|partition: u32| partition..partition + 1).collect())
+                    })),
+                    enough_rows: number("enough"),
+                    horizon: number("horizon").map(|task| task as u32),
+                    affinity: Vec::new(),
+                    near: numbers("near")
+                        .map(|partition| Some(Near::Partition { input: 1, partition }))
+                        .collect(),
+                    partitions: number("partitions").unwrap_or(0) as u32,
+                    is_reproducible: words.contains(&"reproducible"),
+                    splits_input_tasks: false,
+                })
+            }
             ["release", name] => Event::StageReleased(stage(name)),
             ["horizon", name, task] => {
                 Event::HorizonMoved { stage: stage(name), horizon: task.parse().unwrap() }

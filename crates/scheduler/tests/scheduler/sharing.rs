@@ -106,6 +106,7 @@ impl Cluster {
             tasks,
             task_cpu: Duration::from_millis(self.guessed_task_ms),
             inputs: Vec::new(),
+            partitions_read: Default::default(),
             enough_rows: None,
             horizon: None,
             affinity,

@@ -67,6 +67,7 @@ impl Query {
                 tasks,
                 task_cpu: Duration::from_millis(20),
                 inputs: inputs_of(number, is_last, &mut unread, random),
+                partitions_read: BTreeMap::new(),
                 enough_rows: (!is_last && random.random_ratio(1, 6)).then(|| random.random_range(0..50)),
                 horizon: is_last.then_some(LOOKAHEAD),
                 affinity: (0..tasks)
@@ -133,8 +134,11 @@ impl Query {
                     defect.inspect(|defect| division.selections.iter_mut().for_each(|it| defect(it, tasks)));
                     division
                 };
-                self.divisions.insert(stage.id.number, stage.inputs.iter().map(divide).collect());
-                events.push(Event::StageAdded(stage.clone()));
+                let divisions: Vec<_> = stage.inputs.iter().map(divide).collect();
+                let partitions_read =
+                    stage.inputs.iter().copied().zip(divisions.iter().map(Division::partitions)).collect();
+                self.divisions.insert(stage.id.number, divisions);
+                events.push(Event::StageAdded(StageSpec { partitions_read, ..stage.clone() }));
             }
         }
         for (number, stage) in self.stages.iter().enumerate().filter(|(_, stage)| stage.horizon.is_none()) {

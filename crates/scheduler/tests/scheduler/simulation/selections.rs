@@ -45,6 +45,10 @@ impl Division {
         }
         Self { selections, readers_per_row: 1 }
     }
+
+    pub fn partitions(&self) -> Vec<Range<u32>> {
+        self.selections.iter().map(|selection| selection.partitions.clone()).collect()
+    }
 }
 
 /// The first segments of some tasks, and the later segments of others.
