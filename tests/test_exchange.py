@@ -161,3 +161,13 @@ def test_a_long_reader_goes_on_while_the_other_workers_are_replaced_one_by_one(s
     assert not job.is_done()
     assert job.rows() == [(rows, rows * (rows + 1) // 2)]
     assert tasks(cluster, "cause = 'input lost'") == 0
+
+
+def test_workers_relay_a_large_log_of_winners_to_each_other(start_cluster):
+    """The small side's outputs ride in its log, which every worker needs."""
+    cluster = start_cluster(workers=14, cores=1, environment={"CROSSDOCK_LOG": "info,crossdock_worker::stages=debug"})
+    sql = """SELECT count(*), count(DISTINCT digest) FROM generate_series(1, 2000000) large(n)
+             JOIN (SELECT n, md5(n::text) AS digest FROM generate_series(1, 80000) s(n)) small USING (n)"""
+    assert Running(cluster, sql, {"crossdock.task_bytes": 1 << 17}).rows() == [(80_000, 80_000)]
+    logs = "".join(worker.log() for worker in cluster.workers)
+    assert "a log of winners was relayed" in logs, Running(cluster, "SELECT stage, tasks, output_bytes FROM system.stages").rows()

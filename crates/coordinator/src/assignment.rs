@@ -36,17 +36,18 @@ impl Start {
         let inline_bytes = run.attempt_started(attempt, worker, stage, priority);
         let memory_bytes = run.usable_bytes(attempt, cause, self.memory_bytes);
         run.record.attempt_started(attempt, worker, cause, memory_bytes);
+        run.stage_mut(stage.id).note_start(attempt);
         if cause == AttemptCause::Recomputation {
             run.note_recomputation(stage.id);
         }
 
         let mut news = run.stage_mut(stage.id).plan_for(worker, memory_bytes, self.homes);
         let mut inputs = Vec::new();
-        let mut inline_input_bytes = 0;
+        let mut log_bytes = 0;
         for (input, partitions) in stage.reads(attempt.task.number) {
             let (winners, version) = run.stage_mut(input).log_for(worker);
             news.extend(winners);
-            inline_input_bytes += run.stage_mut(input).inline_bytes;
+            log_bytes += run.stage_mut(input).log_bytes();
             let layout = scheduler.layout(input);
             let tasks = run.stage_mut(input).tasks.expect("a task starts only while its inputs are complete");
             let producers = || stage.producers_read(attempt.task.number, input, tasks);
@@ -66,7 +67,7 @@ impl Start {
             reports_sizes: reports_sizes(stage, attempt.task.number),
             priority,
         };
-        Outgoing::Start { news, assignment, stage: encoded, inline_input_bytes }
+        Outgoing::Start { news, assignment, stage: encoded, log_bytes }
     }
 }
 

@@ -55,7 +55,7 @@ pub(crate) enum Outgoing {
         news: Vec<ToWorker>,
         assignment: Assignment,
         stage: Arc<EncodedStage>,
-        inline_input_bytes: u64,
+        log_bytes: u64,
     },
 }
 
@@ -348,6 +348,9 @@ impl Host {
                 Ok(ToCoordinator::Copied { id, outcome, .. }) => {
                     self.control.finish_copy(worker, id, outcome)
                 }
+                Ok(ToCoordinator::AskWinners { stage, positions }) => {
+                    self.control.send_winners(worker, stage, positions)
+                }
                 Ok(ToCoordinator::AskHoldings { number, stage, shards, tasks }) => {
                     self.control.send_holdings(worker, number, stage, shards, tasks)
                 }
@@ -388,10 +391,10 @@ impl Host {
                     Outgoing::Messages(messages) => {
                         messages.into_iter().try_for_each(|message| queue.push(message))
                     }
-                    Outgoing::Start { mut news, assignment, stage, inline_input_bytes } => {
+                    Outgoing::Start { mut news, assignment, stage, log_bytes } => {
                         news.extend(self.footers.ahead_of(&assignment, &stage.stage, &sent_footers));
                         let attempt = assignment.attempt;
-                        let filled = stage.fill_in(assignment, inline_input_bytes);
+                        let filled = stage.fill_in(assignment, log_bytes);
                         let start = filled
                             .map(ToWorker::Start)
                             .map_err(|error| self.fail_unsent(worker, attempt, error));

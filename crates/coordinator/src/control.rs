@@ -257,6 +257,13 @@ impl Control {
         self.state.lock().scheduler.needs_object(stage, id)
     }
 
+    pub(crate) fn send_winners(&self, worker: WorkerId, stage: StageId, positions: Range<u32>) {
+        let state = &mut *self.state.lock();
+        if let Some(messages) = state.change_run(stage.query, |run| run.stage_mut(stage).entries(positions)) {
+            state.send(worker, Outgoing::Messages(messages));
+        }
+    }
+
     pub(crate) fn send_holdings(
         &self,
         worker: WorkerId,

@@ -80,6 +80,7 @@ fn query_of(message: &ToWorker) -> Option<QueryId> {
         | ToWorker::Saved { stage, .. } => Some(stage.query),
         ToWorker::Start(assignment) => Some(assignment.attempt.query()),
         ToWorker::Forget { stages } => stages.first().map(|stage| stage.query),
+        ToWorker::Relay(relay) => Some(relay.stage.query),
         ToWorker::Copy(order) => Some(order.input.stage.query),
         _ => None,
     }

@@ -73,9 +73,9 @@ impl EncodedStage {
     }
 
     /// Adds the task's portion. It may list very many files, so this is called outside the scheduler's lock.
-    pub(crate) fn fill_in(&self, assignment: Assignment, inline_input_bytes: u64) -> Result<Assignment> {
+    pub(crate) fn fill_in(&self, assignment: Assignment, log_bytes: u64) -> Result<Assignment> {
         let portion = sendable(self.stage.portion(assignment.attempt.task.number).encode()?, &self.stage)?;
-        let plan_bytes = self.decoded_bytes + COPIES_OF_A_TASK * portion.len() as u64 + inline_input_bytes;
+        let plan_bytes = self.decoded_bytes + COPIES_OF_A_TASK * portion.len() as u64 + log_bytes;
         let memory_bytes = share_beside(plan_bytes, assignment.memory_bytes)?;
         Ok(Assignment { portion, memory_bytes, ..assignment })
     }

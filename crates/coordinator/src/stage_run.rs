@@ -6,12 +6,13 @@
 pub(crate) mod image;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
-use bytes::Bytes;
+use crossdock_exchange::{Log, checksum_of_entry};
 use crossdock_protocol::messages::ToWorker;
-use crossdock_protocol::{AttemptId, Manifest, Winner, WorkerId};
+use crossdock_protocol::{AttemptId, HomeChanges, Manifest, Relay, Winner, WorkerId};
+use crossdock_scheduler::{CatchUp, LogCursors};
 
 use crate::stage_plan::EncodedStage;
 
@@ -26,6 +27,11 @@ pub(crate) struct StageRun {
     pub(crate) encoded: Arc<EncodedStage>,
     /// Every commit appends to it. The scheduler counts positions in the same way.
     log: Vec<Winner>,
+    /// By version: the sums over the log's entries so far.
+    sums: Vec<Sums>,
+    cursors: LogCursors,
+    /// The number of the latest attempt of each task that has had several.
+    last_attempts: HashMap<u32, u32>,
     /// By task, with their positions in the log. Those of the result are forgotten once the client has read them.
     winners: BTreeMap<u32, (usize, Committed)>,
     told: HashMap<WorkerId, Told>,
@@ -51,13 +57,18 @@ pub(crate) struct Committed {
     pub(crate) manifest: Arc<Manifest>,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Sums {
+    checksum: u64,
+    inline_bytes: u64,
+}
+
 /// What one worker has been sent.
 #[derive(Default)]
 struct Told {
     /// The credentials of the plan that the worker has, if it has one.
     plan: Option<u64>,
     homes: Arc<[WorkerId]>,
-    version: usize,
     /// The size of the plan and the inline outputs.
     bytes: usize,
     /// Its running attempts that belong to the stage or read it.
@@ -69,6 +80,9 @@ impl StageRun {
         Self {
             encoded: Arc::new(encoded),
             log: Vec::new(),
+            sums: vec![Sums::default()],
+            cursors: LogCursors::default(),
+            last_attempts: HashMap::new(),
             winners: BTreeMap::new(),
             told: HashMap::new(),
             homes: Arc::default(),
@@ -95,13 +109,33 @@ impl StageRun {
         (0..self.tasks?).map(|task| self.winner(task).cloned()).collect()
     }
 
+    pub(crate) fn note_start(&mut self, attempt: AttemptId) {
+        if attempt.number > 0 {
+            self.last_attempts.insert(attempt.task.number, attempt.number);
+        }
+    }
+
+    /// What the log takes in the memory of a worker that reads the stage.
+    pub(crate) fn log_bytes(&self) -> u64 {
+        self.log.len() as u64 * Log::ENTRY_BYTES + self.inline_bytes
+    }
+
     pub(crate) fn add_winner(&mut self, winner: Committed) {
         let task = winner.attempt.task.number;
         self.forget(task..=task);
         self.held_bytes += held_bytes(&winner.manifest);
         self.spooled_bytes += spooled_bytes(&winner.manifest);
         self.inline_bytes += inline_bytes(&winner.manifest);
-        self.log.push(Winner::new(winner.attempt, winner.manifest.location.clone()));
+        let mut entry = Winner::new(winner.attempt, winner.manifest.location.clone());
+        entry.last_attempt = self.last_attempts.get(&task).copied().unwrap_or(entry.attempt);
+        let checksum = checksum_of_entry(self.encoded.stage.id, self.log.len() as u32, &entry);
+        let before = self.sums[self.log.len()];
+        self.sums.push(Sums {
+            checksum: before.checksum.wrapping_add(checksum),
+            inline_bytes: before.inline_bytes + inline_bytes(&winner.manifest),
+        });
+        self.cursors.append(crossdock_link::encoded_bytes(&entry) as u64);
+        self.log.push(entry);
         self.winners.insert(task, (self.log.len() - 1, winner));
     }
 
@@ -133,32 +167,44 @@ impl StageRun {
             told.bytes += plan.len();
             messages.push(ToWorker::Plan { stage, plan });
         }
-        if !Arc::ptr_eq(&told.homes, &homes) && told.homes != homes {
-            messages.push(ToWorker::Homes { stage, homes: homes.clone() });
+        if let Some(changes) = HomeChanges::between(&told.homes, &homes) {
+            messages.push(ToWorker::Homes { stage, changes });
         }
         told.homes = homes.clone();
         self.homes = homes;
         messages
     }
 
-    /// Returns the entries of the log that a worker lacks, which the caller must send, and the log's version.
+    /// Returns what tells a worker of the entries that it lacks, which the caller must send, and the log's version.
     pub(crate) fn log_for(&mut self, worker: WorkerId) -> (Vec<ToWorker>, u32) {
+        let CatchUp { relayed, direct } = self.cursors.catch_up(worker);
+        let known = relayed.as_ref().map_or(direct.start, |(_, positions)| positions.start);
+        let inline_bytes = self.sums_of(&(known..direct.end)).inline_bytes.min(self.inline_bytes);
+        self.told.entry(worker).or_default().bytes += inline_bytes as usize;
+        let relay = relayed.map(|(from, positions)| {
+            let checksum = self.sums_of(&positions).checksum;
+            ToWorker::Relay(Relay { stage: self.encoded.stage.id, positions, from, checksum })
+        });
+        (relay.into_iter().chain(self.entries(direct)).collect(), self.log.len() as u32)
+    }
+
+    fn sums_of(&self, positions: &Range<u32>) -> Sums {
+        let [start, end] = [positions.start, positions.end].map(|version| self.sums[version as usize]);
+        Sums {
+            checksum: end.checksum.wrapping_sub(start.checksum),
+            inline_bytes: end.inline_bytes - start.inline_bytes,
+        }
+    }
+
+    pub(crate) fn entries(&self, positions: Range<u32>) -> Vec<ToWorker> {
         let stage = self.encoded.stage.id;
-        let told = self.told.entry(worker).or_default();
-        let known = std::mem::replace(&mut told.version, self.log.len());
-        told.bytes += self.log[known..]
-            .iter()
-            .flat_map(|winner| &winner.location.inline)
-            .map(Bytes::len)
-            .sum::<usize>();
-        let firsts = (known as u32..).step_by(WINNERS_PER_MESSAGE);
+        let entries = self.log.get(positions.start as usize..positions.end as usize).unwrap_or_default();
         let message = |(winners, first): (&[Winner], u32)| ToWorker::Winners {
             stage,
             first,
             winners: winners.to_vec(),
         };
-        let news = self.log[known..].chunks(WINNERS_PER_MESSAGE).zip(firsts).map(message).collect();
-        (news, self.log.len() as u32)
+        entries.chunks(WINNERS_PER_MESSAGE).zip(positions.step_by(WINNERS_PER_MESSAGE)).map(message).collect()
     }
 
     pub(crate) fn users_on(&mut self, worker: WorkerId) -> &mut u32 {
@@ -171,6 +217,7 @@ impl StageRun {
             self.told.get(&worker).is_some_and(|told| told.users == 0 && told.bytes > MAX_IDLE_BYTES);
         if is_idle {
             self.told.remove(&worker);
+            self.cursors.forget(worker);
         }
         is_idle
     }

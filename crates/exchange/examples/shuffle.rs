@@ -101,6 +101,7 @@ fn main() -> Result<()> {
     })?;
     let mut log = Log::default();
     log.extend((0..).zip(&manifests).map(|(task, manifest)| Winner {
+        last_attempt: 0,
         task,
         attempt: 0,
         location: manifest.location.clone(),

@@ -22,6 +22,7 @@ mod inquiry;
 mod peers;
 mod reader;
 mod regions;
+mod relay;
 mod requests;
 mod restore;
 mod run;
@@ -40,6 +41,7 @@ pub use inquiry::Inquiry;
 pub use peers::Peers;
 pub use reader::{read, read_encoded};
 pub use regions::RegionStore;
+pub use relay::{ArrivingLog, LogFeed, Logs, checksum_of_entry};
 pub use requests::serve;
 pub use source::{Log, Source};
 pub use subdivision::keep_subdivision;
@@ -55,6 +57,8 @@ pub struct Exchange {
     /// Only a worker holds any.
     copies: Option<Arc<Copies>>,
     inquiries: Option<Sender<Inquiry>>,
+    /// The logs that this node relays to others.
+    logs: Option<Logs>,
     /// Whether a reader may wait for a worker to restore an object.
     uses_restorers: bool,
     /// The most that a reader asks for at once. `None` if that follows from its memory.
@@ -70,6 +74,7 @@ impl Exchange {
             peers: None,
             copies: None,
             inquiries: None,
+            logs: None,
             uses_restorers: true,
             fetch_bytes: None,
         }
@@ -81,6 +86,10 @@ impl Exchange {
 
     pub fn with_copies(self, copies: Arc<Copies>) -> Self {
         Self { copies: Some(copies), ..self }
+    }
+
+    pub fn with_logs(self, logs: Logs) -> Self {
+        Self { logs: Some(logs), ..self }
     }
 
     pub fn with_inquiries(self, inquiries: Sender<Inquiry>) -> Self {

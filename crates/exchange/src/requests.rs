@@ -1,11 +1,12 @@
-//! What workers ask of each other: to keep a run, to say where some partitions lie, and to give their bytes.
+//! What workers ask of each other: to keep a run, to say where some partitions lie, to give their bytes, and to
+//! relay a log.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crossdock_protocol::{StageId, WorkerId};
+use crossdock_protocol::{Relay, StageId, WorkerId};
 use crossdock_storage::Priority;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -43,6 +44,8 @@ enum Verb {
     Read(Vec<(PartName, Range<u32>)>),
     /// The worker should download those of the objects that have at most `most_bytes`.
     Restore { objects: Vec<Object>, most_bytes: u64 },
+    /// The answer's body has the entries at these positions of the stage's log, or is empty.
+    Winners(Range<u32>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +122,14 @@ impl Peers {
             let call = self.call(worker, Call { request, body: Vec::new(), answer_bytes: 0, priority });
             let Some((Answer::AskAgain, _)) = call.await else { break };
         }
+    }
+
+    /// The bytes are unchecked. Attempts wait for them, so the request does not queue behind bulk fetches.
+    pub(crate) async fn winners(&self, relay: &Relay) -> Option<Bytes> {
+        let request = &Request { stage: relay.stage, verb: Verb::Winners(relay.positions.clone()) };
+        let answer_bytes = relay.positions.len() * LISTING_BYTES;
+        let call = Call { request, body: Vec::new(), answer_bytes, priority: Priority::Interactive };
+        self.call::<_, Answer>(relay.from, call).await.map(|(_, body)| body)
     }
 
     /// For each want that `worker` has: its boundaries, which are unchecked, and perhaps the bytes between them.
@@ -216,6 +227,10 @@ impl Service for CopyService {
                 let all = tokio::time::timeout(LONGEST_WAIT, join_all(objects.into_iter().map(restore)));
                 if all.await.is_ok() { Answer::Done } else { Answer::AskAgain }
             }
+            Verb::Winners(positions) => {
+                regions.extend(self.winners(stage, positions).await.map(Region::from));
+                Answer::Done
+            }
             Verb::Read(ranges) => {
                 let read = |(part, bytes): &(PartName, Range<u32>)| {
                     regions.extend(self.find(stage, part)?.regions(bytes)?);
@@ -231,6 +246,11 @@ impl Service for CopyService {
 impl CopyService {
     async fn is_room_coming(&self, bytes: usize) -> bool {
         tokio::time::timeout(LONGEST_WAIT, self.copies.wait_for_room(bytes)).await.unwrap_or(true)
+    }
+
+    async fn winners(&self, stage: StageId, positions: Range<u32>) -> Option<Bytes> {
+        let encoding = self.exchange.logs.as_ref()?.encode(stage, positions);
+        tokio::time::timeout(LONGEST_WAIT, encoding).await.ok()?
     }
 
     fn find(&self, stage: StageId, part: &PartName) -> Option<Found> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crossdock_protocol::{
-    ErrorKind, Holding, Input, Layout, Result, Selection, StageId, Winner, WinnerSet, WorkerId,
+    CopyTarget, ErrorKind, Holding, Input, Layout, Result, Selection, StageId, Winner, WinnerSet, WorkerId,
 };
 use parking_lot::Mutex;
 
@@ -49,6 +49,9 @@ pub(crate) struct Want {
 }
 
 impl Log {
+    /// About what an entry takes in a worker's memory, with its strays and its place in a reader's tables.
+    pub const ENTRY_BYTES: u64 = size_of::<Winner>() as u64 + 48;
+
     pub fn version(&self) -> u32 {
         self.winners.len() as u32
     }
@@ -117,16 +120,20 @@ impl Source {
         Self::assemble(&log, input, 0..layout.partitions, every_segment_of(0..log.version()))
     }
 
-    /// Some shards of some entries of the log, in the order of their tasks.
+    /// Some shards of some entries of the log. An object has them in the order of their tasks, as readers want them.
+    /// A gather takes them in the order of the log, in which objects were written, so each batch touches few objects.
     pub(crate) fn of_shards(
         log: &Log,
         input: Input,
         shards: Range<u32>,
         winners: &WinnerSet,
+        target: CopyTarget,
     ) -> Result<Self> {
         winners.max().map(|last| log.get(last)).transpose()?;
         let mut chosen = every_segment_of(winners.iter());
-        chosen.sort_by_key(|&(position, _)| log.winners[position as usize].task);
+        if target == CopyTarget::Store {
+            chosen.sort_by_key(|&(position, _)| log.winners[position as usize].task);
+        }
         let partitions = input.layout.partitions_of(shards);
         Ok(Self::assemble(log, input, partitions, chosen))
     }
@@ -166,7 +173,7 @@ impl Source {
         let source = self.clone();
         (0..self.chosen.len()).flat_map(move |choice| {
             let (winner, segments) = source.chosen[choice].clone();
-            let &Winner { task, attempt, ref location } = source.winner(winner);
+            let &Winner { task, attempt, ref location, .. } = source.winner(winner);
             let partitions = source.partitions.clone();
             overlap(&segments, &(0..location.segments)).map(move |number| Want {
                 winner,

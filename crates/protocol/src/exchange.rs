@@ -26,7 +26,26 @@ pub struct Layout {
 pub struct Winner {
     pub task: u32,
     pub attempt: u32,
+    /// The task's other attempts up to this number have lost. A later one may yet win, if this output is lost.
+    pub last_attempt: u32,
     pub location: Location,
+}
+
+/// Some entries of a stage's log, which a worker is to get from another that has been told of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relay {
+    pub stage: StageId,
+    pub positions: Range<u32>,
+    pub from: WorkerId,
+    /// The sum of the entries' checksums.
+    pub checksum: u64,
+}
+
+/// What has changed among the homes of a stage's shards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HomeChanges {
+    shards: u32,
+    moves: Vec<(Range<u32>, WorkerId)>,
 }
 
 /// Positions in a stage's log. Clones share their memory until one is changed.
@@ -133,11 +152,38 @@ impl Layout {
 
 impl Winner {
     pub fn new(attempt: AttemptId, location: Location) -> Self {
-        Self { task: attempt.task.number, attempt: attempt.number, location }
+        Self { task: attempt.task.number, attempt: attempt.number, last_attempt: attempt.number, location }
     }
 
     pub fn attempt_in(&self, stage: StageId) -> AttemptId {
         stage.task(self.task).attempt(self.attempt)
+    }
+}
+
+impl HomeChanges {
+    /// Each list has the home of every shard, or is empty. Returns `None` if they are the same.
+    pub fn between(old: &Arc<[WorkerId]>, new: &Arc<[WorkerId]>) -> Option<Self> {
+        if Arc::ptr_eq(old, new) {
+            return None;
+        }
+        let mut moves = Vec::<(Range<u32>, WorkerId)>::new();
+        for (shard, &home) in (0..).zip(&**new).filter(|&(shard, home)| old.get(shard as usize) != Some(home))
+        {
+            match moves.last_mut() {
+                Some((shards, theirs)) if shards.end == shard && *theirs == home => shards.end += 1,
+                _ => moves.push((shard..shard + 1, home)),
+            }
+        }
+        (!moves.is_empty() || old.len() != new.len()).then_some(Self { shards: new.len() as u32, moves })
+    }
+
+    pub fn apply_to(&self, old: &[WorkerId]) -> Arc<[WorkerId]> {
+        let mut homes = old.to_vec();
+        homes.resize(self.shards as usize, WorkerId(0));
+        for (shards, home) in &self.moves {
+            homes[shards.start as usize..shards.end as usize].fill(*home);
+        }
+        homes.into()
     }
 }
 
@@ -204,6 +250,18 @@ impl<'de> Deserialize<'de> for WinnerSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn changes_turn_any_homes_into_any_others() {
+        let lists = [&[][..], &[1, 1, 2, 2], &[1, 3, 3, 2], &[3, 1, 3, 3]];
+        let lists = lists.map(|ids| Arc::from_iter(ids.iter().copied().map(WorkerId)));
+        for old in &lists {
+            for new in &lists {
+                let changed = HomeChanges::between(old, new).map(|changes| changes.apply_to(old));
+                assert_eq!(changed.as_ref(), (old != new).then_some(new));
+            }
+        }
+    }
 
     #[test]
     fn every_partition_lies_in_the_shard_that_is_named_for_it() {

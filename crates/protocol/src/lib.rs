@@ -19,7 +19,8 @@ mod size;
 pub use checkpoint::Checkpoint;
 pub use error::{Error, ErrorKind, Result};
 pub use exchange::{
-    CopyOrder, CopyTarget, Holder, Holding, Input, Layout, Near, Producers, Selection, Winner, WinnerSet,
+    CopyOrder, CopyTarget, Holder, Holding, HomeChanges, Input, Layout, Near, Producers, Relay, Selection,
+    Winner, WinnerSet,
 };
 pub use file_tag::FileTag;
 pub use files::{Access, FileId, FileVersion, Grant};

@@ -9,15 +9,14 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AttemptId, Checkpoint, CopyOrder, Error, FileId, Holding, Input, Layout, Manifest, Profile, QueryId,
-    StageId, Winner, WinnerSet, WorkerId,
+    AttemptId, Checkpoint, CopyOrder, Error, FileId, Holding, HomeChanges, Input, Layout, Manifest, Profile,
+    QueryId, Relay, StageId, Winner, WinnerSet, WorkerId,
 };
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -59,6 +58,11 @@ pub enum ToCoordinator {
         id: u64,
         /// The winners of which some part was missing or damaged everywhere. All the others have been copied.
         outcome: Result<WinnerSet, Error>,
+    },
+    /// A `Relay` of these entries has failed. There is no answer if the query has ended.
+    AskWinners {
+        stage: StageId,
+        positions: Range<u32>,
     },
     /// A reader has tried every copy that it knew of these shards of these tasks. The answer is `Holdings`.
     AskHoldings {
@@ -104,17 +108,20 @@ pub enum ToWorker {
         stage: StageId,
         plan: Bytes,
     },
-    /// The home of each of the stage's shards, for the attempts that start from now on.
+    /// Changes the homes of the stage's shards, for the attempts that start from now on. At first it has none.
     Homes {
         stage: StageId,
-        homes: Arc<[WorkerId]>,
+        changes: HomeChanges,
     },
-    /// The stage's log from position `first` on, which is where the last such message ended.
+    /// The stage's log from position `first` on, which is where the last such message or `Relay` ended.
+    /// It also answers `AskWinners`.
     Winners {
         stage: StageId,
         first: u32,
         winners: Vec<Winner>,
     },
+    /// Stands for a `Winners` message that many workers need.
+    Relay(Relay),
     /// Answers a heartbeat's `known_stages`: drop their plans, homes and logs. They are sent afresh if need be.
     Forget {
         stages: Vec<StageId>,

@@ -11,7 +11,7 @@ use crate::WorkerSpec;
 use crate::pool::Pool;
 use crate::worker::Reach;
 
-/// Every reader is sent its shard's objects. One whose set of winners takes more than this is said to have all that
+/// Every reader is sent its shard's holdings. One whose set of winners takes more than this is said to have all that
 /// lie between its first and its last, and its own index says which it really has.
 const MAX_EXACT_BYTES: usize = 512;
 
@@ -125,14 +125,7 @@ impl Band {
     }
 
     pub(crate) fn add_object(&mut self, id: u64, winners: &WinnerSet) {
-        let mut listed = winners.clone();
-        if let Some((first, last)) = winners.min().zip(winners.max())
-            && winners.serialized_size() > MAX_EXACT_BYTES
-        {
-            listed.insert_range(first..=last);
-            listed.optimize();
-        }
-        self.objects.push((id, listed));
+        self.objects.push((id, as_listed(winners)));
         self.saved |= &**winners;
         self.saved.optimize();
     }
@@ -181,7 +174,7 @@ impl Band {
         let connected = listed.filter_map(|(&id, held)| Some((pool.get(id)?.reach, id, &held.winners)));
         connected
             .sorted_by_key(|&(reach, ..)| reach)
-            .map(|(_, id, winners)| self.holding(Holder::Worker(id), winners))
+            .map(|(_, id, winners)| self.holding(Holder::Worker(id), &as_listed(winners)))
     }
 
     pub(crate) fn objects_where(
@@ -195,4 +188,13 @@ impl Band {
     fn holding(&self, holder: Holder, winners: &WinnerSet) -> Holding {
         Holding { holder, shards: self.shards.clone(), winners: winners.clone() }
     }
+}
+
+fn as_listed(winners: &WinnerSet) -> WinnerSet {
+    let ends = winners.min().zip(winners.max()).filter(|_| winners.serialized_size() > MAX_EXACT_BYTES);
+    let Some((first, last)) = ends else { return winners.clone() };
+    let mut listed = WinnerSet::default();
+    listed.insert_range(first..=last);
+    listed.optimize();
+    listed
 }

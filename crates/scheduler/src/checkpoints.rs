@@ -11,7 +11,7 @@ use crossdock_protocol::QueryId;
 use roaring::RoaringBitmap;
 
 use crate::Scheduler;
-use crate::ledger::Span;
+use crate::ledger::{Ledger, Span};
 use crate::query::Query;
 use crate::risk::Hazard;
 use crate::stage::{Demand, Stage};
@@ -76,11 +76,17 @@ impl Scheduler {
             return;
         }
         let now = self.now;
-        let most_bytes = self.queries.values().map(evictable_by_saving).max().unwrap_or(0);
+        let is_news_under_way =
+            |query: &Query| query.last_saved.is_some_and(|then| now - then < EVICTION_DELAY);
+        // What a query has just saved still takes room, until the workers have heard of it.
+        let room_from = |query: &Query| match is_news_under_way(query) {
+            true => bytes_of(query, |ledger| ledger.unstored.len() + ledger.saved.len()),
+            false => evictable_by_saving(query),
+        };
+        let most_bytes = self.queries.values().map(room_from).max().unwrap_or(0);
         for query in self.queries.values_mut() {
-            let is_news_under_way = query.last_saved.is_some_and(|then| now - then < EVICTION_DELAY);
             let is_large = evictable_by_saving(query) >= most_bytes / ROOM_DIVISOR;
-            if is_news_under_way || !is_large || now - query.started < MIN_AGE_TO_MAKE_ROOM {
+            if is_news_under_way(query) || !is_large || now - query.started < MIN_AGE_TO_MAKE_ROOM {
                 continue;
             }
             for stage in query.stages.values_mut() {
@@ -142,7 +148,11 @@ fn evictable_by_saving(query: &Query) -> u64 {
     if query.stages.values().all(|stage| savable(stage).is_empty()) {
         return 0;
     }
-    let bytes = |stage: &Stage| stage.ledger.unstored.len() * stage.ledger.bytes_per_winner(&Span::Whole);
+    bytes_of(query, |ledger| ledger.unstored.len())
+}
+
+fn bytes_of(query: &Query, count_winners: fn(&Ledger) -> u64) -> u64 {
+    let bytes = |stage: &Stage| count_winners(&stage.ledger) * stage.ledger.bytes_per_winner(&Span::Whole);
     query.stages.values().map(bytes).sum()
 }
 

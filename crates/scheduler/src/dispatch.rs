@@ -8,13 +8,17 @@ use crate::locality;
 use crate::worker::{Attempt, Grant, Need, Worker};
 use crate::{AttemptCause, Command, Scheduler};
 
+/// A wide stage begins over several steps, so that leases are renewed in between. Each lane may issue this many commands.
+const STARTS_PER_STEP: usize = 2048;
+
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
         self.serve_waiting_tasks();
         for lane in Lane::ALL {
             // These queries wait for workers that have no room. Others get their turns meanwhile.
             let mut passed_over = Vec::new();
-            while self.pool.has_room(lane) {
+            let most_commands = self.commands.len() + STARTS_PER_STEP;
+            while self.pool.has_room(lane) && self.commands.len() < most_commands {
                 let Some(id) = self.turns[lane as usize].next(lane) else { break };
                 let Some(task) = self.take_work(id, lane) else {
                     let query = &self.queries[&id];

@@ -41,6 +41,7 @@ mod interface;
 mod job;
 mod ledger;
 mod locality;
+mod log_cursors;
 mod outcomes;
 mod overdue;
 mod pool;
@@ -76,6 +77,7 @@ pub use interface::{
     WorkerSpec, WorkerState,
 };
 use locality::Locality;
+pub use log_cursors::{CatchUp, LogCursors};
 use pool::Pool;
 use query::{Query, heavy_cpu};
 pub use recovery::LOST_STORE_PATIENCE;

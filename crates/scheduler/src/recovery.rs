@@ -40,6 +40,9 @@ const ABSENCE_MARGIN: Duration = Duration::from_secs(1);
 /// A reader that fails within that margin waits this long. At once, it could use up all of its attempts.
 const ABSENCE_PAUSE: Duration = Duration::from_millis(100);
 
+/// A reader may have failed only because its holdings were out of date.
+const RETRIES_BEFORE_DOUBT: u32 = 2;
+
 impl Scheduler {
     /// Works out afresh what each stage is needed for and may do. It is due after any change to a
     /// query's outputs.
@@ -96,9 +99,12 @@ impl Scheduler {
     /// `reader` has failed because it could not read the output of `input`.
     pub(crate) fn doubt_input(&mut self, reader: &Attempt, input: AttemptId, error: Error) {
         let task = input.task;
+        let retries = self.task(reader.id.task).map_or(0, |reader| reader.free_retries);
         let Some(stage) = self.stage(task.stage) else { return };
         let Some(winner) = stage.winner(task.number).filter(|winner| winner.attempt == input) else { return };
         match winner.stored_at {
+            // A doubted output is saved whole or computed again, and its finished shards may have been let go.
+            None if !stage.ledger.finished_shards.is_empty() && retries < RETRIES_BEFORE_DOUBT => {}
             None => self.doubt(task),
             // The reader may have looked in the store before the output was there.
             Some(stored_at) if stored_at + ABSENCE_MARGIN > reader.started => {}

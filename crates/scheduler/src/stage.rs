@@ -382,7 +382,7 @@ impl Stage {
 
     /// Once readers have begun, they would fetch the same cells as a refill. After an overflow there is no room for one.
     pub(crate) fn may_refill(&self) -> bool {
-        !self.released && !self.ledger.has_overflowed && std::env::var_os("NO_REFILL").is_none()
+        !self.released && !self.ledger.has_overflowed
     }
 
     /// False once the job's winners are all stored or lost, or nothing is going to read them.

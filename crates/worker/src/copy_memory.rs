@@ -16,7 +16,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use crossdock_datafile::ColumnCache;
-use crossdock_exchange::RegionStore;
+use crossdock_exchange::{Logs, RegionStore};
 use crossdock_protocol::Result;
 
 use crate::attempts::Attempts;
@@ -43,6 +43,7 @@ pub(crate) struct CopyMemory {
 struct WriteBack {
     store: Arc<RegionStore>,
     attempts: Arc<Attempts>,
+    logs: Logs,
     folder: PathBuf,
     /// What attempts and copies may take together.
     shared_bytes: u64,
@@ -57,6 +58,7 @@ impl CopyMemory {
         let write_back = WriteBack {
             store: store.clone(),
             attempts: worker.attempts.clone(),
+            logs: worker.logs.clone(),
             folder: worker.config.spill_folder(),
             shared_bytes: worker.budget.attempts_and_copies_bytes,
             most_bytes: worker.config.copy_memory_bytes.unwrap_or(u64::MAX),
@@ -99,7 +101,7 @@ impl WriteBack {
         let mut needed_bytes = 0;
         loop {
             needed_bytes = self.reserved_bytes().max(needed_bytes);
-            let spare_bytes = self.shared_bytes.saturating_sub(needed_bytes);
+            let spare_bytes = self.shared_bytes.saturating_sub(needed_bytes + self.logs.memory_bytes());
             let limit = spare_bytes.min(self.most_bytes).min(self.free_disk_bytes() / 2);
             if let Err(error) = self.store.limit_memory(limit) {
                 tracing::debug!(%error, "cannot write copies to the disk");

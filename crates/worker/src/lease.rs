@@ -62,7 +62,7 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
         next_inquiry: 0,
         inquirers: HashMap::new(),
         parts: Vec::new(),
-        stages: Stages::default(),
+        stages: Stages::new(worker.logs.clone()),
         stalls: Stalls::default(),
     };
     // Sending is apart from the rest, because it blocks for good when the network drops our packets.
@@ -281,8 +281,12 @@ impl Lease<'_> {
             }
             ToWorker::PartReceived => _ = self.receipts.try_send(()),
             ToWorker::Plan { stage, plan } => self.stages.set_plan(stage, plan),
-            ToWorker::Homes { stage, homes } => self.stages.set_homes(stage, homes),
-            ToWorker::Winners { stage, first, winners } => self.stages.extend_log(stage, first, winners)?,
+            ToWorker::Homes { stage, changes } => self.stages.change_homes(stage, &changes),
+            ToWorker::Winners { stage, first, winners } => self.stages.log(stage).insert(first, winners),
+            ToWorker::Relay(relay) => {
+                let exchange = self.stores.membership.exchange.clone();
+                self.stages.start_relay(relay, exchange, self.outbox.clone(), &self.worker.io);
+            }
             ToWorker::Forget { stages } => self.stages.forget(&stages),
             ToWorker::FileTail { file, tail, .. } => self.worker.cache.add_tail(&file, tail),
             ToWorker::Start(assignment) => {
@@ -322,18 +326,24 @@ impl Lease<'_> {
         self.unanswered.iter_mut().for_each(|sent| sent.is_farewell = false);
         let exchange = self.stores.membership.exchange.clone();
         let stage = order.input.stage;
-        let log = self.stages.log(stage);
+        let log = self.stages.log(stage).subscribe().at(order.input.version);
         let copying = async move {
-            ToCoordinator::Copied { stage, id: order.id, outcome: exchange.copy(order, log).await }
+            let id = order.id;
+            let outcome = async { exchange.copy(order, log.await?).await }.await;
+            ToCoordinator::Copied { stage, id, outcome }
         };
         self.copy_orders.spawn_on(copying, &self.worker.io);
     }
 
     /// This goes through all of the stage's copies, which would take too long for the control thread.
-    fn mark_saved(&self, stage: StageId, winners: WinnerSet) {
+    fn mark_saved(&mut self, stage: StageId, winners: WinnerSet) {
         let copies = self.worker.copies.clone();
-        let log = self.stages.log(stage);
-        self.worker.io.spawn_blocking(move || copies.mark_saved(stage, &log, &winners, 0..u32::MAX));
+        let log = self.stages.log(stage).subscribe().at(winners.max().map_or(0, |last| last + 1));
+        self.worker.io.spawn(async move {
+            if let Ok(log) = log.await {
+                tokio::task::spawn_blocking(move || copies.mark_saved(stage, &log, &winners, 0..u32::MAX));
+            }
+        });
     }
 
     fn renew(&mut self, heartbeat: u64) -> bool {

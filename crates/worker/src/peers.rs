@@ -65,6 +65,7 @@ impl Membership {
         let exchange = Exchange::new(storage)
             .with_peers(peers.clone())
             .with_copies(worker.copies.clone())
+            .with_logs(worker.logs.clone())
             .with_inquiries(inquirer);
         let serve = |port: &Port| {
             let serving =

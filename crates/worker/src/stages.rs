@@ -2,20 +2,30 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use crossdock_exchange::Log;
-use crossdock_protocol::messages::Assignment;
-use crossdock_protocol::{ErrorKind, Result, StageId, Winner, WorkerId};
+use crossdock_exchange::{ArrivingLog, Exchange, LogFeed, Logs};
+use crossdock_protocol::messages::{Assignment, ToCoordinator};
+use crossdock_protocol::{HomeChanges, Relay, StageId, WorkerId};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 
-#[derive(Default)]
-pub(crate) struct Stages(HashMap<StageId, Stage>);
+/// A log that has been forgotten is kept this long for the coordinator's answer, since a copy may be waiting for it.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Stages {
+    stages: HashMap<StageId, Stage>,
+    logs: Logs,
+    relays: JoinSet<()>,
+}
 
 #[derive(Default)]
 struct Stage {
     plan: Option<Bytes>,
     homes: Arc<[WorkerId]>,
-    log: Log,
+    log: Option<LogFeed>,
 }
 
 /// An assignment, with all that it refers to as that was when it arrived.
@@ -25,50 +35,68 @@ pub(crate) struct Work {
     pub(crate) plan: Option<Bytes>,
     pub(crate) homes: Arc<[WorkerId]>,
     /// There is one for each of the assignment's inputs.
-    pub(crate) logs: Vec<Log>,
+    pub(crate) logs: Vec<ArrivingLog>,
 }
 
 impl Stages {
+    pub(crate) fn new(logs: Logs) -> Self {
+        Self { stages: HashMap::new(), logs, relays: JoinSet::new() }
+    }
+
     pub(crate) fn ids(&self) -> Vec<StageId> {
-        self.0.keys().copied().collect()
+        self.stages.keys().copied().collect()
     }
 
     pub(crate) fn set_plan(&mut self, stage: StageId, plan: Bytes) {
-        self.0.entry(stage).or_default().plan = Some(plan);
+        self.stages.entry(stage).or_default().plan = Some(plan);
     }
 
-    pub(crate) fn set_homes(&mut self, stage: StageId, homes: Arc<[WorkerId]>) {
-        self.0.entry(stage).or_default().homes = homes;
+    pub(crate) fn change_homes(&mut self, stage: StageId, changes: &HomeChanges) {
+        let homes = &mut self.stages.entry(stage).or_default().homes;
+        *homes = changes.apply_to(homes);
     }
 
-    /// A gap or an overlap would give every later position to the wrong winner, so it ends the registration.
-    pub(crate) fn extend_log(&mut self, stage: StageId, first: u32, winners: Vec<Winner>) -> Result<()> {
-        let log = &mut self.0.entry(stage).or_default().log;
-        if first != log.version() {
-            let message =
-                format!("the log of {stage} has {} entries, and cannot go on at {first}", log.version());
-            return Err(ErrorKind::Protocol.with(message));
-        }
-        log.extend(winners);
-        Ok(())
+    /// Fetches entries of a log from another worker, and asks the coordinator for them if that fails.
+    pub(crate) fn start_relay(
+        &mut self,
+        relay: Relay,
+        exchange: Exchange,
+        outbox: mpsc::Sender<ToCoordinator>,
+        io: &Handle,
+    ) {
+        while self.relays.try_join_next().is_some() {}
+        let feed = self.log(relay.stage).clone();
+        let fetching = async move {
+            if let Some(winners) = exchange.fetch_winners(&relay).await {
+                tracing::debug!(stage = %relay.stage, from = %relay.from, "a log of winners was relayed");
+                return feed.insert(relay.positions.start, winners);
+            }
+            let Relay { stage, positions, from, .. } = relay;
+            tracing::info!(%stage, %from, "a worker has not relayed a log of winners");
+            let arrival = feed.subscribe().at(positions.end);
+            let _ = outbox.send(ToCoordinator::AskWinners { stage, positions }).await;
+            let _ = tokio::time::timeout(ANSWER_TIMEOUT, arrival).await;
+        };
+        self.relays.spawn_on(fetching, io);
     }
 
     pub(crate) fn forget(&mut self, stages: &[StageId]) {
         for stage in stages {
-            self.0.remove(stage);
+            self.stages.remove(stage);
         }
     }
 
-    pub(crate) fn log(&self, stage: StageId) -> Log {
-        self.0.get(&stage).map(|stage| stage.log.clone()).unwrap_or_default()
+    pub(crate) fn log(&mut self, stage: StageId) -> &LogFeed {
+        self.stages.entry(stage).or_default().log.get_or_insert_with(|| self.logs.feed(stage))
     }
 
-    pub(crate) fn work_for(&self, assignment: Assignment) -> Work {
-        let own = self.0.get(&assignment.attempt.task.stage);
+    pub(crate) fn work_for(&mut self, assignment: Assignment) -> Work {
+        let logs = assignment.inputs.iter().map(|input| self.log(input.stage).subscribe()).collect();
+        let own = self.stages.get(&assignment.attempt.task.stage);
         Work {
             plan: own.and_then(|stage| stage.plan.clone()),
             homes: own.map(|stage| stage.homes.clone()).unwrap_or_default(),
-            logs: assignment.inputs.iter().map(|input| self.log(input.stage)).collect(),
+            logs,
             assignment,
         }
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_batch::BatchStream;
-use crossdock_exchange::{ClosedWriter, Destination, Exchange, Log, Writer};
+use crossdock_exchange::{ArrivingLog, ClosedWriter, Destination, Exchange, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
 use crossdock_protocol::messages::{Assignment, Priority};
@@ -63,7 +63,7 @@ struct TaskLeaves {
     sources: BTreeMap<SourceId, Source>,
     inputs: Vec<Input>,
     /// There is one for each input.
-    logs: Vec<Log>,
+    logs: Vec<ArrivingLog>,
     clients: Arc<Clients>,
     exchange: Exchange,
     priority: Priority,
@@ -101,7 +101,8 @@ impl Leaves for TaskLeaves {
         let mut inputs = self.inputs.iter().zip(&self.logs);
         let (input, log) =
             inputs.find(|(input, _)| input.stage == selection.stage).ok_or_else(|| missing(source))?;
-        let source = crossdock_exchange::Source::new(log, input.clone(), selection)?;
+        let log = log.wait(input.version, &self.resources)?;
+        let source = crossdock_exchange::Source::new(&log, input.clone(), selection)?;
         let source = source.with_many_readers(self.meets_split_partition(selection));
         let rows =
             crossdock_exchange::read_encoded(source, types, self.exchange.clone(), self.resources.clone());

@@ -7,13 +7,15 @@ use arrow::datatypes::DataType;
 use bytes::Bytes;
 use crossdock_link::{Connection, Listener};
 use crossdock_plan::{
-    Aggregate, AggregatePhase, Expression, ExpressionKind, Partitioning, Portion, Relation, StagePlan, Task,
+    Aggregate, AggregatePhase, Expression, ExpressionKind, Partitioning, Portion, Relation, Source,
+    StagePlan, Task,
 };
 use crossdock_protocol::messages::{
     Assignment, Heartbeat, Placement, Priority, Registration, Stores, ToCoordinator, ToWorker, Welcome,
 };
 use crossdock_protocol::{
-    AttemptId, Checkpoint, ClusterId, Epoch, ErrorKind, Layout, Manifest, QueryId, Result, Secret, WorkerId,
+    AttemptId, Checkpoint, ClusterId, Epoch, ErrorKind, Input, Layout, Manifest, Producers, QueryId, Relay,
+    Result, Secret, Selection, Winner, WorkerId,
 };
 use crossdock_worker::{Ending, WorkerConfig};
 use tokio_util::sync::CancellationToken;
@@ -192,6 +194,29 @@ async fn a_manifest_that_is_too_large_to_send_fails_only_its_attempt() {
     .await;
     assert_eq!(link.outcome_of(1).await.unwrap_err().kind, ErrorKind::TooComplex);
     link.start(2, encode(series(10))).await;
+    assert_eq!(link.outcome_of(2).await.unwrap().rows, 10);
+}
+
+#[tokio::test]
+async fn a_reader_waits_for_a_log_that_the_coordinator_sends_after_its_relay_has_failed() {
+    let mut rig = Rig::start().await;
+    let (mut link, _) = rig.welcome().await;
+    link.start(1, encode(series(10))).await;
+    let winners = vec![Winner::new(attempt(1), link.outcome_of(1).await.unwrap().location)];
+
+    let stage = attempt(1).task.stage;
+    link.send(ToWorker::Relay(Relay { stage, positions: 0..1, from: WorkerId(2), checksum: 0 })).await;
+    let source = crossdock_plan::SourceId(0);
+    let selection = Selection { stage, partitions: 0..1, producers: vec![Producers::EVERY] };
+    let reader = Task {
+        fragment: Relation::Exchange { source, types: vec![DataType::Int64] },
+        sources: [(source, Source::Output { selection, subdivision: None })].into(),
+        output: Partitioning::Whole,
+    };
+    let inputs = vec![Input { stage, version: 1, tasks: 1, layout: Layout::WHOLE, holdings: Vec::new() }];
+    link.start_as(Assignment { inputs, ..assignment(2) }, StagePlan(reader).encode().unwrap()).await;
+    while !matches!(link.serve().await.unwrap(), ToCoordinator::AskWinners { .. }) {}
+    link.send(ToWorker::Winners { stage, first: 0, winners }).await;
     assert_eq!(link.outcome_of(2).await.unwrap().rows, 10);
 }
 

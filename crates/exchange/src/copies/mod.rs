@@ -99,7 +99,7 @@ impl Copies {
     /// These partitions of these winners are in the store, so their copies may be evicted.
     pub fn mark_saved(&self, stage: StageId, log: &Log, winners: &WinnerSet, partitions: Range<u32>) {
         let entries = winners.iter().filter_map(|position| log.get(position).ok());
-        let attempts: HashMap<_, _> = entries.map(|winner| (winner.task, winner.attempt)).collect();
+        let attempts: HashMap<_, _> = entries.map(|winner| (winner.task, winner.last_attempt)).collect();
         if let Some(copies) = self.stages.lock().get_mut(&stage) {
             copies.mark_saved(&attempts, &partitions);
         }

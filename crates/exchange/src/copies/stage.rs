@@ -201,7 +201,7 @@ impl StageCopies {
         });
     }
 
-    /// These partitions are in the store, for the attempt that is given for each task. Its earlier attempts have lost.
+    /// These partitions are in the store, for each task's winner. Its other attempts up to the given one have lost.
     pub(super) fn mark_saved(&mut self, attempts: &HashMap<u32, u32>, saved: &Range<u32>) {
         let is_settled =
             |&(task, attempt): &AttemptKey| attempts.get(&task).is_some_and(|&won| attempt <= won);

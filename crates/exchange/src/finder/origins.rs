@@ -188,6 +188,5 @@ fn has_many_orphans(object: &Holding, source: &Source, exchange: &Exchange) -> b
     let is_served =
         |winner: &Winner| winner.location.producer.is_some_and(|producer| peers.is_serving(producer));
     let served: Vec<_> = sample.map(is_served).collect();
-    let percent = std::env::var("ORPHANS").map_or(MIN_ORPHAN_PERCENT, |text| text.parse().unwrap());
-    100 * served.iter().filter(|&&is_served| !is_served).count() > percent * served.len()
+    100 * served.iter().filter(|&&is_served| !is_served).count() > MIN_ORPHAN_PERCENT * served.len()
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use crossdock_exchange::{Copies, Destination, Exchange, Peers, RegionStore, Source, serve, spool};
+use crossdock_exchange::{Copies, Destination, Exchange, Logs, Peers, RegionStore, Source, serve, spool};
 use crossdock_link::bulk::BulkLinks;
 use crossdock_plan::Partitioning;
 use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus, Placement};
@@ -51,6 +51,7 @@ pub struct Node {
     pub exchange: Exchange,
     pub peers: Arc<Peers>,
     pub copies: Arc<Copies>,
+    pub logs: Logs,
     pub scratch: Arc<Scratch>,
     pub listener: Arc<TcpListener>,
     pub server: Option<AbortOnDropHandle<()>>,
@@ -102,10 +103,14 @@ impl Cluster {
             let copies =
                 Copies::new(RegionStore::new(scratch.clone()), setup.buffer_bytes, setup.index_bytes);
             let storage = if setup.reaches_the_store { storage.clone() } else { unreachable_store(&io) };
-            let exchange = Exchange::new(storage).with_peers(peers.clone()).with_copies(copies.clone());
+            let logs = Logs::default();
+            let exchange = Exchange::new(storage)
+                .with_peers(peers.clone())
+                .with_copies(copies.clone())
+                .with_logs(logs.clone());
             let listener = Arc::new(listener);
             let server = Some(io.spawn(serve(listener.clone(), exchange.clone())));
-            nodes.push(Node { exchange, peers, copies, scratch, listener, server, folder });
+            nodes.push(Node { exchange, peers, copies, logs, scratch, listener, server, folder });
         }
         nodes.iter().for_each(|node| node.peers.update(&listed));
         let at_home = |shard: u32| Holding {

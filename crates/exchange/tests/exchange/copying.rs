@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use crossdock_exchange::spool::{self, Spooled};
 use crossdock_protocol::CopyTarget::{Keep, Store};
 use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
-use crossdock_protocol::{ErrorKind, Holder, Layout, WorkerId};
+use crossdock_protocol::{ErrorKind, Holder, Layout, Winner, WorkerId};
 use crossdock_resources::Resources;
 use crossdock_storage::Priority;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -188,6 +188,20 @@ fn one_object_holds_a_shard_of_every_winner_and_the_sweeper_knows_whose_it_is() 
     assert_eq!(names, [1, 2, 3, 4].map(|id| Some(Spooled::Copy(STAGE, id))));
     (0..4).for_each(|worker| cluster.kill(worker));
     assert!(cluster.read(4) == before);
+}
+
+#[test]
+fn a_losing_attempt_may_be_evicted_with_the_winner_though_its_number_is_higher() {
+    let mut cluster = Cluster::new(&[Setup { index_bytes: 512, ..USUAL }; 6], false);
+    let loser = cluster.attempt(STAGE.task(0).attempt(1), 5, &cluster.rows);
+    cluster.log.push(Winner { attempt: 0, ..loser.winner });
+    let copies = cluster.nodes[5].copies.clone();
+    for last_attempt in [0, 1] {
+        assert!(copies.is_short_of_room());
+        cluster.log[0].last_attempt = last_attempt;
+        copies.mark_saved(STAGE, &log_of(&cluster.log), &(0..1).collect(), 0..u32::MAX);
+    }
+    assert!(!copies.is_short_of_room());
 }
 
 #[test]

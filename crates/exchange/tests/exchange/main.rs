@@ -8,6 +8,7 @@ mod damage;
 mod encodings;
 mod partitions;
 mod peers;
+mod relay;
 mod sizes;
 
 use std::ops::{Deref, Range};

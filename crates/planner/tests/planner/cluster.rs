@@ -257,6 +257,7 @@ impl Outputs {
 
     fn add(&mut self, stage: &Stage, manifests: &[Arc<Manifest>]) {
         let winner = |(task, manifest): (u32, &Arc<Manifest>)| Winner {
+            last_attempt: 0,
             task,
             attempt: 0,
             location: manifest.location.clone(),

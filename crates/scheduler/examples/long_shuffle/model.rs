@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::{
-    AttemptId, CopyTarget, Epoch, Fingerprint, Holder, Location, QueryId, StageId, Stray, TaskId, UserId,
-    Winner, WinnerSet, WorkerId,
+    AttemptId, CopyTarget, Epoch, Fingerprint, Holder, HomeChanges, Location, QueryId, Relay, StageId, Stray,
+    TaskId, UserId, Winner, WinnerSet, WorkerId,
 };
 use crossdock_scheduler::{
-    AttemptState, Command, Event, Health, Near, Output, Scheduler, StageSpec, TICK, WorkerSpec,
+    AttemptState, CatchUp, Command, Event, Health, LogCursors, Near, Output, Scheduler, StageSpec, TICK,
+    WorkerSpec,
 };
 use itertools::Itertools;
 use rand::rngs::StdRng;
@@ -32,9 +33,8 @@ struct Machine {
     inbound: Link,
     outbound: Link,
     is_draining: bool,
-    /// By stage: the homes that it was last sent, and how many bytes of the log.
+    /// By stage: the homes that it was last sent.
     homes: HashMap<u32, Arc<[WorkerId]>>,
-    log_bytes: HashMap<u32, u64>,
 }
 
 enum Happening {
@@ -57,8 +57,8 @@ pub struct Model {
     joined: u64,
     from_store: Link,
     to_store: Link,
-    /// By stage: the size of its log.
-    log_bytes: HashMap<u32, u64>,
+    /// By stage.
+    logs: HashMap<u32, LogCursors>,
     /// By stage: the producer of each entry of its log, and the entries whose producers are gone.
     producers: HashMap<u32, Vec<WorkerId>>,
     orphans: HashMap<u32, WinnerSet>,
@@ -81,7 +81,7 @@ impl Model {
             joined: 0,
             from_store: Link::new(setup.store_bytes_per_second),
             to_store: Link::new(setup.store_bytes_per_second),
-            log_bytes: HashMap::new(),
+            logs: HashMap::new(),
             producers: HashMap::new(),
             orphans: HashMap::new(),
             hosts: HashMap::new(),
@@ -156,13 +156,7 @@ impl Model {
         self.joined += 1;
         let id = WorkerId(self.joined);
         let link = Link::new(self.setup.worker_bytes_per_second);
-        let machine = Machine {
-            inbound: link,
-            outbound: link,
-            is_draining: false,
-            homes: HashMap::new(),
-            log_bytes: HashMap::new(),
-        };
+        let machine = Machine { inbound: link, outbound: link, is_draining: false, homes: HashMap::new() };
         self.machines.insert(id, machine);
         let cores = self.setup.cores;
         self.tell(Event::WorkerJoined(WorkerSpec {
@@ -184,7 +178,7 @@ impl Model {
         };
         let input = number.checked_sub(1);
         let reader = self.setup.stages.get(number as usize + 1);
-        self.log_bytes.insert(number, 0);
+        self.logs.insert(number, LogCursors::default());
         self.tell(Event::StageAdded(StageSpec {
             id: QUERY.stage(number),
             tasks: stage.tasks,
@@ -233,7 +227,7 @@ impl Model {
                     ),
                 );
             }
-            Command::StageComplete { stage, .. } if !self.log_bytes.contains_key(&(stage.number + 1)) => {
+            Command::StageComplete { stage, .. } if !self.logs.contains_key(&(stage.number + 1)) => {
                 self.add_stage(stage.number + 1);
             }
             Command::Ended { state: AttemptState::Committed, attempt } => {
@@ -276,11 +270,9 @@ impl Model {
         let done = received.max(self.from_store.carry(from_store, now)).max(now + cpu);
 
         let location = self.place(worker, attempt.task.stage, &homes);
-        *self.log_bytes.entry(number).or_default() += encoded_bytes(&Winner::new(attempt, location.clone()));
-        let known = self.machine(worker).homes.insert(number, homes.clone());
-        if known.is_none_or(|known| !Arc::ptr_eq(&known, &homes)) {
-            self.figures.homes_bytes += encoded_bytes(&homes);
-        }
+        self.logs.entry(number).or_default().append(encoded_bytes(&Winner::new(attempt, location.clone())));
+        let known = self.machine(worker).homes.insert(number, homes.clone()).unwrap_or_default();
+        self.figures.homes_bytes += HomeChanges::between(&known, &homes).as_ref().map_or(0, encoded_bytes);
         let fingerprint = Fingerprint { bytes: self.random.random(), partition_rows: 0 };
         let outcome = Ok(Output { rows: 1, fingerprint, bytes: stage.output_bytes, location });
         self.at(done, Happening::Report(worker, Event::Finished { worker, attempt, outcome, cpu }));
@@ -316,9 +308,18 @@ impl Model {
         (bytes(remote.saturating_sub(stored)), bytes(stored.min(remote)))
     }
 
+    /// If the worker that is to relay the log has gone, the coordinator sends it after all.
     fn send_log(&mut self, worker: WorkerId, stage: u32) {
-        let bytes = self.log_bytes[&stage];
-        self.figures.log_bytes += bytes - self.machine(worker).log_bytes.insert(stage, bytes).unwrap_or(0);
+        let log = self.logs.entry(stage).or_default();
+        let CatchUp { relayed, direct } = log.catch_up(worker);
+        self.figures.log_bytes += log.bytes_of(direct);
+        if let Some((from, positions)) = relayed {
+            if !self.machines.contains_key(&from) {
+                self.figures.log_bytes += log.bytes_of(positions.clone());
+            }
+            let relay = Relay { stage: QUERY.stage(stage), positions, from, checksum: u64::MAX };
+            self.figures.log_bytes += encoded_bytes(&relay);
+        }
     }
 
     /// A shard goes to the producer's neighbour if its home is the producer itself.

@@ -69,6 +69,9 @@ scripts! {
     tasks_wait_for_their_homes
     one_copy_left
     lost_home
+    new_home_is_refilled
+    finished_shard_is_not_repaired
+    small_query_makes_no_room
     both_copies_lost
     recomputation_with_other_rows
     unreadable_input
@@ -342,7 +345,7 @@ impl Player {
                 let location = self.locate(attempt(name), option("copies"), option("spare").map(worker));
                 let unreadable_input = option("input").map(attempt);
                 let outcome = match words[0] {
-                    "ok" => Ok(Output { rows, fingerprint, bytes: 1000, location }),
+                    "ok" => Ok(Output { rows, fingerprint, bytes: number("size").unwrap_or(1000), location }),
                     _ => Err(Failure { error: error_kind(words[2]).with("trouble"), unreadable_input }),
                 };
                 let (attempt, cpu) = (attempt(name), Duration::from_millis(number("cpu").unwrap_or(10)));
