@@ -124,6 +124,7 @@ impl Driver {
                 unreleased.into_iter().for_each(|stage| self.control().release(stage));
                 return Ok((result, graph.stage_count()));
             }
+            graph.last_read().into_iter().for_each(|stage| self.control().release(stage));
             step = Some(Step::new(self.until(Run::take_completed).await?, self.shape()));
             advance = Advance::default();
         }

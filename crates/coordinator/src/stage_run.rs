@@ -128,15 +128,20 @@ impl StageRun {
         self.inline_bytes += inline_bytes(&winner.manifest);
         let mut entry = Winner::new(winner.attempt, winner.manifest.location.clone());
         entry.last_attempt = self.last_attempts.get(&task).copied().unwrap_or(entry.attempt);
+        self.append(entry);
+        self.winners.insert(task, (self.log.len() - 1, winner));
+    }
+
+    fn append(&mut self, entry: Winner) {
         let checksum = checksum_of_entry(self.encoded.stage.id, self.log.len() as u32, &entry);
         let before = self.sums[self.log.len()];
         self.sums.push(Sums {
             checksum: before.checksum.wrapping_add(checksum),
-            inline_bytes: before.inline_bytes + inline_bytes(&winner.manifest),
+            inline_bytes: before.inline_bytes
+                + entry.location.inline.as_ref().map_or(0, |bytes| bytes.len() as u64),
         });
         self.cursors.append(crossdock_link::encoded_bytes(&entry) as u64);
         self.log.push(entry);
-        self.winners.insert(task, (self.log.len() - 1, winner));
     }
 
     pub(crate) fn forget(&mut self, tasks: impl RangeBounds<u32>) {

@@ -31,7 +31,7 @@ impl Exchange {
     /// The error is `Cancelled` if the stage is discarded meanwhile.
     pub async fn copy(&self, order: CopyOrder, log: Log) -> Result<WinnerSet> {
         let CopyOrder { id, input, shards, winners, target } = order;
-        let source = Source::of_shards(&log, input, shards.clone(), &winners, target)?;
+        let source = Source::of_shards(&log, input, shards.clone(), &winners)?;
         let priority = if target == CopyTarget::Keep { Priority::Bulk } else { Priority::Background };
         let mut copier = Copier::new(source, self.with_priority(priority));
         let discarded = copier.copies.discarded(copier.finder.source.stage);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crossdock_protocol::{
-    CopyTarget, ErrorKind, Holding, Input, Layout, Result, Selection, StageId, Winner, WinnerSet, WorkerId,
+    ErrorKind, Holding, Input, Layout, Result, Selection, StageId, Winner, WinnerSet, WorkerId,
 };
 use parking_lot::Mutex;
 
@@ -120,20 +120,16 @@ impl Source {
         Self::assemble(&log, input, 0..layout.partitions, every_segment_of(0..log.version()))
     }
 
-    /// Some shards of some entries of the log. An object has them in the order of their tasks, as readers want them.
-    /// A gather takes them in the order of the log, in which objects were written, so each batch touches few objects.
+    /// Some shards of some entries of the log, in the order of their tasks.
     pub(crate) fn of_shards(
         log: &Log,
         input: Input,
         shards: Range<u32>,
         winners: &WinnerSet,
-        target: CopyTarget,
     ) -> Result<Self> {
         winners.max().map(|last| log.get(last)).transpose()?;
         let mut chosen = every_segment_of(winners.iter());
-        if target == CopyTarget::Store {
-            chosen.sort_by_key(|&(position, _)| log.winners[position as usize].task);
-        }
+        chosen.sort_by_key(|&(position, _)| log.winners[position as usize].task);
         let partitions = input.layout.partitions_of(shards);
         Ok(Self::assemble(log, input, partitions, chosen))
     }
@@ -162,11 +158,6 @@ impl Source {
 
     pub(crate) fn producers(&self) -> impl Iterator<Item = WorkerId> {
         self.chosen.iter().filter_map(|&(position, _)| self.winner(position).location.producer)
-    }
-
-    /// A holding may name entries that are newer than the source's log.
-    pub(crate) fn find_winner(&self, position: u32) -> Option<&Winner> {
-        self.log.get(position as usize)
     }
 
     pub(crate) fn wants(&self) -> impl Iterator<Item = Want> + Send + use<> {

@@ -189,7 +189,24 @@ impl StageGraph {
     /// Finished stages that no running or future stage reads. Each is returned once, and its
     /// output can then be deleted.
     pub fn release(&mut self) -> Vec<StageId> {
-        let mut needed: BTreeSet<_> = self.running.values().flat_map(|stage| stage.inputs.clone()).collect();
+        let mut needed = self.read_by_future_stages();
+        needed.extend(self.running.values().flat_map(|stage| &stage.inputs));
+        let released: Vec<_> =
+            self.finished.keys().copied().filter(|stage| !needed.contains(stage)).collect();
+        self.finished.retain(|stage, _| needed.contains(stage));
+        self.leaves
+            .retain(|_, leaf| !matches!(leaf, Leaf::Output(output) if released.contains(&output.stage)));
+        released
+    }
+
+    /// The inputs of running stages that no future stage reads.
+    pub fn last_read(&self) -> BTreeSet<StageId> {
+        let inputs: BTreeSet<_> = self.running.values().flat_map(|stage| stage.inputs.clone()).collect();
+        &inputs - &self.read_by_future_stages()
+    }
+
+    fn read_by_future_stages(&self) -> BTreeSet<StageId> {
+        let mut needed = BTreeSet::new();
         let (mut pending, mut seen): (Vec<_>, _) =
             (self.root.iter().chain(self.presamples.values()).collect(), BTreeSet::new());
         while let Some(relation) = pending.pop() {
@@ -203,12 +220,7 @@ impl StageGraph {
                 }
             }
         }
-        let released: Vec<_> =
-            self.finished.keys().copied().filter(|stage| !needed.contains(stage)).collect();
-        self.finished.retain(|stage, _| needed.contains(stage));
-        self.leaves
-            .retain(|_, leaf| !matches!(leaf, Leaf::Output(output) if released.contains(&output.stage)));
-        released
+        needed
     }
 
     /// Like [`Self::advance`], for `EXPLAIN`: the stages finish at once, as if every estimate came true.

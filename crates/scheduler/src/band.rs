@@ -38,8 +38,6 @@ pub(crate) struct Held {
     pub(crate) winners: WinnerSet,
     /// False if the worker has only strays, which readers know of from the log.
     pub(crate) is_listed: bool,
-    /// The winners with which a refill of this worker has been planned.
-    pub(crate) refills: RoaringBitmap,
 }
 
 /// The winners that have at least one copy of each grade. Each set includes those before it.

@@ -65,11 +65,7 @@ impl Scheduler {
             return stage.drop_job(id.number);
         }
         let job = stage.jobs.get_mut(&id.number).expect("it has not been dropped");
-        let choice = job.choose_worker(id, &stage.ledger, &self.pool, current.is_some(), now);
-        if job.transfer.is_refill() && (choice != job.transfer.first_choice || current.is_some()) {
-            return stage.drop_job(id.number);
-        }
-        let Some(worker) = choice else {
+        let Some(worker) = job.choose_worker(id, &stage.ledger, &self.pool, current.is_some(), now) else {
             job.paused_until = now + RETRY_PAUSE;
             return;
         };
@@ -103,7 +99,7 @@ impl Scheduler {
         let Some(job) = job else { return };
         job.progress = Progress::Running(worker);
         job.ordered = self.now;
-        let winners = WinnerSet::from(&*job.transfer.winners & job.transfer.eligible(&stage.ledger));
+        let winners = WinnerSet::from(&*job.transfer.winners & &stage.ledger.unstored);
         let target = job.target_for(worker);
         let shards = stage.ledger.shards_of(&job.transfer.span);
         let sources = stage.ledger.sources(&job.transfer.span, &winners, &self.pool);
@@ -134,14 +130,6 @@ impl Scheduler {
         let is_in_charge =
             stage.jobs.get(&job.number).is_some_and(|job| job.progress == Progress::Running(worker));
         match outcome {
-            _ if transfer.is_refill() => {
-                outcome
-                    .iter()
-                    .for_each(|missed| record_copy(&mut stage.ledger, worker, id, &transfer, missed));
-                // The worker has to be told again that it may evict these.
-                stage.newly_saved |= &*transfer.winners & &stage.ledger.saved;
-                stage.drop_job(job.number);
-            }
             Ok(missed) => {
                 record_copy(&mut stage.ledger, worker, id, &transfer, &missed);
                 let missed = &*missed & &stage.ledger.unstored;

@@ -10,7 +10,7 @@ use roaring::RoaringBitmap;
 use crate::job::Progress;
 use crate::repair::{Repair, join_neighbours};
 use crate::stage::{Demand, Stage};
-use crate::transfer::{Transfer, Urgency};
+use crate::transfer::Urgency;
 use crate::{Command, Scheduler};
 
 /// How many holders of one stage are looked at between two ticks.
@@ -49,14 +49,9 @@ impl Scheduler {
         }
         for stage in query.stages.values_mut() {
             // A shard that has moved should be gathered by its new home.
-            let homes = query.homes.get(&stage.spec.partitions).map_or(&[][..], |homes| &homes.by_shard);
-            let is_misdirected = |transfer: &Transfer| {
-                let is_elsewhere = |shard: u32| homes.get(shard as usize) != transfer.first_choice.as_ref();
-                transfer.target == CopyTarget::Keep
-                    && stage.ledger.shards_of(&transfer.span).any(is_elsewhere)
-            };
             let unbegun = stage.jobs.iter().filter(|(_, job)| !matches!(job.progress, Progress::Running(_)));
-            let gathers = unbegun.filter(|(_, job)| job.tried.is_empty() && is_misdirected(&job.transfer));
+            let gathers =
+                unbegun.filter(|(_, job)| job.transfer.target == CopyTarget::Keep && job.tried.is_empty());
             for number in Vec::from_iter(gathers.map(|(&number, _)| number)) {
                 stage.drop_job(number);
             }
@@ -131,7 +126,6 @@ impl Scheduler {
             query.update_finished_shards(id.number);
         }
         let stage = query.stages.get_mut(&id.number).expect("the query is live");
-        let may_refill = stage.may_refill();
         let when_due = urgency_when_due(stage);
         let ledger = &mut stage.ledger;
         if ledger.backlog.everything {
@@ -142,7 +136,7 @@ impl Scheduler {
         let mut transfers = Vec::new();
         while let Some(span) = ledger.next_to_visit() {
             let home = homes.get(ledger.shards_of(&span).start as usize).copied();
-            let plan = Repair::new(ledger, &span, &self.pool).plan(home, when_due, may_refill);
+            let plan = Repair::new(ledger, &span, &self.pool).plan(home, when_due);
             lost |= plan.lost;
             ledger.incomplete |= plan.incomplete;
             ledger.note_plan(&span, plan.unreadable, plan.doubted);

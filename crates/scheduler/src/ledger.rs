@@ -206,7 +206,7 @@ impl Ledger {
         self.rows.refresh(pool);
         self.backlog.everything = false;
         self.backlog.whole = true;
-        if !self.scattered_rows.is_disjoint(&(&self.unstored | &self.saved)) {
+        if !self.scattered_rows.is_disjoint(&self.unstored) {
             runs(homes).for_each(|(_, shards)| self.split_at(shards.start));
             self.revisit(&Span::Shards(self.whole.shards.clone()));
         }

@@ -3,9 +3,6 @@
 //! A worker that holds cells by shard saves them itself, since that moves nothing between workers and makes one
 //! large object. Cells that only their producers hold are gathered by the shard's new home, whose readers need
 //! them there anyway. Nothing is moved to a worker that is leaving, because such a worker is no home.
-//!
-//! A new home also fetches the cells that were saved before their old home was lost. It does so in a few large requests
-//! while the producers still run, where each of its tasks would make many small ones and wait for them.
 
 use std::cmp::Reverse;
 
@@ -45,7 +42,7 @@ pub(crate) struct Plan {
     pub(crate) lost: RoaringBitmap,
     /// These have too, but nobody is going to read that cell.
     pub(crate) incomplete: RoaringBitmap,
-    /// These have one that only an isolated worker holds.
+    /// These have a cell that only an isolated worker holds.
     pub(crate) unreadable: RoaringBitmap,
     /// These need a copy that no home can make.
     pub(crate) doubted: RoaringBitmap,
@@ -57,7 +54,7 @@ impl<'a> Repair<'a> {
     }
 
     /// `home` is that of the band's shards. Winners that are due in the store get the urgency `when_due`.
-    pub(crate) fn plan(mut self, home: Option<WorkerId>, when_due: Urgency, may_refill: bool) -> Plan {
+    pub(crate) fn plan(mut self, home: Option<WorkerId>, when_due: Urgency) -> Plan {
         let ledger = self.ledger;
         let band = ledger.band(self.span);
         let is_finished = ledger.is_finished(self.span);
@@ -99,11 +96,7 @@ impl<'a> Repair<'a> {
             // A home that has failed is replaced by the next tick, and the band is then surveyed again.
             let home = home.and_then(|home| self.pool.get(home));
             if let Some(home) = home.filter(|home| home.can_be_home() && !band.is_gathering) {
-                if fetchable.is_empty() && may_refill {
-                    self.refill(home);
-                } else {
-                    self.gather(home, fetchable, &last_copies);
-                }
+                self.gather(home, fetchable, &last_copies);
             }
         }
         if is_finished {
@@ -160,7 +153,7 @@ impl<'a> Repair<'a> {
     }
 
     /// What has no copy on a worker that stays is gathered first, and without a slow start.
-    fn gather(&mut self, home: &Worker, winners: RoaringBitmap, last_copies: &RoaringBitmap) {
+    fn gather(&mut self, home: &Worker, mut winners: RoaringBitmap, last_copies: &RoaringBitmap) {
         let mut last_copies = &winners & last_copies;
         if !last_copies.is_empty() {
             return self.order(
@@ -171,38 +164,11 @@ impl<'a> Repair<'a> {
                 Urgency::LastCopy,
             );
         }
-        self.gather_gradually(home, winners, MAX_OBJECT_BYTES, Urgency::Repair);
-    }
-
-    fn refill(&mut self, home: &Worker) {
-        let band = self.ledger.band(self.span);
-        let mut winners = &band.saved & &self.ledger.saved;
-        if winners.is_empty() {
-            return;
-        }
-        for (&id, held) in &band.held {
-            if self.pool.get(id).is_some_and(|holder| holder.reach == Reach::Full) {
-                winners -= &*held.winners;
-            }
-            if id == home.spec.id {
-                winners -= &held.refills;
-            }
-        }
-        winners -= self.ledger.rows.on_machine(home.spec.machine);
-        self.gather_gradually(home, winners, object_bytes(Some(home), self.pool), Urgency::Refill);
-    }
-
-    fn gather_gradually(
-        &mut self,
-        home: &Worker,
-        mut winners: RoaringBitmap,
-        most_bytes: u64,
-        urgency: Urgency,
-    ) {
         let held = self.ledger.band(self.span).held.get(&home.spec.id).map_or(0, |held| held.winners.len());
         let count = (2 * held).max(winners.len() / FIRST_GATHER_DIVISOR);
-        let bytes = (count * self.ledger.bytes_per_winner(self.span)).max(MIN_GATHER_BYTES).min(most_bytes);
-        self.order(CopyTarget::Keep, Some(home), &mut winners, bytes, urgency);
+        let bytes =
+            (count * self.ledger.bytes_per_winner(self.span)).clamp(MIN_GATHER_BYTES, MAX_OBJECT_BYTES);
+        self.order(CopyTarget::Keep, Some(home), &mut winners, bytes, Urgency::Repair);
     }
 
     /// Takes the first of `winners`, up to about `most_bytes`, and plans a transfer of them.

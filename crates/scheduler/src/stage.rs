@@ -380,17 +380,9 @@ impl Stage {
         self.last_checkpoint = now;
     }
 
-    /// Once readers have begun, they would fetch the same cells as a refill. After an overflow there is no room for one.
-    pub(crate) fn may_refill(&self) -> bool {
-        !self.released && !self.ledger.has_overflowed
-    }
-
     /// False once the job's winners are all stored or lost, or nothing is going to read them.
     pub(crate) fn has_use_for(&self, job: u64) -> bool {
-        let has_winners = |Job { transfer, .. }: &Job| {
-            !transfer.winners.is_disjoint(transfer.eligible(&self.ledger))
-                && (!transfer.is_refill() || self.may_refill())
-        };
+        let has_winners = |job: &Job| !job.transfer.winners.is_disjoint(&self.ledger.unstored);
         self.demand == Demand::Needed && self.jobs.get(&job).is_some_and(has_winners)
     }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::{CopyTarget, StageId, WinnerSet, WorkerId};
-use roaring::RoaringBitmap;
 
 use crate::ledger::{Ledger, Span};
 
@@ -42,8 +41,6 @@ pub(crate) enum Urgency {
     /// A checkpoint of output that might come out differently if it were computed again.
     UnrepeatableCheckpoint,
     Checkpoint,
-    /// The cells are safe in the store, and a new home fetches them ahead of their readers. That is tried only once.
-    Refill,
 }
 
 /// A transfer that a worker has been told to make.
@@ -70,21 +67,9 @@ pub(crate) struct Orders {
 }
 
 impl Transfer {
-    pub(crate) fn is_refill(&self) -> bool {
-        self.urgency == Urgency::Refill
-    }
-
-    /// The winners for which a transfer of this kind is of any use.
-    pub(crate) fn eligible<'a>(&self, ledger: &'a Ledger) -> &'a RoaringBitmap {
-        if self.is_refill() { &ledger.saved } else { &ledger.unstored }
-    }
-
     /// Notes in its bands whether it is under way, so that no survey plans it twice.
     pub(crate) fn mark(&self, ledger: &mut Ledger, is_under_way: bool) {
         for band in ledger.bands_mut(&self.span) {
-            if let Some(home) = self.first_choice.filter(|_| self.is_refill() && is_under_way) {
-                band.held.entry(home).or_default().refills |= &*self.winners;
-            }
             match self.target {
                 CopyTarget::Keep => band.is_gathering = is_under_way,
                 CopyTarget::Store if is_under_way => band.saving |= &*self.winners,

@@ -65,7 +65,7 @@ impl StageRun {
             let attempt = self.encoded.stage.id.task(task).attempt(attempt);
             match manifest {
                 Some(manifest) => self.add_winner(Committed { attempt, manifest }),
-                None => self.log.push(Winner::new(attempt, Location { segments, ..Location::default() })),
+                None => self.append(Winner::new(attempt, Location { segments, ..Location::default() })),
             }
         }
         for (task, (bytes, seed)) in image.conditions {

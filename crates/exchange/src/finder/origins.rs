@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use crossdock_protocol::{Holder, Holding, Stray, Winner, WorkerId};
+use crossdock_protocol::{Holder, Holding, Stray, WorkerId};
 use crossdock_storage::Priority;
 use itertools::{Itertools, chain};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -20,11 +20,6 @@ const FEW_HOMES: usize = 4;
 /// A large query's task runs away from its home when that is behind, and then others do too. They spare the home's
 /// link by asking the producers, unless that takes requests to more workers than this.
 const FEW_PRODUCERS: usize = 128;
-
-/// An object is read in one piece, and its producers are left alone, if this many in a hundred of its winners have lost
-/// their producers. Picking out just those would take a request for each of their extents.
-const MIN_ORPHAN_PERCENT: usize = 12;
-const SAMPLED_WINNERS: usize = 64;
 
 /// One copy of some part of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,8 +46,6 @@ pub(super) struct Origins {
     own_holdings: Vec<Holding>,
     other_workers: Vec<Holding>,
     objects: Vec<Holding>,
-    /// So many of the first `objects` are asked before the producers.
-    preferred_objects: usize,
     prefers_producers: bool,
     /// It is `None` if the reader does better to ask the store itself.
     restoring_peers: Option<Arc<Peers>>,
@@ -65,9 +58,7 @@ impl Origins {
     pub(super) fn new(source: &Source, exchange: &Exchange) -> Self {
         let own = exchange.own_id();
         let is_object = |holding: &Holding| matches!(holding.holder, Holder::Object(_));
-        let (mut objects, workers): (Vec<_>, Vec<_>) = source.holdings.iter().cloned().partition(is_object);
-        let preferred_objects =
-            itertools::partition(&mut objects, |object| has_many_orphans(object, source, exchange));
+        let (objects, workers): (Vec<_>, Vec<_>) = source.holdings.iter().cloned().partition(is_object);
         let (own_holdings, other_workers): (Vec<_>, Vec<_>) =
             workers.into_iter().partition(|holding| Some(holding.holder) == own.map(Holder::Worker));
         let homes = other_workers.iter().unique_by(|holding| holding.shards.start);
@@ -86,7 +77,6 @@ impl Origins {
             own_holdings,
             other_workers,
             objects,
-            preferred_objects,
             prefers_producers: is_wide || source.has_many_readers || relieves_home,
             restoring_peers,
             restorers: OnceLock::new(),
@@ -169,24 +159,10 @@ impl Origins {
             self.own_holdings.iter().filter_map(held),
             row.clone().filter(move |_| prefers_row),
             self.other_workers.iter().filter_map(held),
-            self.objects[..self.preferred_objects].iter().filter_map(held),
             row,
             std::iter::once_with(|| Some((self.restorer(source, want)?, 0..source.layout.shards))).flatten(),
             self.objects.iter().filter_map(held),
             location.is_stored.then_some((Origin::Object(Object::Segment(segment)), all)),
         )
     }
-}
-
-/// An object with every shard does not count, since its readers share a restorer.
-fn has_many_orphans(object: &Holding, source: &Source, exchange: &Exchange) -> bool {
-    let Some(peers) = exchange.peers.as_ref().filter(|_| object.shards != (0..source.layout.shards)) else {
-        return false;
-    };
-    let sample =
-        object.winners.iter().take(SAMPLED_WINNERS).filter_map(|position| source.find_winner(position));
-    let is_served =
-        |winner: &Winner| winner.location.producer.is_some_and(|producer| peers.is_serving(producer));
-    let served: Vec<_> = sample.map(is_served).collect();
-    100 * served.iter().filter(|&&is_served| !is_served).count() > MIN_ORPHAN_PERCENT * served.len()
 }

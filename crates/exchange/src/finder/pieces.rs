@@ -16,6 +16,11 @@ use crate::source::Want;
 
 pub(super) const OBJECTS_AT_ONCE: usize = 16;
 
+/// A gap of this size costs less to download than a further request does. A fetch takes up to the second number of
+/// bytes in such gaps from each object.
+const SMALL_GAP_BYTES: u64 = 16 << 10;
+const MAX_SMALL_GAPS_BYTES: u64 = 256 << 10;
+
 /// Some bytes of a segment that lie together in one copy.
 #[derive(Clone)]
 pub(crate) struct Piece {
@@ -167,12 +172,18 @@ impl Exchange {
         let answers = self.storage.get_ranges(&ranges).await;
         let mut found = Vec::new();
         for (position, read) in reads.into_iter().enumerate() {
+            let wanted_bytes: u64 = read.pieces.iter().map(|(_, range)| range.end - range.start).sum();
+            // Slices would keep the gaps in memory, and the reader has reserved nothing for those.
+            let is_sparse = read.range.end - read.range.start > wanted_bytes + wanted_bytes / 4;
+            let cut = |all: &Bytes, within: Range<usize>| {
+                if is_sparse { Bytes::copy_from_slice(&all[within]) } else { all.slice(within) }
+            };
             for (number, range) in read.pieces {
                 let within =
                     (range.start - read.range.start) as usize..(range.end - read.range.start) as usize;
                 found.push((
                     number,
-                    answers.as_ref().map(|all| all[position].slice(within)).map_err(Error::clone),
+                    answers.as_ref().map(|all| cut(&all[position], within)).map_err(Error::clone),
                 ));
             }
         }
@@ -180,15 +191,20 @@ impl Exchange {
     }
 }
 
-/// Joins neighbouring ranges into one read. It also reads across gaps, until those add a quarter to what is wanted.
+/// Joins neighbouring ranges into one read. It also reads across small gaps, and across others until those add a
+/// quarter to what is wanted.
 fn coalesce(mut pieces: Vec<(usize, Range<u64>)>) -> Vec<ObjectRead> {
     pieces.sort_unstable_by_key(|(_, range)| range.start);
     let mut spare_bytes = pieces.iter().map(|(_, range)| range.end - range.start).sum::<u64>() / 4;
+    let mut small_gap_bytes = MAX_SMALL_GAPS_BYTES;
     let mut reads = Vec::<ObjectRead>::new();
     for (number, range) in pieces {
+        let gap = reads.last().map_or(0, |read| range.start.saturating_sub(read.range.end));
+        let allowance =
+            if gap <= SMALL_GAP_BYTES.min(small_gap_bytes) { &mut small_gap_bytes } else { &mut spare_bytes };
         match reads.last_mut() {
-            Some(read) if range.start.saturating_sub(read.range.end) <= spare_bytes => {
-                spare_bytes -= range.start.saturating_sub(read.range.end);
+            Some(read) if gap <= *allowance => {
+                *allowance -= gap;
                 read.range.end = read.range.end.max(range.end);
                 read.pieces.push((number, range));
             }
@@ -196,4 +212,20 @@ fn coalesce(mut pieces: Vec<(usize, Range<u64>)>) -> Vec<ObjectRead> {
         }
     }
     reads
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tiny_extents_share_a_request_unless_they_lie_far_apart() {
+        let requests = |stride: u64| {
+            coalesce(
+                (0..100).map(|number| (number as usize, number * stride..number * stride + 300)).collect(),
+            )
+            .len()
+        };
+        assert_eq!([2_000, 10_000, 100_000].map(requests), [1, 73, 100]);
+    }
 }

@@ -34,10 +34,6 @@ impl Peers {
         workers.into_iter().find(|&worker| is_suitable(worker))
     }
 
-    pub(crate) fn is_serving(&self, worker: WorkerId) -> bool {
-        self.directory().get(worker).is_some_and(|contact| contact.is_serving())
-    }
-
     pub(crate) fn well_workers(&self) -> Vec<WorkerId> {
         let directory = self.directory();
         let well = directory.iter().filter(|contact| contact.peer.status == PeerStatus::Well);

@@ -76,6 +76,7 @@ fn random_stages(random: &mut StdRng) -> Vec<StageSpec> {
         tasks: random.random_range(1..12),
         task_cpu: Duration::from_millis(20),
         inputs: (0..number).filter(|input| input + 1 == number || random.random()).collect(),
+        partitions_read: Default::default(),
         enough_rows: (number + 1 < count && random.random_ratio(1, 3)).then(|| random.random_range(0..30)),
         horizon: (number + 1 == count).then_some(64),
         affinity: Vec::new(),

@@ -69,7 +69,6 @@ scripts! {
     tasks_wait_for_their_homes
     one_copy_left
     lost_home
-    new_home_is_refilled
     finished_shard_is_not_repaired
     small_query_makes_no_room
     both_copies_lost
