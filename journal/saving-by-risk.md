@@ -35,6 +35,7 @@ its machines once a day. A stage is saved when
 The work includes that of inputs which are not in the store. For reproducible output the hazard is weighted by the share of the cluster
 that incidents take. For other output every incident counts in full, since its readers start over. The two prices are guesses, not
 measurements. With 50 MB/s, the model won 828 tasks for 480 under pairs of crashes; with 200 and the rule on unfinished repairs, 704.
+[The price of bytes has since been measured](what-faults-cost.md).
 
 ## The store, or a third copy on workers
 
@@ -69,7 +70,7 @@ The scheduler's CPU time is real, with assertions on and on the same crowded mac
 | Half crash after 45 s | 106 | 155,000 | 10,120 | 87,810 | 0 | 43 | 270 |
 
 Two things still grow faster than the cluster. Every worker is sent every log of winners, which is 3.9 GB in all. After faults, a
-home's set of winners is ragged, and each reader is sent it: up to 2.9 GB in all.
+home's set of winners is ragged, and each reader is sent it: up to 2.9 GB in all. [Workers have since come to relay the log](relaying-the-log.md).
 
 ## The simulation
 

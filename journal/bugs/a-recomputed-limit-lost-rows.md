@@ -11,3 +11,5 @@ Every check passed, because the reader got exactly what it had asked for.
 that names a task beyond them is an error.
 
 **The test** is `the_reader_of_a_limit_gets_as_many_tasks_as_the_recomputed_output_needs`, among the coordinator's.
+The scheduler's simulation missed the bug, because its readers had no selections. They now do, and the checksums of what they read must add up to their input's.
+`the_checker_catches_a_selection_that_ends_where_the_first_output_of_a_limit_did` plants the bug in the simulation's planner.
