@@ -41,7 +41,7 @@ The store sent the same bytes either way.
 
 - **A connection's own shortest round trip is not the network's.** One that was opened while the queues were full measured up to 170 ms, and so got a window of megabytes.
   The shortest is now remembered for each address.
-- **Short queries were exempt.** But a large query's first stage may begin as a short one. Their large downloads are now paced too.
+- **Short queries were exempt.** But a large query's first stage may begin as a short one. Their large downloads were then paced too, until that proved [too dear](the-tail-on-s3.md).
 - **The window on requests let everything in.** A download that waited behind a short query, or was merely slow, was taken to be stuck and no longer counted. A worker's five tasks
   then shared its link, ended together, and pushed while the store's link stood idle. Now only a download that receives nothing is stuck, and the window may fall to half of its first size.
   By itself, on the links of 30 Mbit/s, that cut the drops from about 2,300 to 430 to 640, and tasks now end one after another. The job took 1.32 to 1.36, against 1.31 in one run before, so it gained no time.

@@ -1,6 +1,7 @@
 # The tail of short queries on S3
 
 **Decision.** A short query's reads are hedged at the median, its worker is sent the footers that planning has read, and a check of the epoch is repeated after 10 ms.
+Its downloads are not paced, and the express lane widens while its tasks wait for the store.
 
 ## The problem
 
@@ -25,3 +26,20 @@ The figures are the p50 and the p99 in milliseconds. A p99 rests on twelve queri
 
 Footers and the epoch were measured only together. Hedging costs short queries up to 80% more GETs on a miss, and the losers' connections.
 The last row fetched a fifth more for lookups, and was dropped.
+
+## The burst
+
+What was left of the tail lay in the burst of 300, where tasks waited up to 0.7 s to start. Beside the job a worker had memory for only four express attempts, and those
+stood waiting for the store. Worse, attempts on warm workers waited for the same downloads. A miss then seemed to cost nothing, so tasks spread to cold workers and fetched up to 790 MiB where 425 would do.
+
+| With hedges, footers and the earlier check | Seed 1 | Seed 2 | Seed 3 | The burst's p99 | The job, s |
+|---|---|---|---|---|---|
+| Unpaced, and a miss costs its whole stall | 41, 344 | 50, 451 | 46, 432 | 441 to 601 | 8.9 to 9.1 |
+| Also four bulk slots for five, and express shares of 48 MiB for 71 | 42, 376 | 43, 358 | 40, 319 | 327 to 456 | 8.8 to 9.5 |
+
+The last row had that layout all the time. A job that runs alone needs its fifth slot, so a worker now takes the layout only for 10 s after an express scan has waited for the store.
+That switch has not been timed. Nor has the effect of unpaced downloads on [a small job's first stage](receive-windows.md), which may begin as a short query.
+
+## What is left
+
+A join's second scan starts to fetch only when the first has ended. Affinity ignores columns, so a worker counts as warm once the job has read the row group there.

@@ -52,9 +52,8 @@ pub(crate) struct Affinities {
     older: HashMap<u64, Vec<WorkerId>>,
     /// Short queries' tasks that wait for a warm worker, each until its deadline.
     waiting: BTreeMap<WorkerId, VecDeque<(TaskId, Instant)>>,
-    /// Averages over short queries' attempts: how long a warm one takes, and how long each kind is off its core.
+    /// Averages over short queries' attempts: how long a warm one takes, and how long a cold one is off its core.
     warm_elapsed: Duration,
-    warm_stall: Duration,
     cold_stall: Duration,
 }
 
@@ -65,7 +64,6 @@ impl Affinities {
             older: HashMap::new(),
             waiting: BTreeMap::new(),
             warm_elapsed: Duration::from_millis(10),
-            warm_stall: Duration::ZERO,
             cold_stall: Duration::from_millis(30),
         }
     }
@@ -91,19 +89,16 @@ impl Affinities {
     pub(crate) fn record_time(&mut self, warmth: Warmth, elapsed: Duration, cpu: Duration) {
         let blend =
             |average: &mut Duration, sample| *average = (*average * (SMOOTHING - 1) + sample) / SMOOTHING;
-        let stall = elapsed.saturating_sub(cpu);
         match warmth {
-            Warmth::Warm => {
-                blend(&mut self.warm_elapsed, elapsed);
-                blend(&mut self.warm_stall, stall);
-            }
-            Warmth::Cold => blend(&mut self.cold_stall, stall),
+            Warmth::Warm => blend(&mut self.warm_elapsed, elapsed),
+            Warmth::Cold => blend(&mut self.cold_stall, elapsed.saturating_sub(cpu)),
         }
     }
 
-    /// How much longer a task takes on a cold worker.
+    /// How much longer a task takes on a cold worker. Warm attempts' stalls are not deducted, since in a burst they wait
+    /// for the same downloads, and a miss would seem free just when it is dearest.
     fn miss_cost(&self) -> Duration {
-        self.cold_stall.saturating_sub(self.warm_stall).clamp(MIN_MISS_COST, MAX_MISS_COST)
+        self.cold_stall.clamp(MIN_MISS_COST, MAX_MISS_COST)
     }
 
     fn warm<'a>(&self, affinity: u64, pool: &'a Pool) -> impl Iterator<Item = &'a Worker> {

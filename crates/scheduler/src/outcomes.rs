@@ -155,6 +155,7 @@ impl Scheduler {
         let elapsed = self.now - attempt.started;
         if let Some(warmth) = attempt.warmth.filter(|_| attempt.grant.lane == Lane::Express) {
             self.affinities.record_time(warmth, elapsed, cpu);
+            self.pool.change(worker, |host| host.note_express_scan(elapsed, cpu));
         }
         self.pool.change(worker, |host| host.note_win(elapsed, cpu));
         let winner = self.log_winner(attempt, worker, &output);

@@ -1,7 +1,8 @@
 //! One worker's slots and memory.
 //!
 //! Memory is divided so that neither lane can shut the other out: bulk attempts leave a reserve for
-//! express ones, and express attempts always leave one bulk share.
+//! express ones, and express attempts always leave one bulk share. While express attempts mostly wait for the store,
+//! they need more slots than cores. They then get smaller shares, and the slots that the bulk lane has beyond the cores.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -23,6 +24,13 @@ const FLOOD_AFTER: Duration = Duration::from_secs(2);
 
 /// A flood is over once the cores have been free of it for this long.
 const FLOOD_EBB: Duration = Duration::from_secs(1);
+
+/// An express scan that was off its core for this long, and for most of its time, has waited for a distant store.
+const STORE_WAIT: Duration = Duration::from_millis(25);
+/// The express lane stays wide for this long after such a scan.
+const WIDENING: Duration = Duration::from_secs(10);
+/// On a smaller worker, the slot that the bulk lane would lose is over a fifth of its slots.
+const MIN_CORES_TO_WIDEN: u32 = 4;
 
 /// A task that takes this many times its CPU time was held up, and perhaps by its worker.
 const SLOW_FACTOR: u32 = 5;
@@ -56,6 +64,8 @@ pub(crate) struct Worker {
     /// A task that starts here as soon as there is room. Other bulk tasks stay away until then.
     pub(crate) claim: Option<Claim>,
     layout: Layout,
+    /// How much longer the express lane stays wide.
+    widening_left: Duration,
     joined: Instant,
     /// Rises while express attempts have every core, and falls while they do not.
     express_pressure: Duration,
@@ -147,6 +157,12 @@ impl Layout {
             limit_bytes: [grantable.saturating_sub(bulk_share), grantable - reserve],
         }
     }
+
+    fn with_wide_express_lane(mut self, cores: u32) -> Self {
+        let share = &mut self.share_bytes[Lane::Express as usize];
+        *share = (*share / 2).max(MIN_SHARE_BYTES.min(*share));
+        Self { slots: [4 * cores as usize, cores as usize], ..self }
+    }
 }
 
 impl Worker {
@@ -168,6 +184,7 @@ impl Worker {
             last_bulk_start: now,
             claim: None,
             layout,
+            widening_left: Duration::ZERO,
             joined: now,
             express_pressure: Duration::ZERO,
             lag: Duration::ZERO,
@@ -235,8 +252,20 @@ impl Worker {
         rivals < self.spec.cores as usize
     }
 
+    pub(crate) fn note_express_scan(&mut self, elapsed: Duration, cpu: Duration) {
+        let WorkerSpec { cores, grantable_bytes, .. } = self.spec;
+        if cores >= MIN_CORES_TO_WIDEN && elapsed > cpu + cpu.max(STORE_WAIT) {
+            self.layout = Layout::new(cores, grantable_bytes).with_wide_express_lane(cores);
+            self.widening_left = WIDENING;
+        }
+    }
+
     /// Due every tick.
     pub(crate) fn gauge_pressure(&mut self) {
+        self.widening_left = self.widening_left.saturating_sub(TICK);
+        if self.widening_left.is_zero() {
+            self.layout = Layout::new(self.spec.cores, self.spec.grantable_bytes);
+        }
         self.express_pressure = if self.has_idle_core(Lane::Express) {
             self.express_pressure.saturating_sub(TICK)
         } else {

@@ -232,8 +232,7 @@ impl Download {
         let mut options = GetOptions::new().with_range(Some(rest.clone())).with_if_match(self.e_tag.clone());
         if self.priority == Priority::Interactive {
             options.extensions.insert(Urgency::Interactive);
-        }
-        if rest.end - rest.start >= SMALL_REQUEST_BYTES {
+        } else if rest.end - rest.start >= SMALL_REQUEST_BYTES {
             options.extensions.insert(BulkDownload);
         }
         let answer = shard.objects.get_opts(location, options).await.map_err(explain)?;

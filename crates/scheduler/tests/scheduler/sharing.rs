@@ -190,6 +190,19 @@ fn a_short_query_starts_at_once_beside_long_tasks() {
 }
 
 #[test]
+fn the_express_lane_is_wide_only_while_its_scans_wait_for_the_store() {
+    for (pause_ms, bulk_slots, express_slots) in [(1000, 4, 12), (20_000, 5, 4)] {
+        let mut cluster = Cluster::new(1, 4, 1600);
+        cluster.miss_time = Duration::from_millis(200);
+        cluster.submit(1, 1, 10, vec![Some(1)]);
+        cluster.tick_for(pause_ms);
+        let heavy = cluster.submit(1, 10_000, 60_000, Vec::new());
+        let short = cluster.submit(1, 32, 10, Vec::new());
+        assert_eq!((cluster.hosts(heavy).len(), cluster.hosts(short).len()), (bulk_slots, express_slots));
+    }
+}
+
+#[test]
 fn a_flood_of_short_queries_never_starves_a_heavy_one() {
     for (cores, grantable_mib) in [(4, 1600), (2, 150), (1, 100), (1, 60)] {
         let mut cluster = Cluster::new(2, cores, grantable_mib);
