@@ -153,6 +153,13 @@ def test_a_refresh_of_a_join_follows_appends_to_either_side_and_to_both(analyst,
     assert (analyst.cluster.value(added, [analyst.schema]) == 3) == (join == "JOIN u")
 
 
+def test_a_refresh_does_not_mix_two_choices_of_a_limit(analyst):
+    query = "SELECT t.n FROM t JOIN (SELECT kind FROM u LIMIT 1) AS u USING (kind)"
+    analyst.run(f"CREATE TABLE u AS SELECT kind FROM t WHERE n IN (1, 4); CREATE MATERIALIZED VIEW m AS {query}")
+    analyst.append(1000)
+    assert refresh(analyst, query) > 1100
+
+
 def test_two_refreshes_at_once_do_not_both_append(analyst):
     analyst.run("CREATE MATERIALIZED VIEW m AS SELECT n FROM t")
     analyst.append(1000)

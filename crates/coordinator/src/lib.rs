@@ -69,6 +69,7 @@ use crossdock_catalog::{Catalog, Table, Takeover};
 use crossdock_exchange::{Exchange, Peers};
 use crossdock_link::bulk::BulkLinks;
 use crossdock_plan::TableRef;
+pub use crossdock_planner::is_repeatable;
 use crossdock_protocol::messages::Stores;
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret, UserId};
 use crossdock_resources::{AbortOnDropHandle, CheckpointFile, Scratch, essential};

@@ -11,7 +11,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use crossdock_catalog::{CommittedFile, REFRESH_CHECKPOINT, Table, TableChange};
-use crossdock_coordinator::{Key, Pinned};
+use crossdock_coordinator::{Key, Pinned, is_repeatable};
 use crossdock_plan::{Origin, Query, Relation, Side, SourceId, TableRef};
 use crossdock_protocol::Result;
 use serde::{Deserialize, Serialize};
@@ -100,6 +100,10 @@ impl Inputs {
 
 /// Returns the query of the rows that `query` has gained. Each source in `grown` comes with its number of old files.
 fn gained_rows(query: &Query, grown: &[(&Source, usize)], pinned: &mut Pinned) -> Option<Query> {
+    // The old rows and the new must meet the same rows of a join's other side, even if that chooses among ties.
+    if !query.shared.iter().chain([&query.root]).all(is_repeatable) {
+        return None;
+    }
     let mut gained = query.clone();
     for &(Source { name, files }, old) in grown {
         let urls =
