@@ -92,6 +92,7 @@ A dashboard for each depot sends the same aggregate with another `depot_id = ...
 | When? | At the third value that is asked of most of the row groups | By estimate, grouping every row costs about three filtered scans. Most days of the interactive mix are asked for only once or twice |
 | Where? | One entry of the cache for each row group | The states are hundreds of times as many, and one entry for all would be copied at each append |
 | What about `x / kind` where `kind = 1`? | Only if no expression can fail | The scout reads rows that the query excludes |
+| And folders or attached tables? | No | We allowed them at first. A value that did not fit its declared type then failed queries that excluded its row |
 | And joins? | No | Without its filter a join may multiply rows without bound |
 
 A sliding window of one depot after another, in `benchmarks/dashboards.py`, takes 13.0 ms of CPU, against 38.2 without reuse. We did not time other thresholds.

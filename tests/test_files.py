@@ -385,3 +385,12 @@ def test_padding_does_not_count_in_a_column_of_files_that_is_declared_as_char(cl
     found = cluster.query(f"SELECT * FROM padded_{kind} WHERE code = 'ab' AND loose = 'ab' AND note = code AND country = 'DE'")
     assert found == [("ab  ", "ab ", "ab ", "DE ")]
     cluster.query(f"DROP TABLE padded_{kind}")
+
+
+def test_a_value_that_does_not_fit_fails_no_query_that_excludes_its_row(start_cluster, bucket):
+    output = io.BytesIO()
+    pq.write_table(pa.table({"k": range(6), "v": [0, 1, 2, 3, 4, 1 << 40]}), output)
+    bucket.client.put_object(Bucket=bucket.name, Key="data/0.parquet", Body=output.getvalue())
+    cluster = start_cluster(workers=1, reuse=True)
+    cluster.query(f"CREATE EXTERNAL TABLE x (k int, v int) LOCATION '{allow(cluster, bucket)}/data'")
+    assert [cluster.value(f"SELECT sum(v) FROM x WHERE k = {k}") for k in range(5)] == list(range(5))

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::compute::{concat_batches, filter_record_batch};
+use arrow::datatypes::DataType;
 use crossdock_expression::Evaluator;
-use crossdock_plan::{AggregateCall, Expression, FileFormat, Relation, Scan};
+use crossdock_plan::{AggregateCall, Expression, Extension, Origin, Relation, Scan, has_part};
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
@@ -184,13 +185,20 @@ fn is_harmless(node: &Relation, cannot_fail: CannotFail) -> bool {
             && call.arguments.iter().chain(&call.filter).all(cannot_fail)
     };
     match node {
-        Relation::Scan(scan) => {
-            scan.files.format == FileFormat::Parquet && scan.filter.iter().all(cannot_fail)
-        }
+        Relation::Scan(scan) => decodes_every_row(scan) && scan.filter.iter().all(cannot_fail),
         Relation::Filter { predicate, .. } => cannot_fail(predicate),
         Relation::Project { columns, .. } => columns.iter().all(cannot_fail),
         Relation::Expand { projections, .. } => projections.iter().flatten().all(cannot_fail),
         Relation::Aggregate(aggregate) => aggregate.calls.iter().all(is_harmless_call),
         _ => false,
     }
+}
+
+/// Other parties' files may hold values that do not fit their columns. In a loaded file, only these types may.
+fn decodes_every_row(scan: &Scan) -> bool {
+    use Extension::{Json, Jsonb, TimeTz, Uuid};
+    let is_validated_on_read =
+        |part: &DataType| matches!(Extension::of(part), Some(Json | Jsonb | TimeTz | Uuid));
+    scan.table.origin == Origin::Cluster
+        && !scan.columns.iter().any(|column| has_part(&column.data_type, &is_validated_on_read))
 }
