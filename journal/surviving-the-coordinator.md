@@ -42,7 +42,7 @@ A job's record and pins are in the root, since its success must be one commit wi
 
 With a pause of 2.5 s and a standby, the first version took 143 s and kept nothing. The old coordinator woke up, found its lease gone and dropped its clients.
 It then took their queries for abandoned, and had the workers delete their copies. The tests had missed that, since they woke it only after the workers had moved.
-It now lets the workers go first.
+It now lets the workers go first. With 30 s of wire, that fault then took 44 s. In that run 16 of the first stage's 30 tasks ran again, and we do not know why.
 
 ## Left to do
 

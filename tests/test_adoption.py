@@ -104,7 +104,7 @@ def test_a_write_adopts_its_files_and_the_replaced_coordinator_neither_commits_n
     pair = Pair(start_cluster)
     cluster, old = with_numbers(pair.cluster), pair.serving()
     cluster.query("CREATE TABLE digests (n bigint, digest text)")
-    first = Running(cluster, f"INSERT INTO digests {DIGESTS.replace('150', '1000')}", SMALL_TASKS)
+    first = Running(cluster, f"INSERT INTO digests {DIGESTS.replace('150', '400')}", SMALL_TASKS)
     query = pause_half_done(cluster, old)
     cluster.host = pair.coordinators[1].host
     cluster.wait_for_workers(2)
@@ -123,7 +123,7 @@ def test_a_write_adopts_its_files_and_the_replaced_coordinator_neither_commits_n
 def test_a_coordinator_that_wakes_up_without_its_lease_leaves_the_workers_their_copies(start_cluster):
     pair = Pair(start_cluster)
     cluster, (old, new) = with_numbers(pair.cluster), pair.coordinators
-    sql = GROUPED.replace("150", "1000")
+    sql = GROUPED.replace("150", "400")
     first = Running(cluster, sql, SMALL_TASKS)
     query = pause_half_done(cluster, old)
 

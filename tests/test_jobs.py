@@ -123,7 +123,7 @@ def test_a_cancel_during_a_failover_holds_when_the_old_coordinator_wakes_up(star
     pair = Pair(start_cluster)
     cluster, old = with_numbers(pair.cluster), pair.serving()
     files = cluster.table_files()
-    cluster.query(f"{SETTINGS} SUBMIT JOB 'nightly' AS CREATE TABLE digests AS {DIGESTS.replace('150', '1000')}")
+    cluster.query(f"{SETTINGS} SUBMIT JOB 'nightly' AS CREATE TABLE digests AS {DIGESTS.replace('150', '400')}")
     pause_half_done(cluster, old)
     cluster.host = pair.coordinators[1].host
     cluster.wait_for_workers(2)
@@ -145,7 +145,7 @@ def test_a_job_does_not_go_on_without_its_users_right(start_cluster):
     login = new_user(cluster, "none")
     cluster.query(f"CREATE TABLE digests (n bigint, digest text); GRANT SELECT, INSERT ON numbers, digests TO {login[0]}")
     with cluster.connect(*login) as connection:
-        connection.execute(f"{SETTINGS} SUBMIT JOB 'nightly' AS INSERT INTO digests {DIGESTS.replace('150', '1000')}")
+        connection.execute(f"{SETTINGS} SUBMIT JOB 'nightly' AS INSERT INTO digests {DIGESTS.replace('150', '400')}")
     wait_until(lambda: any(worker.attempt_threads() for worker in cluster.workers), "the job to run")
     cluster.query(f"REVOKE SELECT ON numbers FROM {login[0]}")
     crash_half_done(cluster)

@@ -4,7 +4,7 @@ import time
 from .exchange import SMALL_TASKS
 from .waiting import paths_under, wait_until
 
-ROWS = 2_000_000
+ROWS = 6_000_000
 TOTAL = ROWS * (ROWS + 1) // 2
 SETTINGS = "".join(f"SET {name} = {value}; " for name, value in SMALL_TASKS.items())
 # It costs some seconds of CPU for the whole table.
