@@ -1,7 +1,9 @@
 """A change of a few rows commits delete files. No race brings a row back, and erasure still reaches every copy."""
+import itertools
 import secrets
 
 import psycopg
+import pyarrow.parquet
 import pytest
 from harness import wait_until
 from test_changes import latest
@@ -101,6 +103,38 @@ def test_one_statement_gives_deletes_to_many_files_and_to_large_ones(cluster):
     assert sum(deleted_rows(cluster, "many_deletes")) > 39_000
     assert cluster.query("SELECT count(*), min(id % 10) FROM many_deletes") == [(160_000, 2)]
     cluster.query("DROP TABLE many_deletes")
+
+
+def test_an_upsert_moves_only_the_rows_that_it_matches(cluster):
+    cluster.query("CREATE TABLE upserted AS SELECT id * 7919 % 1000003 AS id, md5(id::text) || md5((-id)::text) AS note FROM generate_series(1::bigint, 1000002) s (id)")
+    merge = """MERGE INTO upserted USING (VALUES (5), (500000), (999999), (2000000), (NULL)) s (k) ON k = id
+               WHEN MATCHED THEN UPDATE SET id = -id WHEN NOT MATCHED THEN INSERT VALUES (k)"""
+    with cluster.connect() as connection:
+        connection.execute("SET crossdock.task_bytes = '1MB'")
+        assert connection.execute(merge).rowcount == 5
+    moved = cluster.value("""SELECT max(output_rows) FROM system.operators JOIN system.queries USING (query_id)
+                             WHERE sql = %s AND description LIKE 'Output%%'""", [merge])
+    assert moved < 100
+    assert cluster.query("SELECT count(*), count(id), count(*) FILTER (WHERE id < 0) FROM upserted") == [(1_000_004, 1_000_003, 3)]
+    cluster.query("DROP TABLE upserted")
+
+
+def test_a_lookup_learns_to_skip_a_file_with_deletes_and_still_finds_its_rows_in_an_earlier_version(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    pyarrow.parquet.write_table(pyarrow.table({"id": [number * 7919 % 20011 * 2 for number in range(20011)]}), tmp_path / "ids.parquet")
+    cluster.load("t", tmp_path / "ids.parquet")
+    cluster.query("DELETE FROM t WHERE id % 100 = 0")
+    absent = itertools.count(1, 2)
+
+    def is_skipped():
+        lookup = f"SELECT * FROM t WHERE id = {next(absent)}"
+        assert cluster.query(lookup) == []
+        return cluster.value("SELECT input_rows FROM system.queries WHERE sql = %s", [lookup]) == 0
+
+    assert cluster.query("SELECT * FROM t WHERE id = 200") == []
+    wait_until(is_skipped, "a summary of the file")
+    assert cluster.query("SELECT * FROM t FOR VERSION AS OF 1 WHERE id = 300") == [(300,)]
+    assert cluster.query("SELECT * FROM t WHERE id IN (300, 302)") == [(302,)]
 
 
 def test_erased_rows_leave_the_store_the_caches_and_the_audit_trail(start_cluster):

@@ -251,8 +251,10 @@ impl Group {
             // This comes after the group is opened, so that its data and its deletes arrive side by side.
             self.live =
                 deletes.live_rows(&self.selected.split, &self.selected.footer, self.selected.group)?;
-            // Deleted rows are never decoded, and another version of the table may still have them.
-            let summary = self.missing_summary.take().filter(|_| self.live.is_none());
+            // A summary must have the deleted rows too, for other versions of the table. Unless we have checked the
+            // file, one of those may fail to decode.
+            let may_decode_all = self.live.is_none() || self.selected.footer.has_checked_statistics();
+            let summary = self.missing_summary.take().filter(|_| may_decode_all);
             self.summary = summary.and_then(|summary| summary.begin(job));
         }
         let read = |group: &mut Self| {
@@ -333,8 +335,27 @@ impl Group {
         Ok(Rows::new(first, count, self.live.as_ref().map(|live| live.slice(first, count))))
     }
 
+    /// If a summary is being made, decodes its column, which is that of the first test. Returns the wanted `rows` of it.
+    fn add_to_summary(&mut self, rows: &Rows, job: &Job) -> Result<BTreeMap<usize, Column>> {
+        let mut decoded = BTreeMap::new();
+        let (Some(summary), Some(&test)) = (&mut self.summary, self.selected.tests.first()) else {
+            return Ok(decoded);
+        };
+        let all = Rows::new(rows.first, rows.count, None);
+        let columns = gather(&mut self.columns, &mut decoded, &job.tests[test].columns, &all)?;
+        summary.add(&columns[0].flatten()?);
+        if let Some(live) = rows.wanted() {
+            for column in decoded.values_mut() {
+                *column = column.filter(live)?;
+            }
+        }
+        Ok(decoded)
+    }
+
     fn read_rows(&mut self, mut rows: Rows, job: &Job) -> Result<Batch> {
         job.resources.record_input(rows.count as u64, 0);
+        // Each of these holds exactly the wanted rows.
+        let mut decoded = self.add_to_summary(&rows, job)?;
         if rows.wanted_count() == 0 {
             return Ok(RecordBatch::new_empty(job.schema.clone()).into());
         }
@@ -342,14 +363,9 @@ impl Group {
         if self.may_reorder_tests && self.summary.is_none() {
             conditions::reorder(&mut self.selected.tests, &job.tests);
         }
-        // Each of these holds exactly the wanted rows.
-        let mut decoded = BTreeMap::new();
         for (position, &test) in self.selected.tests.iter().enumerate() {
             let test = &job.tests[test];
             let columns = gather(&mut self.columns, &mut decoded, &test.columns, &rows)?;
-            if let Some(summary) = self.summary.as_mut().filter(|_| position == 0) {
-                summary.add(&columns[0].flatten()?);
-            }
             let (passed, passed_count) = test.run(columns, rows.wanted_count())?;
             match passed_count {
                 0 => return Ok(RecordBatch::new_empty(job.schema.clone()).into()),

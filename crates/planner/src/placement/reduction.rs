@@ -5,7 +5,7 @@
 //! broadcast are replaced by a Bloom filter of them (`bloom`). A join whose build side
 //! is in the same task as its scan needs none of this: the operator passes its keys down itself.
 
-use crossdock_plan::{Expression, Join, JoinKey, JoinKind, Relation, Side};
+use crossdock_plan::{Expression, Join, JoinKey, JoinKind, Relation, Side, TableColumn};
 
 use super::presampling::whole_leaf;
 use super::{bloom, take};
@@ -35,7 +35,12 @@ impl StageGraph {
         let (source, other) = (join.side(selective), selective.other());
         let already_done = self.output_behind(source).is_some_and(|(id, _)| self.reducers.contains(&id));
         let size = self.estimate(source);
-        if join.keys.is_empty() || join.kind.keeps_unmatched(other) || size.kept > MAX_KEPT || already_done {
+        // The source of a `MERGE` matches about one row of its target with each of its own.
+        let kept = match is_changed_table(join.side(other)) {
+            true => size.kept.min(size.rows / self.estimate(join.side(other)).rows),
+            false => size.kept,
+        };
+        if join.keys.is_empty() || join.kind.keeps_unmatched(other) || kept > MAX_KEPT || already_done {
             return None;
         }
         let (mut target, relation) = self.descend(join.side(other), join.key_columns(other));
@@ -149,6 +154,12 @@ fn follow_equal_keys(relation: &Relation, columns: &[usize]) -> Option<(usize, V
     let side = [Side::Left, Side::Right][input];
     let equal = |column| Some(join.keys.iter().find(|key| key.column(side) == column)?.column(side.other()));
     Some((1 - input, columns.into_iter().map(equal).collect::<Option<_>>()?))
+}
+
+/// Only a statement that changes rows reads their positions.
+fn is_changed_table(relation: &Relation) -> bool {
+    let mut columns = relation.scans().flat_map(|scan| &scan.columns);
+    columns.any(|column| column.field_id == TableColumn::ROW_POSITION_ID)
 }
 
 /// The input that `columns` come from unchanged, and their numbers there; provided that dropping
