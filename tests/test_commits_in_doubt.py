@@ -68,6 +68,51 @@ def test_a_write_whose_first_try_may_still_land_says_so(start_cluster, seaweedfs
     assert cluster.value(SCHEMA_EXISTS) == has_landed
 
 
+@pytest.mark.parametrize("lands", [True, False])
+def test_the_appends_of_a_shared_commit_whose_answer_is_lost_have_one_fate(start_cluster, seaweedfs, lands):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    shared, tries, outcomes = [], [], {}
+
+    def lose_the_first_shared_commit(request):
+        if not shared and b'"current-snapshot-id"' in request.body:
+            snapshot = json.loads(request.body)["snapshots"][-1]
+            shared.extend([snapshot] * (int(snapshot["summary"]["added-records"]) > 1))
+        if shared and request.is_root("PUT") and str(shared[0]["snapshot-id"]).encode() in request.body:
+            tries.append(request)
+            if len(tries) == 1:
+                assert not lands or request.forward()[0] == 200
+                return Tap.CUT
+            return None if lands else Tap.refusal(507, "InsufficientStorage")
+        return None
+
+    def insert(number, together):
+        with cluster.connect() as connection:
+            connection.execute(f"BEGIN; INSERT INTO t VALUES ({number}); SELECT count(*) FROM t")
+            together.wait()
+            try:
+                outcomes[number] = connection.execute("COMMIT").statusmessage
+            except psycopg.Error as error:
+                outcomes[number] = str(error)
+
+    def has_shared_a_commit():
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(insert, range(len(outcomes), len(outcomes) + 8), [threading.Barrier(8)] * 8))
+        return tries
+
+    cluster.query("CREATE TABLE t (n int) WITH (maintenance = 'off')")
+    tap.rule = lose_the_first_shared_commit
+    wait_until(has_shared_a_commit, "a shared commit")
+    tap.rule = lambda request: None
+    in_doubt = [outcome for outcome in outcomes.values() if "may have been saved" in outcome]
+    assert len(in_doubt) == (0 if lands else int(shared[0]["summary"]["added-records"]))
+    acknowledged = sorted((number,) for number, outcome in outcomes.items() if outcome == "COMMIT")
+    assert len(acknowledged) + len(in_doubt) == len(outcomes)
+    assert cluster.query("SELECT n FROM t ORDER BY n") == acknowledged
+    tries[0].forward()
+    cluster.query("INSERT INTO t VALUES (-1)")
+    assert cluster.query("SELECT n FROM t ORDER BY n") == [(-1,), *acknowledged]
+
+
 def test_the_audit_trail_has_the_text_of_a_change_whose_client_has_hung_up(start_cluster, seaweedfs):
     cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
     sql = "CREATE SCHEMA reports /* token */"

@@ -10,7 +10,7 @@ import pytest
 
 from harness import require
 from promises.bank import rows_after
-from promises.judge import CHECKS, Event, History, breaches
+from promises.judge import CHECKS, Event, History, breaches, summary_of
 from promises.record import read_record
 
 
@@ -222,6 +222,14 @@ def a_lost_write(history):
 def a_write_that_landed_twice(history):
     row = rows_of_a_write(history)[1]
     row[1] = row[4] = str(2 * int(row[1]))
+
+
+@caught_by("saved_is_saved")
+def a_correction_that_was_undone(history):
+    correction = history.completed("correction")[0]
+    batch = next(batch for batch in history.of_kind("batch") if batch.write == correction.write)
+    rows = history.completed("stream")[-1].rows
+    rows[rows.index(correction.summary)] = summary_of(batch)
 
 
 @caught_by("saved_is_saved")
