@@ -200,5 +200,5 @@ fn decodes_every_row(scan: &Scan) -> bool {
     let is_validated_on_read =
         |part: &DataType| matches!(Extension::of(part), Some(Json | Jsonb | TimeTz | Uuid));
     scan.table.origin == Origin::Cluster
-        && !scan.columns.iter().any(|column| has_part(&column.data_type, &is_validated_on_read))
+        && !scan.columns.iter().any(|column| has_part(&column.sql_type.data_type, &is_validated_on_read))
 }
