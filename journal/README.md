@@ -21,6 +21,9 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Receive windows](receive-windows.md): one budget for pushes and downloads.
 - [Packing rows](packing-rows.md): records first, then partitions.
 - [Wide vectors](wide-vectors.md): AVX-512 at run time, and the main job's steps beside their floors.
+- [Keeping the links full](keeping-the-links-full.md): the next task starts while the last one sends.
+- [Probing during the scan](probing-during-the-scan.md): it tied or lost, so the barrier stays.
+- [The tail on S3](the-tail-on-s3.md): the round trips that a cold short query waits for.
 - [Timing the third exchange](timing-the-third-exchange.md): what those changes gained together.
 - [Bytes in flight](bytes-in-flight.md): a window keeps a link full and its queue short.
 - [The block format](the-block-format.md): cheap encodings in place of a general compressor.
@@ -39,6 +42,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Stragglers and poison tasks](stragglers-and-poison-tasks.md): telling a bad task from bad luck.
 - [Clean-up](clean-up.md): a sweeper deletes whatever belongs to no live query.
 - [A standby coordinator](the-standby.md): a lease says when, and the epoch makes it safe.
+- [Surviving the coordinator](surviving-the-coordinator.md): pauses, adopted work and detached jobs.
 - [Quorums instead of deadlines](quorums.md): no timer decides whether a disk is current.
 - [One lost store](one-lost-store.md): reads and writes go on without it.
 - [Trusting nothing on a disk](checksums.md): checksums inside each file, older disks, and mixed builds.
@@ -89,6 +93,10 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Bounded windows](bounded-windows.md): partitions on a tape that overflows to disk.
 - [Large window partitions](large-partitions.md): running totals and percentiles in two passes, on every core.
 - [Operator profiles](operator-profiles.md): who is charged for what, and a progress bar by work.
+- [Timing every function](timing-every-function.md): a million rows of each, beside DuckDB.
+- [JSON in one pass](json-in-one-pass.md): all of a value's members are found together.
+- [Subqueries within a row](subqueries-within-a-row.md): no join for a row's own arrays.
+- [Sketches](sketches.md): estimates that do not depend on the plan.
 - [Fast on data that we did not choose](fast-on-other-data.md): text, regular expressions, shared hash tables, Bloom filters, top-N and CSV.
 
 **Tables**
@@ -98,12 +106,14 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Resolved views](resolved-views.md): a view remembers what its names meant.
 - [Dating commits](dating-commits.md): `AS OF` shows only what was visible.
 - [Transactions](transactions.md): a value that is applied to the current version, and commits that share a write.
-- [Changing rows](changing-rows.md): `UPDATE`, `DELETE` and `MERGE` rewrite files, and evaluate their query once.
+- [Changing rows](changing-rows.md): `UPDATE`, `DELETE` and `MERGE` evaluate their query once.
+- [Merge on read](merge-on-read.md): delete files, and erasure that stays real.
 - [Table metadata](table-metadata.md): planning on 700,000 files.
 - [Data in place](data-in-place.md): folders, other parties' catalogs, and delete files.
 - [One reader of files](one-reader-of-files.md): loads and queries infer and parse alike.
 - [Trusting other programs](trusting-other-programs.md): which statistics, counts and answers are checked.
 - [One state of a folder](one-state-of-a-folder.md): a statement lists each prefix once.
+- [Listing large folders](listing-large-folders.md): by pages, side by side, and by filters.
 - [Sharing tables](sharing-tables.md): how other Iceberg tools reach the files.
 
 **Clients**

@@ -9,7 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Wrong answers | 183 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
-| Other broken promises | 203 | 1 | 5 | 6 |
+| Other broken promises | 204 | 1 | 5 | 6 |
 
 ## Open, or only partly fixed
 
@@ -543,6 +543,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Dropping a table deleted the files that an open transaction had written to it](a-drop-deleted-the-files-of-an-open-transaction.md)
 - [A string of statements failed, kept a change that commits by itself, and said nothing](a-failed-string-kept-a-change-in-silence.md)
 - [A transaction was told that its new column does not exist, where a conflict was due](a-new-column-was-missing-after-its-table-was-replaced.md)
+- [A runtime filter left incomplete groups, on which an expression failed](a-runtime-filter-left-incomplete-groups.md)
 - [A catalog that is away holds up the cleaning after every other write outside the cluster](absent-catalog-holds-up-all-cleaning.md)
 - [An added column closes views that do not read it](added-column-closes-views-that-do-not-read-it.md)
 - [Some aggregates with one small result do not spill](aggregates-that-do-not-spill.md)
