@@ -56,5 +56,5 @@ pub fn value_of(digit: u8) -> u8 {
 }
 
 pub fn digit_of(value: u8, ten: u8) -> u8 {
-    value + if value < 10 { b'0' } else { ten - 10 }
+    value.wrapping_add(if value < 10 { b'0' } else { ten.wrapping_sub(10) })
 }
