@@ -97,6 +97,8 @@ fn one_row(node: &Node, may_filter: bool, columns: &Columns) -> Option<Vec<Opera
 struct Elements {
     operands: Vec<Expression>,
     lists: usize,
+    /// What must hold of the outer row for the lists to be made.
+    guards: Vec<Expression>,
     steps: Vec<ElementStep>,
     /// The column at each position.
     layout: Vec<Column>,
@@ -150,9 +152,7 @@ impl Elements {
     fn filter(&mut self, conditions: &[Expression], outer: &ColumnSet) -> Option<()> {
         let (guards, others): (Vec<_>, Vec<_>) =
             conditions.iter().cloned().partition(|condition| condition.reads().is_subset(outer));
-        for list in self.operands[..self.lists].iter_mut().filter(|_| !guards.is_empty()) {
-            *list = scalar::when(scalar::all(guards.clone()), list.clone(), scalar::null(&list.data_type));
-        }
+        self.guards.extend(guards);
         for condition in others {
             self.add_early(ElementStep::Filter(self.placed(&condition)?), &condition.reads());
         }
@@ -204,7 +204,11 @@ impl Elements {
         Some(self.finish(ElementResult::Aggregate(Box::new(call)), data_type))
     }
 
-    fn finish(self, result: ElementResult, data_type: DataType) -> Expression {
+    fn finish(mut self, result: ElementResult, data_type: DataType) -> Expression {
+        for list in self.operands[..self.lists].iter_mut().filter(|_| !self.guards.is_empty()) {
+            *list =
+                scalar::when(scalar::all(self.guards.clone()), list.clone(), scalar::null(&list.data_type));
+        }
         let query = ElementQuery { lists: self.lists, steps: self.steps, result };
         Expression { kind: ExpressionKind::OverElements(Arc::new(query)), operands: self.operands, data_type }
     }
