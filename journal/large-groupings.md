@@ -43,3 +43,6 @@ exchange, where codes are gone. The commit "Try giving a small build side's text
 ## Not built
 
 The exchange does not carry hashes, or dictionaries of over 255 entries. A long text key is still looked up twice: once for its number, and once for its group.
+
+A shared level always runs, so a rollup in a branch of `CASE` that was not taken began to fail on its rows. Rollups in a subquery that is a value, or in `WITH`, therefore
+still repeat their groups. Running shared relations lazily would lift that.

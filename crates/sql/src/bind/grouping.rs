@@ -257,7 +257,9 @@ impl Binder<'_> {
         });
         let groupings = groupings.collect::<Result<_>>()?;
         let (node, results) = match &sets {
-            Some(sets) => (sets.aggregate(&mut self.tree, input, &sources, calls), &sets.keys),
+            Some(sets) => {
+                (sets.aggregate(&mut self.tree, input, &sources, calls, !self.may_be_skipped), &sets.keys)
+            }
             None => (input.aggregate(&sources, calls), &sources),
         };
 

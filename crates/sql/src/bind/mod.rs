@@ -119,6 +119,8 @@ struct Binder<'a> {
     text_parameters: BTreeSet<Column>,
     /// While describing: expressions that were used up, and so are not in the tree.
     consumed: Vec<Expression>,
+    /// Whether what is being bound may never be needed, as a subquery in a branch of `CASE`.
+    may_be_skipped: bool,
     nesting: usize,
     clauses: usize,
 }
@@ -173,6 +175,7 @@ impl<'a> Binder<'a> {
             first_casts: FirstCasts::new(),
             text_parameters: BTreeSet::new(),
             consumed: Vec::new(),
+            may_be_skipped: false,
             nesting: 0,
             clauses: 0,
         }

@@ -329,7 +329,7 @@ impl Binder<'_> {
         query: &ast::Query,
         join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
     ) -> Result<T> {
-        let rows = self.inner_query(query)?;
+        let rows = self.skippable(|binder| binder.inner_query(query))?;
         self.types_of(&rows).into_iter().for_each(|column| self.note_operand(column));
         self.join_subquery(rows.output, join)
     }
@@ -340,8 +340,15 @@ impl Binder<'_> {
         query: &ast::Query,
         join: impl FnOnce(&mut Tree, &mut Pending, Output) -> Result<T>,
     ) -> Result<T> {
-        let rows = self.inner_query(query)?;
+        let rows = self.skippable(|binder| binder.inner_query(query))?;
         self.join_subquery(rows.output, join)
+    }
+
+    pub(super) fn skippable<T>(&mut self, bind: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.may_be_skipped, true);
+        let bound = bind(self);
+        self.may_be_skipped = outer;
+        bound
     }
 
     fn join_subquery<T>(

@@ -72,7 +72,7 @@ impl Binder<'_> {
                         "a recursive query that is not a UNION, or has ORDER BY or LIMIT,",
                     ));
                 }
-                _ => self.inner_query(query)?,
+                _ => self.skippable(|binder| binder.inner_query(query))?,
             };
             rename_columns(names.iter_mut(), &table.alias)?;
             // With a single reader, materialising changes nothing that can be seen.

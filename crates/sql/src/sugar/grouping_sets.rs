@@ -49,10 +49,19 @@ impl GroupingSets {
         Expression { kind: ExpressionKind::Case, operands, data_type: DataType::Int32 }
     }
 
-    /// `sources` are the columns of `input` that hold the keys.
-    pub fn aggregate(&self, tree: &mut Tree, mut input: Node, sources: &[Column], mut calls: Calls) -> Node {
+    /// `sources` are the columns of `input` that hold the keys. What is shared always runs, and may fail, so only what
+    /// `is_needed` for certain is shared.
+    pub fn aggregate(
+        &self,
+        tree: &mut Tree,
+        mut input: Node,
+        sources: &[Column],
+        mut calls: Calls,
+        is_needed: bool,
+    ) -> Node {
         calls.iter_mut().for_each(|(_, call)| draw_beforehand(&mut tree.columns, &mut input, call));
-        SomeSets { all: self, numbers: (0..self.sets.len()).collect(), sources }.aggregate(tree, input, calls)
+        SomeSets { all: self, numbers: (0..self.sets.len()).collect(), sources, may_share: is_needed }
+            .aggregate(tree, input, calls)
     }
 }
 
@@ -61,6 +70,7 @@ struct SomeSets<'a> {
     all: &'a GroupingSets,
     numbers: Vec<usize>,
     sources: &'a [Column],
+    may_share: bool,
 }
 
 impl SomeSets<'_> {
@@ -73,7 +83,8 @@ impl SomeSets<'_> {
         let levels = Levels::of(calls.clone(), &mut tree.columns);
         let mut groups = input.aggregate(&sources, levels.parts);
         let is_worth_sharing = || {
-            groups.can_be_shared()
+            self.may_share
+                && groups.can_be_shared()
                 && !has_at_most(tree, &groups, MAX_REPEATED_GROUPS / self.numbers.len() as u64)
         };
         let Some((finest, coarser)) = self.split_off_finest().filter(|_| is_worth_sharing()) else {

@@ -63,3 +63,11 @@ fn distinct_calls_with_many_values_do_not_repeat_rows() {
         assert_eq!(assert_same_answers(&sql).map(repeats), [true, false], "{sql}");
     }
 }
+
+#[test]
+fn a_large_rollup_does_not_run_in_a_branch_that_is_not_taken() {
+    assert_same_answers(
+        "SELECT coalesce((SELECT max(n) FROM generate_series(1, 3) n), \
+         (SELECT max(k) FROM (SELECT sum(1 / d) AS k FROM $t GROUP BY ROLLUP (a, b, c)) AS v))",
+    );
+}
