@@ -144,3 +144,15 @@ Workers peaked at 230 of 256 MiB on one machine, and 349 of 384 on nine. The int
 
 The six new reads were completed 1,010 times, but they are short, so only 21 of those had an attempt retried or duplicated: 13 were the join on
 an `OR`, and five were scouted. That is thin evidence for a fault inside a scout.
+
+## Two mistakes of the check itself
+
+**The two lanes of faults could wait for each other.** One held a cut of half of the workers until every statement had ended. The other held a
+coordinator's pause until its successor had written, which by design takes that coordinator or most workers. The write failed with 58030 after 120 s.
+Excusing the error would hide real hangs, and a lock between the lanes would lose the overlap. Waking the old coordinator early would
+lose the test of its stale reads. So the workers' lane gives way after 10 s of overlap, and then repeats its fault with the same draws.
+
+**The judge ended a shared run with its leader.** A cancelled leader's thread rightly ran for 7 s more, for a follower, and was called a breach.
+The history's `reused` names the leader only once a follower has got the result, so it misses one that gives up or whose result is too large.
+Equal text alone would excuse a thread beside any twin that runs by itself. So the record notes which queries run with no task of their own,
+and the 5 s count from the last look at which such a twin, sent before the leader's end, still had a client. Five lies hold those conditions.

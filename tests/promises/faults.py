@@ -8,7 +8,7 @@ import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 
 from harness import wait_until
@@ -17,6 +17,8 @@ from .protocols import PATIENCE_S, Manner, connect, is_serving, over_postgres
 from .workload import LEDGER, LISTING, Statement, empty_table, small_append
 
 WAYS = ("out", "in", "both")
+# How long half of the workers stay away from a successor that cannot write without them.
+OVERLAP_S = 10
 
 
 class Faults:
@@ -44,10 +46,12 @@ class Faults:
         """Some faults should end before anyone has noticed them, and some long after."""
         time.sleep(longest_s * self.rng.random() ** 2)
 
+    def has_every_client_finished(self, in_flight_at):
+        return min(self.crowd.busy_since) > in_flight_at
+
     def let_every_client_finish(self):
         """Whatever is in flight now must end without any further help."""
-        now = time.time()
-        wait_until(lambda: min(self.crowd.busy_since) > now, "every statement in flight to end", PATIENCE_S)
+        wait_until(partial(self.has_every_client_finished, time.time()), "every statement in flight to end", PATIENCE_S)
 
     def play(self, rounds):
         for _ in range(rounds):
@@ -60,7 +64,30 @@ class Faults:
 class WorkerFaults(Faults):
     def all(self):
         cuts = [partial(self.cut_off, peers, self.rng.choice(WAYS)) for peers in ("coordinators", "stores", "workers", "nodes")]
-        return [self.kill, self.kill, self.pause, self.drain, self.flap, *cuts]
+        return [partial(self.in_full, fault) for fault in (self.kill, self.kill, self.pause, self.drain, self.flap, *cuts)]
+
+    def in_full(self, fault):
+        """A fault that gave way to a successor is played again, with the same draws, until it has been held to its end."""
+        draws, self.has_given_way = self.rng.getstate(), False
+        fault()
+        if self.has_given_way:
+            wait_until(lambda: not self.testbed.successor_waits_since, "the successor to write", PATIENCE_S)
+            self.rng.setstate(draws)
+            self.in_full(fault)
+
+    def stay_away_from_the_coordinator(self):
+        """Whatever is in flight must end without the victims. But while its predecessor is paused, a successor writes only
+        once most workers have answered. The other lane holds that pause until it has written, so this one gives way."""
+        began = time.time()
+
+        def blocks_a_successor():
+            since = self.testbed.successor_waits_since
+            return since and time.time() > max(began, since) + OVERLAP_S
+
+        wait_until(lambda: self.has_every_client_finished(began) or blocks_a_successor(), "every statement in flight to end", PATIENCE_S)
+        if not self.has_every_client_finished(began):
+            self.has_given_way = True
+            self.client.recorder.note("gave way")
 
     def busy_victims(self):
         workers = self.testbed.workers
@@ -74,7 +101,7 @@ class WorkerFaults(Faults):
         with self.noted("kill", victims):
             for victim in victims:
                 victim.kill(wipe_disk=victim is victims[0])
-            self.let_every_client_finish()
+            self.stay_away_from_the_coordinator()
             for victim in victims:
                 victim.start()
 
@@ -92,7 +119,7 @@ class WorkerFaults(Faults):
         with self.noted("pause", victims):
             for victim in victims:
                 victim.pause()
-            self.let_every_client_finish()
+            self.stay_away_from_the_coordinator()
             wait_for_workers(self.client, len(self.testbed.workers) - len(victims))
             self.linger(6)
             for victim in victims:
@@ -113,7 +140,10 @@ class WorkerFaults(Faults):
         others = [self.rng.choice(others)] if peers == "stores" else [node for node in others if node not in victims]
         with self.noted("cut", victims, way=way, peers=peers), self.cut(victims, others, way):
             began = time.monotonic()
-            self.let_every_client_finish()
+            if peers in ("coordinators", "nodes"):
+                self.stay_away_from_the_coordinator()
+            else:
+                self.let_every_client_finish()
             # Long enough for the judge to see whether they stop by themselves.
             time.sleep(max(0, began + 6 - time.monotonic()))
 
@@ -126,6 +156,15 @@ class CoreFaults(Faults):
 
     def wait_for_coordinator(self):
         wait_until(lambda: is_serving(self.testbed.coordinator.host), "the coordinator to serve", PATIENCE_S)
+
+    @contextmanager
+    def needing_most_workers(self):
+        """Tells the workers' lane that a successor must write while its predecessor is paused."""
+        self.testbed.successor_waits_since = time.time()
+        try:
+            yield
+        finally:
+            self.testbed.successor_waits_since = None
 
     def restart_store(self):
         store = self.rng.choice(self.testbed.stores)
@@ -271,7 +310,8 @@ class CoreFaults(Faults):
                 testbed.appoint(successor.start())
                 self.wait_for_coordinator()
                 # It is the soonest that a successor can acknowledge anything.
-                self.client.send(empty_table(next(self.client.numbers)), host=successor.host)
+                with self.needing_most_workers() if state == "paused" else nullcontext():
+                    self.client.send(empty_table(next(self.client.numbers)), host=successor.host)
                 statements = [Statement("listing", LISTING), Statement("ledger", LEDGER), self.append()]
                 for connection, statement in zip(loyal, statements):
                     pool.submit(self.client.send, statement, host=stale.host, connection=connection)

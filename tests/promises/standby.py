@@ -52,7 +52,8 @@ class Successions(CoreFaults):
         with self.noted("pause", [serving]), self.noted("replace", [serving]):
             serving.pause()
             self.wait_for(standby)
-            self.client.send(self.append(), host=standby.host)
+            with self.needing_most_workers():
+                self.client.send(self.append(), host=standby.host)
             serving.resume()
             wait_until(lambda: not is_serving(serving.host), "the old coordinator to step down", PATIENCE_S)
             self.let_every_client_finish()
@@ -75,7 +76,9 @@ class Successions(CoreFaults):
         with self.noted("pause", [serving]), self.noted("replace", [serving]):
             serving.pause()
             self.wait_for(standby)
-            self.client.send(Statement("append", texts[cancelled], "job", Manner("CANCEL JOB", 0), {"write": cancelled, "size": 1}), cancelled)
+            cancel = Statement("append", texts[cancelled], "job", Manner("CANCEL JOB", 0), {"write": cancelled, "size": 1})
+            with self.needing_most_workers():
+                self.client.send(cancel, cancelled)
             serving.resume()
             self.client.send(Statement("append", texts[revoked], "wait", facts={"write": revoked, "size": 1, "must_fail": "42501"}), revoked)
             wait_until(lambda: not is_serving(serving.host), "the old coordinator to step down", PATIENCE_S)

@@ -36,6 +36,7 @@ class Testbed:
         self.folder, self.nodes, self.password, self._cuts = folder, [], secrets.token_hex(12), count()
         self._environment = base_environment() | {"CROSSDOCK_SECRET": secrets.token_hex(24), "CROSSDOCK_PASSWORD": self.password}
         self.exports, self.has_standby = folder.with_name("exports"), has_standby
+        self.successor_waits_since = None
         folder.mkdir(parents=True)
         self.exports.mkdir()
         shell("""mount -t tmpfs run /run; touch /run/hosts; mount --bind /run/hosts /etc/hosts; ip link set lo up
