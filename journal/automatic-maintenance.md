@@ -30,3 +30,7 @@ In a simulation of 30,000 small writes, the table never has 110 files, and a byt
 After those batches the chart took 1.1 times as long as before them.
 
 The scheduler has no class below users' queries. A step waits for an idle core, and then has one user's share. Strict priority would starve it on the busy clusters that need it most.
+
+## A mistake
+
+At first its versions counted towards `keep_versions`. With two kept, a compaction after a `DELETE` expired the version before it, though no user had written again. They are now marked, and do not count.

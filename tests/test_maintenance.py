@@ -70,6 +70,19 @@ def test_maintenance_waits_for_a_transaction_that_it_would_fail(start_cluster, f
     assert cluster.query("SELECT * FROM t ORDER BY id") == [(id,) for id in range(1, 90)]
 
 
+def test_a_version_that_maintenance_makes_pushes_out_none_of_the_users(cluster, t):
+    cluster.query(f"CREATE TABLE {t} (id int) WITH (maintenance = 'off', keep_versions = 2)")
+    trickle(cluster, t, range(70))
+    cluster.query(f"DELETE FROM {t} WHERE id = 0")
+    before = cluster.value("SELECT max(version) - 1 FROM system.table_versions WHERE table_name = %s", [t])
+    cluster.query(f"ALTER TABLE {t} SET (maintenance = 'on')")
+    wait_until(lambda: latest(cluster, t) == ("replace", 69, 1), "a compaction")
+    cluster.query(f"CALL expire_versions({t}, 2)")
+    assert cluster.value(f"SELECT count(*) FROM {t} FOR VERSION AS OF {before}") == 70
+    cluster.query(f"INSERT INTO {t} VALUES (70)")
+    assert sqlstate(cluster, f"SELECT * FROM {t} FOR VERSION AS OF {before}") == "42704"
+
+
 def test_another_tool_sees_and_tags_a_version_that_has_left_the_metadata_file(cluster, t):
     with cluster.connect() as connection:
         connection.execute(f"CREATE TABLE {t} AS SELECT 0 AS id")

@@ -16,6 +16,7 @@ use serde_json::{Value, json};
 use uuid::Uuid;
 
 use crate::checksum;
+use crate::file_changes::BY_MAINTENANCE;
 use crate::files::{Files, damaged};
 use crate::metadata;
 
@@ -38,6 +39,9 @@ pub(crate) struct Archive(Vec<Segment>);
 struct Segment {
     path: String,
     snapshots: usize,
+    /// How many of those maintenance has made.
+    #[serde(default)]
+    by_maintenance: usize,
     log_entries: usize,
     /// None of its snapshots was current after this.
     until_ms: i64,
@@ -120,11 +124,12 @@ impl Archive {
         Ok(())
     }
 
-    /// Forgets the oldest segments that ended by `cutoff_ms`, as long as `wanted_snapshots` stay. Returns whether any went.
+    /// Forgets the oldest segments that ended by `cutoff_ms`, as long as `wanted_snapshots` of users stay. Returns whether any went.
     pub fn expire(&mut self, wanted_snapshots: usize, cutoff_ms: i64) -> bool {
-        let mut left: usize = self.0.iter().map(|segment| segment.snapshots).sum();
+        let by_users = |segment: &Segment| segment.snapshots.saturating_sub(segment.by_maintenance);
+        let mut left: usize = self.0.iter().map(by_users).sum();
         let expired = self.0.iter().take_while(|segment| {
-            left -= segment.snapshots;
+            left -= by_users(segment);
             left >= wanted_snapshots && segment.until_ms <= cutoff_ms
         });
         let count = expired.count();
@@ -172,7 +177,9 @@ impl Segment {
         let path = format!("{folder}/_versions-{}.json", Uuid::new_v4().simple());
         files.write_json(&path, &contents).await?;
         let snapshots = items(&mut contents, SNAPSHOTS)?.len();
-        Ok(Self { path, snapshots, log_entries: items(&mut contents, LOG)?.len(), until_ms })
+        let summaries = items(&mut contents, SNAPSHOTS)?.iter().map(|snapshot| &snapshot["summary"]);
+        let by_maintenance = summaries.filter(|summary| summary.get(BY_MAINTENANCE).is_some()).count();
+        Ok(Self { path, snapshots, by_maintenance, log_entries: items(&mut contents, LOG)?.len(), until_ms })
     }
 
     async fn read(&self, files: &Files) -> Result<Value> {

@@ -14,6 +14,9 @@ use iceberg::spec::{DataFile, PartitionField, TableMetadata};
 use crate::history::LAST_ROLLBACK;
 use crate::names::quoted;
 
+/// In the summary of a snapshot that automatic maintenance has made.
+pub(crate) const BY_MAINTENANCE: &str = "crossdock.by-maintenance";
+
 /// The files that one statement has written.
 #[derive(Clone, Default)]
 pub(crate) struct NewFiles {
@@ -58,6 +61,7 @@ pub(crate) struct Removals {
     pub changes_rows: bool,
     /// See [`Rewrite::Exclusive`].
     pub is_exclusive: bool,
+    pub is_maintenance: bool,
 }
 
 /// What a table was when its rows were read in order to change them.

@@ -11,6 +11,7 @@ use iceberg::spec::{Snapshot, TableMetadata, TableMetadataBuilder};
 use serde_json::Value;
 
 use crate::archive::Archive;
+use crate::file_changes::BY_MAINTENANCE;
 use crate::files::{Files, loose_metadata_path};
 use crate::interruption::note_sent;
 use crate::layout::{built, changing, name_mapping, with_name_mapping};
@@ -75,8 +76,8 @@ impl Retention {
                 metadata = built(Ok(changing(metadata, None)?.remove_snapshots(&expired)))?;
             }
         } else if may_expire {
-            has_waste =
-                archive.expire(self.versions.saturating_sub(metadata.snapshots().len()), self.cutoff_ms());
+            let recent = metadata.snapshots().filter(|snapshot| self.counts(snapshot)).count();
+            has_waste = archive.expire(self.versions.saturating_sub(recent), self.cutoff_ms());
             has_waste |= archive.merge(files, folder).await?;
         }
         let mut json = metadata::encode(&metadata, previous)?;
@@ -97,6 +98,12 @@ impl Retention {
             .then(|| Duration::from_millis(self.milliseconds as u64))
     }
 
+    /// Whether `snapshot` counts among the versions to keep. One that maintenance has made must not push out a user's.
+    /// If only the current rows are to be kept it does, so that the files which it has replaced are erased.
+    pub fn counts(&self, snapshot: &Snapshot) -> bool {
+        self.versions <= 1 || !snapshot.summary().additional_properties.contains_key(BY_MAINTENANCE)
+    }
+
     pub fn expired(&self, metadata: &TableMetadata) -> Result<Vec<i64>> {
         let mut snapshots: Vec<_> = metadata.snapshots().collect();
         if snapshots.len() <= self.versions {
@@ -106,7 +113,11 @@ impl Retention {
             .sort_by_key(|snapshot| std::cmp::Reverse((snapshot.sequence_number(), snapshot.timestamp_ms())));
         let named: Vec<_> = references(metadata)?.into_values().map(|found| found.snapshot_id).collect();
         let recent = self.recently_current(metadata);
-        let older = snapshots.iter().skip(self.versions).map(|snapshot| snapshot.snapshot_id());
+        let mut counted = snapshots.iter().enumerate().filter(|(_, snapshot)| self.counts(snapshot));
+        let Some((oldest_kept, _)) = counted.nth(self.versions.saturating_sub(1)) else {
+            return Ok(Vec::new());
+        };
+        let older = snapshots.iter().skip(oldest_kept + 1).map(|snapshot| snapshot.snapshot_id());
         let is_wanted = |id: &i64| {
             named.contains(id) || recent.contains(id) || metadata.current_snapshot_id() == Some(*id)
         };

@@ -77,7 +77,11 @@ impl Transaction {
     /// Commits a compaction. It fails with `Overloaded` if the table is claimed, and may then be called again.
     pub async fn commit_as_maintenance(&self) -> Result<()> {
         let mut attempt = self.clone();
-        attempt.changes_mut()?.is_maintenance = true;
+        let changes = attempt.changes_mut()?;
+        changes.is_maintenance = true;
+        for draft in changes.drafts.values_mut() {
+            Arc::make_mut(&mut Arc::make_mut(draft).removals).is_maintenance = true;
+        }
         attempt.commit().await
     }
 }
@@ -111,7 +115,8 @@ impl Catalog {
         let mut update = self.begin_update(name, &pointers[0]).await?;
         let Some(retention) = Retention::of(&update.before) else { return Ok(None) };
         let expired = retention.expired(&update.before)?;
-        let left = update.before.snapshots().len() - expired.len();
+        let left = update.before.snapshots().filter(|snapshot| !expired.contains(&snapshot.snapshot_id()));
+        let left = left.filter(|snapshot| retention.counts(snapshot)).count();
         if !expired.is_empty() {
             update.is_maintenance = true;
             update.expire(self, &turn, &expired).await?;

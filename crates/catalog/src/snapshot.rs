@@ -11,7 +11,7 @@ use iceberg::spec::{
 };
 use uuid::Uuid;
 
-use crate::file_changes::{NewFiles, Reading, Removals, concurrent_update};
+use crate::file_changes::{BY_MAINTENANCE, NewFiles, Reading, Removals, concurrent_update};
 use crate::files::{Files, METADATA_SUFFIX, beside};
 use crate::history::{LAST_ROLLBACK, STORE_TIME, milliseconds_of};
 use crate::layout::built;
@@ -207,6 +207,9 @@ fn summary_of(
     counts.extend(kept_positions.map(|kept| (TOTAL_POSITION_DELETES, kept + added_positions)));
     let mut additional_properties: HashMap<_, _> =
         counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
+    if removals.is_maintenance {
+        additional_properties.insert(BY_MAINTENANCE.to_owned(), "true".to_owned());
+    }
     if removals.is_exclusive {
         additional_properties.insert(EXCLUSIVE.to_owned(), "true".to_owned());
     } else {

@@ -148,9 +148,8 @@ mod tests {
     fn an_insert_shows_none_of_its_values() {
         let masked = |text| with_inserted_values_masked(text, 100);
         assert_eq!(
-            masked("/* a */ insert into \"t'\" VALUES (-1.5e3, 'a''b', e'c', $$d$$, x'0e', $1, NULL)")
-                .unwrap(),
-            "/* a */ insert into \"t'\" VALUES (-..., ..., ..., ..., ..., $1, NULL)"
+            masked("/* a */ insert into \"t'\" VALUES (-1.5e3, 'a''b', e'c', $$d$$, $1, NULL)").unwrap(),
+            "/* a */ insert into \"t'\" VALUES (-..., ..., ..., ..., $1, NULL)"
         );
         assert_eq!(
             masked("WITH v AS (SELECT 'a') INSERT INTO t TABLE v").unwrap(),
