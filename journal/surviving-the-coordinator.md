@@ -44,6 +44,12 @@ With a pause of 2.5 s and a standby, the first version took 143 s and kept nothi
 It then took their queries for abandoned, and had the workers delete their copies. The tests had missed that, since they woke it only after the workers had moved.
 It now lets the workers go first. With 30 s of wire, that fault then took 44 s. In that run 16 of the first stage's 30 tasks ran again, and we do not know why.
 
+A write counted as resumable if nothing came before it in its transaction. So `RESUME QUERY` committed the first half of `INSERT ...; DELETE ...`.
+Storing the rest of the script cannot work for a pipeline, whose rest may not have been sent. A write is now resumable only outside any block, even an implicit one.
+
+A checkpoint is deleted up to 2 s after its statement ends, and a successor listed every one as a failed query, with the advice to send it again. That doubled the rows of a write
+that had committed. The root proves only that a write has not committed, so any other write is now left out of the list, as short queries are.
+
 ## Left to do
 
 - A coordinator that is cut off from all workers, and not paused, still gives their copies up after 1.5 s.

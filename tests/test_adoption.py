@@ -8,6 +8,7 @@ from harness.clients import new_user
 from harness.exchange import COPIES_ON_DISK, SMALL_TASKS
 from harness.failover import (DIGEST, DIGESTS, GROUPED, ROWS, TOTAL, adopted_tasks, checkpoints, crash_half_done, pause_half_done,
                               with_numbers)
+from test_jobs import ENDLESS
 from test_standby import Pair
 
 ANSWER = [(ROWS, TOTAL)]
@@ -165,11 +166,49 @@ def test_a_write_that_has_committed_is_not_adopted(cluster, tmp_path, is_export)
         path.parent.mkdir(exist_ok=True)
         path.hardlink_to(kept)
     cluster.restore()
-    with pytest.raises(psycopg.errors.UndefinedObject, match="may have committed"):
+    with pytest.raises(psycopg.errors.UndefinedObject, match="(?s)can no longer be resumed.*may have committed"):
         cluster.query(f"RESUME QUERY '{query}'")
+    assert not cluster.query("SELECT error FROM system.queries WHERE query_id = %s", [query])
     assert send_again(cluster, sql) == ROWS
     assert not adopted_tasks(cluster, query)
     assert cluster.query(f"SELECT count(*), sum(n) FROM {written}") == [(2 * ROWS, 2 * TOTAL)]
+
+
+def test_a_write_is_resumed_only_if_it_stood_alone(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (n bigint)")
+    refused, connections = ["script", "pipeline", "flush"], []
+    for manner in [*refused, "sync"]:
+        connections.append(cluster.connect())
+        wire, insert = connections[-1].pgconn, f"INSERT INTO t /* {manner} */ {ENDLESS}".encode()
+        if manner == "script":
+            wire.send_query(insert + b"; SELECT 1 / 0")
+            continue
+        wire.enter_pipeline_mode()
+        wire.send_query_params(insert, None)
+        if manner == "pipeline":
+            wire.send_query_params(b"SELECT 1 / 0", None)
+        if manner == "flush":
+            wire.send_flush_request()
+        else:
+            wire.pipeline_sync()
+        wire.flush()
+    wait_until(lambda: len(checkpoints(cluster)) == 4, "a checkpoint of each write")
+    cluster.coordinator.kill()
+    for connection in connections:
+        connection.close()
+    # The writes are endless, so one that is resumed must fail for another reason.
+    cluster.restore().query("DROP TABLE t")
+
+    def resume(manner):
+        query = cluster.value("SELECT min(query_id) FROM system.queries WHERE sql LIKE %s", [f"INSERT%/* {manner} */%"])
+        cluster.query(f"RESUME QUERY '{query}'")
+
+    for manner in refused:
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="belonged to a transaction"):
+            resume(manner)
+    with pytest.raises((psycopg.errors.SerializationFailure, psycopg.errors.UndefinedTable)):
+        resume("sync")
 
 
 def test_a_damaged_checkpoint_costs_only_its_work(cluster):

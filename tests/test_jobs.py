@@ -61,7 +61,9 @@ def test_bad_requests_are_refused(cluster, sql, sqlstate):
 def test_a_job_has_its_users_rights_and_is_hidden_from_others(cluster, name):
     cluster.query(f"SUBMIT JOB '{name}' AS INSERT INTO {name} VALUES (1)")
     result_of(cluster, name)
-    with cluster.connect(*new_user(cluster, "read")) as reader:
+    login = new_user(cluster, "read")
+    cluster.query(f"GRANT INSERT ON {name} TO {login[0]}")
+    with cluster.connect(*login) as reader:
         assert reader.execute("SELECT * FROM system.jobs").fetchall() == []
         for verb in "CANCEL", "SHOW", "WAIT FOR":
             with pytest.raises(psycopg.errors.UndefinedObject):
@@ -69,6 +71,26 @@ def test_a_job_has_its_users_rights_and_is_hidden_from_others(cluster, name):
         reader.execute(f"SUBMIT JOB '{name}.2' AS DELETE FROM {name}")
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             reader.execute(f"WAIT FOR JOB '{name}.2'")
+
+
+@pytest.mark.parametrize("role", ["none", "read"])
+def test_a_login_that_may_write_nothing_leaves_no_job(cluster, name, role):
+    with cluster.connect(*new_user(cluster, role)) as connection, pytest.raises(psycopg.errors.InsufficientPrivilege):
+        connection.execute(f"SUBMIT JOB '{name}' AS INSERT INTO {name} VALUES (1)")
+    assert not cluster.query("SELECT * FROM system.jobs WHERE job_id = %s", [name])
+
+
+def test_the_values_of_a_jobs_insert_are_not_kept(cluster, name):
+    for _ in range(2):
+        cluster.query(f"SUBMIT JOB '{name}' AS INSERT INTO {name} VALUES (4111111111111111)")
+        assert result_of(cluster, name) == "INSERT 0 1"
+    cluster.query(f"SUBMIT JOB '{name}.2' AS INSERT INTO {name} VALUES ('card 4111111111111111')")
+    with pytest.raises(psycopg.errors.InvalidTextRepresentation):
+        result_of(cluster, f"{name}.2")
+    jobs, trail = (str(cluster.query(f"SELECT * FROM system.{table} WHERE sql LIKE %s", [f"%{name}%"])) for table in ("jobs", "audit"))
+    assert f"INSERT INTO {name} VALUES (...)" in jobs
+    assert f"SUBMIT JOB '{name}' AS INSERT INTO {name} VALUES (...)" in trail
+    assert "4111111111111111" not in jobs + trail
 
 
 def test_jobs_over_http(cluster, name):

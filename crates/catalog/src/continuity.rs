@@ -34,12 +34,16 @@ pub struct Footprint {
     /// Tables of other catalogs, each with the id of its snapshot.
     attached: Vec<(TableRef, i64)>,
     write: Option<Uuid>,
+    /// Whether the statement is one that writes. It may have no open write yet, or any longer.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub stores_rows: bool,
 }
 
 /// Keeps a footprint's files from being deleted.
 pub struct Inheritance {
     versions: Footprint,
     write: Mutex<Option<Write>>,
+    stores_rows: bool,
 }
 
 enum Write {
@@ -188,7 +192,8 @@ impl Catalog {
         };
         Inheritance {
             write: Mutex::new(footprint.write.and_then(inherit)),
-            versions: Footprint { write: None, ..footprint },
+            stores_rows: footprint.stores_rows,
+            versions: Footprint { write: None, stores_rows: false, ..footprint },
         }
     }
 
@@ -231,6 +236,11 @@ impl Footprint {
 }
 
 impl Inheritance {
+    /// Returns true for a write that is not proved uncommitted, or that another statement has taken.
+    pub fn may_have_committed(&self) -> bool {
+        self.stores_rows && self.write.lock().is_none()
+    }
+
     pub fn versions(&self) -> &Footprint {
         &self.versions
     }

@@ -333,6 +333,20 @@ impl Transaction {
         self.actor.as_ref().is_none_or(|actor| self.allows(&actor.principal, privilege, object))
     }
 
+    /// Whether the actor has a right to change or create any lasting object.
+    pub fn may_write_something(&self) -> bool {
+        use Privilege::*;
+        let Some(Actor { principal, .. }) = &self.actor else { return true };
+        let lets_write = |acl: &Acl| {
+            let is_given = |privilege| principal.roles.iter().any(|&role| acl.gives(role, privilege));
+            [Insert, Update, Delete, Create, Alter].into_iter().any(is_given)
+        };
+        // An attached catalog's initial grants to writers are not stored.
+        principal.is_administrator
+            || principal.roles.contains(&WRITERS)
+            || self.acls().values().any(lets_write)
+    }
+
     /// Whether the actor may do anything at all with a relation, and so may know of it.
     pub fn may_see(&self, name: &TableRef) -> bool {
         let object = Object::relation(name);

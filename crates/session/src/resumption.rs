@@ -22,6 +22,8 @@ use serde::{Deserialize, Serialize};
 use crate::settings::Settings;
 use crate::{Purpose, Session, Statement, TransactionState};
 
+const LOOK_FIRST: &str = "If it is a write, it may have committed. Look before you send it again.";
+
 /// What a checkpoint says of its statement. Later versions must go on reading this form.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -68,6 +70,7 @@ pub(crate) struct Facts {
     parameters: Vec<ScalarValue>,
     settings: Settings,
     times: (DateTime<Utc>, DateTime<Utc>),
+    stores_rows: bool,
     can_resume: bool,
     job: Option<String>,
 }
@@ -88,7 +91,9 @@ impl Facts {
 
 impl Resumable for Facts {
     fn share_footprint(&self) -> Footprint {
-        self.scope.share_footprint()
+        let mut footprint = self.scope.share_footprint();
+        footprint.stores_rows = self.stores_rows;
+        footprint
     }
 
     fn description(&self) -> serde_json::Value {
@@ -144,7 +149,7 @@ impl Session {
             |orphan: &Arc<Orphan>| (orphan.query == id || orphan.run == id) && orphan.user_id == self.user.id;
         let Some(orphan) = self.database.coordinator().orphans().await.into_iter().find(is_it) else {
             let hint = format!(
-                "Only its own user can resume a long query, once, within {} s of a failover. Send the statement again.",
+                "Only its own user can resume a long query, once, within {} s of a failover. {LOOK_FIRST}",
                 GRACE_PERIOD.as_secs()
             );
             return Err(ErrorKind::UndefinedObject
@@ -156,9 +161,14 @@ impl Session {
             let message = format!(
                 "query {id} cannot be resumed, because it belonged to a transaction or a job, could read temporary tables, or held a secret"
             );
-            return Err(ErrorKind::Unsupported
-                .with(message)
-                .with_hint("Send the statement again. It will adopt the finished work."));
+            let hint = if job_of(&orphan).is_some() {
+                "A job goes on by itself."
+            } else if orphan.inheritance.may_have_committed() {
+                LOOK_FIRST
+            } else {
+                "Send the statement again, with the rest of its transaction. It will adopt the finished work."
+            };
+            return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
         };
         let time = |micros| DateTime::from_timestamp_micros(micros).unwrap_or_default();
         let resumption = Resumption {
@@ -204,7 +214,8 @@ impl Session {
         let source = resumption.as_ref().map(|resumption| &resumption.source);
         let job = if let Some(Source::Job(job)) = source { Some(job) } else { None };
         let is_independent = if self.stores_rows {
-            self.is_first_of_implicit_transaction()
+            // Every protocol begins a block unless it knows that no other statement shares the transaction.
+            self.block.is_none() && self.is_first_of_implicit_transaction()
         } else {
             !self.catalog.has_changes()
         };
@@ -214,6 +225,7 @@ impl Session {
             parameters: parameters.to_vec(),
             settings: self.settings.clone(),
             times: resumption.as_ref().map_or_else(|| self.times(), |resumption| resumption.times),
+            stores_rows: self.stores_rows,
             can_resume: is_independent && job.is_none() && !statement.has_masked_secrets(),
             job: job.map(|job| job.id.clone()),
         });
@@ -236,9 +248,7 @@ impl Session {
         }
         if let (Some(Source::Query(orphan)), []) = (source, &predecessors[..]) {
             let message = format!("query {} can no longer be resumed", orphan.query);
-            return Err(ErrorKind::UndefinedObject
-                .with(message)
-                .with_hint("If it is a write, it may have committed. Look before you send it again."));
+            return Err(ErrorKind::UndefinedObject.with(message).with_hint(LOOK_FIRST));
         }
         Ok(Execution {
             facts,

@@ -60,6 +60,6 @@ impl Orphans {
 pub(crate) fn advice(query: QueryId) -> String {
     let seconds = GRACE_PERIOD.as_secs();
     format!(
-        "Its finished work is kept for {seconds} s. Send the statement again, or go on with the same table versions: RESUME QUERY '{query}'"
+        "Its finished work is kept for {seconds} s. A job goes on by itself. Otherwise send the statement again, with the rest of its transaction, or go on with the same table versions: RESUME QUERY '{query}'"
     )
 }

@@ -65,11 +65,14 @@ fn add_orphans(control: &Control, catalog: &Catalog, mut found: Vec<(Head, Optio
     found.sort_by_key(|(head, _)| std::cmp::Reverse(head.query));
     for (head, progress) in found.into_iter().unique_by(|(head, _)| head.run) {
         let Head { query, run, user, user_id, shown_sql, ordinal, footprint, statement, .. } = head;
-        let error =
-            ErrorKind::Superseded.with(format!("the query has lost its coordinator. {}", advice(query)));
-        control.registry.add_failed(query, &user, user_id, &shown_sql, error);
-        let progress = progress.filter(|_| control.epoch.0 - run.epoch.0 <= MAX_EPOCHS_ADOPTED).into();
         let inheritance = catalog.inherit(footprint);
+        // A checkpoint outlasts its statement for a moment, so it does not prove that the statement failed.
+        if !inheritance.may_have_committed() {
+            let error =
+                ErrorKind::Superseded.with(format!("the query has lost its coordinator. {}", advice(query)));
+            control.registry.add_failed(query, &user, user_id, &shown_sql, error);
+        }
+        let progress = progress.filter(|_| control.epoch.0 - run.epoch.0 <= MAX_EPOCHS_ADOPTED).into();
         control.orphans.add(Orphan { query, run, user_id, statement, ordinal, inheritance, progress });
     }
 }

@@ -293,7 +293,7 @@ impl Event {
 }
 
 /// The errors of SQLSTATE's class 22 quote the value that was wrong.
-fn without_values(error: Error) -> Error {
+pub(crate) fn without_values(error: Error) -> Error {
     match error.kind.sqlstate().starts_with("22") {
         true => error.kind.with("a value was refused"),
         false => error,

@@ -7,6 +7,8 @@ use crossdock_catalog::{Footprint, Receipt};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use serde::{Deserialize, Serialize};
 
+use crate::audit::without_values;
+
 pub(super) type Values = BTreeMap<String, String>;
 
 const KEY_PREFIX: &str = "job/";
@@ -35,7 +37,7 @@ pub struct Job {
     pub id: String,
     pub user: String,
     pub(super) user_id: UserId,
-    /// It is cut short once the job has ended.
+    /// Once the job has ended, it is cut short and has no values of an `INSERT`.
     pub sql: String,
     /// A digest of the whole text.
     pub(super) digest: String,
@@ -183,6 +185,9 @@ impl Job {
     /// `outcome` is the command tag, or the error.
     pub(super) fn end(mut self, outcome: Result<String>) -> Self {
         let shorten = |text: &str| text[..text.floor_char_boundary(ENDED_TEXT_BYTES)].to_owned();
+        // The record outlasts the erasure of rows.
+        let masked = crossdock_sql::with_inserted_values_masked(&self.sql, ENDED_TEXT_BYTES);
+        let outcome = if masked.is_some() { outcome.map_err(without_values) } else { outcome };
         self.state = match &outcome {
             Ok(_) => JobState::Succeeded,
             Err(error) if error.kind == ErrorKind::Cancelled && self.state == JobState::Running => {
@@ -198,7 +203,7 @@ impl Job {
         Self {
             tag: outcome.ok(),
             ended: Some(SystemTime::now()),
-            sql: shorten(&self.sql),
+            sql: shorten(masked.as_deref().unwrap_or(&self.sql)),
             settings: BTreeMap::new(),
             receipt: None,
             ..self

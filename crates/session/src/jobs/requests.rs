@@ -137,6 +137,12 @@ impl Session {
         }
         check_id(id)?;
         self.check_detachable(sql).await?;
+        // Even a job that fails takes room in the root. Its statement's own rights are checked each time that it runs.
+        if !self.catalog.may_write_something() {
+            return Err(ErrorKind::Forbidden
+                .with("permission denied to submit a job")
+                .with_hint(format!("A job writes, and {} has no right to write anything.", self.user.name)));
+        }
         let job = Job {
             id: id.to_owned(),
             user: self.user.name.to_string(),

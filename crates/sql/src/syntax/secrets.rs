@@ -55,15 +55,18 @@ pub fn with_secrets_masked(text: &str) -> Option<String> {
 }
 
 /// Masks every string and number of an `INSERT`, which may be personal data. Returns `None` for any other statement.
+/// The submission of a job counts as its statement, and keeps the job's id.
 /// It reads no more tokens than would fill `enough_bytes`, and cuts the text there.
 pub fn with_inserted_values_masked(text: &str, enough_bytes: usize) -> Option<String> {
     let mut values = Vec::new();
     let mut is_insert = false;
     let mut follows_insert = false;
+    let mut is_submission = false;
     let mut end = 0;
     for (number, (token, bytes)) in lexer::tokens_with_bytes(text).enumerate() {
         let is = |keyword: &str| text[bytes.clone()].eq_ignore_ascii_case(keyword);
-        if number == 0 && !is("insert") && !is("with") && !is("explain") {
+        is_submission |= number == 0 && is("submit");
+        if number == 0 && !is_submission && !is("insert") && !is("with") && !is("explain") {
             return None;
         }
         is_insert |= follows_insert && (is("into") || is("overwrite"));
@@ -73,7 +76,8 @@ pub fn with_inserted_values_masked(text: &str, enough_bytes: usize) -> Option<St
         }
         end = bytes.end;
         let is_string = !matches!(token, Token::Word(_)) && text[bytes.clone()].ends_with(['\'', '$']);
-        if is_string || matches!(token, Token::Number(..)) {
+        let is_job_id = is_submission && number == 2;
+        if (is_string && !is_job_id) || matches!(token, Token::Number(..)) {
             values.push(bytes);
         }
     }
