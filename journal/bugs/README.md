@@ -9,7 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Wrong answers | 183 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
-| Other broken promises | 204 | 1 | 5 | 6 |
+| Other broken promises | 204 | 1 | 5 | 7 |
 
 ## Open, or only partly fixed
 
@@ -18,6 +18,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
+- [A cancelled write can be resumed](resuming-a-cancelled-write.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
 - [A file that reaches the store very late is never deleted](late-file-outlasts-the-watch.md): broken promise, partly fixed
