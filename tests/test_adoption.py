@@ -40,10 +40,12 @@ def send_again(cluster, sql):
 
 
 def test_a_statement_that_is_sent_again_adopts_finished_tasks_through_two_crashes(cluster):
-    first = interrupted(cluster, GROUPED)
+    # It must outlast both crashes on a fast machine too.
+    sql = GROUPED.replace("150", "400")
+    first = interrupted(cluster, sql)
     assert f"RESUME QUERY '{first}'" in cluster.value("SELECT error FROM system.queries WHERE query_id = %s", [first])
-    second = interrupted(cluster, GROUPED)
-    assert send_again(cluster, GROUPED) == ANSWER
+    second = interrupted(cluster, sql)
+    assert send_again(cluster, sql) == ANSWER
     adopted = adopted_tasks(cluster, second)
     assert adopted >= 6
     [(tasks, run)] = cluster.query("""SELECT max(tasks), count(DISTINCT (stage, task)) FROM system.tasks
@@ -175,7 +177,7 @@ def test_a_write_that_has_committed_is_not_adopted(cluster, tmp_path, is_export)
 
 
 def test_a_write_is_resumed_only_if_it_stood_alone(start_cluster):
-    cluster = start_cluster(workers=1)
+    cluster = start_cluster(workers=2, cores=4)
     cluster.query("CREATE TABLE t (n bigint)")
     refused, connections = ["script", "pipeline", "flush"], []
     for manner in [*refused, "sync"]:
