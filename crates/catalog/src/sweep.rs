@@ -146,6 +146,8 @@ pub(crate) struct Writers {
     /// Tables' folders, and the URLs of metadata files that those tables no longer list.
     unlisted: Mutex<Vec<(String, String)>>,
     ended: Notify,
+    /// Whether one has ended since the sweeper last looked for uploads.
+    has_any_ended: AtomicBool,
 }
 
 impl Writers {
@@ -279,6 +281,7 @@ impl Drop for Writer {
         if *self.discards_on_drop.get_mut() {
             writers.discarded.lock().push(std::mem::take(&mut self.folder));
         }
+        writers.has_any_ended.store(true, Ordering::Relaxed);
         writers.ended.notify_one();
     }
 }
@@ -322,6 +325,7 @@ fn holds_rows(path: &str) -> bool {
 pub(crate) struct Sweeper {
     shared: Arc<Shared>,
     watched: HashMap<String, Watch>,
+    next_look_for_uploads: Instant,
 }
 
 struct Watch {
@@ -331,7 +335,7 @@ struct Watch {
 
 impl Sweeper {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, watched: HashMap::new() }
+        Self { shared, watched: HashMap::new(), next_look_for_uploads: Instant::now() }
     }
 
     pub async fn pass(&mut self) -> Result<()> {
@@ -353,7 +357,9 @@ impl Sweeper {
             let watch = self.watched.entry(path.to_owned()).or_insert(Watch { since: now, due: now });
             watch.due = now + (now - watch.since).clamp(TICK, LONGEST_PAUSE);
         }
-        if !swept.is_empty() {
+        let is_due = now >= self.next_look_for_uploads;
+        if !swept.is_empty() || is_due && self.shared.writers.has_any_ended.swap(false, Ordering::Relaxed) {
+            self.next_look_for_uploads = now + TICK;
             abort_uploads_in(&self.shared, &swept).await;
         }
         abandoned.and(self.retire(&chores).await)

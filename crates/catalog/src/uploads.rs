@@ -13,10 +13,11 @@ use crate::{Shared, TABLES_FOLDER};
 
 const INTERVAL: Duration = Duration::from_secs(5);
 
-/// Aborts the uploads in `folders`, where no write that could still commit is under way. A failure is only logged,
-/// since the credentials may lack the right to list uploads.
+/// Aborts the uploads in `folders`, where no write that could still commit is under way, and any other of a write that
+/// has ended. A failure is only logged, since the credentials may lack the right to list uploads.
 pub(crate) async fn abort_uploads_in(shared: &Shared, folders: &[&str]) {
-    let is_waste = |path: &str| folders.iter().any(|folder| is_in(path, folder));
+    let is_waste =
+        |path: &str| folders.iter().any(|folder| is_in(path, folder)) || has_ended_writer(shared, path);
     if let Err(error) = abort_uploads(shared, &shared.files.storage, is_waste).await {
         tracing::warn!(%error, "cannot abort unfinished uploads");
     }
