@@ -175,3 +175,14 @@ def test_an_expiry_that_keeps_several_versions_says_that_it_has_not_erased(clust
         connection.execute(f"CALL expire_versions({t}, 2)")
     assert "deleted rows stay in the store" in notices[0]
     assert (cluster.value(f"SELECT count(*) FROM {t} FOR VERSION AS OF 3"), deleted_rows(cluster, t)) == (199, [])
+
+
+def test_erasure_reaches_a_version_that_was_rolled_back(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 'kept' AS v")
+    kept = cluster.value("SELECT max(version) FROM system.table_versions")
+    cluster.query("INSERT INTO t VALUES ('personal')")
+    cluster.query(f"CALL rollback_to_version(t, {kept})")
+    cluster.query("CALL expire_versions(t, 1)")
+    assert cluster.query("SELECT version FROM system.table_versions") == [(kept,)]
+    assert cluster.query("SELECT v FROM t") == [("kept",)]

@@ -21,6 +21,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A cancelled write can be resumed](resuming-a-cancelled-write.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
+- [Erasure leaves bounds in a manifest](erasure-leaves-bounds-in-a-manifest.md): broken promise, open
 - [A file that reaches the store very late is never deleted](late-file-outlasts-the-watch.md): broken promise, partly fixed
 - [While the second store is away, replacing most workers stops reads](new-workers-do-not-count-without-the-second-store.md): a broken promise, open
 - [A materialized view of an earlier version cannot be refreshed](old-materialized-view-has-too-few-places.md): broken promise, partly fixed

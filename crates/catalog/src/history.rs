@@ -111,6 +111,10 @@ impl Retention {
         }
         snapshots
             .sort_by_key(|snapshot| std::cmp::Reverse((snapshot.sequence_number(), snapshot.timestamp_ms())));
+        if self.versions <= 1 {
+            // After a rollback the newest snapshot is not the current one, and must be erased too.
+            snapshots.sort_by_key(|snapshot| metadata.current_snapshot_id() != Some(snapshot.snapshot_id()));
+        }
         let named: Vec<_> = references(metadata)?.into_values().map(|found| found.snapshot_id).collect();
         let recent = self.recently_current(metadata);
         let mut counted = snapshots.iter().enumerate().filter(|(_, snapshot)| self.counts(snapshot));
