@@ -67,6 +67,16 @@ def test_a_pause_that_outlasts_every_lease_costs_only_time(start_cluster):
     assert client.read_all().complete and [n for n, _ in client.rows] == list(range(1, ROWS + 1))
 
 
+def test_a_worker_whose_lease_has_lapsed_ends_on_sigterm(start_cluster):
+    cluster = start_cluster(workers=1)
+    [worker] = cluster.workers
+    cluster.coordinator.pause()
+    wait_until(lambda: "lease lapsed" in worker.log(), "the lease to lapse")
+    worker.terminate()
+    assert worker.wait() == 0
+    cluster.coordinator.resume()
+
+
 def test_a_pause_that_outlasts_every_lease_loses_no_finished_task(start_cluster):
     cluster = start_cluster(workers=3)
     workers = cluster.query("SELECT worker_id FROM system.workers ORDER BY 1")

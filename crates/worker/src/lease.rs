@@ -156,7 +156,10 @@ impl Lease<'_> {
                 biased;
                 () = sleep_until(self.expires_at), if !self.has_lapsed() => None,
                 _ = ticks.tick() => None,
-                () = self.worker.drain.cancelled(), if self.draining_since.is_none() => None,
+                () = self.worker.drain.cancelled(), if self.draining_since.is_none() => {
+                    self.draining_since = Some(Instant::now());
+                    None
+                }
                 Some(report) = self.copy_orders.join_next() => {
                     self.send(report.map_err(|error| ErrorKind::Internal.with(error.to_string()))?)?;
                     continue;
