@@ -50,6 +50,9 @@ Storing the rest of the script cannot work for a pipeline, whose rest may not ha
 A checkpoint is deleted up to 2 s after its statement ends, and a successor listed every one as a failed query, with the advice to send it again. That doubled the rows of a write
 that had committed. The root proves only that a write has not committed, so any other write is now left out of the list, as short queries are.
 
+At first every successor gave the orphans a whole grace period, so frequent failovers kept dead queries' spools for up to 200 s. Now `checkpoints/first-seen` says when each was first found, by the store's clock.
+A checkpoint's own date would not do, since a query that makes no progress saves nothing. Adding up the terms would leave out the time between them.
+
 ## Left to do
 
 - A coordinator that is cut off from all workers, and not paused, still gives their copies up after 1.5 s.

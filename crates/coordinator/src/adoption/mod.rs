@@ -1,7 +1,7 @@
 //! Lets a query adopt the finished work of one that died with its coordinator.
 //!
 //! - `saving` writes a `checkpoint` of each long query to the store, about twice a second.
-//! - `orphans` reads them when a coordinator starts, and keeps what they refer to for a grace period.
+//! - `orphans` reads them when a coordinator starts, and keeps what they refer to until `expiry` gives them up.
 //! - `replay` takes a new query's planner through the steps that the dead one's took. It adopts each stage that comes
 //!   out exactly the same, and whose inputs are adopted too. Everything else is computed.
 //!
@@ -9,6 +9,7 @@
 //! how much time it saves.
 
 pub(crate) mod checkpoint;
+mod expiry;
 pub(crate) mod orphans;
 pub(crate) mod replay;
 pub(crate) mod saving;

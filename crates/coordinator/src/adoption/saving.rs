@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_catalog::Catalog;
-use crossdock_protocol::messages::GRACE_PERIOD;
 use crossdock_protocol::{ErrorKind, QueryId, Result};
 use crossdock_resources::{AbortOnDropHandle, blocking, spawn};
 use crossdock_scheduler::MAX_EPOCHS_ADOPTED;
@@ -14,6 +13,7 @@ use itertools::Itertools;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::checkpoint::{self, FOLDER, Head, Progress};
+use super::expiry::{FIRST_SEEN_PATH, expire_orphans};
 use super::orphans::{Orphan, advice};
 use crate::control::Control;
 
@@ -36,13 +36,7 @@ pub(crate) async fn run(control: Arc<Control>, catalog: Catalog) {
     add_orphans(&control, &catalog, found);
     catalog.begin_cleaning();
     control.orphans.loaded.cancel();
-    let expire = async {
-        sleep(GRACE_PERIOD).await;
-        for orphan in control.orphans.all() {
-            control.give_up(&orphan);
-        }
-    };
-    tokio::join!(expire, keep_saving(&control), keep_sweeping(&control, may_have_garbage));
+    tokio::join!(expire_orphans(&control), keep_saving(&control), keep_sweeping(&control, may_have_garbage));
 }
 
 /// Returns how many objects there are, including those that cannot be read.
@@ -52,7 +46,8 @@ async fn read_all(control: &Control, found: &mut Vec<(Head, Option<Progress>)>) 
         let bytes = control.storage.get(&path).await?;
         blocking(move || checkpoint::decode(&bytes)).await
     };
-    let reads: Vec<_> = objects.iter().map(|object| read(object.path.clone())).collect();
+    let checkpoints = objects.iter().filter(|object| object.path != FIRST_SEEN_PATH);
+    let reads: Vec<_> = checkpoints.map(|object| read(object.path.clone())).collect();
     let mut reads = stream::iter(reads).buffer_unordered(CONCURRENT_LOADS);
     while let Some(outcome) = reads.next().await {
         found.extend(outcome.inspect_err(|error| tracing::warn!(%error, "skipping a checkpoint")));
@@ -132,8 +127,9 @@ async fn keep_sweeping(control: &Control, may_have_garbage: bool) {
         }
         if let Some(end) = sweep_until {
             let choose = |mut paths: Vec<String>| {
-                paths.retain(|path| {
-                    checkpoint::query_at(path).is_some_and(|query| !control.needs_checkpoint(query))
+                paths.retain(|path| match checkpoint::query_at(path) {
+                    Some(query) => !control.needs_checkpoint(query),
+                    None => path == FIRST_SEEN_PATH && control.orphans.all().is_empty(),
                 });
                 std::future::ready(Ok(paths))
             };
