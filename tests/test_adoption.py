@@ -1,5 +1,6 @@
 """A statement that is sent again, or resumed by its id, goes on from the work of one that died with its coordinator."""
 import socket
+import time
 
 import psycopg
 import pytest
@@ -52,6 +53,21 @@ def test_a_statement_that_is_sent_again_adopts_finished_tasks_through_two_crashe
                                       JOIN system.queries USING (query_id) WHERE reused IS NOT NULL""")
     assert run == tasks - adopted
     wait_until(lambda: not checkpoints(cluster), "the checkpoints to be deleted")
+
+
+def test_an_adopted_run_has_threads_in_the_name_of_the_live_query(cluster):
+    sql = GROUPED.replace("150", "400")
+    dead = interrupted(cluster, sql)
+    again = Running(cluster, sql, SMALL_TASKS)
+    find = "SELECT max(query_id) FROM system.queries WHERE reused LIKE %s"
+    live = wait_until(lambda: cluster.value(find, [f"% finished tasks of query {dead}"]), "the adoption")
+
+    def has_threads(query):
+        return any(worker.attempt_thread_ids(query) for worker in cluster.workers)
+
+    again.wait_until(lambda: has_threads(live), "it had a thread in its own name")
+    assert not has_threads(dead)
+    assert again.rows() == ANSWER
 
 
 def test_a_statement_that_is_sent_again_sees_a_change_to_its_table(cluster):
@@ -241,3 +257,23 @@ def test_a_shutdown_says_how_to_resume_and_what_nobody_claims_is_deleted(start_c
     assert any(worker.nameless_files() for worker in cluster.workers)
     wait_until(lambda: not (checkpoints(cluster) or cluster.spool_files() or cluster.table_files() != files
                             or any(worker.nameless_files() for worker in cluster.workers)), "everything to be deleted", interval_s=0.5)
+
+
+@pytest.mark.long
+def test_what_nobody_claims_is_deleted_though_no_coordinator_lasts_a_grace_period(cluster):
+    files = cluster.table_files()
+    query = interrupted(cluster, f"CREATE TABLE digests AS {DIGESTS}")
+    cluster.coordinator.kill(wipe_disk=True)
+    cluster.restore()
+    assert query in checkpoints(cluster) and cluster.table_files() != files
+    term_starts = [time.monotonic()]
+
+    def is_clean_amid_failovers():
+        if time.monotonic() > term_starts[-1] + 10:
+            cluster.coordinator.kill(wipe_disk=True)
+            cluster.restore()
+            term_starts.append(time.monotonic())
+        return not (checkpoints(cluster) or cluster.spool_files() or cluster.table_files() != files)
+
+    wait_until(is_clean_amid_failovers, "everything to be deleted", timeout_s=90, interval_s=0.5)
+    assert len(term_starts) > 1

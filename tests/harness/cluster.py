@@ -171,12 +171,12 @@ class Node:
         user, system = Path(f"/proc/{self.process.pid}/stat").read_text().rpartition(")")[2].split()[11:13]
         return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
-    def attempt_thread_ids(self):
+    def attempt_thread_ids(self, query=r"q\d+_\d+"):
         """The threads on which a worker is running attempts, as the kernel sees it."""
         ids = []
         for path in Path(f"/proc/{self.process.pid}/task").glob("*/comm"):
             with suppress(OSError):
-                if re.fullmatch(r"q\d+_\d+\n", path.read_text()):
+                if re.fullmatch(f"{query}\n", path.read_text()):
                     ids.append(int(path.parent.name))
         return ids
 

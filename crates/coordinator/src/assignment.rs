@@ -56,6 +56,7 @@ impl Start {
         }
         let assignment = Assignment {
             attempt,
+            query: run.record.id,
             portion: Default::default(),
             inputs,
             memory_bytes,

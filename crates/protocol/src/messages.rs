@@ -263,6 +263,8 @@ pub struct Vitals {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
     pub attempt: AttemptId,
+    /// The query that is running. If it has adopted a dead query's stages, `attempt` has the id of that one.
+    pub query: QueryId,
     /// An encoded `crossdock_plan::Portion`: what this task adds to its stage's plan.
     pub portion: Bytes,
     /// One for each stage that the task reads.

@@ -72,7 +72,7 @@ impl Attempts {
         self.running.lock().insert(id, attempt.clone());
         let attempts = self.clone();
         // With its query's name, `top -H` shows whose work is on each core.
-        let builder = std::thread::Builder::new().name(id.query().to_string()).stack_size(STACK_BYTES);
+        let builder = std::thread::Builder::new().name(assignment.query.to_string()).stack_size(STACK_BYTES);
         let spawned = builder.spawn(move || {
             let (outcome, usage) = attempt.run(work, clients, &attempts.flush_budget);
             let profile = attempt.resources.profile();

@@ -130,6 +130,7 @@ fn attempt(number: u32) -> AttemptId {
 fn assignment(number: u32) -> Assignment {
     Assignment {
         attempt: attempt(number),
+        query: attempt(number).query(),
         portion: Portion::default().encode().unwrap(),
         inputs: Vec::new(),
         memory_bytes: 64 << 20,
