@@ -17,6 +17,23 @@ The host was noisy: DuckDB took 5.1 to 6.8 s, and the old build waited longer fo
 
 The CPU fell by about a quarter, where we aimed at a half. The short queries' tail did not improve. Workers use more of their budget, since copies now lie in spare memory.
 
+## After the column cache and the fuller links
+
+a7173281 and bba7b86c took turns for three rounds, each on fresh seeds, on a quiet machine without AVX-512. Every answer was checked. Times are each round's median of three.
+
+| | a7173281 | bba7b86c |
+|---|---|---|
+| CPU s, all nodes | 120, 122, 111 | 76, 72, 75 |
+| No faults, s | 4.71, 4.69, 4.28 | 3.35, 3.21, 3.35 |
+| A worker killed, s | 4.68, 4.68, 4.63 | 3.80, 3.50, 3.88 |
+| … over no faults | 1.00, 1.00, 1.08 | 1.13, 1.09, 1.16 |
+| DuckDB in the same rounds, s | 5.55, 5.72, 5.77 | 5.61, 5.24, 5.19 |
+| A worker's peak, MiB of 2,048 | 723, 731, 728 | 1,659, 1,672, 1,704 |
+| Short queries beside it on S3: median, ms | 141, 147, 123 | 52, 52, 53 |
+| … p99 | 597, 666, 616 | 658, 847, 573 |
+
+A kill now costs 0.3 to 0.5 s, where it hardly showed. The [wider express lane](the-tail-on-s3.md) came after this commit.
+
 ## The second exchange, at fb5709f
 
 | | 8 workers, 1.5 Gbit/s each | 96 workers of 1 core, 125 Mbit/s each | 8 workers, our own store, no caps |
