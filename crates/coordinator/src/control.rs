@@ -5,30 +5,27 @@
 //! it, and a stop is always queued before any later lease.
 
 pub(crate) mod adoption;
+mod workers;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use crossdock_exchange::Peers;
 use crossdock_planner::Stage;
-use crossdock_protocol::messages::{Heartbeat, Registration, ToWorker, Usage, Vitals, Welcome};
+use crossdock_protocol::messages::{ToWorker, Usage};
 use crossdock_protocol::{
     AttemptId, CopyOrder, Epoch, Error, ErrorKind, Input, Manifest, Profile, QueryId, Result, StageId,
     TaskId, WinnerSet, WorkerId,
 };
 use crossdock_resources::EssentialMutex;
-use crossdock_scheduler::{
-    AttemptState, Capacity, Command, Event, Failure, Health, Output, Scheduler, StageSpec, WorkerSpec,
-};
+use crossdock_scheduler::{AttemptState, Capacity, Command, Event, Failure, Output, Scheduler, StageSpec};
 use crossdock_storage::Storage;
-use itertools::Itertools;
-use tokio::sync::{mpsc, watch};
-use tokio_util::sync::{CancellationToken, DropGuard};
-use xxhash_rust::xxh3::xxh3_64;
+use tokio::sync::watch;
 
+use self::workers::Peer;
+use crate::Floor;
 use crate::adoption::orphans::{Orphans, advice};
 use crate::assignment::Start;
 use crate::connections::Outgoing;
@@ -37,7 +34,6 @@ use crate::record::{Record, Report};
 use crate::registry::Registry;
 use crate::run::Run;
 use crate::stage_plan::EncodedStage;
-use crate::{Floor, WorkerStatus};
 
 /// A user who has fewer queries in flight than this is let in even when the queue is full.
 const FEW_QUERIES: usize = 4;
@@ -72,22 +68,6 @@ struct State {
     held_bytes: u64,
 }
 
-struct Peer {
-    registration: Registration,
-    joined: SystemTime,
-    vitals: Vitals,
-    /// The stages of which it had copies at its last heartbeat.
-    kept_stages: Vec<StageId>,
-    /// Whether it has sent a heartbeat.
-    has_reported: bool,
-    /// As the worker was last told.
-    excluded_stores: Vec<usize>,
-    outbox: mpsc::Sender<Outgoing>,
-    /// Closes the connection, even in the middle of a write.
-    expelled: CancellationToken,
-    _expel_on_drop: DropGuard,
-}
-
 impl Control {
     pub(crate) fn new(epoch: Epoch, peers: Arc<Peers>, storage: Storage, max_queries: usize) -> Self {
         let state = State {
@@ -115,111 +95,6 @@ impl Control {
         let state = &mut *self.state.lock();
         self.apply(state, Event::Tick, None);
         state.directory.update(state.scheduler.workers());
-    }
-
-    pub(crate) fn join(
-        &self,
-        registration: Registration,
-        outbox: mpsc::Sender<Outgoing>,
-        expelled: CancellationToken,
-        welcome: impl FnOnce(WorkerId) -> Welcome,
-    ) -> WorkerId {
-        let state = &mut *self.state.lock();
-        let is_same = |peer: &Peer| peer.registration.incarnation == registration.incarnation;
-        if let Some((&earlier, _)) = state.peers.iter().find(|(_, peer)| is_same(peer)) {
-            self.remove_worker(state, earlier);
-        }
-        state.workers_seen += 1;
-        let id = WorkerId(state.workers_seen);
-        let Registration { cores, grantable_bytes, .. } = registration;
-        let machine = xxh3_64(registration.machine.as_bytes());
-        let spec =
-            WorkerSpec { id, home: xxh3_64(registration.host.as_bytes()), machine, cores, grantable_bytes };
-        state.directory.add(id, machine, registration.exchange_address);
-        let peer = Peer {
-            registration,
-            joined: SystemTime::now(),
-            vitals: Vitals::default(),
-            kept_stages: Vec::new(),
-            has_reported: false,
-            excluded_stores: Vec::new(),
-            outbox,
-            _expel_on_drop: expelled.clone().drop_guard(),
-            expelled,
-        };
-        state.peers.insert(id, peer);
-        state.send(id, Outgoing::Message(ToWorker::Welcome(welcome(id))));
-        self.apply(state, Event::WorkerJoined(spec), None);
-        id
-    }
-
-    pub(crate) fn leave(&self, worker: WorkerId) {
-        self.remove_worker(&mut self.state.lock(), worker);
-    }
-
-    fn remove_worker(&self, state: &mut State, worker: WorkerId) {
-        state.forget_worker(worker);
-        self.apply(state, Event::WorkerLeft(worker), None);
-    }
-
-    pub(crate) fn hear(&self, worker: WorkerId, heartbeat: Heartbeat) {
-        let Heartbeat {
-            number,
-            vitals,
-            unreachable_stores,
-            suspect_files,
-            reaches_peers,
-            draining,
-            is_short_of_room,
-            spooled_bytes,
-            stalled,
-            kept_stages,
-            known_stages,
-        } = heartbeat;
-        self.storage.add_suspects(suspect_files);
-        let reaches_stores = !self.storage.is_cut_off(&unreachable_stores);
-        let state = &mut *self.state.lock();
-        if let Some(peer) = state.peers.get_mut(&worker) {
-            peer.vitals = vitals;
-            peer.has_reported = true;
-            peer.kept_stages.clone_from(&kept_stages);
-        }
-        let health = Health {
-            reaches_stores,
-            missed_stores: unreachable_stores.len(),
-            reaches_peers,
-            draining,
-            is_short_of_room,
-        };
-        self.apply(state, Event::Heartbeat { worker, health }, None);
-        for attempt in stalled {
-            self.apply(state, Event::Stalled { worker, attempt }, None);
-        }
-        state.send_peer_changes(worker);
-        state.send_excluded_stores(worker, &self.storage);
-        let unclaimed = kept_stages
-            .iter()
-            .map(|stage| stage.query)
-            .filter(|&run| self.orphans.keeps(run))
-            .unique()
-            .collect();
-        let must_stay = draining && state.scheduler.is_needed_as_source(worker);
-        state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number, must_stay, unclaimed }));
-        let is_over =
-            |stage: &StageId| !state.runs.get(&stage.query).is_some_and(|run| run.needs_copies_of(*stage));
-        let stages: Vec<_> = kept_stages
-            .into_iter()
-            .filter(is_over)
-            .filter(|stage| !self.keeps_for_adoption_in(state, stage.query))
-            .collect();
-        if !stages.is_empty() {
-            state.send(worker, Outgoing::Message(ToWorker::Discard { stages }));
-        }
-        state.send_forgets(worker, known_stages);
-        for (attempt, bytes) in spooled_bytes {
-            state.change_run(attempt.query(), |run| run.attempt_spooled(attempt, bytes));
-            self.enforce_limits(state, attempt.query());
-        }
     }
 
     pub(crate) fn finish(
@@ -255,48 +130,6 @@ impl Control {
 
     pub(crate) fn needs_object(&self, stage: StageId, id: u64) -> bool {
         self.state.lock().scheduler.needs_object(stage, id)
-    }
-
-    pub(crate) fn send_winners(&self, worker: WorkerId, stage: StageId, positions: Range<u32>) {
-        let state = &mut *self.state.lock();
-        if let Some(messages) = state.change_run(stage.query, |run| run.stage_mut(stage).entries(positions)) {
-            state.send(worker, Outgoing::Messages(messages));
-        }
-    }
-
-    pub(crate) fn send_holdings(
-        &self,
-        worker: WorkerId,
-        number: u64,
-        stage: StageId,
-        shards: Range<u32>,
-        tasks: Range<u32>,
-    ) {
-        let state = self.state.lock();
-        let holdings = state.scheduler.holdings(stage, shards, || tasks);
-        state.send(worker, Outgoing::Messages(vec![ToWorker::Holdings { number, holdings }]));
-    }
-
-    pub(crate) fn workers(&self) -> Vec<WorkerStatus> {
-        let state = self.state.lock();
-        let statuses = state.scheduler.workers().filter_map(|load| {
-            let peer = state.peers.get(&load.id)?;
-            Some(WorkerStatus {
-                id: load.id,
-                host: peer.registration.host.clone(),
-                state: load.state,
-                cores: peer.registration.cores,
-                running_attempts: load.attempts,
-                budget_bytes: peer.registration.budget_bytes,
-                granted_bytes: load.granted_bytes,
-                resident_bytes: peer.vitals.resident_bytes,
-                copy_memory_bytes: peer.vitals.copy_memory_bytes,
-                scratch_bytes: peer.vitals.scratch_bytes,
-                cpu: peer.vitals.cpu,
-                joined: peer.joined,
-            })
-        });
-        statuses.collect()
     }
 
     pub(crate) fn capacity(&self) -> Capacity {
@@ -527,69 +360,6 @@ impl State {
         let outgoing = start.assign(run, &self.scheduler, self.held_bytes < INLINE_UNTIL_BYTES);
         self.send_peer_changes(worker);
         self.send(worker, outgoing);
-    }
-
-    /// Sends a message that names winners of `stage`, after the entries of the log that the worker lacks.
-    fn send_after_log(&mut self, worker: WorkerId, stage: StageId, message: impl FnOnce(u32) -> ToWorker) {
-        let Some((news, version)) = self.change_run(stage.query, |run| run.stage_mut(stage).log_for(worker))
-        else {
-            return;
-        };
-        self.send(worker, Outgoing::Messages(news.into_iter().chain([message(version)]).collect()));
-    }
-
-    /// Each query gets a message of its own, which keeps its place among that query's other messages.
-    fn send_forgets(&mut self, worker: WorkerId, mut known: Vec<StageId>) {
-        known.retain(|&stage| {
-            let is_idle = |run: &mut Run| !run.is_stopped() && run.stage_mut(stage).take_back_if_idle(worker);
-            self.runs.get_mut(&stage.query).is_none_or(is_idle)
-        });
-        if known.is_empty() {
-            return;
-        }
-        known.sort_unstable();
-        let by_query = known.chunk_by(|stage, next| stage.query == next.query);
-        self.send(
-            worker,
-            Outgoing::Messages(by_query.map(|stages| ToWorker::Forget { stages: stages.to_vec() }).collect()),
-        );
-    }
-
-    fn announce_saved(&mut self, stage: StageId, winners: &WinnerSet) {
-        let holders = self.peers.iter().filter(|(_, peer)| peer.kept_stages.contains(&stage));
-        for worker in Vec::from_iter(holders.map(|(&id, _)| id)) {
-            self.send_after_log(worker, stage, |_| ToWorker::Saved { stage, winners: winners.clone() });
-        }
-    }
-
-    fn forget_worker(&mut self, worker: WorkerId) {
-        self.peers.remove(&worker);
-        self.directory.remove(worker);
-    }
-
-    fn send_peer_changes(&mut self, worker: WorkerId) {
-        let changes = self.directory.take_news_for(worker);
-        if !changes.is_empty() {
-            self.send(worker, Outgoing::Message(ToWorker::Peers(changes)));
-        }
-    }
-
-    fn send_excluded_stores(&mut self, worker: WorkerId, storage: &Storage) {
-        let Some(peer) = self.peers.get_mut(&worker) else { return };
-        let excluded = storage.excluded_stores();
-        if peer.excluded_stores != excluded {
-            peer.excluded_stores.clone_from(&excluded);
-            self.send(worker, Outgoing::Message(ToWorker::ExcludedStores(excluded)));
-        }
-    }
-
-    /// A worker that reads nothing for so long is as good as gone.
-    fn send(&self, worker: WorkerId, message: Outgoing) {
-        if let Some(peer) = self.peers.get(&worker)
-            && peer.outbox.try_send(message).is_err()
-        {
-            peer.expelled.cancel();
-        }
     }
 
     /// The way to change a query that has not ended, since it keeps `held_bytes` true.
