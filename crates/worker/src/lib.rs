@@ -35,6 +35,7 @@ mod threads;
 mod watchdog;
 mod witness;
 
+use std::mem::ManuallyDrop;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -123,7 +124,7 @@ impl Worker {
 }
 
 /// Serves the coordinator and its successors until `drain` is cancelled. The calling thread becomes
-/// the control thread.
+/// the control thread. The caller must then exit or replace the process, which alone ends the other threads.
 pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let budget = Budget::divide(config.memory_bytes)?;
     let cache = TableCache::in_memory(budget.cache_bytes as usize)
@@ -134,24 +135,15 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let scratch = Scratch::new(config.spill_folder(), spill_bytes);
     memory::exempt_this_thread();
     let control = Builder::new_current_thread().enable_all().build()?;
-    let io = Builder::new_multi_thread()
-        .worker_threads(config.cores.div_ceil(2) as usize)
-        .thread_name("io")
-        .enable_all()
-        .build()?;
-    let server = Builder::new_multi_thread()
-        .worker_threads(config.cores.div_ceil(2) as usize)
-        .thread_name("server")
-        .enable_all()
-        .build()?;
-    let port = Port::open(&config.host, server.handle());
+    let io = start_runtime("io", config.cores)?;
+    let server = start_runtime("server", config.cores)?;
+    let port = Port::open(&config.host, &server);
     crashes::intercept()?;
     let column_cache = ColumnCache::new(budget.column_cache_bytes as usize);
-    let cached_columns =
-        cache_filler::start(column_cache.clone(), &budget, scratch.clone(), io.handle().clone())?;
+    let cached_columns = cache_filler::start(column_cache.clone(), &budget, scratch.clone(), io.clone())?;
     let regions = RegionStore::new(scratch.clone());
     let flush_budget = flushing::FlushBudget::new(budget.flush_bytes, config.cores);
-    let attempts = Attempts::new(scratch.clone(), flush_budget, io.handle().clone());
+    let attempts = Attempts::new(scratch.clone(), flush_budget, io.clone());
     let worker = Worker {
         copies: Copies::new(regions.clone(), budget.transfer_bytes, budget.index_bytes),
         retention: Mutex::new(Retention::new(tokio::time::Instant::now())),
@@ -165,17 +157,24 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
         logs: Default::default(),
         scratch,
         port,
-        io: io.handle().clone(),
+        io,
         checkpoint: watch::Sender::new(None),
         drain: drain.child_token(),
     };
     let _watchdog = watchdog::start(&worker)?;
 
     let outcome = control.block_on(registration::serve(&worker));
-    io.shutdown_background();
-    server.shutdown_background();
     let must_restart = worker.attempts.any_abandoned() && !drain.is_cancelled();
     outcome.map(|ending| if must_restart { Ending::MustRestart } else { ending })
+}
+
+/// The runtime is never shut down. Copies and abandoned attempts may block on it until the process ends, and Tokio
+/// panics if such a thread then touches a timer.
+fn start_runtime(name: &str, cores: u32) -> Result<Handle> {
+    let threads = cores.div_ceil(2) as usize;
+    let runtime =
+        Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()?;
+    Ok(ManuallyDrop::new(runtime).handle().clone())
 }
 
 /// Returns its disk's free bytes.

@@ -1,6 +1,7 @@
 //! A real worker against a scripted coordinator: what it says, and when it stops by itself.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::thread::JoinHandle;
 
 use arrow::datatypes::DataType;
@@ -14,8 +15,8 @@ use crossdock_protocol::messages::{
     Assignment, Heartbeat, Placement, Priority, Registration, Stores, ToCoordinator, ToWorker, Welcome,
 };
 use crossdock_protocol::{
-    AttemptId, Checkpoint, ClusterId, Epoch, ErrorKind, Input, Layout, Manifest, Producers, QueryId, Relay,
-    Result, Secret, Selection, Winner, WorkerId,
+    AttemptId, Checkpoint, ClusterId, CopyOrder, CopyTarget, Epoch, ErrorKind, Input, Layout, Manifest,
+    Producers, QueryId, Relay, Result, Secret, Selection, Winner, WorkerId,
 };
 use crossdock_worker::{Ending, WorkerConfig};
 use tokio_util::sync::CancellationToken;
@@ -304,4 +305,34 @@ async fn a_lapse_stops_attempts_and_a_renewal_on_the_same_connection_starts_the_
     assert_eq!(link.outcome_of(2).await.unwrap_err().kind, ErrorKind::Cancelled);
     link.send(ToWorker::Lease { heartbeat: latest, must_stay: false, unclaimed: Vec::new() }).await;
     assert_eq!(link.outcome_of(3).await.unwrap().rows, 10);
+}
+
+/// The store does not exist, so each copy's thread is sleeping between two tries when its worker leaves.
+#[tokio::test]
+async fn a_worker_that_leaves_in_the_middle_of_copies_does_not_panic() {
+    static SHUTDOWN_PANICS: AtomicUsize = AtomicUsize::new(0);
+    let print = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        SHUTDOWN_PANICS.fetch_add(usize::from(std::thread::current().name() == Some("io")), SeqCst);
+        print(panic);
+    }));
+    for _ in 0..10 {
+        let mut rig = Rig::start().await;
+        let (mut link, _) = rig.welcome().await;
+        let stage = attempt(1).task.stage;
+        for id in 0..4 {
+            let input = Input { stage, version: 0, tasks: 0, layout: Layout::WHOLE, holdings: Vec::new() };
+            let order =
+                CopyOrder { id, input, shards: 0..1, winners: Default::default(), target: CopyTarget::Store };
+            link.send(ToWorker::Copy(order)).await;
+        }
+        for _ in 0..3 {
+            let message = link.serve().await.unwrap();
+            assert!(matches!(message, ToCoordinator::Heartbeat(_)), "a copy has ended: {message:?}");
+        }
+        rig.drain.cancel();
+        drop(link);
+        assert_eq!(rig.worker.join().unwrap(), Ok(Ending::Drained));
+    }
+    assert_eq!(SHUTDOWN_PANICS.load(SeqCst), 0);
 }
