@@ -152,7 +152,5 @@ coordinator's pause until its successor had written, which by design takes that 
 Excusing the error would hide real hangs, and a lock between the lanes would lose the overlap. Waking the old coordinator early would
 lose the test of its stale reads. So the workers' lane gives way after 10 s of overlap, and then repeats its fault with the same draws.
 
-**The judge ended a shared run with its leader.** A cancelled leader's thread rightly ran for 7 s more, for a follower, and was called a breach.
-The history's `reused` names the leader only once a follower has got the result, so it misses one that gives up or whose result is too large.
-Equal text alone would excuse a thread beside any twin that runs by itself. So the record notes which queries run with no task of their own,
-and the 5 s count from the last look at which such a twin, sent before the leader's end, still had a client. Five lies hold those conditions.
+**We loosened the judge when the product was wrong.** A cancelled leader's thread ran for 7 s more, for a follower. We took that for right, and made the 5 s count from
+a run's last follower (02bc444e). But the promise has no such exception. The judge is strict again, and [a cancel stops a shared run](reusing-work.md#sharing-a-run).

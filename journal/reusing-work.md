@@ -19,12 +19,17 @@ A `timetz` cast reads the clock on the worker, for a zone's present offset, alth
 
 | Option | Verdict |
 |---|---|
-| Followers wait, and start over if the leader is cancelled | A cancel just before the end doubles the others' time, and can push them past their timeouts. Not built |
-| A hidden query runs on behalf of all | It would need limits, an owner and a profile of its own. Not built |
-| One shared future, which any waiter drives. A cancelled leader's record ends, but its run is stopped only by the last follower | Built |
+| One run that outlasts a cancelled leader, and is stopped by the last follower | Built first (272f9ed1), and removed. It broke the promise that a cancelled query's tasks stop within 5 s: the check of promises saw a leader's threads 5.2 s after its cancel, and they could have run for hours, on its user's share |
+| A hidden query runs on behalf of all | It would need limits, an owner and a profile of its own, and no check could tell whose tasks run. Not built |
+| Hand the run over to a follower | It loses no time. But the spool is named by the leader's id, so a cancelled query's data would outlast its 60 s. Its plan's memory, its limits and its checkpoint's owner would have to move too. Not built |
+| Let the run go on for 2 s | It spends two fifths of the promise's slack to save runs that are cheap to repeat. Not built |
+| A queue of runs that have not started. Each query waits for the first, and a cancel stops that one | Built |
 
-The first version hung when the run failed. The driver relied on its statement to notice a failure, and the followers had only the driver. A record now signals the end of its run apart
-from its own. Errors are never shared, since they may quote rows or come from the leader's limits. Nobody follows a leader that has ended, or a chain of followers would defeat `max_seconds`.
+The price is time: a follower loses what it has waited. It cannot lose for ever, since it follows only queries that came before it. And so that the loss does not make it time out,
+the second run in the queue starts once a follower has waited for a tenth of its limit. Starting each follower's own run would bring the stampede back. Only a query that needs nine tenths of its limit can still be failed by one cancel.
+A timeout in the client is unknown to us.
+
+Errors are never shared, since they may quote rows or come from the leader's limits.
 Nobody follows another user's query that is still queued, or that user's crowd would be ahead of them.
 
 ## Partial aggregates

@@ -10,7 +10,7 @@ import pytest
 
 from harness import require
 from promises.bank import rows_after
-from promises.judge import CHECKS, Event, History, breaches, cancel_means_stop, summary_of
+from promises.judge import CHECKS, Event, History, breaches, summary_of
 from promises.record import read_record
 
 
@@ -41,10 +41,6 @@ def test_no_fault_breaks_a_promise(tmp_path):
         caught.add(check)
     assert caught == {check.__name__ for check in CHECKS}
 
-    history = History(record)
-    share_a_run(history, thread_s=24)
-    assert not list(cancel_means_stop(history)), "the lies about shared runs must differ from a record that passes"
-
 
 LIES = []
 
@@ -72,16 +68,6 @@ def later(history, role, seconds, **changes):
     seen = history.seen(role)[-1]
     for delay in 0, seconds:
         history.events["seen"].append(type(seen)(**vars(seen) | {"at": seen.at + delay} | changes))
-
-
-def share_a_run(history, thread_s, taskless_s=20, sent_s=-1, answered_s=20.5, text="SELECT 1"):
-    """Adds a cancelled query, a follower, and a thread of the former. All times count from the cancel."""
-    end = history.seen("worker")[-1].at
-    history.statements += [Event(number=-1, kind="read", text="SELECT 1", sent=end - 2, at=end, sqlstate="57014"),
-                           Event(number=-2, kind="read", text=text, sent=end + sent_s, at=end + answered_s, sqlstate="57014")]
-    history.events["query"] += [Event(query=f"q0_{number}", number=-number, at=end, spilled=False) for number in (1, 2)]
-    history.events["taskless"].append(Event(queries=["q0_2"], at=end + taskless_s))
-    later(history, "worker", thread_s, queries=["q0_1"])
 
 
 @caught_by("one_version")
@@ -175,31 +161,6 @@ def a_cancelled_thread_that_waits_for_a_paused_coordinator(history):
     cancelled = {statement.number for statement in history.statements if statement.sqlstate == "57014"}
     later(history, "worker", 6, queries=[next(query.query for query in history.events["query"] if query.number in cancelled)])
     history.faults.append(Event(kind="pause", nodes=["coordinator0"], at=0, until=math.inf))
-
-
-@caught_by("cancel_means_stop")
-def a_thread_that_outlives_the_last_follower(history):
-    share_a_run(history, thread_s=26)
-
-
-@caught_by("cancel_means_stop")
-def a_thread_that_runs_for_a_follower_whose_client_is_done(history):
-    share_a_run(history, thread_s=24, answered_s=1)
-
-
-@caught_by("cancel_means_stop")
-def a_thread_that_runs_on_beside_a_twin_with_tasks_of_its_own(history):
-    share_a_run(history, thread_s=6, taskless_s=-0.5)
-
-
-@caught_by("cancel_means_stop")
-def a_thread_that_runs_for_a_twin_that_came_after_the_cancel(history):
-    share_a_run(history, thread_s=6, sent_s=1)
-
-
-@caught_by("cancel_means_stop")
-def a_thread_that_runs_on_beside_another_querys_follower(history):
-    share_a_run(history, thread_s=6, text="SELECT 2")
 
 
 @caught_by("cancel_means_stop")

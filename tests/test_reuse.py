@@ -7,6 +7,7 @@ import pytest
 from harness import Cluster, Running, wait_until
 
 TOTALS = "SELECT kind, count(*), sum(n), avg(n) FROM t {} GROUP BY kind ORDER BY kind"
+ENDLESS = "SELECT max(md5((n + m)::text)) FROM t, generate_series(1, 10000000000) AS s(m)"
 
 
 @pytest.fixture(scope="module")
@@ -242,31 +243,48 @@ def start_identical(cluster, sql, count):
 
 
 @pytest.mark.parametrize("cancelled", [0, 1])
-def test_identical_queries_share_a_run_that_outlasts_a_cancel_of_one(start_cluster, cancelled):
+def test_identical_queries_share_a_run_whichever_is_cancelled(start_cluster, cancelled):
     cluster = start_cluster(workers=1, reuse=True)
     sql = "SELECT sum(n) FROM t"
-    queries = start_identical(cluster, sql, 3)
+    queries = start_identical(cluster, sql, 4)
     victim = queries.pop(cancelled)
     victim.cancel()
     with pytest.raises(psycopg.errors.QueryCanceled):
         victim.rows()
     cluster.restore()
-    assert [query.rows() for query in queries] == [[(5050,)]] * 2
+    assert [query.rows() for query in queries] == [[(5050,)]] * 3
     history = cluster.query("SELECT query_id, attempts > 0, reused FROM system.queries WHERE sql = %s ORDER BY submitted_at", [sql])
-    assert [has_run for _, has_run, _ in history] == [True, False, False]
-    assert history[2][2] == f"the run of query {history[0][0]}"
+    assert history.pop(cancelled)[1:] == (False, None)
+    assert [row[1:] for row in history] == [(True, None)] + [(False, f"the run of query {history[0][0]}")] * 2
 
 
-def test_a_shared_run_stops_with_the_last_of_its_queries(start_cluster):
+def wait_for_tasks(cluster, expected):
+    """`expected` says which of the endless queries have a running task, in the order in which they were sent."""
+    sql = """SELECT query_id IN (SELECT query_id FROM system.tasks WHERE state = 'running') FROM system.queries
+             WHERE sql = %s AND state <> 'planning' ORDER BY submitted_at"""
+    wait_until(lambda: [runs for [runs] in cluster.query(sql, [ENDLESS])] == expected, f"the running queries to be {expected}")
+
+
+def test_a_cancel_stops_a_shared_run_and_the_next_query_runs_for_the_rest(start_cluster):
     cluster = start_cluster(workers=1, reuse=True)
-    queries = start_identical(cluster, "SELECT max(md5((n + m)::text)) FROM t, generate_series(1, 10000000000) AS s(m)", 2)
+    queries = start_identical(cluster, ENDLESS, 3)
     cluster.restore()
-    wait_until(cluster.workers[0].attempt_threads, "the run to start")
-    for query in queries:
-        query.cancel()
+    for leader in queries:
+        wait_for_tasks(cluster, [query is leader for query in queries])
+        leader.cancel()
         with pytest.raises(psycopg.errors.QueryCanceled):
-            query.rows()
-    wait_until(lambda: cluster.value("SELECT sum(running_attempts) FROM system.workers") == 0, "the run to stop")
+            leader.rows()
+    wait_until(lambda: cluster.value("SELECT sum(running_attempts) FROM system.workers") == 0, "the last run to stop")
+
+
+def test_a_follower_with_a_time_limit_has_a_second_run_started(start_cluster):
+    cluster = start_cluster(workers=1, reuse=True)
+    sql = "SELECT sum(n) FROM t"
+    queries = [*start_identical(cluster, sql, 3), Running(cluster, sql, {"statement_timeout": "60s"})]
+    has_tasks = "SELECT tasks > 0 FROM system.queries WHERE sql = %s ORDER BY submitted_at"
+    wait_until(lambda: cluster.query(has_tasks, [sql]) == [(True,), (True,), (False,), (False,)], "a second run")
+    cluster.restore()
+    assert [query.rows() for query in queries] == [[(5050,)]] * 4
 
 
 def test_each_query_of_a_shared_run_that_fails_gets_its_own_error(start_cluster):
@@ -296,19 +314,17 @@ def as_user(cluster, user, sql):
     return session
 
 
-def test_a_cancelled_leader_gives_up_its_seat_though_its_run_goes_on(start_cluster):
+def test_a_cancelled_leader_gives_up_its_seat_and_another_users_follower_runs(start_cluster):
     cluster = start_cluster(workers=1, reuse=True)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n; CREATE USER ana PASSWORD 'a-long-phrase'; ALTER ROLE ana SET max_queries = 1")
-    sql = "SELECT max(md5((n + m)::text)) FROM t, generate_series(1, 10000000000) AS s(m)"
-    leader = as_user(cluster, "ana", sql)
-    wait_until(lambda: cluster.query("SELECT 1 FROM system.queries WHERE sql = %s AND attempts > 0", [sql]), "the run to start")
-    follower = Running(cluster, sql)
-    states = "SELECT state, attempts > 0 FROM system.queries WHERE sql = %s ORDER BY submitted_at"
-    wait_until(lambda: cluster.query(states, [sql]) == [("running", True), ("running", False)], "the run to be shared")
+    leader = as_user(cluster, "ana", ENDLESS)
+    wait_for_tasks(cluster, [True])
+    follower = Running(cluster, ENDLESS)
+    wait_for_tasks(cluster, [True, False])
     leader.cancel_safe()
     session = cluster.connect("ana", "a-long-phrase", options="-c statement_timeout=60s")
     assert session.execute("SELECT n FROM t").fetchall() == [(1,)]
-    assert cluster.query(states, [sql]) == [("cancelled", True), ("running", False)]
+    wait_for_tasks(cluster, [False, True])
     follower.cancel()
 
 

@@ -128,17 +128,13 @@ class Crowd:
         assert all(process.exitcode == 0 for process in self.processes), "a client crashed or hung"
 
     def follow_history(self, host, has_stopped):
-        """Learns each statement's query id, which is how the nodes' threads and files are named, and which queries run without tasks."""
+        """Learns each statement's query id, which is how the nodes' threads and files are named."""
         known = set()
         queries = r"SELECT query_id, substring(sql FROM '/\* #(\d+)'), spilled_bytes > 0, NULL FROM system.queries"
         retries = "SELECT DISTINCT query_id, NULL, NULL::boolean, cause FROM system.tasks WHERE attempt > 0"
         cascades = """SELECT query_id, NULL, NULL::boolean, 'recomputation in several stages' FROM system.tasks
                       WHERE cause = 'recomputation' GROUP BY query_id HAVING count(DISTINCT stage) > 1"""
-        taskless = r"SELECT query_id FROM system.queries WHERE state = 'running' AND tasks = 0 AND sql ~ '/\* #\d'"
         while not has_stopped.wait(0.5):
-            asked = time.time()
-            if rows := over_postgres(host, self.client.password, taskless, Manner()).rows:
-                self.client.recorder.note("taskless", at=asked, queries=[query for [query] in rows])
             rows = over_postgres(host, self.client.password, f"{queries} UNION ALL {retries} UNION ALL {cascades}", Manner()).rows
             for query, number, spilled, cause in set(map(tuple, rows)) - known:
                 self.retry_causes.add(cause)

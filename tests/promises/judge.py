@@ -1,6 +1,5 @@
 """The verdict, from the record alone. Each check yields a sentence for every breach of one promise."""
 import math
-import re
 from collections import Counter, defaultdict
 from types import SimpleNamespace
 
@@ -16,8 +15,6 @@ IN_DOUBT = "may have been saved"
 FATAL = {"kill", "power", "drain", "handover", "replace", "empty", "old", "damage"}
 # How often a statement that stands alone is run again if it loses a conflict.
 RERUNS = 20
-# The kinds of statement that only read tables, and so may share a run.
-SHAREABLE = {"read", "ledger", "table", "endless", "refused", "balances", "diary", "stream"}
 
 
 class Event(SimpleNamespace):
@@ -172,37 +169,10 @@ def count_rivals(transaction, writers):
     return sum(other.sent < transaction.at and transaction.sent < other.at + (0 if other.complete else PATIENCE_S) for other in others)
 
 
-def epoch_of(query):
-    return int(query[1:].split("_")[0])
-
-
-def last_followed(history, statement_of):
-    """When each query that ended early was last seen to have a follower. That is the same read at the same coordinator,
-    which was sent before that end and runs with no task of its own. The history's `reused` would not do, since it
-    leaves out a follower that gives up, or whose result turns out too large to share."""
-    def run_of(query):
-        return epoch_of(query), re.sub(r"/\* #\d+ \*/", "", statement_of[query].text), statement_of[query].small_tasks
-
-    leaders, followed = defaultdict(list), {}
-    for query, statement in statement_of.items():
-        if not statement.complete and statement.kind in SHAREABLE:
-            leaders[run_of(query)].append(query)
-    for look in history.events["taskless"]:
-        for follower in statement_of.keys() & look.queries:
-            for leader in leaders[run_of(follower)]:
-                # A query whose own client is done must keep no run going.
-                is_awaited = look.at < statement_of[follower].at
-                if is_awaited and statement_of[follower].sent - SKEW_S < statement_of[leader].at < look.at:
-                    followed[leader] = look.at
-    return followed
-
-
 def query_ends(history):
-    """When the client knew that each query was over, or else when its run lost its last follower.
-    One that died with its coordinator may have no known id."""
-    statements = {statement.number: statement for statement in history.statements}
-    statement_of = {query.query: statements[query.number] for query in history.events["query"] if query.number is not None}
-    ends = {query: statement.at for query, statement in statement_of.items()} | last_followed(history, statement_of)
+    """When the client knew that each query was over. One that died with its coordinator may have no known id."""
+    statements, epoch_of = {statement.number: statement for statement in history.statements}, lambda id: int(id[1:].split("_")[0])
+    ends = {query.query: statements[query.number].at for query in history.events["query"] if query.number is not None}
     epochs = {epoch_of(query.query): query.at for query in reversed(history.events["query"])}
     last = max(statement.at for statement in history.statements if statement.kind != "set up")
     return lambda id: ends.get(id) or min((at for epoch, at in epochs.items() if epoch > epoch_of(id)), default=last)

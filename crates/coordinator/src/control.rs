@@ -141,6 +141,10 @@ impl Control {
         let (state, record) = (&mut *self.state.lock(), run.record.clone());
         // A cancel marks the record and then takes this lock, so it cannot slip between.
         record.check()?;
+        // A follower may start the run of a query that has just been answered from another's.
+        if record.has_ended() {
+            return Err(ErrorKind::Cancelled.with("the query has ended"));
+        }
         let own = || state.runs.values().filter(|run| run.record.user_id == record.user_id).count();
         if state.runs.len() >= self.max_queries && own() >= FEW_QUERIES {
             let message = format!("the queue is full: {} queries are running or waiting", state.runs.len());
@@ -211,19 +215,11 @@ impl Control {
 
     /// Returns whether this was the query's ending. Only the first counts.
     pub(crate) fn end(&self, record: &Arc<Record>, outcome: Result<()>) -> bool {
-        let ended = self.registry.end_statement(record, outcome);
+        let ended = self.registry.end(record, outcome);
         if ended {
-            self.stop_unless_followed(record);
-        }
-        ended
-    }
-
-    /// The run of a query that has ended goes on while identical queries wait for its result.
-    pub(crate) fn stop_unless_followed(&self, record: &Record) {
-        if !record.has_followers() {
-            record.run_ended.cancel();
             self.stop_run(&mut self.state.lock(), record.run_id());
         }
+        ended
     }
 
     /// Fails every query, now and from now on.

@@ -44,7 +44,7 @@ pub struct QueryHandle {
     pub(crate) predecessor: Option<(Arc<Orphan>, bool)>,
     /// The query's files, if they were listed in order to look for its result.
     pub(crate) listed_files: Arc<Mutex<Option<Files>>>,
-    /// False of the handle that a shared run holds, which may outlast the statement.
+    /// It is false of the second handle that a statement's run holds.
     is_owner: bool,
 }
 

@@ -253,7 +253,7 @@ impl Coordinator {
             admission: admission::Admission::new(),
             client_memory: allowance::Pool::new(client_memory_bytes),
             reuses_results,
-            shared_runs: reuse::shared_runs::SharedRuns::new(control.clone()),
+            shared_runs: reuse::shared_runs::SharedRuns::new(),
             control,
             scratch: Scratch::new(folder, local::SPILL_BYTES),
             local_slots: Arc::new(Semaphore::new(local::SLOTS)),

@@ -1,6 +1,7 @@
 //! What the groups that a user is in allow one of that user's queries.
 
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use crossdock_protocol::messages::Usage;
 use crossdock_protocol::{ErrorKind, Result, UserId};
@@ -9,6 +10,8 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 #[derive(Clone, Default)]
 pub struct Limits {
     pub max_scanned_bytes: Option<u64>,
+    /// How long the query may take. Its session enforces that.
+    pub time_left: Option<Duration>,
     pub floor: Option<Floor>,
     /// One for each group that limits its queries at once. Everyone lists them in the same order.
     pub gates: Vec<Arc<Semaphore>>,

@@ -56,8 +56,6 @@ pub(crate) struct Record {
     /// The statement's error, if it failed after this query had succeeded, as when its commit is refused.
     late_failure: OnceLock<Error>,
     failed: CancellationToken,
-    /// Its run is over. That comes later than its own end if it was cancelled while it had followers.
-    pub(crate) run_ended: CancellationToken,
     progress: Mutex<Progress>,
 }
 
@@ -75,8 +73,6 @@ struct Progress {
     spooled_bytes: u64,
     result_rows: u64,
     reuse: Reuse,
-    /// How many identical queries wait for this one's run.
-    followers: usize,
     stages: BTreeMap<u32, StageStatus>,
     /// Where each running attempt is in its stage's list.
     listed: HashMap<AttemptId, usize>,
@@ -101,7 +97,6 @@ impl Record {
             ending: OnceLock::new(),
             late_failure: OnceLock::new(),
             failed: CancellationToken::new(),
-            run_ended: CancellationToken::new(),
             progress: Mutex::default(),
         }
     }
@@ -168,6 +163,10 @@ impl Record {
         self.ending.get().is_some()
     }
 
+    pub(crate) fn is_cancelled(&self) -> bool {
+        self.check().is_err_and(|error| error.kind == ErrorKind::Cancelled)
+    }
+
     /// Fails if the query has.
     pub(crate) fn check(&self) -> Result<()> {
         self.ending.get().map_or(Ok(()), |(outcome, _)| outcome.clone())
@@ -201,18 +200,6 @@ impl Record {
 
     pub(crate) fn note_reuse(&self, note: impl FnOnce(&mut Reuse)) {
         note(&mut self.progress.lock().reuse);
-    }
-
-    pub(crate) fn add_follower(&self) {
-        self.progress.lock().followers += 1;
-    }
-
-    pub(crate) fn remove_follower(&self) {
-        self.progress.lock().followers -= 1;
-    }
-
-    pub(crate) fn has_followers(&self) -> bool {
-        self.progress.lock().followers > 0
     }
 
     pub(crate) fn has_attempts(&self) -> bool {

@@ -65,15 +65,8 @@ impl Registry {
         self.close_reason.get().is_some()
     }
 
-    /// Ends a statement and its run. Returns whether this was the first ending.
+    /// Returns whether this was the statement's first ending.
     pub(crate) fn end(&self, record: &Record, outcome: Result<()>) -> bool {
-        let is_first = self.end_statement(record, outcome);
-        record.run_ended.cancel();
-        is_first
-    }
-
-    /// The same, but its run may go on for identical queries.
-    pub(crate) fn end_statement(&self, record: &Record, outcome: Result<()>) -> bool {
         if !record.end(outcome) {
             return false;
         }

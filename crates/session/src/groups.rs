@@ -144,23 +144,23 @@ impl Users {
         .await
     }
 
-    /// The strictest limits of all the user's roles, with the highest floor, and how long a statement may take.
-    pub(crate) fn limits_of(&self, user: &User, seat: &Seat) -> (Limits, Option<Duration>) {
+    /// The strictest limits of all the user's roles, with the highest floor.
+    pub(crate) fn limits_of(&self, user: &User, seat: &Seat) -> Limits {
         let directory = self.directory();
         let all = directory.standings.get(&user.id).map_or(&[][..], |standing| &standing.limits);
         let of_kind = |kind| {
             all.iter().filter(move |(_, limit, _)| *limit == kind).map(|&(role, _, value)| (value, role))
         };
         let least = |kind| of_kind(kind).min().map(|(value, _)| u64::from(value));
-        let limits = Limits {
+        Limits {
+            time_left: least(Limit::MaxSeconds).map(Duration::from_secs),
             max_scanned_bytes: least(Limit::MaxScannedMib).map(|mib| mib << 20),
             floor: of_kind(Limit::FloorPercent)
                 .max()
                 .map(|(percent, role)| Floor { group: UserId(role.0 | AS_A_GROUP), percent }),
             gates: of_kind(Limit::MaxQueries).map(|(count, role)| self.gate_of(role, count)).collect(),
             seat: seat.clone(),
-        };
-        (limits, least(Limit::MaxSeconds).map(Duration::from_secs))
+        }
     }
 
     /// When the limit changes, queries that are in flight go on under the old one.

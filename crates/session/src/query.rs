@@ -223,9 +223,11 @@ impl Session {
         self.canceller.aim_at(handle.control());
         self.backend.status.lock().query = Some(handle.control());
         self.details.queries.lock().push(handle.id());
-        let (limits, longest) = self.database.users().limits_of(&self.user, &self.seat);
-        handle.limit(crossdock_coordinator::Limits { floor: self.floor.or(limits.floor), ..limits });
-        let deadline = self.time_left(longest).map(|time_left| {
+        let mut limits = self.database.users().limits_of(&self.user, &self.seat);
+        limits.floor = self.floor.or(limits.floor);
+        let time_left = self.time_left(limits.time_left);
+        handle.limit(crossdock_coordinator::Limits { time_left, ..limits });
+        let deadline = time_left.map(|time_left| {
             let control = handle.control();
             spawn(async move {
                 tokio::time::sleep(time_left).await;
@@ -243,7 +245,7 @@ impl Session {
 
     /// Resolves if the statement is cancelled or runs out of time. The time of one that is not yet executing counts from now.
     pub fn interruption(&self) -> impl Future<Output = Error> + use<> {
-        let (_, longest) = self.database.users().limits_of(&self.user, &self.seat);
+        let longest = self.database.users().limits_of(&self.user, &self.seat).time_left;
         self.canceller().interruption(self.time_left(longest))
     }
 

@@ -65,7 +65,7 @@ async fn open_whole(handle: &QueryHandle, plan: Key, query: Arc<Query>, tables: 
     if let Some(result) = key.and_then(|key| handle.coordinator.cache().get(&key)) {
         return replay(handle, &result).await;
     }
-    // Each query holds its own permits, and the run none, since any of them may outlast the others.
+    // A follower passes its gates too, since it may have to run at any moment.
     let permits = distributed::pass_gates(handle).await;
     let batches = match key {
         Some(key) => follow_or_lead(handle, key, query, tables).await?,
@@ -83,17 +83,27 @@ async fn follow_or_lead(
     query: Arc<Query>,
     tables: Pinned,
 ) -> Result<Batches> {
-    if let Some(result) = find(handle, &key).await {
-        return replay(handle, &result).await;
-    }
+    let cache = handle.coordinator.cache();
     let batches = computed(handle.for_its_run(), query, tables);
-    if handle.coordinator.cache().get::<TooLarge>(&key).is_some() {
+    if cache.get::<TooLarge>(&key).is_some() {
         return Ok(batches);
     }
-    let run = Recorder::new(handle, key, batches).run().boxed();
-    Ok(match handle.coordinator.0.shared_runs.lead(key, handle.record.clone(), run).await {
+    let own_run = Recorder::new(handle, key, batches).run().boxed().shared();
+    let place = handle.coordinator.0.shared_runs.enqueue(key, handle.record.clone(), own_run.clone());
+    // A result enters the cache before its query leaves the queue, so it cannot be missed in this order.
+    if let Some(result) = cache.get(&key) {
+        drop(place);
+        return replay(handle, &result).await;
+    }
+    if let Outcome::Complete(result) = place.first_outcome().await
+        && result.query != handle.id()
+    {
+        handle.record.note_reuse(|reuse| reuse.is_shared_run = true);
+        return replay(handle, &result).await;
+    }
+    Ok(match own_run.await {
         Outcome::Complete(result) => stream_of(result.batches.clone()),
-        Outcome::Unshared(batches) => batches.lock().take().expect("only the leader takes the rows"),
+        Outcome::Unshared(batches) => batches.lock().take().expect("only its own query takes a run's rows"),
     })
 }
 
@@ -123,18 +133,6 @@ async fn result_key(handle: &QueryHandle, plan: Key, query: &Query, tables: &Pin
         cache.insert(by_versions, Arc::new(key), size_of::<Key>());
     }
     Ok(key)
-}
-
-/// Returns the result if it is in the cache, or if a run in flight completes it.
-async fn find(handle: &QueryHandle, key: &Key) -> Option<Arc<CachedResult>> {
-    // A run enters the cache before it leaves the list, so it cannot be missed in this order.
-    let Some(run) = handle.coordinator.0.shared_runs.follow(key, &handle.record) else {
-        return handle.coordinator.cache().get(key);
-    };
-    handle.record.set_queued(false);
-    let Outcome::Complete(result) = run.await else { return None };
-    handle.record.note_reuse(|reuse| reuse.is_shared_run = true);
-    Some(result)
 }
 
 /// The rows are charged to the user on their way to the client, as computed ones are.
@@ -218,14 +216,17 @@ impl Recorder {
     }
 
     fn hold(&self) -> Duration {
-        if self.handle.record.has_followers() { HOLD_FOR_FOLLOWERS } else { HOLD_ALONE }
+        let has_followers = self.handle.coordinator.0.shared_runs.has_followers(&self.key);
+        if has_followers { HOLD_FOR_FOLLOWERS } else { HOLD_ALONE }
     }
 
     /// Dropping the future loses no batch.
     async fn next(&mut self) -> Result<Option<RecordBatch>> {
-        let record = &self.handle.record;
-        let Some(next) = record.run_ended.run_until_cancelled(self.source.try_next()).await else {
-            return Err(record.failed().await);
+        // A follower may be driving the run while its query is cancelled.
+        let next = tokio::select! {
+            biased;
+            error = self.handle.record.failed() => Err(error),
+            next = self.source.try_next() => next,
         };
         let Some(batch) = next? else { return Ok(None) };
         if let Some((batches, charge)) = &mut self.recorded {

@@ -1,92 +1,119 @@
 //! Lets identical queries in flight share one run.
 //!
-//! The first query is the run's leader, and the others follow it. Whichever of them is awake drives the run, and it
-//! is dropped with the last of them. So it outlasts a leader that is cancelled, and no client can hold up another.
+//! They form a queue, and each brings a run of its own that has not started. Each waits for the first run in the queue
+//! that it may follow. A run belongs to its query alone, so a cancel stops it like any other, and the next one starts.
+//! Whichever query is awake drives the run that it waits for, so no client can hold up another.
 
 use std::collections::HashMap;
+use std::future::pending;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, WeakShared};
+use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
 
 use super::key::Key;
-use crate::control::Control;
 use crate::record::Record;
 
-type Run<T> = BoxFuture<'static, T>;
+/// Once a follower has waited for this part of its time limit, the next run starts too.
+/// That bounds how much of the limit its leader's cancel can cost it.
+const PART_OF_LIMIT_AT_RISK: f64 = 0.1;
+
+pub(crate) type Run<T> = Shared<BoxFuture<'static, T>>;
 
 pub(crate) struct SharedRuns<T> {
-    control: Arc<Control>,
-    runs: Arc<Mutex<HashMap<Key, Listed<T>>>>,
+    queues: Mutex<HashMap<Key, Vec<Arc<Member<T>>>>>,
 }
 
-struct Listed<T> {
-    leader: Arc<Record>,
-    run: WeakShared<Run<T>>,
+struct Member<T> {
+    query: Arc<Record>,
+    run: Run<T>,
+    left: CancellationToken,
 }
 
-/// Takes a run off the list when it ends or is dropped.
-struct Listing<T> {
-    runs: Arc<Mutex<HashMap<Key, Listed<T>>>>,
+/// A query's place in a queue, which it leaves when this is dropped.
+pub(crate) struct Place<'a, T> {
+    runs: &'a SharedRuns<T>,
     key: Key,
-    leader: Arc<Record>,
+    member: Arc<Member<T>>,
 }
 
-/// Keeps the leader's tasks running, even once the leader has been cancelled.
-struct Follower {
-    control: Arc<Control>,
-    leader: Arc<Record>,
-}
-
-impl<T: Clone + Send + Sync + 'static> SharedRuns<T> {
-    pub(crate) fn new(control: Arc<Control>) -> Self {
-        Self { control, runs: Arc::default() }
+impl<T: Clone> SharedRuns<T> {
+    pub(crate) fn new() -> Self {
+        Self { queues: Mutex::default() }
     }
 
-    /// A query does not follow another user's before that has started, since it would wait in that user's queue.
-    /// Nor does it follow one that has ended, or a chain of followers could keep a run going past every time limit.
-    pub(crate) fn follow(&self, key: &Key, query: &Record) -> Option<impl Future<Output = T> + use<T>> {
-        let runs = self.runs.lock();
-        let Listed { leader, run } = runs.get(key)?;
-        if leader.has_ended() || leader.user_id != query.user_id && !leader.has_attempts() {
-            return None;
-        }
-        // The run is scheduled as its leader's, so a query with a floor of its own would lose it.
-        if query.floor().is_some_and(|floor| leader.floor() != Some(floor)) {
-            return None;
-        }
-        let run = run.upgrade()?;
-        leader.add_follower();
-        let follower = Follower { control: self.control.clone(), leader: leader.clone() };
-        Some(run.inspect(move |_| drop(follower)))
+    pub(crate) fn enqueue(&self, key: Key, query: Arc<Record>, run: Run<T>) -> Place<'_, T> {
+        // A follower shows as running. Its own run will say when it waits for the cluster.
+        query.set_queued(false);
+        let member = Arc::new(Member { query, run, left: CancellationToken::new() });
+        self.queues.lock().entry(key).or_default().push(member.clone());
+        Place { runs: self, key, member }
     }
 
-    /// Later queries can follow `run`, unless another with this key is listed already.
-    pub(crate) fn lead(&self, key: Key, leader: Arc<Record>, run: Run<T>) -> Shared<Run<T>> {
-        let listing = Listing { runs: self.runs.clone(), key, leader: leader.clone() };
-        let shared = run.inspect(move |_| drop(listing)).boxed().shared();
-        if let Some(run) = shared.downgrade() {
-            self.runs.lock().entry(key).or_insert(Listed { leader, run });
-        }
-        shared
+    pub(crate) fn has_followers(&self, key: &Key) -> bool {
+        self.queues.lock().get(key).is_some_and(|queue| queue.len() > 1)
     }
 }
 
-impl<T> Drop for Listing<T> {
+impl<T: Clone> Place<'_, T> {
+    /// Returns the outcome of the first run that ends without being cancelled, which may be the query's own.
+    pub(crate) async fn first_outcome(self) -> T {
+        let time_limit = self.member.query.limits.get().and_then(|limits| limits.time_left);
+        let backup_starts = time_limit.map(|limit| Instant::now() + limit.mul_f64(PART_OF_LIMIT_AT_RISK));
+        loop {
+            let (leader, successor) = self.first_two();
+            let backup = async {
+                let Some((successor, starts)) = successor.zip(backup_starts) else { return pending().await };
+                sleep_until(starts).await;
+                self.outcome_of(&successor).await
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.outcome_of(&leader) => outcome,
+                outcome = backup => outcome,
+            };
+            if let Some(outcome) = outcome {
+                return outcome;
+            }
+        }
+    }
+
+    /// Returns the member whose run the query waits for, and the one that it would wait for next.
+    fn first_two(&self) -> (Arc<Member<T>>, Option<Arc<Member<T>>>) {
+        let queues = self.runs.queues.lock();
+        let ahead = queues[&self.key].iter().take_while(|member| !Arc::ptr_eq(member, &self.member));
+        let mut runs = ahead.filter(|member| member.may_lead(&self.member.query)).chain([&self.member]);
+        (runs.next().expect("the query's own run is the last").clone(), runs.next().cloned())
+    }
+
+    /// Returns `None` if `member` is another query, and has given up its run.
+    async fn outcome_of(&self, member: &Arc<Member<T>>) -> Option<T> {
+        let outcome = member.left.run_until_cancelled(member.run.clone()).await;
+        let outcome = outcome.or_else(|| member.run.peek().cloned());
+        outcome.filter(|_| Arc::ptr_eq(member, &self.member) || !member.query.is_cancelled())
+    }
+}
+
+impl<T> Member<T> {
+    fn may_lead(&self, follower: &Record) -> bool {
+        let leader = &self.query;
+        // Until it has started, another user's run waits behind that user's other queries.
+        let is_queued_elsewhere = leader.user_id != follower.user_id && !leader.has_attempts();
+        let would_lose_floor = follower.floor().is_some_and(|floor| leader.floor() != Some(floor));
+        !leader.has_ended() && !is_queued_elsewhere && !would_lose_floor
+    }
+}
+
+impl<T> Drop for Place<'_, T> {
     fn drop(&mut self) {
-        let mut runs = self.runs.lock();
-        if runs.get(&self.key).is_some_and(|listed| listed.leader.id == self.leader.id) {
-            runs.remove(&self.key);
+        let mut queues = self.runs.queues.lock();
+        let queue = queues.get_mut(&self.key).expect("a queue lasts as long as its members");
+        queue.retain(|member| !Arc::ptr_eq(member, &self.member));
+        if queue.is_empty() {
+            queues.remove(&self.key);
         }
-    }
-}
-
-impl Drop for Follower {
-    fn drop(&mut self) {
-        self.leader.remove_follower();
-        if self.leader.has_ended() {
-            self.control.stop_unless_followed(&self.leader);
-        }
+        self.member.left.cancel();
     }
 }
