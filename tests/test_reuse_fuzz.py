@@ -1,5 +1,5 @@
 """Plays random queries, writes, and changes of schema, rights and settings against a cluster that reuses work and one that
-does not. Every statement must end alike on both. `REUSE_SEEDS=100` plays more than the usual two sequences.
+does not. Every statement must end alike on both. `REUSE_SEEDS=100` plays more than the usual three sequences.
 
 Each query gets a comment of its own on the second cluster, so not even its plan is reused there.
 """
@@ -144,7 +144,7 @@ class Play:
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("seed", range(int(os.environ.get("REUSE_SEEDS", 2))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("REUSE_SEEDS", 3))))
 def test_reuse_changes_no_outcome(clusters, seed):
     began = clusters[0].value("SELECT now()")
     Play(clusters, seed).play()

@@ -156,8 +156,13 @@ mod tests {
         cache.find(key, 1, ScanKind::Short);
         cache.offer(key, &Arc::default());
         let held_by_an_attempt = cache.state.lock();
-        cache.set_room(0);
-        assert!(!cache.shed());
+        let (sender, has_shed) = std::sync::mpsc::sync_channel(1);
+        let shedding = cache.clone();
+        std::thread::spawn(move || {
+            shedding.set_room(0);
+            sender.send(shedding.shed())
+        });
+        assert_eq!(has_shed.recv_timeout(std::time::Duration::from_secs(30)), Ok(false));
         drop(held_by_an_attempt);
         assert!(cache.shed());
         assert_eq!(cache.chunks(), 0);
