@@ -93,7 +93,16 @@ def test_a_transaction_deletes_from_its_own_files_and_from_those_that_others_cha
     expected = [(id,) for id in range(300) if id % 100 not in (1, 2)]
     assert cluster.query(f"SELECT id FROM {t} ORDER BY id") == expected
     assert rows_of(catalog_of(cluster).load_table(f"public.{t}"), selected_fields=("id",)) == expected
-    assert deleted_rows(cluster, t) == [2, 2, 2]
+    assert deleted_rows(cluster, t) == [2, 2]
+
+
+def test_the_files_that_a_version_adds_hold_no_row_that_was_never_committed(cluster, t):
+    """Spark's incremental and streaming reads take those files as they are."""
+    cluster.query(f"""BEGIN; INSERT INTO {t} SELECT id, 'p2', 0 FROM generate_series(200, 299) s (id);
+                      UPDATE {t} SET n = 1 WHERE id = 203; DELETE FROM {t} WHERE id = 204;
+                      MERGE INTO {t} USING (VALUES (205)) s (k) ON k = id WHEN MATCHED THEN DELETE; COMMIT""")
+    assert (latest(cluster, t)[:2], deleted_rows(cluster, t)) == (("append", 98), [])
+    assert cluster.query(f"SELECT count(*), sum(n) FROM {t}") == [(298, 1)]
 
 
 def test_one_statement_gives_deletes_to_many_files_and_to_large_ones(cluster):

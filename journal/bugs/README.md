@@ -6,7 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 |---|---|---|---|---|
 | Lost data | 140 | 2 | 1 | 0 |
 | Security holes | 78 | 0 | 0 | 0 |
-| Wrong answers | 183 | 4 | 1 | 0 |
+| Wrong answers | 184 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 0 | 2 | 0 |
 | Other broken promises | 204 | 1 | 5 | 7 |
@@ -271,6 +271,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A rollback left cursors, portals and modes behind](a-rollback-left-part-of-the-transaction-behind.md)
 - [`age` compares an instant with a local time](age-compares-an-instant-with-a-local-time.md)
 - [`age` takes the later instant for the earlier in an hour that clocks repeat](age-in-a-repeated-hour.md)
+- [An append carried delete files](an-append-carried-delete-files.md)
 - [A column of `timestamp(0)[]` does not round](array-column-ignores-its-digits-of-a-second.md)
 - [Arrays of several dimensions are taken for lists of lists](arrays-of-arrays-differ.md)
 - [`ASOF JOIN .. USING` shows the right row's time if the two types differ](as-of-join-shows-the-right-time.md)

@@ -93,6 +93,13 @@ impl Transaction {
         draft.is_some_and(|draft| draft.batches.len() >= MANY_BATCHES)
     }
 
+    /// Returns the URLs of the files that this transaction has added to the table. They must get no delete files, since
+    /// a reader of changes takes every row of a snapshot's new files for a row that was committed.
+    pub fn uncommitted_files(&self, name: &TableRef) -> HashSet<&str> {
+        let draft = self.folder_of(name).and_then(|folder| self.changes.drafts.get(&folder));
+        draft.into_iter().flat_map(|draft| &draft.batches).flat_map(|batch| batch.files.urls()).collect()
+    }
+
     pub(crate) fn keep(&mut self, mut draft: Draft) -> Result<()> {
         if draft.batches.len() > MAX_BATCHES {
             let message = format!("a table may have at most {MAX_BATCHES} writes that are not committed");

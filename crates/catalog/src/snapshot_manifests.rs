@@ -155,17 +155,12 @@ impl ManifestWriter<'_> {
             let spec = spec.ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
             parts.push(added_entries(files, base.format_version(), base.current_schema(), spec)?);
         }
-        let deletes = self.entries_of_deletes(data, &parts).await?;
-        parts.extend(deletes);
+        parts.extend(self.entries_of_deletes(data).await?);
         self.write_merged(parts).await
     }
 
-    /// A delete file is in the partition of its data file, which is in the `inherited` manifests or among the `added`.
-    async fn entries_of_deletes(
-        &self,
-        inherited: &[Inherited],
-        added: &[(Header, Vec<Entry>)],
-    ) -> Result<Vec<(Header, Vec<Entry>)>> {
+    /// A delete file is in the partition of its data file, which is in the `inherited` manifests.
+    async fn entries_of_deletes(&self, inherited: &[Inherited]) -> Result<Vec<(Header, Vec<Entry>)>> {
         let all = || self.added.iter().flat_map(|added| &added.deletes);
         let by_data_file: HashMap<&str, &PositionDeletes> =
             all().map(|deletes| (&*deletes.data_file, deletes)).collect();
@@ -177,10 +172,7 @@ impl ManifestWriter<'_> {
                 reads.push(async { beside(&self.entries_of(manifest).await?) });
             }
         }
-        let mut parts: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
-        for data in added {
-            parts.push(beside(data)?);
-        }
+        let parts: Vec<_> = stream::iter(reads).buffered(CONCURRENT_READS).try_collect().await?;
         if parts.iter().map(|(_, entries)| entries.len()).sum::<usize>() != all().count() {
             return Err(ErrorKind::Internal.with("the new delete files do not each have one data file"));
         }

@@ -88,8 +88,10 @@ impl Session {
             };
             let touched = changes.old_rows.keys().chain(emptied.keys()).cloned().collect();
             let mut files = change.table.files_to_change(&touched).await?;
+            let uncommitted = self.catalog.uncommitted_files(&change.name);
             files.retain(|file| {
-                changes.old_rows.get(&file.url).is_none_or(|old| mode.rewrites(file, old.count))
+                uncommitted.contains(&*file.url)
+                    || changes.old_rows.get(&file.url).is_none_or(|old| mode.rewrites(file, old.count))
             });
             let removed = urls_of(&files);
             let append = match count {
