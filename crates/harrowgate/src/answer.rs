@@ -1,11 +1,11 @@
 //! The main job's answer, straight from the definition of the rows: no files, no join and no SQL.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 use std::str::Lines;
 
 use anyhow::{Result, ensure};
 use chrono::DateTime;
+use hashbrown::HashMap;
 use parking_lot::Mutex;
 
 use crate::DataSet;

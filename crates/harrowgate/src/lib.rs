@@ -20,8 +20,10 @@ pub use tables::Table;
 /// The main job.
 pub const RECONCILIATION: &str = include_str!("../../../benchmarks/harrowgate/queries/reconciliation.sql");
 
-/// Beyond these, the definition's arithmetic would overflow.
-pub const MAX_ORDERS: i64 = 1_500_000_000;
+/// Beyond this, rows would share their random bits with those of the next seed. `tables.sql` itself
+/// overflows beyond 1.5 billion orders.
+pub const MAX_ORDERS: i64 = 40_000_000_000;
+/// Beyond this, the definition's arithmetic would overflow.
 pub const MAX_SEED: i64 = 500_000;
 
 /// Everything that decides the rows.

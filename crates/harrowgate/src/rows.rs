@@ -98,7 +98,9 @@ impl Order {
 
     /// Opaque, so that no table is clustered by it.
     pub(crate) fn id(self) -> i64 {
-        (self.0.number * 2_654_435_761 + self.0.data.seed * 7_919_023_757) % (1 << 40)
+        // Only the low 40 bits are kept, so wrapping changes nothing.
+        let spread = self.0.number.wrapping_mul(2_654_435_761);
+        spread.wrapping_add(self.0.data.seed * 7_919_023_757).rem_euclid(1 << 40)
     }
 
     pub(crate) fn tracking(self) -> u64 {
@@ -195,5 +197,20 @@ impl Event {
     /// What the scales showed beyond the order's weight.
     pub(crate) fn excess_weight(self) -> i64 {
         if self.row.pick(28, 25) == 0 { self.row.pick(29, 5000) } else { 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{MAX_ORDERS, MAX_SEED};
+
+    #[test]
+    fn ids_follow_the_definition_in_the_largest_data_set() {
+        let data = DataSet { orders: MAX_ORDERS, seed: MAX_SEED, without_hot_keys: false };
+        for number in [0, 3_500_000_000, MAX_ORDERS, 2 * MAX_ORDERS] {
+            let wide = i128::from(number) * 2_654_435_761 + i128::from(MAX_SEED) * 7_919_023_757;
+            assert_eq!(i128::from(data.order(number).id()), wide % (1 << 40));
+        }
     }
 }
