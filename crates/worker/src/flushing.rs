@@ -12,6 +12,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Each attempt has a thread, so only this many for each core may be flushing, however little they hold.
 const ATTEMPTS_PER_CORE: u32 = 3;
 
+/// This much keeps a link busy, however large the worker is. More would only wait in line, and a slow machine would
+/// still be sending long after its stage's other tasks had ended (`journal/the-third-exchange-on-real-machines.md`).
+const MAX_BYTES: u64 = 160 << 20;
+
 #[derive(Clone)]
 pub(crate) struct FlushBudget {
     free_kib: Arc<Semaphore>,
@@ -21,7 +25,7 @@ pub(crate) struct FlushBudget {
 
 impl FlushBudget {
     pub(crate) fn new(bytes: u64, cores: u32) -> Self {
-        let total_kib = u32::try_from(bytes >> 10).unwrap_or(u32::MAX);
+        let total_kib = (bytes.min(MAX_BYTES) >> 10) as u32;
         let free_kib = Arc::new(Semaphore::new(total_kib as usize));
         Self { free_kib, total_kib, least_kib: total_kib / (ATTEMPTS_PER_CORE * cores.max(1)) }
     }
@@ -49,5 +53,11 @@ mod tests {
         assert_eq!(fill(5 << 20).len(), 2);
         assert_eq!(fill(1).len(), 6);
         assert!(matches!(poll(13 << 20), Poll::Ready(None)));
+    }
+
+    #[test]
+    fn a_large_worker_queues_no_more_than_its_link_needs() {
+        let budget = FlushBudget::new(8 << 30, 64);
+        assert_eq!(budget.free_kib.available_permits() as u64, MAX_BYTES >> 10);
     }
 }
