@@ -13,7 +13,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::{Stream, build_fingerprint};
 
 /// Shorter than the kernel's back-off, so that a healed network is noticed at once.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// TCP repeats a lost first packet after a second, and a full link loses some.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn open(address: &str, connector: &TlsConnector) -> Result<(Stream, SocketAddr)> {

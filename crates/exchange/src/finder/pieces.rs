@@ -134,7 +134,8 @@ impl Exchange {
                 let wanted =
                     numbers.iter().map(|&number| (&pieces[number].want, pieces[number].bytes.clone()));
                 let answers = peers.read(worker, stage, wanted.collect(), self.priority).await;
-                let answers = answers.into_iter().map(|bytes| bytes.ok_or_else(missing));
+                let undelivered = || ErrorKind::Corrupt.with(format!("worker {worker} did not deliver it"));
+                let answers = answers.into_iter().map(|bytes| bytes.ok_or_else(undelivered));
                 numbers.into_iter().zip(answers).collect::<Vec<_>>()
             })
         });
