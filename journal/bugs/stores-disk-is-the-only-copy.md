@@ -13,7 +13,7 @@ coordinator that finds a store old or empty restarts itself. At a takeover it ta
 and copies the missing files before it answers. Repairing while serving was not tried: a new epoch ends every unfinished write, so no
 write races with the copying. With one store there is no second disk, and no fix is possible. Its old or empty disk is refused.
 
-**Cost.** Tables take twice the space, and twice the traffic to write. A loaded file's second copy passes through the coordinator.
+**Cost.** Tables take twice the space, and twice the traffic to write. A lone load's second copies pass through the coordinator.
 Every commit needs the first two stores. One that adds files needed all, until [a third place](../one-lost-store.md) was added. Statements in flight fail when a store is found to be
 behind, and nothing is served until it has caught up. The first start of an existing cluster copies all its files once.
 On two stores, with debug builds on one overloaded machine, the median `INSERT` of one row went from 55 ms to 134 ms.

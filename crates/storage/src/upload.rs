@@ -207,13 +207,45 @@ impl Upload {
         while_included(&shard, self.transfers[0].presign_part(index)).await
     }
 
+    /// The same for the object's second copy. `None` if there is none, or if its store is in trouble.
+    pub async fn presign_second_part(&mut self, index: usize) -> Option<String> {
+        self.try_second(|transfer| transfer.presign_part(index).boxed()).await
+    }
+
     /// Joins the parts that were sent to signed URLs, given the ETag that the store answered for each. Those URLs
-    /// can change nothing afterwards. They all lead to one store, so the object's second copy is made from there.
-    pub async fn finish_presigned(mut self, e_tags: Vec<String>, bytes: u64) -> Result<()> {
-        self.transfers.truncate(1);
+    /// can change nothing afterwards. Unless the sender `has_sent_both`, the second copy is made from the first.
+    pub async fn finish_presigned(
+        mut self,
+        e_tags: Vec<String>,
+        bytes: u64,
+        has_sent_both: bool,
+    ) -> Result<()> {
+        if !has_sent_both {
+            self.transfers.truncate(1);
+        }
         let shard = self.transfers[0].shard.clone();
-        while_included(&shard, self.transfers[0].finish_presigned(e_tags, bytes)).await?;
+        while_included(&shard, self.transfers[0].finish_presigned(e_tags.clone(), bytes)).await?;
+        // A tag is a hash of its part, so the second store refuses bytes that differ from the first's.
+        self.try_second(|transfer| transfer.finish_presigned(e_tags, bytes).boxed()).await;
         while_included(&shard, self.make_second_copy()).await
+    }
+
+    /// Takes a `step` of the second transfer, and gives that transfer up if it fails or its store is away.
+    async fn try_second<T>(
+        &mut self,
+        step: impl FnOnce(&mut Transfer) -> BoxFuture<'_, Result<T>>,
+    ) -> Option<T> {
+        let transfer = self.transfers.get_mut(1)?;
+        let shard = transfer.shard.clone();
+        let outcome = tokio::select! {
+            biased;
+            outcome = while_included(&shard, step(transfer)) => outcome.ok(),
+            () = shard.until_away(Direction::Write) => None,
+        };
+        if outcome.is_none() {
+            self.transfers.truncate(1);
+        }
+        outcome
     }
 }
 

@@ -1,14 +1,18 @@
 //! The client's side of the coordinator's `/api/loads` routes.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
 use crossdock_plan::TableColumn;
 use crossdock_resources::AbortOnDropHandle;
+use futures::future::{Either, select};
 use futures::{Stream, StreamExt};
 use reqwest::{Body, Client, Method, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
 use serde_json::json;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::Login;
@@ -38,6 +42,14 @@ pub struct Load<'a> {
 struct Api<'a> {
     login: &'a Login,
     client: Client,
+}
+
+/// Where one part goes.
+#[derive(Deserialize)]
+struct Signed {
+    url: String,
+    /// The coordinator makes the second copy of any file that is not sent here in full.
+    second_url: Option<String>,
 }
 
 impl<'a> Load<'a> {
@@ -112,6 +124,7 @@ impl<'a> Load<'a> {
         let mut chunks = chunks.fuse();
         let mut e_tags = Vec::new();
         let mut bytes = 0;
+        let mut has_sent_both = true;
         while !chunks.is_done() {
             let mut part = Vec::new();
             while part.len() < PART_BYTES << (e_tags.len() / 1000)
@@ -123,24 +136,22 @@ impl<'a> Load<'a> {
                 break;
             }
             bytes += part.len();
-            let url = self.sign_part(route, e_tags.len()).await?;
-            let e_tag = tokio::select! {
-                sent = store.put(&url, part.into()) => sent?,
+            let mut signed = self.sign_part(route, e_tags.len()).await?;
+            signed.second_url.take_if(|_| !has_sent_both);
+            let e_tag;
+            (e_tag, has_sent_both) = tokio::select! {
+                sent = signed.put(store, part.into()) => sent?,
                 error = self.until_store_is_away(route, e_tags.len() + 1) => return Err(error),
             };
             e_tags.push(e_tag);
         }
-        let parts = json!({"e_tags": e_tags, "bytes": bytes});
+        let parts = json!({"e_tags": e_tags, "bytes": bytes, "has_sent_both": has_sent_both});
         self.api.send_for_direct_upload(self.api.request(Method::POST, route).json(&parts)).await.map(drop)
     }
 
-    async fn sign_part(&self, route: &str, index: usize) -> Result<String> {
-        #[derive(Deserialize)]
-        struct Signed {
-            url: String,
-        }
+    async fn sign_part(&self, route: &str, index: usize) -> Result<Signed> {
         let request = self.api.request(Method::POST, &format!("{route}/parts/{index}"));
-        Ok(self.api.send_for_direct_upload(request).await?.json::<Signed>().await?.url)
+        Ok(self.api.send_for_direct_upload(request).await?.json().await?)
     }
 
     /// A paused store looks like a slow link from here. But the coordinator then refuses to sign the next part.
@@ -174,6 +185,21 @@ impl<'a> Load<'a> {
             Ok(response.json::<Committed>().await.context(in_doubt)?.rows)
         };
         self.broken.run_until_cancelled(commit).await.context(in_doubt)?
+    }
+}
+
+impl Signed {
+    /// Returns the part's ETag, and whether the second store has the part too.
+    async fn put(&self, store: &Store, part: Bytes) -> Result<(String, bool)> {
+        let Some(second_url) = &self.second_url else {
+            return Ok((store.put(&self.url, part).await?, false));
+        };
+        match select(pin!(store.put(&self.url, part.clone())), pin!(store.put(second_url, part))).await {
+            Either::Left((first, second)) => {
+                Ok((first?, matches!(timeout(STORE_CHECK_INTERVAL, second).await, Ok(Ok(_)))))
+            }
+            Either::Right((second, first)) => Ok((first.await?, second.is_ok())),
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! POST /api/loads?table=NAME                          one line of JSON, then blank lines for as long as the load lasts
-//! POST /api/loads/ID/files/NUMBER/parts/INDEX         a URL for one part of a Parquet file
+//! POST /api/loads/ID/files/NUMBER/parts/INDEX         URLs for one part of a Parquet file
 //! POST /api/loads/ID/files/NUMBER                     joins its parts; several files may be under way at once
 //! PUT  /api/loads/ID/files/NUMBER                     a whole file, from a client that cannot reach the store
 //! POST /api/loads/ID/commit?files=N                   makes the files one new version
@@ -174,14 +174,21 @@ async fn sign_part(
         );
     }
     let upload = load.direct.lock().get(&number).cloned().ok_or_else(|| not_under_way(number))?;
-    let url = upload.lock().await.as_mut().ok_or_else(|| not_under_way(number))?.presign_part(index).await?;
-    Ok(Json(json!({"url": url})))
+    let mut upload = upload.lock().await;
+    let upload = upload.as_mut().ok_or_else(|| not_under_way(number))?;
+    let url = upload.presign_part(index).await?;
+    // Our link can make the second copies for one sender, which spares that sender's. Several would queue for it.
+    let has_company = loads.open.lock().len() > 1;
+    let second_url = if has_company { upload.presign_second_part(index).await } else { None };
+    Ok(Json(json!({"url": url, "second_url": second_url})))
 }
 
 #[derive(Deserialize)]
 struct Parts {
     e_tags: Vec<String>,
     bytes: u64,
+    #[serde(default)]
+    has_sent_both: bool,
 }
 
 async fn join_parts(
@@ -194,7 +201,7 @@ async fn join_parts(
     let load = loads.find(id, &user)?;
     let upload = load.direct.lock().get(&number).cloned().ok_or_else(|| not_under_way(number))?;
     let upload = upload.lock().await.take().ok_or_else(|| not_under_way(number))?;
-    upload.finish_presigned(parts.e_tags, parts.bytes).await?;
+    upload.finish_presigned(parts.e_tags, parts.bytes, parts.has_sent_both).await?;
     // After a failure the entry stays, so that the client may send the file through us instead.
     load.direct.lock().remove(&number).ok_or_else(|| not_under_way(number))?;
     let path = load.path_of(number);
