@@ -229,6 +229,45 @@ def test_a_write_is_resumed_only_if_it_stood_alone(start_cluster):
         resume("sync")
 
 
+def cancel_by_request(connection, write, query):
+    write.cancel()
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        write.rows()
+
+
+def cancel_by_id(connection, write, query):
+    connection.execute(f"CANCEL QUERY '{query}'")
+
+
+@pytest.mark.parametrize(("cancel", "is_export", "circumstance"), [
+    (cancel_by_request, False, "no store"), (cancel_by_id, True, "no store, and then new worker processes"),
+    (cancel_by_request, True, "calm"), (cancel_by_id, False, "after a failover")])
+def test_a_cancelled_write_cannot_be_resumed(start_cluster, tmp_path, cancel, is_export, circumstance):
+    cluster = start_cluster(workers=1, stores=1)
+    cluster.query("CREATE TABLE t AS SELECT 1::bigint AS n")
+    cluster.query(f"CREATE LOCATION exports '{tmp_path}' WITH (writable)")
+    rows = f"SELECT n FROM t UNION ALL {ENDLESS}"
+    write = Running(cluster, f"COPY ({rows}) TO '{tmp_path}/out'" if is_export else f"INSERT INTO t {rows}")
+    [query] = write.wait_until(lambda: checkpoints(cluster), "it had a checkpoint")
+    if circumstance == "after a failover":
+        cluster.coordinator.kill()
+        cluster.restore()
+    with cluster.connect() as connection:
+        if "no store" in circumstance:
+            # Without its store, the coordinator surely dies before it has cleaned up.
+            cluster.stores[0].kill()
+        cancel(connection, write, query)
+    cluster.coordinator.kill(wipe_disk=True)
+    if "new worker processes" in circumstance:
+        record = cluster.workers[0].dir / "crossdock-cancelled-writes"
+        wait_until(lambda: record.exists() and record.read_text(), "the worker to save the cancel")
+        cluster.workers[0].kill()
+    # The write is endless, so if it is resumed it must fail for another reason.
+    cluster.restore().query("DROP TABLE t")
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        cluster.query(f"RESUME QUERY '{query}'")
+
+
 def test_a_damaged_checkpoint_costs_only_its_work(cluster):
     Running(cluster, GROUPED, SMALL_TASKS)
     query = pause_half_done(cluster)

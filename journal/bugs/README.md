@@ -18,7 +18,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
-- [A cancelled write can be resumed](resuming-a-cancelled-write.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
 - [Erasure leaves bounds in a manifest](erasure-leaves-bounds-in-a-manifest.md): broken promise, open
@@ -716,6 +715,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [The test of a lost machine can pause the survivors long enough to lose them too](test-of-a-lost-machine-pauses-the-survivors-too-long.md)
 - [The test of a standby's memory may kill every node before the standby has heard of the commit](test-of-a-standbys-memory-waits-for-the-wrong-commit.md)
 - [The test of an upgrade without room leaves just enough](test-of-an-upgrade-without-room-leaves-just-enough.md)
+- [A cancelled write can be resumed](resuming-a-cancelled-write.md)
 - [A test process that returns to a file creates its table again](test-process-that-returns-to-a-file-creates-its-table-again.md)
 - [The tests of an interrupted upload can come too late](tests-of-an-interrupted-upload-can-come-too-late.md)
 - [The tests read the memory of whichever process has a dead worker's id](tests-read-the-memory-of-a-dead-workers-id.md)

@@ -1,7 +1,20 @@
 # A cancelled write can be resumed
 
-This bug is open. If the coordinator dies just after a cancel, `RESUME QUERY` can still commit the write, once.
+Broken promise. Fixed.
 
-A cancel is answered from memory. The sweeper closes the write's folder in the root a moment later, and until then a successor takes the write for one that died uncommitted.
+**How it showed.** If the coordinator died just after a cancel, `RESUME QUERY` could still commit the write.
 
-Nothing has been tried yet. Closing the folder before the answer would mend it, but a cancel must also work while a store is away, and would then have to say that it is not durable.
+**Cause.** A cancel was answered from memory. The sweeper closed the write's folder in the root a moment later, and until then a successor took the write for one that had died uncommitted.
+`CANCEL QUERY` at the successor did nothing, since the query had "already ended".
+
+**Fix.** The write is closed in the root before the client gets 57014, and before `CANCEL QUERY` returns. That costs one commit, and only for a write that has a checkpoint.
+`CANCEL QUERY` also gives up an orphan.
+
+Waiting for the root alone would have made a cancel hang while a store is away, which is when people cancel. So after a second the workers are told, and a majority of them will do.
+They keep it on their disks, and name it in every registration. A successor waits up to a lease for them before it resumes a write.
+If all of those are lost together with the coordinator, before the store is back, nothing is left that knows of the cancel. Refusing every write whose workers are gone would close that gap,
+but no write could then be resumed after a cluster's machines were replaced.
+
+**Test.** `tests/test_adoption.py::test_a_cancelled_write_cannot_be_resumed`
+
+**Found by** a trial of writes under failovers.

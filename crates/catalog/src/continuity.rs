@@ -19,7 +19,7 @@ use uuid::Uuid;
 
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::staging::Staging;
-use crate::sweep::Writer;
+use crate::sweep::{Chore, Writer};
 use crate::{Catalog, Transaction};
 
 tokio::task_local! {
@@ -49,6 +49,15 @@ pub struct Inheritance {
 enum Write {
     Own(Arc<Writer>),
     Outside(Staging),
+}
+
+impl Write {
+    fn id(&self) -> Uuid {
+        match self {
+            Self::Own(writer) => writer.id,
+            Self::Outside(staging) => staging.id,
+        }
+    }
 }
 
 /// The write that a statement has begun last.
@@ -84,6 +93,7 @@ pub struct StatementScope {
     versions: Mutex<Footprint>,
     open_write: Mutex<Option<OpenWrite>>,
     inherited_write: Mutex<Option<Write>>,
+    shared_write: Mutex<Option<Uuid>>,
     pub(crate) hook: Option<MilestoneHook>,
     /// An earlier commit of the same statement, which may still land.
     pub(crate) earlier_commit: Option<Receipt>,
@@ -107,7 +117,13 @@ impl StatementScope {
     pub fn take_write(&self, inheritance: &Inheritance) -> bool {
         let mut own = self.inherited_write.lock();
         *own = inheritance.write.lock().take();
+        *self.shared_write.lock() = own.as_ref().map(Write::id);
         own.is_some()
+    }
+
+    /// Returns the latest of the statement's writes that a successor may know of, even if it has ended.
+    pub fn shared_write(&self) -> Option<Uuid> {
+        *self.shared_write.lock()
     }
 
     /// Returns the versions that the statement has read so far.
@@ -125,6 +141,9 @@ impl StatementScope {
             }
             None => None,
         };
+        if write.is_some() {
+            *self.shared_write.lock() = write;
+        }
         Footprint { write, ..self.versions() }
     }
 }
@@ -197,6 +216,17 @@ impl Catalog {
         }
     }
 
+    /// Records that the write with this `id`, which has failed, is not to be inherited.
+    pub async fn forbid_inheriting(&self, id: Uuid) -> Result<()> {
+        let commit = self.shared.ledger.commit(|root| {
+            let is_its = |chore: &&mut Chore| matches!(chore, Chore::Open { writer, .. } if *writer == id);
+            root.chores.values_mut().filter(is_its).for_each(Chore::abandon_if_open);
+            root.leftovers.entry(id).and_modify(|record| record.is_publishing = true);
+            Ok(())
+        });
+        commit.await
+    }
+
     /// See [`crate::Takeover::defers_cleaning`].
     pub fn begin_cleaning(&self) {
         self.shared.may_clean.set(()).ok();
@@ -239,6 +269,16 @@ impl Inheritance {
     /// Returns true for a write that is not proved uncommitted, or that another statement has taken.
     pub fn may_have_committed(&self) -> bool {
         self.stores_rows && self.write.lock().is_none()
+    }
+
+    /// Returns the id of the write, while a statement can still take it.
+    pub fn write_id(&self) -> Option<Uuid> {
+        self.write.lock().as_ref().map(Write::id)
+    }
+
+    /// Keeps any statement from taking the write. Returns its id, unless it is too late for that.
+    pub fn give_up_write(&self) -> Option<Uuid> {
+        self.write.lock().take().as_ref().map(Write::id)
     }
 
     pub fn versions(&self) -> &Footprint {

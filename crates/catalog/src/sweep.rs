@@ -186,7 +186,7 @@ impl Shared {
 /// Keeps the sweeper away from an open folder.
 pub(crate) struct Writer {
     shared: Arc<Shared>,
-    id: Uuid,
+    pub id: Uuid,
     folder: String,
     discards_on_drop: AtomicBool,
     /// Whether an earlier coordinator opened the folder.

@@ -344,6 +344,9 @@ impl Host {
                 Ok(ToCoordinator::Remembered { round }) => {
                     self.catalog.leadership().note(PeerEvent::WorkerAnswered { worker, round })
                 }
+                Ok(ToCoordinator::CancelRemembered(write)) => {
+                    self.control.note_remembered_cancel(worker, write)
+                }
                 Ok(ToCoordinator::Flushing(attempt)) => self.control.note_flushing(worker, attempt),
                 Ok(ToCoordinator::Copied { id, outcome, .. }) => {
                     self.control.finish_copy(worker, id, outcome)

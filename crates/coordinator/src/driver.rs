@@ -6,14 +6,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use crossdock_planner::{ClusterShape, Describer, Stage, StageGraph};
-use crossdock_protocol::messages::LEASE;
 use crossdock_protocol::{Manifest, QueryId, Result, StageId};
-use crossdock_scheduler::{Capacity, TICK};
+use crossdock_scheduler::Capacity;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -261,12 +259,9 @@ impl Driver {
 /// Takes the progress of the query's predecessor, unless another query has. `run` then has the predecessor's id.
 async fn claim_checkpoint(handle: &QueryHandle, run: &mut Run) -> Option<Replay> {
     let (orphan, is_resumed) = handle.predecessor.clone()?;
+    // The copies of a worker that has yet to register would count as lost.
+    handle.coordinator.wait_for_workers_of(&orphan).await;
     let progress = orphan.progress.lock().take()?;
-    let parts = &handle.coordinator.0;
-    // A worker that is alive registers within a lease of the takeover. Without it, its copies would count as lost.
-    while !parts.control.has_heard_workers_of(&progress) && Instant::now() < parts.started + LEASE {
-        tokio::time::sleep(TICK).await;
-    }
     handle.record.adopted_run.set(orphan.run).ok()?;
     handle.record.note_reuse(|reuse| reuse.adopted_from = Some(orphan.query));
     run.is_adopting = true;

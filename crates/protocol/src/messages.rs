@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
 use crate::{
     AttemptId, Checkpoint, CopyOrder, Error, FileId, Holding, HomeChanges, Input, Layout, Manifest, Profile,
@@ -40,6 +41,8 @@ pub enum ToCoordinator {
     Remembered {
         round: u64,
     },
+    /// Answers a `RememberCancel`.
+    CancelRemembered(Uuid),
     /// Sent once for every `Start`, stopped or not, after the attempt has given back its memory.
     /// Success means that the output would outlast the worker's machine.
     Finished {
@@ -89,6 +92,8 @@ pub enum ToWorker {
         checkpoint: Checkpoint,
         round: u64,
     },
+    /// The write with this id has been cancelled, and the stores are slow to record that.
+    RememberCancel(Uuid),
     Lease {
         heartbeat: u64,
         /// Set for a draining worker while some output may still have to be copied from it.
@@ -181,6 +186,8 @@ pub struct Registration {
     pub checkpoint: Option<Checkpoint>,
     /// Whether its folder has been replaced by a copy since it was last let in. It may then have gone back with the stores'.
     pub has_copied_folder: bool,
+    /// The latest writes of which it has had a [`ToWorker::RememberCancel`], from any coordinator.
+    pub cancelled_writes: Vec<Uuid>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

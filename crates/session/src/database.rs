@@ -201,7 +201,7 @@ impl Database {
             return Ok(self.cancel_job(user, &job).await? == crate::JobState::Cancelled);
         }
         let reason = format!("canceling statement at the request of {}", user.name);
-        Ok(self.coordinator.cancel(id, ErrorKind::Cancelled.with(reason)))
+        Box::pin(self.coordinator.cancel_for_good(id, ErrorKind::Cancelled.with(reason))).await
     }
 
     /// Returns whether there is such a session.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use chrono::{DateTime, Utc};
-use crossdock_catalog::{Footprint, StatementScope};
+use crossdock_catalog::{Footprint, StatementScope, may_have_landed};
 use crossdock_coordinator::{Key, Orphan, QueryHandle, Resumable};
 use crossdock_plan::Literal;
 use crossdock_protocol::messages::GRACE_PERIOD;
@@ -18,6 +18,7 @@ use crossdock_sql::StatementKind;
 use datafusion_common::ScalarValue;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
 use crate::settings::Settings;
 use crate::{Purpose, Session, Statement, TransactionState};
@@ -96,6 +97,10 @@ impl Resumable for Facts {
         footprint
     }
 
+    fn resumable_write(&self) -> Option<Uuid> {
+        self.scope.shared_write().filter(|_| self.can_resume)
+    }
+
     fn description(&self) -> serde_json::Value {
         let stored = StoredStatement {
             digest: self.digest(),
@@ -156,6 +161,12 @@ impl Session {
                 .with(format!("there is no query {id} to resume"))
                 .with_hint(hint));
         };
+        if self.database.coordinator().was_cancelled(&orphan).await {
+            self.database.coordinator().give_up(&orphan);
+            return Err(
+                ErrorKind::UndefinedObject.with(format!("query {id} was cancelled, and cannot be resumed"))
+            );
+        }
         let StoredStatement { sql: Some(sql), parameters, settings, times, .. } = stored_statement(&orphan)
         else {
             let message = format!(
@@ -257,6 +268,18 @@ impl Session {
             predecessors,
             queries_begun: AtomicU32::new(0),
         })
+    }
+
+    /// Holds back the news that a write was cancelled until no successor would resume it.
+    pub(crate) async fn end_execution<T>(&mut self, outcome: Result<T>) -> Result<T> {
+        let write = self.execution.take().and_then(|execution| execution.facts.resumable_write());
+        let is_cancelled = outcome
+            .as_ref()
+            .is_err_and(|error| error.kind == ErrorKind::Cancelled && !may_have_landed(error));
+        if let Some(write) = write.filter(|_| is_cancelled) {
+            Box::pin(self.database.coordinator().record_cancel(write)).await?;
+        }
+        outcome
     }
 
     /// The cluster can be watched while a new coordinator is still reading the checkpoints.

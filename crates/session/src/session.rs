@@ -191,7 +191,7 @@ impl Session {
             if let Some(settings) = own_settings {
                 self.settings = settings;
             }
-            self.execution = None;
+            let outcome = self.end_execution(outcome).await;
             self.stop_statement_clock();
             if statement.takes_a_snapshot() {
                 self.waited = Duration::ZERO;

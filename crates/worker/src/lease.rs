@@ -308,6 +308,10 @@ impl Lease<'_> {
                 crate::witness::advance(self.worker, checkpoint)?;
                 self.send(ToCoordinator::Remembered { round })?;
             }
+            ToWorker::RememberCancel(write) => {
+                self.worker.cancelled_writes.add(write);
+                self.send(ToCoordinator::CancelRemembered(write))?;
+            }
             ToWorker::Peers(changes) => self.stores.membership.peers.update(&changes),
             ToWorker::Discard { stages } => self.worker.discard(&stages),
             ToWorker::ExcludedStores(positions) => self.stores.exclude_only(&positions),

@@ -17,6 +17,7 @@
 
 mod attempts;
 mod cache_filler;
+mod cancelled_writes;
 mod coordinators;
 mod copy_memory;
 mod crashes;
@@ -51,6 +52,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use crate::cancelled_writes::CancelledWrites;
 use crate::{attempts::Attempts, memory::Budget, peers::Port, retention::Retention};
 
 #[derive(Clone, Debug)]
@@ -111,6 +113,7 @@ struct Worker {
     io: Handle,
     /// The latest state of the catalog that any coordinator has told of.
     checkpoint: watch::Sender<Option<Checkpoint>>,
+    cancelled_writes: CancelledWrites,
     /// Cancelled when the worker should finish what it has and leave.
     drain: CancellationToken,
 }
@@ -147,6 +150,7 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let worker = Worker {
         copies: Copies::new(regions.clone(), budget.transfer_bytes, budget.index_bytes),
         retention: Mutex::new(Retention::new(tokio::time::Instant::now())),
+        cancelled_writes: CancelledWrites::open(&config.folder, &io),
         config,
         budget,
         attempts,

@@ -130,6 +130,7 @@ impl<'a> Registrar<'a> {
             grantable_bytes: budget.grantable_bytes,
             checkpoint: *self.worker.checkpoint.borrow(),
             has_copied_folder: self.began_in_a_copy && !self.has_served.get(),
+            cancelled_writes: self.worker.cancelled_writes.all(),
         }
     }
 

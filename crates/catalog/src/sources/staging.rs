@@ -73,7 +73,8 @@ pub(crate) struct Leftovers {
     /// Whether the writer renews that lease. Earlier versions did not.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_lease: bool,
-    /// The write may have made rows visible, so no successor may inherit it. Only writes that could be inherited say so.
+    /// The write may have made rows visible, or was cancelled, so no successor may inherit it. Only writes that could be
+    /// inherited say so.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_publishing: bool,
 }

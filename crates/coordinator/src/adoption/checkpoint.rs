@@ -13,6 +13,7 @@ use crossdock_planner::ClusterShape;
 use crossdock_protocol::{Error, ErrorKind, Manifest, QueryId, Result, StageId, UserId, WorkerId};
 use crossdock_scheduler::StageImage;
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Key;
@@ -24,6 +25,8 @@ pub(crate) const FOLDER: &str = "checkpoints";
 pub trait Resumable: Send + Sync {
     /// From this call on, a successor may take over the statement's unfinished write. It must not block.
     fn share_footprint(&self) -> Footprint;
+    /// Returns the statement's write, if `RESUME QUERY` could commit it after a failover.
+    fn resumable_write(&self) -> Option<Uuid>;
     /// Returns what a successor needs to recognise the statement, and to run it again.
     fn description(&self) -> serde_json::Value;
 }

@@ -1,6 +1,6 @@
 //! The long queries that earlier coordinators have left, until they are adopted or their grace period ends.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use crossdock_catalog::Inheritance;
@@ -8,6 +8,7 @@ use crossdock_protocol::messages::GRACE_PERIOD;
 use crossdock_protocol::{Epoch, QueryId, UserId};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use uuid::Uuid;
 
 use super::checkpoint::Progress;
 
@@ -30,12 +31,19 @@ pub(crate) struct Orphans {
     epoch: Epoch,
     /// Cancelled once the checkpoints have been read, or given up.
     pub(crate) loaded: CancellationToken,
+    /// What the workers have remembered of cancels, when they registered.
+    pub(crate) cancelled_writes: Mutex<HashSet<Uuid>>,
     by_run: Mutex<BTreeMap<QueryId, Arc<Orphan>>>,
 }
 
 impl Orphans {
     pub(crate) fn new(epoch: Epoch) -> Self {
-        Self { epoch, loaded: CancellationToken::new(), by_run: Mutex::default() }
+        Self {
+            epoch,
+            loaded: CancellationToken::new(),
+            cancelled_writes: Mutex::default(),
+            by_run: Mutex::default(),
+        }
     }
 
     pub(crate) fn add(&self, orphan: Orphan) {

@@ -1,5 +1,6 @@
 //! The registered workers: their joining and leaving, their heartbeats, and what each is sent.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::time::SystemTime;
 
@@ -10,6 +11,7 @@ use crossdock_storage::Storage;
 use itertools::Itertools;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
+use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Control, State};
@@ -41,6 +43,7 @@ impl Control {
         expelled: CancellationToken,
         welcome: impl FnOnce(WorkerId) -> Welcome,
     ) -> WorkerId {
+        self.orphans.cancelled_writes.lock().extend(&registration.cancelled_writes);
         let state = &mut *self.state.lock();
         let is_same = |peer: &Peer| peer.registration.incarnation == registration.incarnation;
         if let Some((&earlier, _)) = state.peers.iter().find(|(_, peer)| is_same(peer)) {
@@ -157,6 +160,23 @@ impl Control {
         let state = self.state.lock();
         let holdings = state.scheduler.holdings(stage, shards, || tasks);
         state.send(worker, Outgoing::Messages(vec![ToWorker::Holdings { number, holdings }]));
+    }
+
+    /// Tells the workers that are not in `told` that `write` is cancelled. Returns whether most workers remember that.
+    pub(crate) fn announce_cancel(&self, write: Uuid, told: &mut HashSet<WorkerId>) -> bool {
+        let state = self.state.lock();
+        for &worker in state.peers.keys().filter(|&&worker| told.insert(worker)) {
+            state.send(worker, Outgoing::Message(ToWorker::RememberCancel(write)));
+        }
+        let witnesses =
+            state.peers.values().filter(|peer| peer.registration.cancelled_writes.contains(&write));
+        2 * witnesses.count() > state.peers.len()
+    }
+
+    pub(crate) fn note_remembered_cancel(&self, worker: WorkerId, write: Uuid) {
+        if let Some(peer) = self.state.lock().peers.get_mut(&worker) {
+            peer.registration.cancelled_writes.push(write);
+        }
     }
 
     pub(crate) fn workers(&self) -> Vec<WorkerStatus> {

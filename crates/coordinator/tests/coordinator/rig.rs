@@ -171,6 +171,7 @@ pub fn registration(checkpoint: Option<Checkpoint>) -> Registration {
         grantable_bytes: bytes,
         checkpoint,
         has_copied_folder: false,
+        cancelled_writes: Vec::new(),
     }
 }
 
