@@ -57,5 +57,5 @@ Sweeping 16 folders at once did not keep the root small while 260 tables were cr
 ## The simulation
 
 Each seed now also runs with overlapping checks. Of 12,000 seeds in six variants, one run failed, in a variant without them: seed 3289 with withdrawals.
-There both stores go back to before a withdrawal. The second is given it again and is then emptied, and the operator runs `recover`, so the withdrawn write shows. The checker excuses that
-after a restore, but not after `recover`, which vouches for an old disk in the same way. No acknowledged write is lost.
+There both stores go back to before a withdrawal. The second is given it again and is then emptied, and the operator runs `recover`, so the withdrawn write shows. No node is left that knows of the
+withdrawal, so no protocol could do better. The checker excused that after a restore. It now does so after `recover` too, but only for the writes that the accepted disks show. No acknowledged write is lost.

@@ -19,6 +19,8 @@ pub struct Checker {
     pub withdrawn: Vec<(u64, Checkpoint)>,
     /// These count as failed until an operator restores a backup, which may be from before their withdrawal.
     pub withdrawn_from_both: Vec<u64>,
+    /// How many of those an operator has brought back with `recover`.
+    pub recovered: usize,
     pub reads: usize,
     /// The first that was found.
     pub violation: Option<Violation>,
@@ -42,6 +44,11 @@ impl Checker {
         assert!(shown.contains(&write), "a write shows before it is acknowledged");
         self.acknowledged.push(write);
         self.judge(began, shown, Violation::ForkedWrite);
+    }
+
+    /// An operator has vouched for stores that show these writes. Both may have gone back to before a withdrawal.
+    pub fn accept(&mut self, shown: &[u64]) {
+        self.recovered += self.withdrawn_from_both.extract_if(.., |write| shown.contains(write)).count();
     }
 
     fn judge(&mut self, began: Moment, shown: &[u64], if_stale: Violation) {

@@ -22,8 +22,8 @@ fn seeds(usual_count: u64) -> Range<u64> {
 }
 
 /// Each seed runs plainly, with resignations, and with overlapping checks too.
-fn worlds() -> impl Iterator<Item = (u64, World)> {
-    seeds(2000).flat_map(|seed| (0..3).map(move |variant| (seed, variant))).map(|(seed, variant)| {
+fn worlds(seeds: Range<u64>) -> impl Iterator<Item = (u64, World)> {
+    seeds.flat_map(|seed| (0..3).map(move |variant| (seed, variant))).map(|(seed, variant)| {
         let mut world = World::new(seed, None);
         world.resigns = variant >= 1;
         world.hurries = variant == 2;
@@ -42,7 +42,7 @@ fn run_every_phase(world: &mut World) {
 fn no_answer_lacks_an_acknowledged_write_and_calm_brings_progress() {
     let mut reached = BTreeMap::<_, u64>::new();
     let mut violations = Vec::new();
-    for (seed, mut world) in worlds() {
+    for (seed, mut world) in worlds(seeds(2000)) {
         run_every_phase(&mut world);
         violations.extend(world.checker.violation.map(|violation| (seed, violation)));
         for mark in world.marks {
@@ -70,7 +70,7 @@ fn no_answer_lacks_an_acknowledged_write_and_calm_brings_progress() {
 fn withdrawing_commits_loses_no_acknowledged_write_and_calm_brings_progress() {
     let mut has_withdrawn = false;
     let mut violations = Vec::new();
-    for (seed, mut world) in worlds() {
+    for (seed, mut world) in worlds(seeds(2000)) {
         world.withdraws = true;
         run_every_phase(&mut world);
         violations.extend(world.checker.violation.map(|violation| (seed, violation)));
@@ -78,6 +78,18 @@ fn withdrawing_commits_loses_no_acknowledged_write_and_calm_brings_progress() {
     }
     assert_eq!(violations, []);
     assert!(has_withdrawn || seeds(2000).count() < 2000);
+}
+
+#[test]
+fn recovering_disks_from_before_a_withdrawal_loses_no_acknowledged_write() {
+    let mut recovered = 0;
+    for (_, mut world) in worlds(3289..3290) {
+        world.withdraws = true;
+        run_every_phase(&mut world);
+        assert_eq!(world.checker.violation, None);
+        recovered += world.checker.recovered;
+    }
+    assert!(recovered > 0, "this seed no longer leads to such a recovery");
 }
 
 #[test]
