@@ -18,8 +18,10 @@ const RETENTION: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 const SHORT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 const FEW_JOBS: usize = 200;
 const ENDED_TEXT_BYTES: usize = 300;
-const MAX_BYTES: usize = 4 << 20;
-const MAX_BYTES_PER_USER: usize = 2 << 20;
+/// A user's records may take as much of this as they leave free, so the heaviest users are refused first.
+const SHARED_BYTES: usize = 4 << 20;
+/// Each user's may take this much whatever the others have.
+const GUARANTEED_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -153,11 +155,12 @@ impl Job {
         values.retain(|key, pins| !(key.starts_with(Footprint::KEY_PREFIX) && pins.is_empty()));
         let bytes_of = |job: &Self| values[&key_of(&job.id)].len();
         let own_bytes: usize = jobs.iter().filter(|job| job.user_id == self.user_id).map(bytes_of).sum();
-        if own_bytes > MAX_BYTES_PER_USER || jobs.iter().map(bytes_of).sum::<usize>() > MAX_BYTES {
+        let free_bytes = SHARED_BYTES.saturating_sub(jobs.iter().map(bytes_of).sum());
+        if own_bytes > free_bytes.max(GUARANTEED_BYTES) {
             let message = format!(
-                "the records of jobs may take at most {} MiB, and {} MiB for one user",
-                MAX_BYTES >> 20,
-                MAX_BYTES_PER_USER >> 20
+                "the records of {}'s jobs would take {} KiB, which is more than that user's share",
+                self.user,
+                own_bytes >> 10
             );
             return Err(ErrorKind::Overloaded
                 .with(message)
@@ -208,5 +211,38 @@ impl Job {
             receipt: None,
             ..self
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many jobs of this size `user` can submit.
+    fn fill(values: &mut Values, user: u64, sql_bytes: usize) -> usize {
+        let submit = |number: &usize| {
+            let job = serde_json::json!({
+                "id": format!("{user}.{sql_bytes}.{number}"), "user": "", "user_id": user, "sql": "x".repeat(sql_bytes),
+                "digest": "", "settings": {}, "state": "running", "submitted": SystemTime::UNIX_EPOCH,
+            });
+            let mut changed = values.clone();
+            let outcome = Job::deserialize(job).unwrap().submit(&mut changed);
+            match &outcome {
+                Ok(()) => *values = changed,
+                Err(error) => assert_eq!(error.kind, ErrorKind::Overloaded),
+            }
+            outcome.is_ok()
+        };
+        (0..).take_while(submit).count()
+    }
+
+    #[test]
+    fn users_who_take_all_they_can_lock_nobody_out() {
+        let mut values = Values::new();
+        assert_eq!([0, 1, 2].map(|user| fill(&mut values, user, 250 << 10)), [8, 4, 2]);
+        for user in 3..20 {
+            assert!(fill(&mut values, user, 7 << 10) >= 2);
+        }
+        assert!(values.values().map(String::len).sum::<usize>() < SHARED_BYTES + 20 * GUARANTEED_BYTES);
     }
 }
