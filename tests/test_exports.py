@@ -290,21 +290,35 @@ def objects_in(place, prefix):
     return [item["Key"] for item in found if not item["Key"].endswith("/")]
 
 
-def test_an_export_that_fails_in_an_outage_leaves_nothing(place):
-    """The service is away for 12 s, from the moment when three of the four files are in place."""
-    ends = []
+def test_an_export_that_is_cancelled_in_an_outage_leaves_nothing(place):
+    """The service goes away when three of the four files are in place, and returns after the first try to delete them."""
+    is_away = threading.Event()
 
     def begin_outage(_):
         wait_until(lambda: len(place.visible()) == 3, "the other copies")
-        ends.append(time.monotonic() + 12)
+        is_away.set()
         return s3_error(500, "InternalError")
 
-    place.proxy.always(lambda _: ends and time.monotonic() < ends[0], lambda _: s3_error(500, "InternalError"))
+    place.proxy.always(lambda _: is_away.is_set(), lambda _: s3_error(500, "InternalError"))
     place.proxy.once(is_copy_to("k=3"), begin_outage)
-    error = error_of(place.cluster, EXPORT.format(place.url))
-    assert error
+    failed_cleanings = lambda: place.cluster.coordinator.log().count("cannot delete the files of a write")
+    export = Running(place.cluster, EXPORT.format(place.url))
+    export.wait_until(is_away.is_set, "the outage began")
+    export.cancel()
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        export.rows()
+    earlier = failed_cleanings()
+    wait_until(lambda: failed_cleanings() > earlier, "a cleaning to fail")
+    is_away.clear()
     assert isinstance(error_of(place.cluster, f"SELECT * FROM '{place.url}/out'"), psycopg.Error)
     wait_until(lambda: not place.keys(), "the files to be deleted")
+
+
+def test_an_export_outlasts_an_outage_while_its_files_are_put_in_place(place):
+    place.proxy.always(is_copy_to("k=3"), outage(12))
+    assert error_of(place.cluster, EXPORT.format(place.url)) is None
+    assert any(status == 500 for *_, status in place.proxy.seen)
+    assert place.cluster.value(f"SELECT count(*) FROM '{place.url}/out'") == 100
 
 
 def outage(seconds):

@@ -11,9 +11,10 @@ Giving that time to every request was rejected: the list of tables describes eac
 
 **Cost.** A query on a bucket that is gone for good fails after 2 minutes, until the coordinator restarts.
 
-**What is left.** The steps that complete an export still give up after 4 s. A cancel cannot stop them, so waiting there needs more than a longer limit, and has not been tried.
+The steps that complete an export wait as long. A cancel could not stop them, and now can until the step that makes the export visible.
 
-**Test.** `tests/test_exports.py::test_a_statement_that_begins_in_an_outage_waits_for_a_bucket_that_has_answered_before`, the one after it, and expected to fail,
-`tests/known_issues/test_lake.py::test_an_export_outlasts_an_outage_while_its_files_are_put_in_place`
+**What is left.** The check of a new view, and the read of a long Parquet footer, still give up after 4 s.
+
+**Test.** `tests/test_exports.py::test_a_statement_that_begins_in_an_outage_waits_for_a_bucket_that_has_answered_before`, and the tests around it.
 
 **Found by** a tester of the clients.

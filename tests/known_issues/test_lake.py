@@ -10,7 +10,7 @@ from lake.proxy import is_commit, s3_error
 from lake.spark import attach_crossdock
 from test_attached_faults import lake, wait_for_cleaning  # noqa: F401
 from test_clocks import with_a_table_dated_tomorrow
-from test_exports import EXPORT, is_copy_to, outage, place  # noqa: F401
+from test_exports import EXPORT, is_copy_to, place  # noqa: F401
 from test_spark import spark  # noqa: F401
 
 
@@ -73,10 +73,3 @@ def test_spark_can_expire_versions_after_a_coordinator_whose_clock_was_ahead(spa
     cluster = with_a_table_dated_tomorrow(start_cluster, tmp_path)
     spark.sql(f"CALL {attach_crossdock(spark, cluster)}.system.expire_snapshots('public.t', timestamp'2099-01-01', 1)").collect()
     assert cluster.value("SELECT count(*) FROM system.table_versions") == 1
-
-
-@pytest.mark.xfail(strict=False, reason="the coordinator gives up another party's bucket after 4 s while it completes a write")
-def test_an_export_outlasts_an_outage_while_its_files_are_put_in_place(place):
-    """It is a race only in that a stalled coordinator may sleep through the outage."""
-    place.proxy.always(is_copy_to("k=3"), outage(12))
-    assert error_of(place.cluster, EXPORT.format(place.url)) is None

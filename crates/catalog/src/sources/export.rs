@@ -25,6 +25,7 @@ use super::publication::{Publication, delete_hidden, put_empty};
 use super::staging::{Leftovers, Staging};
 use super::{in_doubt, lease};
 use crate::foreign_snapshots::is_in;
+use crate::interruption::note_sent;
 use crate::root::Root;
 use crate::types::refuse_nested_time_tz;
 use crate::version::CONCURRENT_READS;
@@ -280,12 +281,16 @@ impl Export {
         // An export of no rows changes its folder too.
         let marker = (!self.target.is_one_file).then(|| success_marker(&self.destination));
         transaction.note_export(&self.destination, names.iter().cloned().chain(marker));
+        if self.target.is_one_file {
+            note_sent();
+        }
         let copies: Vec<_> =
             files.iter().zip(&names).map(|(file, name)| self.storage.copy_file(&file.url, name)).collect();
         let copied = stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await;
         // One file may have replaced another, and that cannot be undone.
         copied.map_err(|error| if self.target.is_one_file { in_doubt(error) } else { error })?;
         // From here on, a successor may find the export complete.
+        note_sent();
         if let Some(publication) = &publication {
             publication.complete(files.len()).await.map_err(in_doubt)?;
         }

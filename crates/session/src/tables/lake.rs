@@ -141,7 +141,9 @@ impl Session {
         let rows: u64 = written.iter().map(|file| file.rows).sum();
         self.require_again(Privilege::Create, &Object::own_catalog())?;
         self.user = self.database.users().refresh(&self.user)?;
-        files.finish(written, &self.catalog, self.is_administrator()).await?;
+        let finish = Box::pin(files.finish(written, &self.catalog, self.is_administrator()));
+        crossdock_catalog::commit_unless(self.interruption(), with_outage_patience(OUTAGE_PATIENCE, finish))
+            .await?;
         self.changed(format!("COPY {rows}"))
     }
 
