@@ -21,7 +21,13 @@ Suspending them would save that. We did not try it, because a cut-off worker mus
 The alternatives here were rejected by reasoning, and not built.
 
 **A lapse keeps the connection.** A worker could register again and report its copies. But the waking coordinator would first see every old connection closed,
-and withdraw all winners. On the old connection nothing has to be taken back. The worker gives it up if some coordinator answers a new one and the lease stays unrenewed.
+and withdraw all winners. On the old connection nothing has to be taken back. A worker leaves it for a successor that it has heard of.
+
+**A registration can move to a new connection.** A coordinator that was cut off gave up all copies after 1.5 s. Now the scheduler gives up nobody while every worker is silent,
+for up to 12 s, since nobody could compute anything again meanwhile. Those that return first get no task for up to 3 s, since it would miss the others' copies.
+That alone was not enough. TCP doubles its pause between retransmissions, so after a cut of 7 s the old connection stays silent until 12.6 s, and the worker would register again as a stranger.
+Taking it back under its old id would have meant resetting its attempts, copy orders, logs and plans. Instead both ends count their messages, and replay on the new connection what the other lacks.
+Nothing above the link knows. The cost is that commits wait for a witness for 12 s, and not 5, when all workers really vanish without closing their connections.
 
 **A checkpoint is one moment of the whole query.** A log of winners would be smaller, but its reader would have to work out again which outputs were made from which.
 A copy of the scheduler's state, fingerprints included, turns adoption into a loss of attempts and copies, which recovery already keeps exact.
@@ -55,6 +61,6 @@ A checkpoint's own date would not do, since a query that makes no progress saves
 
 ## Left to do
 
-- A coordinator that is cut off from all workers, and not paused, still gives their copies up after 1.5 s.
+- A coordinator that is cut off from most workers, but not from all, still gives their copies up after 1.5 s.
 - Scouts run again. So does all of a `REFRESH` that reads as the view's owner, and the last stage of a `CREATE TABLE AS` in another catalog.
 - A checkpoint is written whole. Its size and cost at 10 TB have not been measured.

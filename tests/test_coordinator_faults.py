@@ -1,4 +1,5 @@
 """The coordinator crashes, is paused, and is replaced."""
+import re
 import socket
 import struct
 import time
@@ -9,6 +10,7 @@ import pytest
 from harness import Reading, Running, wait_until
 from harness.clients import message
 from harness.exchange import ANSWER, JOIN, kill_and_resume, paused_in_the_first_stage, tasks
+from harness.network import shell
 
 # Far more than the sockets between the coordinator and its client can hold.
 ROWS = 3_000_000
@@ -87,6 +89,24 @@ def test_a_pause_that_outlasts_every_lease_loses_no_finished_task(start_cluster)
     wait_until(lambda: not any(worker.attempt_threads() for worker in cluster.workers), "every attempt to stop")
     cluster.coordinator.resume()
     assert job.rows() == ANSWER
+    assert cluster.query("SELECT worker_id FROM system.workers ORDER BY 1") == workers
+    assert tasks(cluster, "cause = 'recomputation'") == 0
+
+
+def test_a_cut_that_outlasts_every_lease_loses_no_finished_task(start_cluster, network):
+    cluster = start_cluster(workers=3, network=network)
+    workers = cluster.query("SELECT worker_id FROM system.workers ORDER BY 1")
+    hosts = [worker.host for worker in cluster.workers]
+    ports = ", ".join(set(re.findall(r"a worker joined.*peer=\S+:(\d+)", cluster.coordinator.log())))
+    job = paused_in_the_first_stage(cluster, JOIN)
+    network.cut(cluster.coordinator, hosts)
+    # The old connections never recover, as behind a firewall that has forgotten them.
+    network.cut(cluster.coordinator, hosts, f"tcp sport {{ {ports} }}")
+    kill_and_resume(cluster, [])
+    wait_until(lambda: all("lease lapsed" in worker.log() for worker in cluster.workers), "every lease to lapse")
+    shell("nft delete table ip cut0", cluster.coordinator.launcher)
+    assert job.rows() == ANSWER
+    assert cluster.coordinator.log().count("a worker has reconnected") >= 3
     assert cluster.query("SELECT worker_id FROM system.workers ORDER BY 1") == workers
     assert tasks(cluster, "cause = 'recomputation'") == 0
 

@@ -1,6 +1,8 @@
 //! Talks to workers, on threads that do nothing else, so that a heartbeat never waits behind
 //! planning or a client's rows.
 
+mod conversation;
+
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,11 +10,11 @@ use std::time::Duration;
 
 use crossdock_catalog::Catalog;
 use crossdock_commit::{Member, Notice, PeerEvent};
-use crossdock_link::{Listener, MAX_MESSAGE_BYTES, MAX_PARTS_UNDER_WAY, Receiver, Sender};
+use crossdock_link::{Listener, MAX_PARTS_UNDER_WAY};
 use crossdock_protocol::messages::{
-    Assignment, LEASE, Registration, Stores, ToCoordinator, ToWorker, Usage, Welcome,
+    Assignment, LEASE, Registration, Stores, ToCoordinator, ToWorker, Welcome,
 };
-use crossdock_protocol::{AttemptId, Checkpoint, ClusterId, Error, ErrorKind, Result, Secret, WorkerId};
+use crossdock_protocol::{Checkpoint, ClusterId, Error, ErrorKind, Result, Secret};
 use crossdock_resources::essential;
 use crossdock_scheduler::TICK;
 use futures::channel::mpsc::UnboundedSender;
@@ -25,16 +27,13 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout};
 use tokio_util::sync::CancellationToken;
 
+use self::conversation::expulsion;
 use crate::control::Control;
-use crate::footers::{Footers, SentFooters};
-use crate::send_queue::SendQueue;
+use crate::footers::Footers;
 use crate::stage_plan::EncodedStage;
 use crate::tenure::Tenure;
 
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// A draining worker's messages wait this long at most for the commit that takes it off the root's list.
-const RETIREMENT_TIMEOUT: Duration = Duration::from_millis(300);
 
 /// Encoding a task recurses through its plan. Only the pages that are used cost memory.
 const STACK_BYTES: usize = 64 << 20;
@@ -45,6 +44,12 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 const MESSAGES_AT_ONCE: usize = 16;
 
 type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
+
+/// A registered worker's new connection, with the number of messages that it has received on earlier ones.
+pub(crate) struct Reconnection {
+    connection: Connection,
+    received: u64,
+}
 
 pub(crate) enum Outgoing {
     Message(ToWorker),
@@ -220,6 +225,11 @@ impl Host {
             Some(ToCoordinator::Register(registration)) => {
                 essential(self.attend(connection, registration)).await
             }
+            Some(ToCoordinator::Reconnect { epoch, worker, incarnation, received })
+                if epoch == self.control.epoch =>
+            {
+                self.control.reconnect(worker, incarnation, Reconnection { connection, received })
+            }
             Some(ToCoordinator::Inquire(worker)) => _ = timeout(LEASE, self.inform(connection, worker)).await,
             Some(ToCoordinator::Announce(theirs)) => {
                 let ours = self.catalog.checkpoint();
@@ -254,8 +264,8 @@ impl Host {
     }
 
     /// Lasts as long as the worker's registration.
-    async fn attend(self: Arc<Self>, connection: Connection, mut registration: Registration) {
-        let Connection { mut sender, receiver, peer } = connection;
+    async fn attend(self: Arc<Self>, mut connection: Connection, mut registration: Registration) {
+        let peer = connection.peer;
         // A worker that listens on all of its addresses is reached at the one from which it called.
         let addresses = registration.exchange_address.iter_mut().chain(&mut registration.witness_address);
         for address in addresses.filter(|address| address.ip().is_unspecified()) {
@@ -266,7 +276,7 @@ impl Host {
         {
             tracing::error!(%peer, %refusal, "refused a worker");
             // Whether or not it hears why, the worker is not let in.
-            sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
+            connection.sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
             return self.doubt_the_stores(remembered, refusal);
         }
         let name = registration.name.clone();
@@ -279,18 +289,17 @@ impl Host {
         // Room for a start and a stop in every slot, for receipts, and for the leases of a worker that is not reading.
         let (outbox, outgoing) =
             mpsc::channel(256 + MAX_PARTS_UNDER_WAY + 16 * registration.cores.min(4096) as usize);
-        let (receipts, incoming_receipts) = mpsc::channel(MAX_PARTS_UNDER_WAY);
+        let (reconnect, reconnections) = mpsc::channel(1);
         let expelled = CancellationToken::new();
         let leadership = self.catalog.leadership();
         let checkpoint = leadership.notices().borrow().checkpoint;
         let encrypts_exchange = self.control.storage.is_encrypted();
         let welcome = |worker| Welcome { worker, checkpoint, stores: self.stores.clone(), encrypts_exchange };
-        let worker = self.control.join(registration, outbox.clone(), expelled.clone(), welcome);
+        let worker = self.control.join(registration, outbox.clone(), reconnect, expelled.clone(), welcome);
         leadership.note(PeerEvent::WorkerJoined { worker, name, member });
         tracing::info!(%worker, %peer, "a worker joined");
         let reason = tokio::select! {
-            error = self.listen(worker, receiver, outbox.clone(), receipts) => error,
-            error = self.speak(worker, sender, outgoing, incoming_receipts) => error,
+            error = self.converse(worker, connection, outbox.clone(), outgoing, reconnections) => error,
             () = tell_of_deleted_files(&self.catalog, outbox.clone()) => expulsion(),
             () = tell_of_commits(leadership.notices(), outbox) => expulsion(),
             () = expelled.cancelled() => expulsion(),
@@ -312,113 +321,6 @@ impl Host {
         if remembered.cluster == self.catalog.cluster() {
             self.control.close(refusal);
         }
-    }
-
-    /// A worker should be off the root's list before it exits, or a restart of the stores would wait for it.
-    async fn retire(&self, worker: WorkerId) {
-        self.catalog.leadership().note(PeerEvent::WorkerLeft { worker, is_retiring: true });
-        timeout(RETIREMENT_TIMEOUT, self.catalog.commit_head()).await.ok();
-    }
-
-    /// `receipts` gets one for each part of a message that the worker has received.
-    async fn listen(
-        &self,
-        worker: WorkerId,
-        mut receiver: Receiver<ToCoordinator>,
-        outbox: mpsc::Sender<Outgoing>,
-        receipts: mpsc::Sender<()>,
-    ) -> Error {
-        let mut parts = Vec::new();
-        let mut is_retiring = false;
-        loop {
-            match receive_whole(&mut receiver, &mut parts, &outbox).await {
-                Ok(ToCoordinator::Heartbeat(heartbeat)) => {
-                    if heartbeat.draining && !std::mem::replace(&mut is_retiring, true) {
-                        self.retire(worker).await;
-                    }
-                    self.control.hear(worker, heartbeat);
-                }
-                Ok(ToCoordinator::Finished { attempt, outcome, usage, profile, unreadable_input }) => {
-                    self.control.finish(worker, attempt, outcome, usage, profile, unreadable_input);
-                }
-                Ok(ToCoordinator::Remembered { round }) => {
-                    self.catalog.leadership().note(PeerEvent::WorkerAnswered { worker, round })
-                }
-                Ok(ToCoordinator::CancelRemembered(write)) => {
-                    self.control.note_remembered_cancel(worker, write)
-                }
-                Ok(ToCoordinator::Flushing(attempt)) => self.control.note_flushing(worker, attempt),
-                Ok(ToCoordinator::Copied { id, outcome, .. }) => {
-                    self.control.finish_copy(worker, id, outcome)
-                }
-                Ok(ToCoordinator::AskWinners { stage, positions }) => {
-                    self.control.send_winners(worker, stage, positions)
-                }
-                Ok(ToCoordinator::AskHoldings { number, stage, shards, tasks }) => {
-                    self.control.send_holdings(worker, number, stage, shards, tasks)
-                }
-                Ok(ToCoordinator::PartReceived) => _ = receipts.try_send(()),
-                Ok(ToCoordinator::Register(_) | ToCoordinator::Inquire(_) | ToCoordinator::Announce(_)) => {
-                    return ErrorKind::Protocol.with("it registered twice");
-                }
-                Ok(ToCoordinator::Part { .. }) => {
-                    return ErrorKind::Protocol.with("it sent a part of a part");
-                }
-                Err(error) => return error,
-            }
-        }
-    }
-
-    async fn speak(
-        &self,
-        worker: WorkerId,
-        mut sender: Sender<ToWorker>,
-        mut outgoing: mpsc::Receiver<Outgoing>,
-        mut receipts: mpsc::Receiver<()>,
-    ) -> Error {
-        let mut waiting = Vec::new();
-        let mut queue = SendQueue::default();
-        let sent_footers = SentFooters::new();
-        loop {
-            tokio::select! {
-                biased;
-                count = outgoing.recv_many(&mut waiting, MESSAGES_AT_ONCE) => if count == 0 {
-                    return expulsion();
-                },
-                Some(()) = receipts.recv() => queue.window.note_received(),
-                () = std::future::ready(()), if queue.is_ready() => {}
-            }
-            for next in waiting.drain(..) {
-                let pushed = match next {
-                    Outgoing::Message(message) => queue.push(message),
-                    Outgoing::Messages(messages) => {
-                        messages.into_iter().try_for_each(|message| queue.push(message))
-                    }
-                    Outgoing::Start { mut news, assignment, stage, log_bytes } => {
-                        news.extend(self.footers.ahead_of(&assignment, &stage.stage, &sent_footers));
-                        let attempt = assignment.attempt;
-                        let filled = stage.fill_in(assignment, log_bytes);
-                        let start = filled
-                            .map(ToWorker::Start)
-                            .map_err(|error| self.fail_unsent(worker, attempt, error));
-                        news.into_iter().chain(start).try_for_each(|message| queue.push(message))
-                    }
-                };
-                if let Err(error) = pushed {
-                    return error;
-                }
-            }
-            if queue.is_ready()
-                && let Err(error) = sender.send_all(&queue.take_batch()).await
-            {
-                return error;
-            }
-        }
-    }
-
-    /// A task that cannot be sent fails as if it had run.
-    fn fail_unsent(&self, worker: WorkerId, attempt: AttemptId, error: Error) {
-        self.control.finish(worker, attempt, Err(error), Usage::default(), Vec::new(), None);
     }
 }
 
@@ -443,32 +345,8 @@ async fn tell_of_deleted_files(catalog: &Catalog, outbox: mpsc::Sender<Outgoing>
     }
 }
 
-fn expulsion() -> Error {
-    ErrorKind::Io.with("it was silent for too long, or has reconnected")
-}
-
 fn another_cluster(ours: ClusterId, theirs: ClusterId) -> Error {
     let message = format!("the stores hold cluster {ours}, but a worker remembers cluster {theirs}");
     let hint = "Restore the stores' data. To start afresh instead, empty the folders of the other nodes too.";
     ErrorKind::StoreLostData.with(message).with_hint(hint)
-}
-
-/// The next message that has come in full. `parts` holds what has come of a large one, which others may pass.
-async fn receive_whole(
-    receiver: &mut Receiver<ToCoordinator>,
-    parts: &mut Vec<u8>,
-    outbox: &mpsc::Sender<Outgoing>,
-) -> Result<ToCoordinator> {
-    loop {
-        let message = receiver.receive().await?;
-        let ToCoordinator::Part { bytes, is_last } = message else { return Ok(message) };
-        if parts.len() + bytes.len() > MAX_MESSAGE_BYTES {
-            return Err(ErrorKind::Protocol.with("the parts of a message are too large"));
-        }
-        parts.extend_from_slice(&bytes);
-        outbox.try_send(Outgoing::Message(ToWorker::PartReceived)).map_err(|_| expulsion())?;
-        if is_last {
-            return crossdock_link::decode(&std::mem::take(parts));
-        }
-    }
 }

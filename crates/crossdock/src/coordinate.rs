@@ -7,8 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
-use crossdock_coordinator::{ClientAddresses, Coordinator, CoordinatorConfig, Lease};
+use crossdock_coordinator::{ClientAddresses, Coordinator, CoordinatorConfig, Lease, WorkerState};
 use crossdock_frontend::{FrontendConfig, Handover};
+use crossdock_protocol::messages::LEASE;
 use crossdock_protocol::{Error, ErrorKind};
 use crossdock_resources::{AbortOnDropHandle, essential};
 use tokio::runtime::Handle;
@@ -158,9 +159,13 @@ pub async fn with_standbys(
 }
 
 async fn watch_workers(coordinator: &Coordinator, lacks_workers: &AtomicBool) -> Infallible {
+    let mut silent_for = Duration::ZERO;
     loop {
         tokio::time::sleep(WORKER_COUNT_INTERVAL).await;
-        lacks_workers.store(coordinator.workers().is_empty(), Relaxed);
+        let workers = coordinator.workers();
+        let are_silent = workers.iter().all(|worker| worker.state == WorkerState::Silent);
+        silent_for = if are_silent { silent_for + WORKER_COUNT_INTERVAL } else { Duration::ZERO };
+        lacks_workers.store(workers.is_empty() || silent_for > LEASE, Relaxed);
     }
 }
 

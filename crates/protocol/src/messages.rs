@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::{
-    AttemptId, Checkpoint, CopyOrder, Error, FileId, Holding, HomeChanges, Input, Layout, Manifest, Profile,
-    QueryId, Relay, StageId, Winner, WinnerSet, WorkerId,
+    AttemptId, Checkpoint, CopyOrder, Epoch, Error, FileId, Holding, HomeChanges, Input, Layout, Manifest,
+    Profile, QueryId, Relay, StageId, Winner, WinnerSet, WorkerId,
 };
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,8 +29,16 @@ pub const GRACE_PERIOD: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToCoordinator {
-    /// Always first, but for an `Inquire` or an `Announce`.
+    /// Always first, but for a `Reconnect`, an `Inquire` or an `Announce`.
     Register(Registration),
+    /// Moves a registration whose lease has lapsed to this connection. The answer is `Reconnected`, or nothing.
+    Reconnect {
+        epoch: Epoch,
+        worker: WorkerId,
+        incarnation: u64,
+        /// See [`Heartbeat::received`].
+        received: u64,
+    },
     /// From a worker that serves another coordinator, or that has been called. The answer is a `Remember` that
     /// includes the worker's checkpoint, or nothing. The connection closes after the `Remembered`.
     Inquire(Registration),
@@ -86,6 +94,10 @@ pub enum ToCoordinator {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToWorker {
     Welcome(Welcome),
+    /// Each end now sends again what the other has not received. Neither this nor the `Reconnect` is counted.
+    Reconnected {
+        received: u64,
+    },
     Refused(Error),
     /// The catalog has moved on. The worker shows the latest of these to the next coordinator.
     Remember {
@@ -96,6 +108,8 @@ pub enum ToWorker {
     RememberCancel(Uuid),
     Lease {
         heartbeat: u64,
+        /// How many messages the coordinator has received since the `Register`.
+        received: u64,
         /// Set for a draining worker while some output may still have to be copied from it.
         must_stay: bool,
         /// The queries of earlier coordinators whose copies are being kept only in case somebody adopts them.
@@ -235,6 +249,8 @@ pub enum PeerChange {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub number: u64,
+    /// How many messages the worker has received, from the `Welcome` on.
+    pub received: u64,
     pub vitals: Vitals,
     /// By their positions in [`Stores::urls`].
     pub unreachable_stores: Vec<usize>,

@@ -42,6 +42,7 @@ mod job;
 mod ledger;
 mod locality;
 mod log_cursors;
+mod network_partition;
 mod outcomes;
 mod overdue;
 mod pool;
@@ -78,6 +79,7 @@ pub use interface::{
 };
 use locality::Locality;
 pub use log_cursors::{CatchUp, LogCursors};
+use network_partition::NetworkPartition;
 use pool::Pool;
 use query::{Query, heavy_cpu};
 pub use recovery::LOST_STORE_PATIENCE;
@@ -95,6 +97,7 @@ pub struct Scheduler {
     admission: Admission,
     affinities: Affinities,
     hangs: Hangs,
+    network_partition: NetworkPartition,
     /// Whose turn it is, in each lane.
     turns: [Turns; 2],
     /// Tasks that wait out a pause before their next attempt.
@@ -134,6 +137,7 @@ impl Scheduler {
             admission: Admission::default(),
             affinities: Affinities::new(),
             hangs: Hangs::default(),
+            network_partition: NetworkPartition::default(),
             turns: Default::default(),
             delayed: BTreeSet::new(),
             last_staffed: now,

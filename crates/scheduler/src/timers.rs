@@ -41,6 +41,10 @@ impl Scheduler {
             before
         });
         let Some((state_before, health_before, could_be_home)) = before else { return false };
+        self.network_partition.hear(id, self.now);
+        if self.network_partition.is_suspected() && state_before == WorkerState::Silent {
+            return false;
+        }
         let (state, reach) = match health {
             Health { reaches_peers: false, draining, reaches_stores, .. } => {
                 let state = match (reaches_stores && self.are_half_isolated(), draining) {
@@ -91,12 +95,14 @@ impl Scheduler {
             }
             // Leases lapse meanwhile, and no task is to blame for the workers that then leave.
             self.last_unexplained_death = Some(self.now);
-        }
-        self.note_largest_worker();
-        for id in self.worker_ids() {
-            if gap > OWN_STALL {
+            self.network_partition.note_own_stall(gap);
+            for id in self.worker_ids() {
                 self.pool.change(id, |worker| worker.last_heard = self.now.min(worker.last_heard + gap));
             }
+        }
+        self.network_partition.update(&self.pool, self.now);
+        self.note_largest_worker();
+        for id in self.worker_ids() {
             self.pool.change(id, Worker::gauge_pressure);
             self.check_silence(id);
             self.check_for_hang(id);
@@ -129,6 +135,9 @@ impl Scheduler {
         if silence > SILENT_AFTER {
             self.pool.change(id, |worker| worker.last_silent = Some(self.now));
             self.set_state(id, WorkerState::Silent);
+        }
+        if self.network_partition.is_suspected() {
+            return;
         }
         if silence > COPIES_LOST_AFTER {
             self.set_reach(id, Reach::Gone);

@@ -69,10 +69,17 @@ impl<'a> Dialer<'a> {
     }
 }
 
-/// Resolves once any coordinator answers a new connection, even with a refusal.
-pub(crate) async fn until_one_answers(config: &WorkerConfig) {
+/// Connects again to the coordinator at `address`, however long that takes. It fails if any coordinator refuses our
+/// secret or our build. One that accepts them at another address may be only a standby.
+pub(crate) async fn reconnect(config: &WorkerConfig, address: SocketAddr) -> Result<Connection> {
     let mut dialer = Dialer::new(config);
-    while dialer.next().await.is_err_and(|error| error.kind == ErrorKind::Io) {}
+    loop {
+        match dialer.next().await {
+            Err(error) if error.kind == ErrorKind::Io => {}
+            Ok(connection) if connection.peer != address => {}
+            answer => return answer,
+        }
+    }
 }
 
 /// Keeps asking at every address but `connected` for a later coordinator. One that has lost only its way to the store

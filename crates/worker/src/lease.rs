@@ -5,14 +5,16 @@
 //! from a pause stops before it obeys any order that waited in its socket.
 //!
 //! A lapse stops every attempt, but does not end the registration. A coordinator that was only paused renews the lease
-//! on the same connection, and finds the worker with its id and all its copies.
+//! on the same connection, and finds the worker with its id and all its copies. So does one that was cut off, once the
+//! registration has moved to a new connection.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossdock_exchange::Inquiry;
-use crossdock_link::{MAX_PARTS_UNDER_WAY, Receiver, Sender};
+use crossdock_link::{MAX_PARTS_UNDER_WAY, Receiver, ReplayingSender};
 use crossdock_protocol::messages::{
     GRACE_PERIOD, HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, Usage, Vitals,
 };
@@ -24,6 +26,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use crate::send_queue::SendQueue;
+use crate::witness::Connection;
 use crate::{
     Worker, coordinators, memory, registration::Registered, stages::Stages, stages::Work, stalls::Stalls,
     stores::Stores,
@@ -36,17 +39,21 @@ const OUTBOX_MESSAGES: usize = 4096;
 const RESTART_LIMIT: Duration = Duration::from_secs(2);
 
 /// A coordinator that answers a new connection gets this long to renew a lapsed lease on the old one.
-const RENEWAL_TIMEOUT: Duration = Duration::from_secs(1);
+const RENEWAL_TIMEOUT: Duration = Duration::from_millis(250);
 const LAPSED: &str = "the lease lapsed";
 
 /// Returns `Ok` only once the worker has drained.
 pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Stores) -> Result<()> {
-    let Registered { connection, asked_at, .. } = registered;
+    let Registered { connection, welcome, incarnation, asked_at } = registered;
     let (outbox, outgoing) = mpsc::channel(OUTBOX_MESSAGES);
     let (receipts, incoming_receipts) = mpsc::channel(MAX_PARTS_UNDER_WAY);
     let holds_reports = AtomicBool::new(false);
     let has_lapsed = watch::Sender::new(false);
-    let lease = Lease {
+    let acknowledged = AtomicU64::new(0);
+    let mut lease = Lease {
+        // The welcome counts.
+        received: 1,
+        acknowledged: &acknowledged,
         has_lapsed: has_lapsed.clone(),
         deferred: Vec::new(),
         worker,
@@ -65,48 +72,85 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
         stages: Stages::new(worker.logs.clone()),
         stalls: Stalls::default(),
     };
-    // Sending is apart from the rest, because it blocks for good when the network drops our packets.
-    tokio::select! {
-        biased;
-        outcome = lease.run(connection.receiver) => outcome,
-        failure = send(outgoing, incoming_receipts, connection.sender, &holds_reports) => failure,
-        error = until_abandoned(worker, has_lapsed.subscribe()) => Err(error),
+    let mut receiver = connection.receiver;
+    let mut outbound = Outbound {
+        sender: ReplayingSender::new(connection.sender),
+        queue: SendQueue::default(),
+        outgoing,
+        receipts: incoming_receipts,
+    };
+    loop {
+        // Sending is apart from the rest, because it blocks for good when the network drops our packets.
+        let mut fresh = tokio::select! {
+            biased;
+            outcome = lease.run(&mut receiver) => return outcome,
+            failure = outbound.send(&holds_reports, &acknowledged) => return failure,
+            fresh = connect_after_lapse(worker, connection.peer, has_lapsed.subscribe()) => fresh.ok_or_else(not_renewed)?,
+        };
+        let request = ToCoordinator::Reconnect {
+            epoch: welcome.checkpoint.epoch,
+            worker: welcome.worker,
+            incarnation,
+            received: lease.received,
+        };
+        fresh.sender.send(&request).await?;
+        // The old connection stays open meanwhile. The coordinator would take its closing for our death.
+        let Ok(Ok(ToWorker::Reconnected { received })) = timeout(LEASE, fresh.receiver.receive()).await
+        else {
+            return Err(not_renewed());
+        };
+        outbound.sender.move_to(fresh.sender, received)?;
+        receiver = fresh.receiver;
     }
 }
 
-/// Resolves once a lapsed lease is no longer worth waiting for. A connection that was cut may not say so for minutes.
-async fn until_abandoned(worker: &Worker, mut has_lapsed: watch::Receiver<bool>) -> Error {
+fn not_renewed() -> Error {
+    ErrorKind::Io.with("the lease was not renewed")
+}
+
+/// Resolves once the connection of a lapsed lease is no longer worth waiting for, with a new one if the coordinator
+/// has accepted that. A connection that was cut may not say so for minutes.
+async fn connect_after_lapse(
+    worker: &Worker,
+    address: SocketAddr,
+    mut has_lapsed: watch::Receiver<bool>,
+) -> Option<Connection> {
     loop {
         has_lapsed.wait_for(|&has_lapsed| has_lapsed).await.ok();
-        let is_ignored = async {
-            coordinators::until_one_answers(&worker.config).await;
+        let connect = async {
+            let answer = coordinators::reconnect(&worker.config, address).await;
             sleep(RENEWAL_TIMEOUT).await;
+            answer.ok()
         };
         tokio::select! {
             biased;
             _ = has_lapsed.wait_for(|&has_lapsed| !has_lapsed) => {}
-            _ = timeout(GRACE_PERIOD, worker.drain.run_until_cancelled(is_ignored)) => {
-                return ErrorKind::Io.with("the lease was not renewed");
-            }
+            fresh = timeout(GRACE_PERIOD, worker.drain.run_until_cancelled(connect)) => return fresh.ok()??,
         }
     }
 }
 
-/// Returns only with an error.
-async fn send(
-    mut outgoing: mpsc::Receiver<ToCoordinator>,
-    mut receipts: mpsc::Receiver<()>,
-    mut sender: Sender<ToCoordinator>,
-    holds_reports: &AtomicBool,
-) -> Result<()> {
-    let mut queue = SendQueue::default();
-    loop {
-        holds_reports.store(queue.holds_reports(), Relaxed);
-        tokio::select! {
-            biased;
-            next = outgoing.recv() => queue.push(next.ok_or_else(|| ErrorKind::Internal.with("the outbox was closed"))?)?,
-            Some(()) = receipts.recv() => queue.window.note_received(),
-            () = std::future::ready(()), if queue.is_ready() => sender.send_all(&queue.take_batch()).await?,
+struct Outbound {
+    sender: ReplayingSender<ToCoordinator>,
+    queue: SendQueue,
+    outgoing: mpsc::Receiver<ToCoordinator>,
+    receipts: mpsc::Receiver<()>,
+}
+
+impl Outbound {
+    /// Returns only with an error.
+    async fn send(&mut self, holds_reports: &AtomicBool, acknowledged: &AtomicU64) -> Result<()> {
+        let Self { sender, queue, outgoing, receipts } = self;
+        sender.flush().await?;
+        loop {
+            holds_reports.store(queue.holds_reports(), Relaxed);
+            sender.acknowledge(acknowledged.load(Relaxed));
+            tokio::select! {
+                biased;
+                next = outgoing.recv() => queue.push(next.ok_or_else(|| ErrorKind::Internal.with("the outbox was closed"))?)?,
+                Some(()) = receipts.recv() => queue.window.note_received(),
+                () = std::future::ready(()), if queue.is_ready() => sender.send_all(queue.take_batch()).await?,
+            }
         }
     }
 }
@@ -119,6 +163,9 @@ struct Lease<'a> {
     receipts: mpsc::Sender<()>,
     /// Whether the sender has taken reports from the outbox that a heartbeat would pass.
     holds_reports: &'a AtomicBool,
+    /// How many messages have come from the coordinator, and how many of ours it has said that it has.
+    received: u64,
+    acknowledged: &'a AtomicU64,
     expires_at: Instant,
     has_lapsed: watch::Sender<bool>,
     /// The attempts that were assigned during a lapse. They start when the lease is renewed.
@@ -147,7 +194,7 @@ struct SentHeartbeat {
 }
 
 impl Lease<'_> {
-    async fn run(mut self, mut receiver: Receiver<ToWorker>) -> Result<()> {
+    async fn run(&mut self, receiver: &mut Receiver<ToWorker>) -> Result<()> {
         let mut ticks = interval(HEARTBEAT_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut inquiries = self.stores.membership.inquiries.lock().await;
@@ -168,7 +215,10 @@ impl Lease<'_> {
                     self.ask_for_holdings(inquiry)?;
                     continue;
                 }
-                message = receiver.receive() => Some(message?),
+                message = receiver.receive() => {
+                    self.received += 1;
+                    Some(message?)
+                }
             };
             if Instant::now() >= self.expires_at && !self.has_lapsed() {
                 tracing::warn!("{LAPSED}: stopping every attempt");
@@ -232,6 +282,7 @@ impl Lease<'_> {
         });
         let heartbeat = Heartbeat {
             number,
+            received: self.received,
             vitals: Vitals {
                 resident_bytes: memory::resident_bytes(),
                 copy_memory_bytes: self.worker.regions.memory_bytes(),
@@ -264,7 +315,8 @@ impl Lease<'_> {
     /// Returns whether the coordinator has let a draining worker go.
     fn obey(&mut self, message: ToWorker) -> Result<bool> {
         match message {
-            ToWorker::Lease { heartbeat, must_stay, unclaimed } => {
+            ToWorker::Lease { heartbeat, received, must_stay, unclaimed } => {
+                self.acknowledged.store(received, Relaxed);
                 let is_farewell = self.renew(heartbeat);
                 self.worker.retention.lock().note_lease(self.expires_at, &unclaimed);
                 if self.has_lapsed() && Instant::now() < self.expires_at {
@@ -317,7 +369,9 @@ impl Lease<'_> {
             ToWorker::ExcludedStores(positions) => self.stores.exclude_only(&positions),
             ToWorker::DeletedFiles(files) => self.worker.forget_files(files),
             ToWorker::Refused(error) => return Err(error),
-            ToWorker::Welcome(_) => return Err(ErrorKind::Protocol.with("a second welcome")),
+            ToWorker::Welcome(_) | ToWorker::Reconnected { .. } => {
+                return Err(ErrorKind::Protocol.with("a second welcome"));
+            }
         }
         Ok(false)
     }

@@ -19,6 +19,7 @@ const MAX_REMEMBERED_FAILURES: usize = 16;
 pub(crate) struct Registered {
     pub(crate) connection: Connection,
     pub(crate) welcome: Welcome,
+    pub(crate) incarnation: u64,
     /// The welcome is the first lease, and counts from when it was asked for.
     pub(crate) asked_at: Instant,
 }
@@ -142,7 +143,7 @@ impl<'a> Registrar<'a> {
         match timeout(LEASE, connection.receiver.receive()).await {
             Ok(Ok(ToWorker::Welcome(welcome))) => {
                 witness::adopt(self.worker, shown, welcome.checkpoint)?;
-                Ok(Registered { connection, welcome, asked_at })
+                Ok(Registered { connection, welcome, incarnation: self.incarnation, asked_at })
             }
             Ok(Ok(ToWorker::Refused(error)) | Err(error)) => Err(error),
             Ok(Ok(_)) => Err(ErrorKind::Protocol.with("the coordinator sent work before a welcome")),

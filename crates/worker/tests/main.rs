@@ -28,6 +28,8 @@ const CHECKPOINT: Checkpoint = Checkpoint {
     coordinator: uuid::Uuid::nil(),
 };
 
+const HANG_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(50);
+
 struct Rig {
     listener: Listener<ToWorker, ToCoordinator>,
     drain: CancellationToken,
@@ -64,11 +66,10 @@ impl Rig {
 
     /// The worker is told of a store that does not exist. Small outputs never need one.
     async fn welcome(&mut self) -> (Link, Registration) {
-        // A worker whose lease has lapsed first connects only to see whether anybody answers.
+        // A worker whose lease has lapsed first asks to keep its registration.
         let (mut link, registration) = loop {
             let mut link = Link(self.listener.accept().await);
-            if let Ok(message) = link.0.receiver.receive().await {
-                let ToCoordinator::Register(registration) = message else { panic!() };
+            if let Ok(ToCoordinator::Register(registration)) = link.0.receiver.receive().await {
                 break (link, registration);
             }
         };
@@ -102,10 +103,7 @@ impl Link {
     async fn serve(&mut self) -> Result<ToCoordinator> {
         let message = self.0.receiver.receive().await?;
         if let ToCoordinator::Heartbeat(Heartbeat { number, .. }) = message {
-            self.0
-                .sender
-                .send(&ToWorker::Lease { heartbeat: number, must_stay: false, unclaimed: Vec::new() })
-                .await?;
+            self.0.sender.send(&lease(number)).await?;
         }
         Ok(message)
     }
@@ -122,6 +120,10 @@ impl Link {
     async fn heartbeat_where(&mut self, condition: impl Fn(&Heartbeat) -> bool) {
         while !matches!(self.serve().await.unwrap(), ToCoordinator::Heartbeat(beat) if condition(&beat)) {}
     }
+}
+
+fn lease(heartbeat: u64) -> ToWorker {
+    ToWorker::Lease { heartbeat, received: 0, must_stay: false, unclaimed: Vec::new() }
 }
 
 fn attempt(number: u32) -> AttemptId {
@@ -235,30 +237,64 @@ async fn a_stopped_attempt_is_reported_once() {
 }
 
 #[tokio::test]
-async fn old_leases_renew_nothing_and_the_next_registration_hears_of_no_old_attempt() {
+async fn old_leases_renew_nothing() {
     let mut rig = Rig::start().await;
     let (mut link, first) = rig.welcome().await;
     link.start(1, endless()).await;
     let lapse = async {
-        while let Ok(message) = link.0.receiver.receive().await {
-            assert!(matches!(
-                message,
-                ToCoordinator::Heartbeat(_) | ToCoordinator::Finished { outcome: Err(_), .. }
-            ));
-            let _ = link
-                .0
-                .sender
-                .send(&ToWorker::Lease { heartbeat: 0, must_stay: false, unclaimed: Vec::new() })
-                .await;
+        loop {
+            match link.0.receiver.receive().await.unwrap() {
+                ToCoordinator::Heartbeat(_) => link.send(lease(0)).await,
+                ToCoordinator::Finished { attempt, outcome, .. } => {
+                    break (attempt, outcome.unwrap_err().kind);
+                }
+                other => panic!("{other:?}"),
+            }
         }
     };
-    let returned = async { tokio::join!(lapse, rig.welcome()).1 };
-    let returned = tokio::time::timeout(std::time::Duration::from_secs(50), returned).await;
-    let (mut link, second) = returned.expect("the worker stops its attempt and registers again");
+    let report = tokio::time::timeout(HANG_TIMEOUT, lapse).await.expect("the worker stops its attempt");
+    assert_eq!(report, (attempt(1), ErrorKind::Cancelled));
+    let (_link, second) = rig.welcome().await;
     assert_eq!((first.checkpoint, second.checkpoint), (None, Some(CHECKPOINT)));
     assert_eq!(first.incarnation, second.incarnation);
+}
+
+#[tokio::test]
+async fn a_lost_connection_stops_a_live_attempt_and_the_next_registration_does_not_hear_of_it() {
+    let mut rig = Rig::start().await;
+    let (mut link, _) = rig.welcome().await;
+    link.start(1, endless()).await;
+    // Orders are obeyed in turn, so the first attempt is running once the second has ended.
     link.start(2, encode(series(1))).await;
     link.outcome_of(2).await.unwrap();
+    drop(link);
+    let returned = tokio::time::timeout(HANG_TIMEOUT, rig.welcome()).await;
+    let (mut link, _) = returned.expect("the worker registers again, once its attempt has ended");
+    link.start(3, encode(series(1))).await;
+    link.outcome_of(3).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_reconnection_replays_just_the_messages_that_were_not_received() {
+    let mut rig = Rig::start().await;
+    let (mut cut_link, _) = rig.welcome().await;
+    cut_link.0.receiver.receive().await.unwrap();
+    cut_link.start(1, endless()).await;
+
+    let mut link = Link(rig.listener.accept().await);
+    let request = link.0.receiver.receive().await.unwrap();
+    assert!(
+        matches!(request, ToCoordinator::Reconnect { worker: WorkerId(1), received: 3, .. }),
+        "{request:?}"
+    );
+    link.send(ToWorker::Reconnected { received: 1 }).await;
+    let mut heartbeats = Vec::new();
+    while let ToCoordinator::Heartbeat(heartbeat) = link.serve().await.unwrap() {
+        heartbeats.push(heartbeat.number);
+    }
+    assert_eq!(heartbeats, Vec::from_iter(1..=heartbeats.len().max(1) as u64));
+    link.start(2, encode(series(10))).await;
+    assert_eq!(link.outcome_of(2).await.unwrap().rows, 10);
 }
 
 #[tokio::test]
@@ -303,7 +339,7 @@ async fn a_lapse_stops_attempts_and_a_renewal_on_the_same_connection_starts_the_
     link.start(3, encode(series(10))).await;
     link.send(ToWorker::Stop { attempt: attempt(2) }).await;
     assert_eq!(link.outcome_of(2).await.unwrap_err().kind, ErrorKind::Cancelled);
-    link.send(ToWorker::Lease { heartbeat: latest, must_stay: false, unclaimed: Vec::new() }).await;
+    link.send(lease(latest)).await;
     assert_eq!(link.outcome_of(3).await.unwrap().rows, 10);
 }
 

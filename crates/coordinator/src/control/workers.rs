@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Control, State};
 use crate::WorkerStatus;
-use crate::connections::Outgoing;
+use crate::connections::{Outgoing, Reconnection};
 use crate::run::Run;
 
 pub(super) struct Peer {
@@ -30,6 +30,7 @@ pub(super) struct Peer {
     /// As the worker was last told.
     excluded_stores: Vec<usize>,
     outbox: mpsc::Sender<Outgoing>,
+    reconnect: mpsc::Sender<Reconnection>,
     /// Closes the connection, even in the middle of a write.
     expelled: CancellationToken,
     _expel_on_drop: DropGuard,
@@ -40,6 +41,7 @@ impl Control {
         &self,
         registration: Registration,
         outbox: mpsc::Sender<Outgoing>,
+        reconnect: mpsc::Sender<Reconnection>,
         expelled: CancellationToken,
         welcome: impl FnOnce(WorkerId) -> Welcome,
     ) -> WorkerId {
@@ -64,6 +66,7 @@ impl Control {
             has_reported: false,
             excluded_stores: Vec::new(),
             outbox,
+            reconnect,
             _expel_on_drop: expelled.clone().drop_guard(),
             expelled,
         };
@@ -71,6 +74,16 @@ impl Control {
         state.send(id, Outgoing::Message(ToWorker::Welcome(welcome(id))));
         self.apply(state, Event::WorkerJoined(spec), None);
         id
+    }
+
+    /// Closes the new connection if the worker is no longer registered.
+    pub(crate) fn reconnect(&self, worker: WorkerId, incarnation: u64, reconnection: Reconnection) {
+        let state = self.state.lock();
+        if let Some(peer) =
+            state.peers.get(&worker).filter(|peer| peer.registration.incarnation == incarnation)
+        {
+            peer.reconnect.try_send(reconnection).ok();
+        }
     }
 
     pub(crate) fn leave(&self, worker: WorkerId) {
@@ -82,9 +95,10 @@ impl Control {
         self.apply(state, Event::WorkerLeft(worker), None);
     }
 
-    pub(crate) fn hear(&self, worker: WorkerId, heartbeat: Heartbeat) {
+    pub(crate) fn hear(&self, worker: WorkerId, heartbeat: Heartbeat, received: u64) {
         let Heartbeat {
             number,
+            received: _,
             vitals,
             unreachable_stores,
             suspect_files,
@@ -124,7 +138,10 @@ impl Control {
             .unique()
             .collect();
         let must_stay = draining && state.scheduler.is_needed_as_source(worker);
-        state.send(worker, Outgoing::Message(ToWorker::Lease { heartbeat: number, must_stay, unclaimed }));
+        state.send(
+            worker,
+            Outgoing::Message(ToWorker::Lease { heartbeat: number, received, must_stay, unclaimed }),
+        );
         let is_over =
             |stage: &StageId| !state.runs.get(&stage.query).is_some_and(|run| run.needs_copies_of(*stage));
         let stages: Vec<_> = kept_stages

@@ -360,6 +360,7 @@ impl Puppet {
 pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
     let heartbeat = Heartbeat {
         number: 0,
+        received: u64::MAX,
         vitals: Default::default(),
         unreachable_stores: Vec::new(),
         suspect_files: Vec::new(),

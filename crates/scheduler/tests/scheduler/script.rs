@@ -40,6 +40,8 @@ scripts! {
     worker_silent_and_then_lost
     worker_silent_past_its_lease
     own_stall_is_not_silence
+    coordinator_cut_off
+    coordinator_cut_off_and_workers_lost
     own_stall_is_no_tasks_fault
     success_twice_or_after_failure
     success_after_cancel
