@@ -94,7 +94,8 @@ two, by chance and in another fix's test. The scripts noticed seven.
 
 We then tried some 68,000 runs with two to four workers and the fault in question. None failed without a defect. That gave new seeds for
 nine defects. Some of the others had shown once in a million seeds, so they got scripts, which do not depend on any draw. Each seed and script
-below fails with its defect and passes without it.
+below failed with its defect and passed without it. The world's draws have changed again since, so we gave up on seeds. They are kept as ordinary runs,
+and every defect has a script. `scripts/plant-defects` has the eight that used to rely on seeds, and the scripts catch each.
 
 | Defect | Seeds that spare nobody | Script |
 |---|---|---|
@@ -105,8 +106,8 @@ below fails with its defect and passes without it.
 | Failures do not count against a worker | None found | `overdue_on_a_failing_worker` |
 | A new worker is sound at once | 20070962, 20136127 | `overdue_on_a_restarting_worker` |
 | An overdue query spares protected turns | 1019524, 1037067 | `overdue_query_cuts_a_protected_turn_short` |
-| It waits through every long turn of the senior task | 1019524, 1022840 | None |
-| Overdue queries take each other's turns | 1001403, 1009674 | None |
+| It waits through every long turn of the senior task | 1019524, 1022840 | `overdue_query_waits_through_one_long_turn` |
+| Overdue queries take each other's turns | 1001403, 1009674 | `overdue_query_keeps_its_turn` |
 | The only large worker gives no turn if it lags | None found | `overdue_on_the_only_large_worker` |
 | One worker proves a task long | None found | `overdue_after_one_long_run` |
 | A second outage causes no recomputation | None found | `lost_store_with_reads_far_apart` |
@@ -114,7 +115,7 @@ below fails with its defect and passes without it.
 | A preempted attempt's missing store does not count | None found | `preempted_attempt_misses_a_store` |
 | A task waits anew for every try | None found | `failed_task_keeps_its_place` |
 | A claim is dropped when its worker is in doubt | None found | `claim_outlasts_a_silence` |
-| A claim spares its own query's attempts, or the checker demands that | 2038527, and 2130179 for the checker | None |
+| A claim spares its own query's attempts, or the checker demands that | 2038527, and 2130179 for the checker | `claim_preempts_its_own_query`, for the scheduler |
 | Deaths never end a task | None found | `a_task_whose_workers_die_without_a_word_is_given_up_soon_unless_others_die_too` |
 | A task that is preempted while it hangs returns there | None found | `preempted_while_it_hangs` |
 | A damaged stage gives up its inputs | None found | `damaged_result_keeps_its_input` |

@@ -98,6 +98,9 @@ scripts! {
     more_users_than_slots
     one_users_runaways_make_room
     claim_has_a_deadline
+    claim_preempts_its_own_query
+    overdue_query_keeps_its_turn
+    overdue_query_waits_through_one_long_turn
     only_the_largest_refuses_memory
     half_the_disks_broken
     suspect_is_not_duplicated

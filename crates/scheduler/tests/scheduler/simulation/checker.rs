@@ -11,7 +11,8 @@ use crossdock_scheduler::{AttemptState, Command, Event, StageSpec};
 /// How often each thing worth testing came about.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
-pub const MUST_HAPPEN: [&str; 29] = [
+pub const MUST_HAPPEN: [&str; 30] = [
+    "grant returned early",
     "save of another's output",
     "limit changed its length",
     "save of shards",

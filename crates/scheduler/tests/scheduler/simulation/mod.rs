@@ -11,8 +11,8 @@
 //! `SEED=n` replays one run, and prints it and what it cost the scheduler. `SEEDS=n` sets how many are
 //! tried, `FIRST_SEED=n` where they begin, and `THREADS=n` how many run at once.
 //!
-//! A pinned seed replays its situation only while the world draws as it did. Each test says which of its seeds still
-//! do. The others are ordinary runs now (journal/the-simulation.md).
+//! A pinned seed replays its situation only while the world draws as it did. So each fix is held by a script instead
+//! (journal/the-simulation.md).
 
 mod checker;
 mod queries;
@@ -171,132 +171,22 @@ fn queries_end_under_steady_losses_and_lose_nothing_that_there_was_time_to_copy(
     run_seeds(Scenario::with_churn, &["gather", "save of shards", "save of whole rows", "output lost"]);
 }
 
-/// In these runs a worker hangs again after each restart, and endless queries fill the other.
-/// The first two seeds fail without the fix.
+/// Each of these seeds once showed a bug, but is an ordinary run now that the world draws differently.
 #[test]
-fn queries_end_in_time_beside_endless_ones_and_a_worker_that_hangs() {
-    for seed in [1_013_265, 1_033_584, 18_780, 39_131, 47_233] {
-        World::new(Scenario::sparing_nobody(seed), false).run();
-    }
-}
-
-/// In these runs endless queries fill the well worker, and the finite one's share is on the slow one. Its tasks are
-/// many and short, or few and so long there that they seem endless.
-/// The first four seeds fail without the fix.
-#[test]
-fn a_query_ends_in_time_beside_endless_ones_and_a_worker_that_is_slow() {
+fn seeds_that_once_failed_pass() {
     for seed in [
-        1_006_682, 1_026_623, 3_346_274, 4_019_717, 60_154_411, 80_061_993, 80_179_627, 80_415_233,
-        80_712_579, 81_168_821,
+        1_013_265, 1_033_584, 18_780, 39_131, 47_233, 1_006_682, 1_026_623, 3_346_274, 4_019_717, 60_154_411,
+        80_061_993, 80_179_627, 80_415_233, 80_712_579, 81_168_821, 1_019_524, 1_022_840, 1_037_067,
+        80_170_682, 80_648_493, 80_911_925, 82_865_467, 82_911_491, 10_538_760, 80_147_428, 80_031_504,
+        20_070_962, 20_136_127, 1_001_403, 1_009_674, 81_031_216, 81_280_937, 83_304_030, 99_486, 23_400,
+        72_029, 60_003_408, 60_021_438, 60_127_412, 60_161_038, 2_038_527, 2_130_179, 60_033_955, 80_845_435,
+        80_871_506,
     ] {
         World::new(Scenario::sparing_nobody(seed), false).run();
     }
-}
-
-/// In these runs the finite query loses its slot, or needs a whole worker, while endless tasks are in their protected turns.
-/// The first three seeds fail without the fix.
-#[test]
-fn a_query_ends_in_time_though_endless_ones_have_had_long_turns() {
-    for seed in [1_019_524, 1_022_840, 1_037_067, 80_170_682, 80_648_493, 80_911_925, 82_865_467] {
-        World::new(Scenario::sparing_nobody(seed), false).run();
-    }
-}
-
-/// In this run a task needs the only large worker, which is slow, and endless tasks are in their protected turns there.
-/// No known seed draws that any more. The script `overdue_on_the_only_large_worker` checks the fix.
-#[test]
-fn an_overdue_query_gets_a_worker_that_lags_if_no_other_is_large_enough() {
-    World::new(Scenario::sparing_nobody(82_911_491), false).run();
-}
-
-/// In these runs the only room that comes free is on the broken worker.
-/// The first seed fails without the turns of overdue queries. The script `overdue_on_a_failing_worker` checks the rest.
-#[test]
-fn a_query_ends_in_time_beside_endless_ones_and_a_worker_that_fails_every_task() {
-    for seed in [10_538_760, 80_147_428, 80_031_504] {
-        World::new(Scenario::sparing_nobody(seed), false).run();
-    }
-}
-
-/// In the first two runs a worker that keeps restarting always has room. In the next two, many endless queries are overdue.
-/// These four seeds fail without their fixes.
-#[test]
-fn overdue_queries_take_no_turn_on_a_worker_that_keeps_dying_nor_each_others() {
-    for seed in [20_070_962, 20_136_127, 1_001_403, 1_009_674, 81_031_216, 81_280_937, 83_304_030] {
-        World::new(Scenario::sparing_nobody(seed), false).run();
-    }
-}
-
-/// In this run each reader of a lost store waits over a minute for its next slot.
-/// No known seed draws that any more. The script `lost_store_with_reads_far_apart` checks the fix.
-#[test]
-fn what_a_lost_store_held_is_computed_again_though_its_readers_seldom_get_a_slot() {
-    World::new(Scenario::sparing_nobody(99_486), false).run();
-}
-
-/// In these runs a task that cannot do without a lost store waits for minutes for each try.
-/// No known seed draws that any more. The scripts `one_outage_with_tries_far_apart` and
-/// `preempted_attempt_misses_a_store` check the fix.
-#[test]
-fn a_query_that_needs_a_lost_store_fails_in_time_beside_endless_ones() {
-    for seed in [23_400, 72_029] {
-        World::new(Scenario::sparing_nobody(seed), false).run();
-    }
-}
-
-/// In these runs a task needs the only large worker, which is broken, and endless queries fill it between the tries.
-/// No known seed draws that any more. The script `failed_task_keeps_its_place` checks the fix.
-#[test]
-fn a_task_that_fails_keeps_its_place_before_endless_ones() {
-    for seed in [60_003_408, 60_021_438, 60_127_412] {
-        World::new(Scenario::sparing_nobody(seed), false).run();
-    }
-}
-
-/// In this run a worker keeps restarting, and each time the one that a task has claimed is in doubt for a moment.
-/// No known seed draws that any more. The script `claim_outlasts_a_silence` checks the fix.
-#[test]
-fn a_claim_reaches_its_deadline_on_a_worker_that_goes_in_and_out_of_doubt() {
-    World::new(Scenario::sparing_nobody(60_161_038), false).run();
-}
-
-/// In these runs a query's attempts hang, or are slow, on the only large worker, which it needs to compute their input again.
-/// The first seed fails if the scheduler spares those attempts, and the second if the checker forbids stopping them.
-#[test]
-fn a_task_that_needs_a_large_worker_takes_the_room_of_its_own_querys_attempts() {
-    for seed in [2_038_527, 2_130_179, 60_033_955, 80_845_435] {
-        World::new(Scenario::sparing_nobody(seed), false).run();
-    }
-}
-
-/// In this run the only large worker is killed within two seconds of every start.
-/// No known seed draws that any more. A test in `script` checks the limit on deaths.
-#[test]
-fn a_query_ends_if_the_only_worker_that_is_large_enough_keeps_dying() {
-    World::new(Scenario::sparing_nobody(80_871_506), false).run();
-}
-
-/// In this run a task hangs on one worker, and is preempted there each time just before it would count as late.
-/// No known seed draws that any more. The script `preempted_while_it_hangs` checks the fix.
-#[test]
-fn a_task_that_is_preempted_while_it_hangs_goes_to_another_worker() {
-    World::new(Scenario::with_partial_faults(71_243_912), false).run();
-}
-
-/// In these runs a lost store had many outputs of one stage, and each is missed only when it is read.
-/// No known seed draws that any more. The script `damaged_result_keeps_its_input` checks the fix.
-#[test]
-fn inputs_are_not_computed_again_for_each_lost_output() {
-    for seed in [9_406_193, 9_658_234] {
+    for seed in [71_243_912, 9_406_193, 9_658_234, 7_154_761] {
         World::new(Scenario::with_partial_faults(seed), false).run();
     }
-}
-
-/// In this run a tick comes exactly two seconds after a query's only attempt began.
-/// No known seed draws that any more. The script `attempt_of_exactly_two_seconds` checks the fix.
-#[test]
-fn a_querys_last_attempt_is_not_preempted_before_it_is_long() {
-    World::new(Scenario::with_partial_faults(7_154_761), false).run();
 }
 
 fn run_seeds(scenario: fn(u64) -> Scenario, must_happen: &[&str]) {
