@@ -3,47 +3,74 @@
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use crossdock_coordinator::{Coordinator, CoordinatorConfig};
+use crossdock_coordinator::{Coordinator, CoordinatorConfig, STATEMENT_STACK_BYTES};
 use crossdock_protocol::Secret;
 use crossdock_resources::CheckpointFile;
 use crossdock_session::{Database, Session};
 use crossdock_store::TestStore;
 use crossdock_worker::WorkerConfig;
 use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
 pub struct Cluster {
+    pub node: Node,
+    _store: TestStore,
+}
+
+/// A coordinator, with the worker that it may have been given.
+pub struct Node {
     database: Database,
     drain: CancellationToken,
     worker: Option<JoinHandle<()>>,
-    _store: TestStore,
-    _folders: [TempDir; 2],
+    folders: [TempDir; 2],
+}
+
+pub fn runtime(threads: usize) -> Runtime {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).thread_stack_size(STATEMENT_STACK_BYTES).enable_all().build().unwrap()
+}
+
+pub async fn start_store() -> TestStore {
+    let store = TestStore::in_memory().await;
+    crossdock_coordinator::init(&[store.url()], &TestStore::secret()).await.unwrap();
+    store
 }
 
 impl Cluster {
     pub async fn start() -> Self {
-        let store = TestStore::in_memory().await;
-        crossdock_coordinator::init(&[store.url()], &TestStore::secret()).await.unwrap();
-        let folders = [tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap()];
-        let coordinator = Coordinator::start(coordinator_config(&store, &folders[0])).await.unwrap();
+        let store = start_store().await;
+        let mut node = Node::start(&store).await;
+        node.start_worker().await;
+        Self { node, _store: store }
+    }
+}
 
-        let drain = CancellationToken::new();
-        let worker = std::thread::spawn({
-            let config = worker_config(&coordinator, &folders[1]);
-            let drain = drain.clone();
-            move || {
-                crossdock_worker::run(config, &drain).unwrap();
-            }
-        });
+impl Node {
+    /// It replaces any other coordinator of `store`.
+    pub async fn start(store: &TestStore) -> Self {
+        let folders = [tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap()];
+        let coordinator = Coordinator::start(coordinator_config(store, &folders[0])).await.unwrap();
+        let password = Secret::new("the password of a test");
+        let history_retention = Duration::from_secs(3600);
+        let database = Database::open(coordinator, Some(&password), None, history_retention).await.unwrap();
+        Self { database, drain: CancellationToken::new(), worker: None, folders }
+    }
+
+    pub fn has_worker(&self) -> bool {
+        self.worker.is_some()
+    }
+
+    pub async fn start_worker(&mut self) {
+        let coordinator = self.database.coordinator();
+        let config = worker_config(coordinator, &self.folders[1]);
+        let drain = self.drain.clone();
+        let run = move || _ = crossdock_worker::run(config, &drain).unwrap();
+        let worker = self.worker.get_or_insert_with(|| std::thread::spawn(run));
         while coordinator.workers().is_empty() {
             assert!(!worker.is_finished(), "the worker did not start");
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
-
-        let password = Secret::new("the password of a test");
-        let history_retention = Duration::from_secs(3600);
-        let database = Database::open(coordinator, Some(&password), None, history_retention).await.unwrap();
-        Self { database, drain, worker: Some(worker), _store: store, _folders: folders }
     }
 
     pub fn session(&self, name: &str) -> Session {
@@ -52,7 +79,7 @@ impl Cluster {
     }
 }
 
-impl Drop for Cluster {
+impl Drop for Node {
     fn drop(&mut self) {
         self.drain.cancel();
         if let Some(worker) = self.worker.take() {

@@ -4,6 +4,7 @@
 //! `connection ana/2` is another of hers.
 
 mod cluster;
+mod jobs;
 
 use std::collections::HashMap;
 use std::path::Path;
@@ -15,32 +16,32 @@ use crossdock_protocol::Result;
 use crossdock_session::{Outcome, Session};
 use futures::TryStreamExt;
 use libtest_mimic::{Arguments, Failed, Trial};
-use tokio::runtime::Builder;
 
 fn main() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/statements");
     let mut trials = Vec::new();
     for path in files_in(&folder) {
         let name = path.file_stem().unwrap().display().to_string();
-        let thread = std::thread::Builder::new().stack_size(STATEMENT_STACK_BYTES);
-        trials.push(Trial::test(name, || thread.spawn(move || check(&path))?.join().unwrap()));
+        trials.push(trial(name, move || check(&path)));
     }
+    trials.push(trial("jobs_commit_once_through_random_failovers".into(), jobs::simulate));
     libtest_mimic::run(&Arguments::from_args(), trials).exit();
 }
 
+fn trial(name: String, test: impl FnOnce() -> Result<(), Failed> + Send + 'static) -> Trial {
+    let thread = std::thread::Builder::new().stack_size(STATEMENT_STACK_BYTES);
+    Trial::test(name, || thread.spawn(test)?.join().unwrap())
+}
+
 fn check(path: &Path) -> Result<(), Failed> {
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(2)
-        .thread_stack_size(STATEMENT_STACK_BYTES)
-        .enable_all()
-        .build()?;
+    let runtime = cluster::runtime(2);
     let _context = runtime.enter();
     let cluster = runtime.block_on(Cluster::start());
     let mut sessions = HashMap::new();
     let failures = failures_in(path, |connection, sql| {
         let connection = connection.unwrap_or("admin");
         let user = connection.split('/').next().unwrap();
-        let session = sessions.entry(connection.to_owned()).or_insert_with(|| cluster.session(user));
+        let session = sessions.entry(connection.to_owned()).or_insert_with(|| cluster.node.session(user));
         runtime.block_on(run(session, sql))
     });
     if failures.is_empty() { Ok(()) } else { Err(failures.join("\n\n").into()) }
