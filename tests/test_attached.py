@@ -72,7 +72,7 @@ def test_a_catalog_is_remembered_and_its_tables_join_ours(start_cluster, warehou
     assert cluster.query("SELECT * FROM system.attached_tables") == [("lake", "sales", "numbers")]
     with pytest.raises(psycopg.errors.UndefinedTable, match="lake.sales.absent"):
         cluster.query("SELECT * FROM lake.sales.absent")
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="another catalog"):
+    with pytest.raises(psycopg.errors.UndefinedTable, match="lake.public.odd"):
         cluster.query("ALTER TABLE lake.public.odd RENAME TO even")
     cluster.query("DROP CATALOG lake")
     with pytest.raises(psycopg.errors.InvalidCatalogName):

@@ -164,3 +164,51 @@ def test_spark_reads_a_folders_column_of_a_loaded_file_that_has_field_ids(spark,
     cluster.load("widened_for_spark", tmp_path)
     assert list(map(tuple, spark.table(f"{attach_crossdock(spark, cluster)}.public.widened_for_spark").collect())) == [(1, 7)]
     cluster.query("DROP TABLE widened_for_spark")
+
+
+def change_together(spark, cluster, catalog, version):
+    """Spark and Crossdock both change a table of the catalog `lake`, which Spark knows as `catalog`."""
+    theirs, ours = f"{catalog}.sales.v{version}", f"lake.sales.v{version}"
+    spark.sql(f"""CREATE TABLE {theirs} USING iceberg PARTITIONED BY (k) TBLPROPERTIES ('format-version' = '{version}',
+                  'write.update.mode' = 'merge-on-read') AS SELECT id, id % 2 AS k, 0 AS n FROM range(100)""")
+
+    def add_in_spark(_):
+        """Returns how much it has added. Spark does not run a statement again after a conflict."""
+        try:
+            spark.sql(f"UPDATE {theirs} SET n = n + 1 WHERE id = 1")
+        except Exception as error:
+            assert "ValidationException" in str(error) or "CommitFailedException" in str(error)
+            return 0
+        return 1
+
+    with ThreadPoolExecutor(1) as threads:
+        in_spark, total = threads.submit(lambda: sum(map(add_in_spark, range(3)))), 0
+        while not in_spark.done():
+            cluster.query(f"UPDATE {ours} SET n = n + 1 WHERE id = 1")
+            total += 1
+        total += in_spark.result() + add_in_spark(None)
+    expected = {id: total if id == 1 else 0 for id in range(100)}
+    for statement, changed in [
+        (f"DELETE FROM {ours} WHERE id = 3", {3: None}),
+        (f"""MERGE INTO {ours} t USING (VALUES (5), (101)) s(id) ON t.id = s.id
+             WHEN MATCHED THEN UPDATE SET n = -1 WHEN NOT MATCHED THEN INSERT VALUES (s.id, 1, -2)""", {5: -1, 101: -2}),
+        (f"INSERT OVERWRITE {ours} VALUES (0, 0, -3)", dict.fromkeys(range(2, 100, 2)) | {0: -3}),
+        (f"ALTER TABLE {ours} ADD COLUMN note text", {}),
+        (f"OPTIMIZE {ours}", {}),
+    ]:
+        cluster.query(statement)
+        expected |= changed | {1: expected[1] + 1}
+        assert add_in_spark(None) == 1
+        rows = sorted((id, n) for id, n in expected.items() if n is not None)
+        assert sorted(map(tuple, spark.sql(f"SELECT id, n FROM {theirs}").collect())) == rows, statement
+        assert sorted(cluster.query(f"SELECT id, n FROM {ours}")) == rows, statement
+
+
+@pytest.mark.long
+@pytest.mark.timeout(600)
+def test_spark_and_we_change_one_attached_table(spark, start_cluster, seaweedfs):
+    cluster, warehouse = start_cluster(workers=1), Warehouse(seaweedfs)
+    warehouse.attach(cluster)
+    cluster.query("CREATE SCHEMA lake.sales")
+    for version in 2, 3:
+        change_together(spark, cluster, attach(spark, warehouse.properties), version)

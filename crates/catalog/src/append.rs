@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use crossdock_datafile::WrittenFile;
-use crossdock_plan::{TableColumn, TableRef, WriteTarget};
+use crossdock_plan::{Origin, TableColumn, TableRef, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use futures::future::BoxFuture;
 use iceberg::spec::{DataFile, FormatVersion, Struct, TableMetadata};
@@ -15,9 +15,11 @@ use uuid::Uuid;
 
 use crate::draft::{Batch, Draft};
 use crate::file_changes::{NewFiles, Reading, Rewrite};
+use crate::files::Files;
 use crate::layout::{NewColumn, TableDefinition, columns_of};
 use crate::names::{check_name, missing_schema, not_a_table};
 use crate::root::{Entry, Pointer, Root};
+use crate::sources::rest::OpenTable;
 use crate::sweep::Writer;
 use crate::transaction::Change;
 use crate::{Catalog, Object, Privilege, TableChange, TableLock, Transaction, fit};
@@ -29,7 +31,7 @@ const WRITING: [Privilege; 4] = [Privilege::Insert, Privilege::Update, Privilege
 pub struct Append {
     catalog: Catalog,
     name: TableRef,
-    writer: Arc<Writer>,
+    folder: Folder,
     /// `None` until a load has defined its new table.
     layout: Option<Layout>,
     files: NewFiles,
@@ -37,6 +39,27 @@ pub struct Append {
     has_loaded_files: bool,
     has_files_without_ids: bool,
     is_tidy: bool,
+}
+
+/// Where an append's files go.
+enum Folder {
+    Own(Arc<Writer>),
+    /// The folder of the statement's write to an attached table. That write deletes what it does not commit.
+    Attached(Arc<OpenTable>),
+}
+
+impl Folder {
+    /// Loads work only on the cluster's own tables.
+    fn own(&self) -> Result<&Arc<Writer>> {
+        match self {
+            Self::Own(writer) => Ok(writer),
+            Self::Attached(_) => Err(ErrorKind::Internal.with("a load has begun on an attached table")),
+        }
+    }
+
+    fn is_inherited(&self) -> bool {
+        matches!(self, Self::Own(writer) if writer.is_inherited)
+    }
 }
 
 /// The table as the files are made for it.
@@ -63,7 +86,7 @@ impl Catalog {
         };
         let writer = Writer::open_where(&self.shared, choose).await?;
         let pointer = self.shared.ledger.root().pointer_in(writer.table_folder()).cloned();
-        let mut append = Append::new(self, name, writer);
+        let mut append = Append::new(self, name, Folder::Own(writer));
         if let Some(pointer) = pointer {
             let (metadata, _) = self.shared.files.using_recent().stored_metadata(&pointer.metadata).await?;
             append.layout = Some(Layout::of(Draft::new(pointer.folder.clone(), &metadata), metadata)?);
@@ -74,6 +97,13 @@ impl Catalog {
 
 impl Transaction {
     pub async fn begin_append(&self, name: &TableRef) -> Result<Append> {
+        if let Some(open) = self.open_table(name)? {
+            self.require_one_of(&WRITING, &Object::relation(name))?;
+            let draft = open.draft();
+            let metadata = draft.layout_on(open.base.clone())?;
+            let append = Append::new(&self.catalog, name, Folder::Attached(open));
+            return Ok(Append { layout: Some(Layout::of(draft, metadata)?), ..append });
+        }
         let (folder, _) = self.locate(name)?;
         self.require_one_of(&WRITING, &Object::relation(name))?;
         let open = async {
@@ -85,7 +115,10 @@ impl Transaction {
         let (writer, (draft, base)) = tokio::try_join!(open, self.draft_of(name))?;
         crate::continuity::note_writer(&writer);
         let metadata = draft.layout_on(base)?;
-        Ok(Append { layout: Some(Layout::of(draft, metadata)?), ..Append::new(&self.catalog, name, writer) })
+        Ok(Append {
+            layout: Some(Layout::of(draft, metadata)?),
+            ..Append::new(&self.catalog, name, Folder::Own(writer))
+        })
     }
 
     /// Adds the files to the table. Returns the number of their rows.
@@ -129,18 +162,25 @@ impl Transaction {
     /// Waits for others who hold this lock on the table. It protects nothing, since a commit checks for
     /// itself. It lets statements that would conflict run one after another instead.
     pub async fn wait_for_table(&self, name: &TableRef) -> Result<TableLock> {
-        let (folder, _) = self.locate(name)?;
-        Ok(self.catalog.shared.rewrites.lock(&folder).await)
+        let key = if name.origin == Origin::Cluster { self.locate(name)?.0 } else { name.to_string() };
+        Ok(self.catalog.shared.rewrites.lock(&key).await)
     }
 
     fn draft_for(&mut self, append: Append) -> Result<(Draft, Batch)> {
         let Append {
-            name, writer, layout, mut files, has_loaded_files, has_files_without_ids, is_tidy, ..
+            name, folder, layout, mut files, has_loaded_files, has_files_without_ids, is_tidy, ..
         } = append;
         let layout = layout.ok_or_else(undefined)?;
-        self.note_write(&name, writer.table_folder())?;
-        let mut draft = match self.changes.drafts.get(writer.table_folder()) {
-            Some(draft) => draft.check_same_layout(&layout.draft, &name).map(|()| Draft::clone(draft))?,
+        let (writer, current) = match folder {
+            Folder::Own(writer) => {
+                self.note_write(&name, writer.table_folder())?;
+                let current = self.changes.drafts.get(writer.table_folder());
+                (Some(writer), current.map(|draft| Draft::clone(draft)))
+            }
+            Folder::Attached(open) => (None, Some(open.draft())),
+        };
+        let mut draft = match current {
+            Some(draft) => draft.check_same_layout(&layout.draft, &name).map(|()| draft)?,
             None => layout.draft,
         };
         let spec = layout.metadata.default_partition_spec().fields();
@@ -160,11 +200,11 @@ impl Transaction {
 }
 
 impl Append {
-    fn new(catalog: &Catalog, name: &TableRef, writer: Arc<Writer>) -> Self {
+    fn new(catalog: &Catalog, name: &TableRef, folder: Folder) -> Self {
         Self {
             catalog: catalog.clone(),
             name: name.clone(),
-            writer,
+            folder,
             layout: None,
             files: NewFiles::default(),
             has_loaded_files: false,
@@ -175,7 +215,17 @@ impl Append {
 
     /// Where its data files go.
     pub fn folder(&self) -> String {
-        self.writer.folder().to_owned()
+        match &self.folder {
+            Folder::Own(writer) => writer.folder().to_owned(),
+            Folder::Attached(open) => open.folder.clone(),
+        }
+    }
+
+    fn table_files(&self) -> &Files {
+        match &self.folder {
+            Folder::Own(_) => &self.catalog.shared.files,
+            Folder::Attached(open) => &open.files,
+        }
     }
 
     /// `None` until the table is defined.
@@ -185,7 +235,7 @@ impl Append {
 
     /// Call it if no file was begun in the folder other than those that have been added.
     pub fn note_no_waste(&mut self) {
-        self.is_tidy = !self.writer.is_inherited;
+        self.is_tidy = !self.folder.is_inherited();
     }
 
     pub fn file_count(&self) -> usize {
@@ -198,12 +248,12 @@ impl Append {
 
     /// How a query should write the files for [`Self::add_written_files`].
     pub fn target(&self) -> Result<WriteTarget> {
-        let files = &self.catalog.shared.files;
-        fit::target(
-            files.storage.url_of(self.writer.folder()),
-            files,
-            &self.layout.as_ref().ok_or_else(undefined)?.metadata,
-        )
+        let files = self.table_files();
+        let url = match &self.folder {
+            Folder::Own(writer) => files.storage.url_of(writer.folder()),
+            Folder::Attached(open) => open.folder.clone(),
+        };
+        fit::target(url, files, &self.layout.as_ref().ok_or_else(undefined)?.metadata)
     }
 
     /// Takes a file that was put in this append's folder as it came.
@@ -222,7 +272,7 @@ impl Append {
             let fields = footer.meant_fields();
             let columns = fields.iter().map(|field| NewColumn::of_field(field));
             let definition = TableDefinition { columns: columns.collect(), ..TableDefinition::default() };
-            let folder = self.writer.table_folder().to_owned();
+            let folder = self.folder.own()?.table_folder().to_owned();
             let metadata = definition.to_metadata(files.storage.url_of(&folder))?;
             self.layout = Some(Layout::of(Draft::of_new_table(folder, metadata.clone()), metadata)?);
         }
@@ -242,10 +292,10 @@ impl Append {
     pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
         let Layout { metadata, columns, .. } = self.layout.as_ref().ok_or_else(undefined)?;
         let paths = self.paths_of(&written);
-        if self.writer.is_inherited {
+        if self.folder.is_inherited() {
             self.check_present(&paths).await?;
         }
-        match fit::describe_written(&self.catalog.shared.files, written, metadata, columns).await {
+        match fit::describe_written(self.table_files(), written, metadata, columns).await {
             Ok(described) => self.files.data.extend(described),
             Err(error) => return Err(self.catalog.shared.ledger.explain_by_loss(error, &paths).await),
         }
@@ -259,7 +309,7 @@ impl Append {
 
     /// Takes delete files, each of which has all the positions that one data file has lost.
     pub async fn add_deletes(&mut self, written: &[WrittenFile]) -> Result<()> {
-        match fit::describe_deletes(&self.catalog.shared.files, written).await {
+        match fit::describe_deletes(self.table_files(), written).await {
             Ok(described) => self.files.deletes.extend(described),
             Err(error) => return Err(self.explain_by_loss(error, written).await),
         }
@@ -284,7 +334,7 @@ impl Append {
     }
 
     fn paths_of(&self, written: &[WrittenFile]) -> Vec<String> {
-        let paths = written.iter().filter_map(|file| self.catalog.shared.files.own_path(&file.url));
+        let paths = written.iter().filter_map(|file| self.table_files().own_path(&file.url));
         paths.map(str::to_owned).collect()
     }
 
@@ -298,13 +348,14 @@ impl Append {
     pub fn commit_in(self, mut transaction: Transaction) -> BoxFuture<'static, Result<u64>> {
         Box::pin(async move {
             // The files go to the table in whose folder they lie, whatever that is called by now.
-            let name = transaction.table_in(self.writer.table_folder()).unwrap_or_else(|| self.name.clone());
+            let name =
+                transaction.table_in(self.folder.own()?.table_folder()).unwrap_or_else(|| self.name.clone());
             transaction.require_loading(&name)?;
             if !transaction.contains(&name) {
                 transaction.own_new(&Object::relation(&name))?;
             }
             if self.layout.as_ref().ok_or_else(undefined)?.draft.is_of_new_table() {
-                let table = Entry::Table(Arc::new(Pointer::unsaved(self.writer.table_folder())));
+                let table = Entry::Table(Arc::new(Pointer::unsaved(self.folder.own()?.table_folder())));
                 let name = (self.name.schema.clone(), self.name.name.clone());
                 transaction.changes_mut()?.names.insert(name, Change { before: None, after: Some(table) });
             }

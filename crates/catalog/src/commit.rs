@@ -216,9 +216,10 @@ impl Catalog {
         let Some(name) = changes.name_of(&folder).or_else(|| root.name_of(&folder)) else {
             return Err(ErrorKind::Conflict.with("a table that was written to has been dropped meanwhile"));
         };
-        let mut writers: Vec<_> = draft.batches.iter().map(|batch| batch.writer.clone()).collect();
+        let mut writers: Vec<_> = draft.batches.iter().filter_map(|batch| batch.writer.clone()).collect();
         let untidy = draft.batches.iter().filter(|batch| !batch.is_tidy);
-        let untidy = untidy.map(|batch| batch.writer.folder().to_owned()).collect();
+        let untidy =
+            untidy.flat_map(|batch| &batch.writer).map(|writer| writer.folder().to_owned()).collect();
         if writers.is_empty() {
             writers.push(Writer::open(&self.shared, &folder).await?);
         }

@@ -182,7 +182,7 @@ impl Transaction {
         let (mut draft, base) = self.draft_of(name).await?;
         self.require(Privilege::Alter, &Object::relation(name))?;
         if changes.iter().any(changes_what_views_read) {
-            self.note_changed_rows(&Object::relation(name))?;
+            self.note_changed_rows(&Object::relation(name)).await?;
         }
         self.check_means_what_was_read(name)?;
         self.note_write(name, &draft.folder)?;

@@ -19,7 +19,8 @@ use crate::history::{Retention, now_ms};
 use crate::names::{changed_meanwhile, quoted};
 use crate::past_types::DatedColumns;
 use crate::root::Pointer;
-use crate::snapshot::NewSnapshot;
+use crate::snapshot::{NewSnapshot, new_snapshot_id};
+use crate::snapshot_manifests::Destination;
 use crate::sweep::Writer;
 use crate::version::Version;
 use crate::{Catalog, ColumnChange, Rewrite, Table, TableChange, Transaction, column_types};
@@ -52,7 +53,8 @@ pub(crate) struct Draft {
 #[derive(Clone)]
 pub(crate) struct Batch {
     /// The sweeper deletes the files when the last holder lets go of this, unless they were committed.
-    pub writer: Arc<Writer>,
+    /// The files of an attached table have none, since its write cleans up after itself.
+    pub writer: Option<Arc<Writer>>,
     pub files: NewFiles,
     /// Whether its folder is sure to get no other data files than these, so that the sweeper need not watch it.
     pub is_tidy: bool,
@@ -76,6 +78,9 @@ pub(crate) struct Applied {
 impl Transaction {
     /// A copy of the table's draft, which may be empty, and the metadata that it applies to now.
     pub(crate) async fn draft_of(&self, name: &TableRef) -> Result<(Draft, TableMetadata)> {
+        if let Some(open) = self.open_table(name)? {
+            return Ok((open.draft(), open.base.clone()));
+        }
         let (folder, pointer) = self.locate(name)?;
         let files = &self.catalog.shared.files.using_recent();
         if let Some(draft) = self.changes.drafts.get(&folder) {
@@ -108,6 +113,10 @@ impl Transaction {
                 .with_hint("Commit, or run OPTIMIZE on the table."));
         }
         draft.preview = Arc::default();
+        if let Some(open) = self.open.upgrade().filter(|open| open.folder == draft.folder) {
+            open.keep(draft);
+            return Ok(());
+        }
         self.changes_mut()?.drafts.insert(draft.folder.clone(), Arc::new(draft));
         Ok(())
     }
@@ -220,7 +229,7 @@ impl Draft {
     }
 
     /// Fails unless the draft means on `base` what it meant on the metadata that it began from.
-    fn check_layout(&self, base: &TableMetadata, name: &TableRef) -> Result<()> {
+    pub fn check_layout(&self, base: &TableMetadata, name: &TableRef) -> Result<()> {
         let adds_columns = self.changes.iter().any(|change| matches!(change, TableChange::AddColumn(_)));
         if adds_columns && base.last_column_id() != self.base_last_column_id
             || column_types::limits(base.properties()) != self.base_limits
@@ -247,6 +256,22 @@ impl Draft {
         self.changes.iter().try_fold(base, |metadata, change| change.apply(metadata))
     }
 
+    /// Writes the manifests of the draft's snapshot, if it makes one. `layout` is from [`Self::layout_on`].
+    pub async fn snapshot_on<'a>(
+        &self,
+        files: &'a Files,
+        layout: &TableMetadata,
+        name: &TableRef,
+        destination: &Destination<'_>,
+        date_ms: i64,
+    ) -> Result<Option<NewSnapshot<'a>>> {
+        if !self.has_snapshot {
+            return Ok(None);
+        }
+        let added: Vec<_> = self.batches.iter().map(|batch| &batch.files).collect();
+        NewSnapshot::new(files, &added, &self.removals, layout, name, destination, date_ms).await.map(Some)
+    }
+
     /// Writes the table's next metadata, and what that names, into `folder`. All tables of a commit are given one
     /// `date_ms`, so that no moment of their history shows a part of it.
     pub async fn apply(
@@ -264,13 +289,13 @@ impl Draft {
         let date_ms = date_ms.max(base.last_updated_ms());
         let columns_before = DatedColumns::of(&base);
         let layout = columns_before.note_change(self.layout_on(base)?, date_ms)?;
-        let added: Vec<_> = self.batches.iter().map(|batch| &batch.files).collect();
-        let snapshot = match self.has_snapshot {
-            true => {
-                Some(NewSnapshot::new(files, &added, &self.removals, &layout, name, folder, date_ms).await?)
-            }
-            false => None,
+        let destination = Destination {
+            snapshot_id: new_snapshot_id(),
+            url_for: &|file| files.url_in(folder, file),
+            is_attached: false,
+            added_manifests: &[],
         };
+        let snapshot = self.snapshot_on(files, &layout, name, &destination, date_ms).await?;
 
         let previous = pointer.map(|pointer| files.storage.url_of(&pointer.metadata));
         let (path, metadata) = match &snapshot {
@@ -288,9 +313,10 @@ impl Draft {
             None => (crate::metadata::encode(&metadata, &json)?, false),
         };
         files.write_json(&path, &stored).await?;
+        let added_manifests = snapshot.into_iter().flat_map(|snapshot| snapshot.added_manifests);
         Ok(Applied {
             path,
-            added_manifests: snapshot.map_or_else(Vec::new, |snapshot| snapshot.added_manifests),
+            added_manifests: added_manifests.map(|manifest| manifest.manifest_path).collect(),
             has_expired_versions,
             unlisted_metadata: listed,
         })

@@ -80,6 +80,11 @@ impl NewFiles {
         self.data.iter().map(DataFile::file_path).chain(deletes)
     }
 
+    pub fn bytes(&self) -> u64 {
+        let deletes = self.deletes.iter().map(|deletes| deletes.bytes);
+        self.data.iter().map(DataFile::file_size_in_bytes).chain(deletes).sum()
+    }
+
     /// The data files that lose rows by these delete files.
     pub fn deleted_from(&self) -> HashSet<Arc<str>> {
         self.deletes.iter().map(|deletes| deletes.data_file.clone()).collect()

@@ -63,6 +63,8 @@ struct WriteBuffer {
     /// A file that does not fit is sent at once.
     free_bytes: usize,
     paths: Vec<String>,
+    /// Present if writes outside the cluster stay in memory too. They are kept by URL.
+    outside: Option<HashMap<String, Bytes>>,
 }
 
 impl Files {
@@ -126,17 +128,17 @@ impl Files {
 
     /// A view of the same files whose writes never reach the store.
     pub fn writing_to_memory(&self) -> Self {
-        self.buffering(usize::MAX)
+        self.buffering(usize::MAX, Some(HashMap::new()))
     }
 
     /// A view whose writes are durable only after [`Self::flush`]. So they take one round trip, though each names the next.
     pub fn for_commit(&self) -> Self {
-        self.buffering(COMMIT_BUFFER_BYTES).using_recent()
+        self.buffering(COMMIT_BUFFER_BYTES, None).using_recent()
     }
 
-    fn buffering(&self, free_bytes: usize) -> Self {
+    fn buffering(&self, free_bytes: usize, outside: Option<HashMap<String, Bytes>>) -> Self {
         Self {
-            buffer: Some(Arc::new(Mutex::new(WriteBuffer { free_bytes, ..WriteBuffer::default() }))),
+            buffer: Some(Arc::new(Mutex::new(WriteBuffer { free_bytes, outside, ..WriteBuffer::default() }))),
             ..self.clone()
         }
     }
@@ -196,7 +198,9 @@ impl Files {
         decode: impl Fn(Bytes) -> F + Send + Sync,
     ) -> Result<T> {
         let (store, path) = self.resolve(url)?;
-        if let Some(bytes) = self.storage.path_of(url).and_then(|path| self.in_memory(path)) {
+        let outside = || self.buffer.as_ref()?.lock().outside.as_ref()?.get(url).cloned();
+        if let Some(bytes) = self.storage.path_of(url).and_then(|path| self.in_memory(path)).or_else(outside)
+        {
             return decode(bytes).await;
         }
         let verified = |bytes| async { decode(checksum::verify(url, bytes)?).await };
@@ -206,6 +210,12 @@ impl Files {
     async fn write(&self, url: &str, bytes: Bytes) -> Result<()> {
         if let Some(path) = self.own_path(url) {
             return self.put(path, bytes).await;
+        }
+        if let Some(buffer) = &self.buffer
+            && let Some(outside) = &mut buffer.lock().outside
+        {
+            outside.insert(url.to_owned(), bytes);
+            return Ok(());
         }
         let (store, path) = self.storage.resolve(url)?;
         store.put(path, bytes).await

@@ -55,6 +55,18 @@ impl Transaction {
         self.catalog.reliances.0.lock().clear();
     }
 
+    /// For an attached table that has lost its name, and the rights that went with it, by a change of our own.
+    pub(crate) fn forget_reliances_on(&self, object: &Object) {
+        let is_spent =
+            |reliance: &Reliance| reliance.object == *object && matches!(reliance.right, Right::OneOf(_));
+        self.catalog.reliances.0.lock().retain(|reliance| !is_spent(reliance));
+    }
+
+    /// Repeats every check so far, for a change that lands where no commit of ours can ask again.
+    pub fn check_rights_again(&self) -> Result<()> {
+        self.catalog.check_requester(&self.catalog.shared.ledger.root())
+    }
+
     /// Notes a check that has passed.
     pub(crate) fn rely_on(&self, right: Right, object: &Object) {
         let Some(actor) = self.actor.as_ref().filter(|_| !object.is_temporary()) else { return };

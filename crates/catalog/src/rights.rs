@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::names::{already_exists, check_name, missing};
 use crate::requester::Right;
 use crate::root::Root;
 use crate::succession::{Placement, Placer, Predecessor};
@@ -464,6 +465,7 @@ impl Transaction {
     /// For a table that has been dropped from an attached catalog. The next one of its name must not inherit them.
     /// `dropped` is its UUID, if it was there and could be loaded.
     pub async fn forget_rights_on(&self, object: &Object, dropped: Option<Uuid>) -> Result<()> {
+        self.forget_reliances_on(object);
         self.commit_apart(|apart| {
             let acl = apart.acl(object);
             if dropped.is_some() {
@@ -476,6 +478,38 @@ impl Transaction {
             apart.set_acl(object, acl.without_rights())
         })
         .await
+    }
+
+    /// Renames an attached table, which commits by itself. Its rights follow it.
+    pub async fn rename_attached(&self, from: &TableRef, to: &TableRef) -> Result<()> {
+        check_name(&to.name)?;
+        let old = Object::relation(from);
+        let new = Object::relation(to);
+        self.require_renaming(&old, &new)?;
+        let catalog = self.catalog.catalog_of(from)?;
+        let uuid = catalog.uuid_of(from).await?.ok_or_else(|| missing(from))?;
+        if self.contains(to) || catalog.uuid_of(to).await?.is_some() {
+            return Err(already_exists(to));
+        }
+        self.forget_rights_if_replaced(from, uuid).await?;
+        self.note_placer(&new).await?;
+        self.check_rights_again()?;
+        catalog.rename_table(from, to, uuid).await?;
+        self.move_pin(from, to);
+        let follow = async {
+            self.commit_apart(|apart| {
+                apart.set_vacancy(&new, None)?;
+                apart.set_acl(&new, Acl { placed_by: apart.acl(&new).placed_by, ..apart.acl(&old) })
+            })
+            .await?;
+            self.forget_rights_on(&old, Some(uuid)).await
+        };
+        follow.await.map_err(|error| {
+            ErrorKind::Io.with(format!(
+                "{from} has been renamed, but its rights may not have followed: {}",
+                error.message
+            ))
+        })
     }
 
     /// Ends the rights on an attached table if another engine has put another in its place. Judge them again afterwards.
@@ -558,14 +592,18 @@ impl Transaction {
 
     /// For a rename. Under its new name the relation may show through another's view, so that needs `SELECT`.
     /// A move gives the new schema's owner and grantees their rights, so only an owner may make one.
-    pub(crate) fn move_acl(&mut self, from: &Object, to: &Object) -> Result<()> {
+    fn require_renaming(&self, from: &Object, to: &Object) -> Result<()> {
         self.require(Privilege::Alter, from)?;
         self.require(Privilege::Select, from)?;
         if from.parent() != to.parent() {
             self.require_ownership(from)?;
         }
         // Views name what they read, so taking a name is as good as making a table there.
-        self.require_creation(to)?;
+        self.require_creation(to)
+    }
+
+    pub(crate) fn move_acl(&mut self, from: &Object, to: &Object) -> Result<()> {
+        self.require_renaming(from, to)?;
         self.occupy(to, self.acl(from))?;
         self.vacate(from)?;
         self.set_acl(from, Acl::default())

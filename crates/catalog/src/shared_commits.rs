@@ -155,7 +155,7 @@ impl Member {
 
     fn is_admitted(&self, root: &Root) -> bool {
         self.catalog.check_requester(root).is_ok()
-            && self.draft.batches.iter().all(|batch| batch.writer.is_open_in(root))
+            && self.draft.batches.iter().flat_map(|batch| &batch.writer).all(|writer| writer.is_open_in(root))
             && self.progress.try_to_send()
     }
 }

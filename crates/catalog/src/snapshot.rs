@@ -12,12 +12,12 @@ use iceberg::spec::{
 use uuid::Uuid;
 
 use crate::file_changes::{BY_MAINTENANCE, NewFiles, Reading, Removals, concurrent_update};
-use crate::files::{Files, METADATA_SUFFIX, beside};
+use crate::files::{Files, METADATA_SUFFIX, beside, path_of};
 use crate::history::{LAST_ROLLBACK, STORE_TIME, milliseconds_of};
 use crate::layout::built;
 use crate::manifest_schema::ManifestSchemas;
 use crate::outline;
-use crate::snapshot_manifests::{ManifestWriter, Manifests, live_files};
+use crate::snapshot_manifests::{Destination, Dropped, ManifestWriter, Manifests, live_files};
 
 /// In a snapshot's summary.
 pub(crate) const TOTAL_POSITION_DELETES: &str = "total-position-deletes";
@@ -29,11 +29,10 @@ const LAST_EXCLUSIVE: &str = "crossdock.last-exclusive";
 
 pub(crate) struct NewSnapshot<'a> {
     files: &'a Files,
-    snapshot: Snapshot,
-    list_path: String,
+    pub snapshot: Snapshot,
     manifests: Vec<ManifestFile>,
-    /// The URLs of those that name the added files.
-    pub added_manifests: Vec<String>,
+    /// Those of the manifests that name the added files.
+    pub added_manifests: Vec<ManifestFile>,
 }
 
 impl<'a> NewSnapshot<'a> {
@@ -44,7 +43,7 @@ impl<'a> NewSnapshot<'a> {
         removals: &Removals,
         base: &TableMetadata,
         name: &TableRef,
-        folder: &str,
+        destination: &Destination<'_>,
         date_ms: i64,
     ) -> Result<Self> {
         let mut inherited = match base.current_snapshot() {
@@ -57,35 +56,45 @@ impl<'a> NewSnapshot<'a> {
         }
         let earlier_positions = position_deletes(base, &inherited);
 
-        let snapshot_id = new_snapshot_id();
+        let snapshot_id = destination.snapshot_id;
         let schemas = ManifestSchemas::new(base, base.current_schema());
-        let writer = ManifestWriter { files, base, schemas, name, folder, snapshot_id, added, removals };
-        let Manifests { kept: mut manifests, added, dropped_positions } = writer.write(inherited).await?;
-        let added_manifests = added.iter().map(|manifest| manifest.manifest_path.clone()).collect();
-        manifests.extend(added);
+        let writer = ManifestWriter { files, base, schemas, name, destination, added, removals };
+        let Manifests { kept: mut manifests, added: added_manifests, dropped } =
+            writer.write(inherited).await?;
+        manifests.extend(added_manifests.iter().cloned());
 
-        let list_path = format!("{folder}/snapshot-{snapshot_id}.avro");
-        let kept_positions = earlier_positions.and_then(|earlier| earlier.checked_sub(dropped_positions));
-        let summary = summary_of(removals, base, &manifests, snapshot_id, kept_positions);
+        let kept_positions = earlier_positions.and_then(|earlier| earlier.checked_sub(dropped.positions));
+        let mut summary = summary_of(removals, &manifests, snapshot_id, kept_positions);
+        let list = if destination.is_attached {
+            describe_for_other_engines(&mut summary, added, removals, &dropped, base);
+            format!("snap-{snapshot_id}-{}.avro", Uuid::new_v4())
+        } else {
+            add_own_marks(&mut summary, removals, base);
+            format!("snapshot-{snapshot_id}.avro")
+        };
         // Iceberg refuses a snapshot that is dated a minute before the last change to the metadata.
         let date_ms = date_ms.max(base.last_updated_ms() - 59_000);
         let snapshot =
-            snapshot_after(base, snapshot_id, date_ms, files.storage.url_of(&list_path), summary, &manifests);
-        Ok(Self { files, snapshot, list_path, manifests, added_manifests })
+            snapshot_after(base, snapshot_id, date_ms, (destination.url_for)(&list), summary, &manifests);
+        Ok(Self { files, snapshot, manifests, added_manifests })
+    }
+
+    pub async fn write_list(&self, format: FormatVersion) -> Result<()> {
+        self.files.write_manifest_list(&self.snapshot, format, self.manifests.clone()).await
     }
 
     /// Writes the manifest list. Returns metadata in which this is the current snapshot, and the path for that.
     pub async fn write(&self, base: TableMetadataBuilder) -> Result<(String, TableMetadata)> {
-        let Self { files, snapshot, list_path, manifests, .. } = self;
+        let Self { files, snapshot, manifests, .. } = self;
         let metadata = built(base.set_branch_snapshot(snapshot.clone(), MAIN_BRANCH))?;
         let mut live = manifests.clone();
         live.retain(|manifest| manifest.content == ManifestContentType::Data && live_files(manifest) > 0);
         let schemas = ManifestSchemas::new(&metadata, metadata.current_schema());
         tokio::try_join!(
-            files.write_manifest_list(snapshot, metadata.format_version(), manifests.clone()),
+            self.write_list(metadata.format_version()),
             outline::of_snapshot(files, &metadata, snapshot, &live, &schemas),
         )?;
-        Ok((beside(list_path, METADATA_SUFFIX), metadata))
+        Ok((beside(path_of(&files.storage, snapshot.manifest_list())?, METADATA_SUFFIX), metadata))
     }
 }
 
@@ -94,7 +103,7 @@ pub(crate) fn new_snapshot_id() -> i64 {
 }
 
 /// A child of the current snapshot of `base`, whose manifest list will be at `list` and name `manifests`.
-pub(crate) fn snapshot_after(
+fn snapshot_after(
     base: &TableMetadata,
     id: i64,
     date_ms: i64,
@@ -174,7 +183,6 @@ pub(crate) fn keeping_last_exclusive(before: &TableMetadata, after: TableMetadat
 /// `kept_positions` counts the rows of the parent's position delete files that stay.
 fn summary_of(
     removals: &Removals,
-    base: &TableMetadata,
     manifests: &[ManifestFile],
     snapshot_id: i64,
     kept_positions: Option<u64>,
@@ -205,19 +213,8 @@ fn summary_of(
         counts.extend([("added-delete-files", files), ("added-position-deletes", added_positions)]);
     }
     counts.extend(kept_positions.map(|kept| (TOTAL_POSITION_DELETES, kept + added_positions)));
-    let mut additional_properties: HashMap<_, _> =
+    let additional_properties =
         counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
-    if removals.is_maintenance {
-        additional_properties.insert(BY_MAINTENANCE.to_owned(), "true".to_owned());
-    }
-    if removals.is_exclusive {
-        additional_properties.insert(EXCLUSIVE.to_owned(), "true".to_owned());
-    } else {
-        additional_properties.insert(LAST_EXCLUSIVE.to_owned(), last_exclusive(base).to_string());
-    }
-    if clock::latest() > clock::now() + clock::TOLERANCE {
-        additional_properties.insert(STORE_TIME.to_owned(), milliseconds_of(clock::latest()).to_string());
-    }
     let operation = match (removals.touched.is_empty(), removals.changes_rows, added_files) {
         (true, ..) => Operation::Append,
         (false, false, _) => Operation::Replace,
@@ -225,4 +222,44 @@ fn summary_of(
         (false, true, _) => Operation::Overwrite,
     };
     Summary { operation, additional_properties }
+}
+
+fn add_own_marks(summary: &mut Summary, removals: &Removals, base: &TableMetadata) {
+    let marks = &mut summary.additional_properties;
+    if removals.is_maintenance {
+        marks.insert(BY_MAINTENANCE.to_owned(), "true".to_owned());
+    }
+    if removals.is_exclusive {
+        marks.insert(EXCLUSIVE.to_owned(), "true".to_owned());
+    } else {
+        marks.insert(LAST_EXCLUSIVE.to_owned(), last_exclusive(base).to_string());
+    }
+    if clock::latest() > clock::now() + clock::TOLERANCE {
+        marks.insert(STORE_TIME.to_owned(), milliseconds_of(clock::latest()).to_string());
+    }
+}
+
+/// Other engines carry each total on from the parent's summary, so one that we left out would be lost for good.
+/// They know an exclusive change only by its operation.
+fn describe_for_other_engines(
+    summary: &mut Summary,
+    added: &[&NewFiles],
+    removals: &Removals,
+    dropped: &Dropped,
+    base: &TableMetadata,
+) {
+    if removals.is_exclusive && summary.operation == Operation::Append {
+        summary.operation = Operation::Overwrite;
+    }
+    let added_bytes: u64 = added.iter().map(|files| files.bytes()).sum();
+    summary.additional_properties.insert("added-files-size".to_owned(), added_bytes.to_string());
+    let totals =
+        [("total-files-size", added_bytes, dropped.bytes), ("total-equality-deletes", 0, dropped.equalities)];
+    for (name, gained, lost) in totals {
+        let before = base
+            .current_snapshot()
+            .map_or(Some(0), |parent| parent.summary().additional_properties.get(name)?.parse::<u64>().ok());
+        let total = before.and_then(|before| before.saturating_add(gained).checked_sub(lost));
+        summary.additional_properties.extend(total.map(|total| (name.to_owned(), total.to_string())));
+    }
 }

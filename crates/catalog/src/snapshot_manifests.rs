@@ -14,7 +14,7 @@ use uuid::Uuid;
 
 use crate::file_changes::{NewFiles, PositionDeletes, Removals, concurrent_update};
 use crate::files::Files;
-use crate::manifest::{File, Manifest};
+use crate::manifest::{Content, File, Manifest};
 use crate::manifest_schema::{ManifestSchemas, schema_with_sources};
 use crate::manifest_writer::{Entry, Header, added_entries, delete_entries};
 use crate::version::CONCURRENT_READS;
@@ -26,13 +26,23 @@ const MERGED_AT_ONCE: usize = 8;
 /// Manifests with this many files are not merged.
 const LARGE_MANIFEST_FILES: u64 = 512;
 
+/// What the catalog that keeps a table decides about its new snapshot.
+pub(crate) struct Destination<'a> {
+    pub snapshot_id: i64,
+    /// Gives the URL for a new metadata file of this name.
+    pub url_for: &'a (dyn Fn(&str) -> String + Sync),
+    /// Whether the table is another party's, whose own maintenance merges its manifests.
+    pub is_attached: bool,
+    /// The manifests of the added files, if they have been written already.
+    pub added_manifests: &'a [ManifestFile],
+}
+
 pub(crate) struct ManifestWriter<'a> {
     pub files: &'a Files,
     pub base: &'a TableMetadata,
     pub schemas: ManifestSchemas,
     pub name: &'a TableRef,
-    pub folder: &'a str,
-    pub snapshot_id: i64,
+    pub destination: &'a Destination<'a>,
     pub added: &'a [&'a NewFiles],
     pub removals: &'a Removals,
 }
@@ -41,8 +51,17 @@ pub(crate) struct Manifests {
     /// Those of the files that the parent had.
     pub kept: Vec<ManifestFile>,
     pub added: Vec<ManifestFile>,
-    /// How many rows the position delete files have that go with this snapshot.
-    pub dropped_positions: u64,
+    pub dropped: Dropped,
+}
+
+/// The totals of the files that go with this snapshot.
+#[derive(Default)]
+pub(crate) struct Dropped {
+    pub bytes: u64,
+    /// The rows of position delete files.
+    pub positions: u64,
+    /// The rows of equality delete files.
+    pub equalities: u64,
 }
 
 /// One of the parent's manifests.
@@ -64,9 +83,9 @@ impl ManifestWriter<'_> {
         if !self.still_has_touched_files(&data) || self.has_unseen_deletes(&deletes) {
             return Err(concurrent_update(self.name));
         }
-        let dropped_positions = self.choose_dropped(&mut data, &mut deletes);
+        self.choose_dropped(&mut data, &mut deletes);
         let (kept, added) = tokio::try_join!(self.carry_over(data.iter().chain(&deletes)), self.add(&data))?;
-        Ok(Manifests { kept, added, dropped_positions })
+        Ok(Manifests { kept, added, dropped: Dropped::from(data.iter().chain(&deletes)) })
     }
 
     async fn inherit(&self, listed: ManifestFile) -> Result<Inherited> {
@@ -109,8 +128,7 @@ impl ManifestWriter<'_> {
         })
     }
 
-    /// Returns [`Manifests::dropped_positions`].
-    fn choose_dropped(&self, data: &mut [Inherited], deletes: &mut [Inherited]) -> u64 {
+    fn choose_dropped(&self, data: &mut [Inherited], deletes: &mut [Inherited]) {
         let Removals { removed, touched, .. } = self.removals;
         let mut oldest_kept = i64::MAX;
         for manifest in data {
@@ -122,23 +140,20 @@ impl ManifestWriter<'_> {
                 is_removed
             });
         }
-        let mut dropped_positions = 0;
         for manifest in deletes {
             manifest.drop_where(|file, sequence| {
                 // No delete file applies to a data file that is newer than itself.
-                let is_obsolete = sequence < oldest_kept
-                    || file.content.only_data_file().is_some_and(|url| touched.contains_key(url));
-                if is_obsolete && file.content.is_positional() {
-                    dropped_positions += file.rows;
-                }
-                is_obsolete
+                sequence < oldest_kept
+                    || file.content.only_data_file().is_some_and(|url| touched.contains_key(url))
             });
         }
-        dropped_positions
     }
 
     /// Writes manifests for the new files, which take their sequence number from the snapshot.
     async fn add(&self, data: &[Inherited]) -> Result<Vec<ManifestFile>> {
+        if !self.destination.added_manifests.is_empty() {
+            return Ok(self.destination.added_manifests.to_vec());
+        }
         let base = self.base;
         let mut parts = Vec::new();
         let mut specs: Vec<_> = self.added.iter().map(|added| &added.spec).collect();
@@ -181,6 +196,7 @@ impl ManifestWriter<'_> {
 
     /// Returns the parent's manifests, without the files that are dropped.
     async fn carry_over(&self, inherited: impl Iterator<Item = &Inherited>) -> Result<Vec<ManifestFile>> {
+        let merges = self.base.format_version() != FormatVersion::V1 && !self.destination.is_attached;
         let mut kept = Vec::new();
         let mut rewrites = Vec::new();
         let mut small_by_size: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -188,7 +204,7 @@ impl ManifestWriter<'_> {
             let listed = &manifest.listed;
             match live_files(listed) {
                 _ if !manifest.dropped.is_empty() => rewrites.push(self.rewrite(vec![manifest])),
-                count @ 1..LARGE_MANIFEST_FILES if self.base.format_version() != FormatVersion::V1 => {
+                count @ 1..LARGE_MANIFEST_FILES if merges => {
                     let kind =
                         (listed.content as i32, listed.partition_spec_id, count.ilog(MERGED_AT_ONCE as u64));
                     small_by_size.entry(kind).or_default().push(manifest);
@@ -240,15 +256,41 @@ impl ManifestWriter<'_> {
         for (header, entries) in &merged {
             for entries in entries.chunks(FILES_IN_A_MANIFEST) {
                 writes.push(async move {
-                    let url = self.files.url_in(self.folder, &format!("manifest-{}.avro", Uuid::new_v4()));
+                    let url = (self.destination.url_for)(&format!("manifest-{}.avro", Uuid::new_v4()));
                     let entries = (header.clone(), entries.to_vec());
                     self.files
-                        .write_manifest(url, self.base.format_version(), self.snapshot_id, entries)
+                        .write_manifest(
+                            url,
+                            self.base.format_version(),
+                            self.destination.snapshot_id,
+                            entries,
+                        )
                         .await
                 });
             }
         }
         stream::iter(writes).buffered(CONCURRENT_WRITES).try_collect().await
+    }
+}
+
+impl Dropped {
+    fn from<'a>(manifests: impl Iterator<Item = &'a Inherited>) -> Self {
+        let mut totals = Self::default();
+        for manifest in manifests {
+            for file in manifest.dropped.iter().map(|&place| &manifest.files()[place]) {
+                totals.bytes += match &file.content {
+                    // Other engines put many vectors in one file.
+                    Content::Vector { range, .. } => range.end - range.start,
+                    _ => file.bytes,
+                };
+                if file.content.is_positional() {
+                    totals.positions += file.rows;
+                } else if matches!(file.content, Content::Equality { .. }) {
+                    totals.equalities += file.rows;
+                }
+            }
+        }
+        totals
     }
 }
 

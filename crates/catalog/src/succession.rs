@@ -258,13 +258,14 @@ impl Transaction {
 
     /// For a change to the columns of `table` after which its rows look different to a view. That may show the table's
     /// own hidden rows, so it needs `SELECT`. It may show another table's, so it counts as a replacement.
-    pub(crate) fn note_changed_rows(&mut self, table: &Object) -> Result<()> {
+    pub(crate) async fn note_changed_rows(&mut self, table: &Object) -> Result<()> {
         self.require(Privilege::Select, table)?;
         if self.controls_rows_of(table) {
             return Ok(());
         }
         let placer = self.placer().map(|(_, placer)| placer);
-        self.set_acl(table, self.acl(table).with_placers(placer))
+        let note = |rights: &mut Self| rights.set_acl(table, rights.acl(table).with_placers(placer));
+        if table.is_attached() { self.commit_apart(note).await } else { note(self) }
     }
 
     /// The list of `object` once the actor has made themselves its owner. What others put there stays.

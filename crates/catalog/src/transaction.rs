@@ -7,8 +7,8 @@
 //! Temporary tables and views are changes that are never committed. Their files lie in folders that
 //! stay open, so the sweeper deletes them when the value is dropped or the coordinator is replaced.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crossdock_plan::{Origin, TableRef};
@@ -21,6 +21,7 @@ use crate::foreign::FOREIGN_GRACE;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::pins::Pins;
+use crate::sources::rest::OpenTable;
 use crate::succession::VacancyChange;
 use crate::{Acl, Actor, Catalog, Object, Table, View};
 
@@ -42,6 +43,8 @@ pub struct Transaction {
     /// Clones share it, since a rollback to a savepoint does not make the client forget what it saw.
     pub(crate) reads: Arc<Mutex<Reads>>,
     pub(crate) actor: Option<Actor>,
+    /// The attached table that the current statement is changing. It goes with that statement, however it ends.
+    pub(crate) open: Weak<OpenTable>,
 }
 
 /// What the transaction's queries found the first time that they read each table or view.
@@ -49,6 +52,8 @@ pub struct Transaction {
 pub(crate) struct Reads {
     /// The path of each table's metadata, by the table's folder.
     pub versions: BTreeMap<String, String>,
+    /// The snapshot of each attached table, moved on by the transaction's own commits to it.
+    pub attached: HashMap<TableRef, Option<i64>>,
     /// What each committed name meant. A table is known by its folder alone, so that no files are held.
     meanings: BTreeMap<(String, String), Entry>,
 }
@@ -103,6 +108,7 @@ impl Catalog {
             changes: Arc::default(),
             reads: Arc::default(),
             actor: None,
+            open: Weak::new(),
         }
     }
 }
@@ -243,6 +249,9 @@ impl Transaction {
     /// copied the values first. So the commit then fails if anyone else has written to the table since this snapshot.
     /// So it does if it gives a column a limit. See also [`Self::check_means_what_was_read`].
     pub fn note_read(&self, name: &TableRef) {
+        if let Some(snapshot) = self.pinned_snapshot(name) {
+            self.reads.lock().attached.entry(name.clone()).or_insert(snapshot);
+        }
         let Some(mut meaning) = self.entry(name) else { return };
         let mut reads = self.reads.lock();
         if let Ok((folder, Some(pointer))) = self.locate(name) {
@@ -259,6 +268,7 @@ impl Transaction {
     pub(crate) fn check_means_what_was_read(&self, name: &TableRef) -> Result<()> {
         let key = key_of(name);
         if let Some(read) = self.reads.lock().meanings.get(&key)
+            && name.origin == Origin::Cluster
             && !self.changes.names.contains_key(&key)
             && !self.root().entry(name).is_some_and(|entry| entry.is_same_object(read))
         {
@@ -270,6 +280,11 @@ impl Transaction {
     /// Call it before removing rows without looking at them. Under `READ COMMITTED` this snapshot may hold rows
     /// that were written after the transaction copied the table.
     pub fn check_unchanged_since_read(&self, name: &TableRef) -> Result<()> {
+        if let Some(open) = self.open_table(name)? {
+            let read = self.reads.lock().attached.get(name).copied();
+            let is_unchanged = read.is_none_or(|read| read == open.base.current_snapshot_id());
+            return if is_unchanged { Ok(()) } else { Err(changed_meanwhile(name)) };
+        }
         let (folder, pointer) = self.locate(name)?;
         match self.reads.lock().versions.get(&folder).zip(pointer) {
             Some((read, pointer)) if read != pointer.last_write().metadata => Err(changed_meanwhile(name)),
@@ -280,7 +295,7 @@ impl Transaction {
     /// Makes the commit fail if `name` has passed to another table by then. The rows would go to a table
     /// that has been replaced, and may already have been copied.
     pub(crate) fn note_write(&mut self, name: &TableRef, folder: &str) -> Result<()> {
-        if !self.changes.names.contains_key(&key_of(name)) {
+        if name.origin == Origin::Cluster && !self.changes.names.contains_key(&key_of(name)) {
             self.changes_mut()?.written_as.insert((key_of(name), folder.to_owned()));
         }
         Ok(())

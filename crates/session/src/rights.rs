@@ -58,7 +58,7 @@ impl Session {
                     objects => objects?,
                 };
                 if let Some(view) = kind_of_view {
-                    self.check_kind(&self.resolve(object)?, *view).await?;
+                    self.check_kind(&self.resolve_own(object)?, *view).await?;
                 }
                 objects.iter().try_for_each(|object| self.catalog.set_owner(object, owner))?;
                 let otherwise = if *kind == ObjectKind::Schema {
@@ -134,7 +134,7 @@ impl Session {
             (ObjectKind::Relation, [catalog, _, _]) if is_attached(catalog) => {
                 vec![Object::relation(&any_table_name(name))]
             }
-            (ObjectKind::Relation, _) => match self.resolve(name)? {
+            (ObjectKind::Relation, _) => match self.resolve_own(name)? {
                 name if self.has_lasting_schema(&name.schema) && self.catalog.contains(&name) => {
                     vec![Object::relation(&name)]
                 }
@@ -151,10 +151,13 @@ impl Session {
     pub(crate) fn require_on_target(&self, statement: &Statement) -> Result<()> {
         use Privilege::*;
         let require = |name: &ast::ObjectName, privileges: &[Privilege]| {
-            let name = self.resolve(name)?;
+            let name = self.resolve(name);
             let object = Object::relation(&name);
             // To those who could make it, the statement itself will say that a table does not exist.
-            if !self.catalog.contains(&name) && self.catalog.may(Create, &object.parent()) {
+            if name.origin == Origin::Cluster
+                && !self.catalog.contains(&name)
+                && self.catalog.may(Create, &object.parent())
+            {
                 return Ok(());
             }
             privileges.iter().try_for_each(|&privilege| self.catalog.require(privilege, &object))
@@ -263,7 +266,7 @@ impl Session {
         Ok(())
     }
 
-    fn is_missing(&self, name: &TableRef) -> bool {
+    pub(crate) fn is_missing(&self, name: &TableRef) -> bool {
         name.origin == Origin::Cluster && name.schema != system::SCHEMA && !self.catalog.contains(name)
     }
 

@@ -13,19 +13,24 @@ use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, VisitMut, VisitorMut};
-use crossdock_sql::{StatementKind, identifier, table_name};
+use crossdock_sql::{StatementKind, any_table_name, identifier, table_name};
 
 use crate::{Session, Statement};
 
 impl Session {
     /// What `name` refers to, or would if it existed.
-    pub(crate) fn resolve(&self, name: &ast::ObjectName) -> Result<TableRef> {
+    pub(crate) fn resolve(&self, name: &ast::ObjectName) -> TableRef {
+        found(name, &self.catalog, &self.search_path()).unwrap_or_else(|| any_table_name(name))
+    }
+
+    /// The same, for a statement that works only in the cluster's own catalog.
+    pub(crate) fn resolve_own(&self, name: &ast::ObjectName) -> Result<TableRef> {
         found(name, &self.catalog, &self.search_path()).map_or_else(|| table_name(name), Ok)
     }
 
     /// The table that a load into `name` fills: the one that SQL would find, or else the one that it would create.
     pub fn table_to_load(&self, name: &ast::ObjectName) -> Result<TableRef> {
-        let found = self.resolve(name)?;
+        let found = self.resolve_own(name)?;
         if self.catalog.contains(&found) { Ok(found) } else { self.place(name, false) }
     }
 

@@ -297,8 +297,8 @@ impl Session {
     ) -> Result<Outcome> {
         self.watch_tables_read_for_update(statement)?;
         match &statement.parsed.kind {
-            _ if let Some((catalog, name)) = crate::tables::lake::attached_target(statement) => {
-                self.change_attached(statement, &catalog, &name, parameters).await
+            _ if let Some(name) = self.attached_target(statement) => {
+                self.change_attached(statement, &name, parameters).await
             }
             StatementKind::Optimize(_)
             | StatementKind::Refresh(_)

@@ -317,11 +317,6 @@ impl Statement {
         }
     }
 
-    /// Such a change commits by itself, also inside a block.
-    pub fn changes_another_catalog(&self) -> bool {
-        crate::tables::lake::attached_target(self).is_some()
-    }
-
     /// Whether `statements` end inside a transaction block, or with something that only later ones could use.
     pub fn expect_more_to_follow(statements: &[Self]) -> bool {
         use ast::Statement::{Commit, Rollback, StartTransaction};

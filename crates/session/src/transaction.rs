@@ -26,7 +26,7 @@ use crate::{Outcome, Session, Statement};
 
 const MAX_SAVEPOINTS: usize = 1000;
 /// Statements that stand alone take turns, so one can lose only to a block, or to a change of columns.
-const MAX_TRIES: usize = 20;
+pub(crate) const MAX_TRIES: usize = 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum TransactionState {
@@ -244,7 +244,7 @@ impl Session {
         let statement = self.qualify(statement);
         let names: Vec<_> = crate::tables::rewritten_by(&statement)
             .into_iter()
-            .filter_map(|name| self.resolve(name).ok())
+            .filter_map(|name| self.resolve_own(name).ok())
             .collect();
         // `READ ONLY` may end with the savepoint under which it was set.
         let may_write = !block.read_only || !block.savepoints.is_empty();
@@ -293,10 +293,15 @@ impl Session {
             if error.kind != ErrorKind::Conflict || tries == MAX_TRIES {
                 return Err(error);
             }
-            self.warnings.clear();
-            if let Some(execution) = &mut self.execution {
-                execution.keeps_versions = false;
-            }
+            self.prepare_retry();
+        }
+    }
+
+    /// For a statement that starts over after a conflict, with the latest versions of its tables.
+    pub(crate) fn prepare_retry(&mut self) {
+        self.warnings.clear();
+        if let Some(execution) = &mut self.execution {
+            execution.keeps_versions = false;
         }
     }
 

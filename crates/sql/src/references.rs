@@ -43,9 +43,7 @@ pub fn any_table_name(name: &ast::ObjectName) -> TableRef {
 /// For the statements that work only in the cluster's own catalog.
 pub fn table_name(name: &ast::ObjectName) -> Result<TableRef> {
     Some(any_table_name(name)).filter(|table| table.origin == Origin::Cluster).ok_or_else(|| {
-        let error = ErrorKind::Unsupported
-            .with(format!("this statement is not supported in another catalog: {name}"));
-        error.with_hint("There, tables can be read, created, inserted into and dropped.")
+        ErrorKind::Unsupported.with(format!("this statement is not supported in another catalog: {name}"))
     })
 }
 

@@ -22,7 +22,7 @@ use crate::history::{milliseconds_of, now_ms};
 use crate::manifest::{File, Manifest};
 use crate::names::changed_meanwhile;
 use crate::root::Root;
-use crate::{AttachedAppend, Table, Transaction};
+use crate::{AttachedWrite, Table, Transaction};
 
 /// Each may hold the listing of a folder.
 const MAX_PINS: usize = 2000;
@@ -140,8 +140,9 @@ enum Pin {
         is_administrator: bool,
         time_zone: Option<String>,
     },
-    /// The transaction itself has created an attached table of this name, and has yet to read or fill it.
-    Created,
+    /// The transaction itself has created, altered or renamed an attached table, which had this Iceberg snapshot then.
+    /// It is read with its present columns, and must still have that snapshot.
+    Defined(Option<i64>),
     /// The transaction's own insert has made this Iceberg snapshot from the one that it should see. Unless the
     /// table `was_read` before, only the dates of other writers say so.
     Written { snapshot_id: i64, was_read: bool },
@@ -149,6 +150,18 @@ enum Pin {
     Overtaken,
     /// A folder as it was read, before the transaction exported files that may belong to it.
     Exported(Arc<Table>),
+}
+
+impl Pin {
+    /// The Iceberg snapshot, if any, that it stands for.
+    fn snapshot(&self) -> Option<Option<i64>> {
+        match self {
+            Self::Read { table, .. } => Some(table.version.snapshot_id),
+            Self::Defined(snapshot) => Some(*snapshot),
+            Self::Written { snapshot_id, .. } => Some(Some(*snapshot_id)),
+            Self::Overtaken | Self::Exported(_) => None,
+        }
+    }
 }
 
 impl Transaction {
@@ -162,7 +175,7 @@ impl Transaction {
         self.pins.as_deref().filter(|pins| pins.is_reused.load(Ordering::Relaxed))
     }
 
-    fn observations(&self) -> Arc<Observations> {
+    pub(super) fn observations(&self) -> Arc<Observations> {
         let fresh = || Observations::new(self.catalog.shared.ledger.root());
         self.pins
             .as_ref()
@@ -221,13 +234,18 @@ impl Transaction {
         is_administrator: bool,
         time_zone: Option<String>,
     ) -> Result<Option<Arc<Table>>> {
+        if let Some(open) = self.open.upgrade().filter(|open| open.name == *name)
+            && let Some(preview) = Box::pin(open.preview()).await?
+        {
+            return Ok(Some(preview));
+        }
         let connections = self.catalog.connections();
         let known = self.pins.as_ref().and_then(|pins| pins.tables.lock().get(name).cloned());
         let is_first_read = matches!(known, None | Some(Pin::Written { was_read: false, .. }));
         let moment = self.reused_pins().filter(|_| is_first_read).map(|pins| pins.moment);
-        let is_created = matches!(known, Some(Pin::Created));
+        let expected = if let Some(Pin::Defined(snapshot)) = known { Some(snapshot) } else { None };
         let version = match known {
-            None | Some(Pin::Created | Pin::Exported(_)) => name.version.clone(),
+            None | Some(Pin::Defined(_) | Pin::Exported(_)) => name.version.clone(),
             Some(Pin::Written { snapshot_id, .. }) => Some(AsOf::Number(snapshot_id)),
             // A table holds the credentials that it was read with, which must not outlast their location.
             Some(Pin::Read { table, connections: then, is_administrator: was, time_zone: zone })
@@ -259,7 +277,7 @@ impl Transaction {
             crate::continuity::note_attached_table(name, snapshot_id);
         }
         if let Some((pins, table)) = self.pins.as_ref().zip(table.clone()) {
-            if is_created && table.version.snapshot_id.is_some() {
+            if expected.is_some_and(|snapshot| snapshot != table.version.snapshot_id) {
                 return Err(changed_meanwhile(name));
             }
             let mut pins = pins.tables.lock();
@@ -283,35 +301,53 @@ impl Transaction {
         }
     }
 
-    /// Lets later statements see an insert into an attached table, which has committed by itself.
-    pub fn note_insert(&self, name: &TableRef, append: &AttachedAppend) {
-        let Some((pins, snapshot_id)) = self.pins_after_write().zip(append.committed_snapshot()) else {
-            return;
-        };
+    /// The Iceberg snapshot, if any, with which an attached table has been pinned.
+    pub(crate) fn pinned_snapshot(&self, name: &TableRef) -> Option<Option<i64>> {
+        let pins = self.pins.as_ref().filter(|_| matches!(name.origin, Origin::Catalog(_)))?;
+        pins.tables.lock().get(name)?.snapshot()
+    }
+
+    /// Lets later statements see a write to an attached table, which has committed by itself.
+    pub fn note_attached_write(&self, name: &TableRef, write: &AttachedWrite) {
+        let Some(snapshot) = write.snapshot_after_commit() else { return };
+        if let Some(read) = self.reads.lock().attached.get_mut(name).filter(|read| write.follows(**read)) {
+            *read = snapshot;
+        }
+        let Some(pins) = self.pins_after_write() else { return };
         let mut tables = pins.tables.lock();
         let was_read = !matches!(tables.get(name), None | Some(Pin::Written { was_read: false, .. }));
         let follows = match tables.get(name) {
-            Some(Pin::Read { table, .. }) => append.follows(table.version.snapshot_id),
-            Some(Pin::Written { snapshot_id: previous, .. }) => append.follows(Some(*previous)),
-            Some(Pin::Overtaken | Pin::Exported(_)) => false,
-            Some(Pin::Created) => append.follows(None),
-            None => append.follows_version_at(self.reused_pins().map(|pins| pins.moment)),
+            Some(pin) => pin.snapshot().is_some_and(|pinned| write.follows(pinned)),
+            None => write.follows_version_at(self.reused_pins().map(|pins| pins.moment)),
         };
-        tables.insert(
-            name.clone(),
-            if follows { Pin::Written { snapshot_id, was_read } } else { Pin::Overtaken },
-        );
+        let pin = match snapshot {
+            _ if !follows => Pin::Overtaken,
+            Some(snapshot_id) if write.adds_snapshot() => Pin::Written { snapshot_id, was_read },
+            _ => Pin::Defined(snapshot),
+        };
+        tables.insert(name.clone(), pin);
+    }
+
+    /// Lets later statements see an attached table under the name that this transaction has given it.
+    pub(crate) fn move_pin(&self, from: &TableRef, to: &TableRef) {
+        let pin = self.pins.as_ref().and_then(|pins| pins.tables.lock().remove(from));
+        self.unpin(from);
+        self.unpin(to);
+        if let Some((pins, pin)) = self.pins.as_ref().zip(pin) {
+            pins.tables.lock().insert(to.clone(), pin.snapshot().map_or(Pin::Overtaken, Pin::Defined));
+        }
     }
 
     /// Lets later statements see an attached table that this transaction has created.
     pub fn note_creation(&self, name: &TableRef) {
         self.unpin(name);
-        self.pins.iter().for_each(|pins| _ = pins.tables.lock().insert(name.clone(), Pin::Created));
+        self.pins.iter().for_each(|pins| _ = pins.tables.lock().insert(name.clone(), Pin::Defined(None)));
     }
 
     /// For an attached table that this transaction has dropped.
     pub fn unpin(&self, name: &TableRef) {
         let is_other = |other: &TableRef| TableRef { version: None, ..other.clone() } != *name;
+        self.reads.lock().attached.remove(name);
         let Some(pins) = self.pins_after_write() else { return };
         pins.tables.lock().retain(|other, _| is_other(other));
     }

@@ -23,7 +23,11 @@ impl JobRun {
         let id = self.id.clone();
         let command = match statement.syntax() {
             Some(ast::Statement::Insert(_)) => "INSERT 0",
+            Some(ast::Statement::Update(_)) => "UPDATE",
+            Some(ast::Statement::Delete(_)) => "DELETE",
+            Some(ast::Statement::Merge(_)) => "MERGE",
             Some(_) => "SELECT",
+            None if statement.changes_tables() => "OPTIMIZE",
             None => "COPY",
         };
         let hook = move |milestone: &Milestone, values: &mut Values| {

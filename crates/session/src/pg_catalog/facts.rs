@@ -135,7 +135,7 @@ fn relations(relations: &[(u64, Relation)], session: &Session) -> Result<RecordB
     };
     let is_visible = |relation: &Relation| {
         let found = session.resolve(&ast::Ident::with_quote('"', &relation.name).into());
-        found.is_ok_and(|found| found.schema == relation.schema)
+        found.schema == relation.schema
     };
     let shortest_name = |relation: &Relation| match is_visible(relation) {
         true => quoted(&relation.name),

@@ -31,14 +31,11 @@ pub(crate) fn schema_comment_key(schema: &str) -> String {
 impl Session {
     /// Each operation sees the table as the one before left it.
     pub(super) async fn alter_table(&mut self, statement: &Statement, alter: &ast::AlterTable) -> Result<()> {
-        let name = self.resolve(&alter.name)?;
-        if alter.if_exists && !self.catalog.contains(&name) {
+        let name = self.resolve(&alter.name);
+        if alter.if_exists && self.is_missing(&name) {
             return Ok(());
         }
-        if let [
-            ast::AlterTableOperation::RenameTable { table_name: ast::RenameTableNameKind::To(new_name) },
-        ] = alter.operations.as_slice()
-        {
+        if let Some(new_name) = new_name_in(alter) {
             // As in PostgreSQL, it renames views too.
             return self.rename(&name, new_name).await;
         }
@@ -140,7 +137,7 @@ impl Session {
     }
 
     pub(super) async fn rename_view(&mut self, rename: &RenameView) -> Result<()> {
-        let name = self.resolve(&rename.name)?;
+        let name = self.resolve(&rename.name);
         if rename.if_exists && !self.catalog.contains(&name) {
             return Ok(());
         }
@@ -324,7 +321,7 @@ impl Session {
         if !index_options.is_empty() || !alter_options.is_empty() {
             return Err(unsupported("this form of CREATE INDEX"));
         }
-        let name = self.resolve(table_name)?;
+        let name = self.resolve(table_name);
         let key = DeclaredKey {
             name: index.as_ref().map(simple_name).transpose()?,
             kind: KeyKind::Index { is_unique: *unique },
@@ -337,7 +334,7 @@ impl Session {
     }
 
     pub(super) async fn drop_index(&mut self, written: &ast::ObjectName, if_exists: bool) -> Result<()> {
-        let index = self.resolve(written)?;
+        let index = self.resolve_own(written)?;
         let schemas = match written.0.len() {
             1 => [vec![TEMPORARY_SCHEMA.to_owned()], self.search_path()].concat(),
             _ => vec![index.schema],
@@ -378,12 +375,12 @@ impl Session {
                     View => ObjectType::View,
                     _ => ObjectType::MaterializedView,
                 };
-                let relation = self.resolve(name)?;
+                let relation = self.resolve(name);
                 self.check_kind(&relation, wanted).await?;
                 (relation, None)
             }
             (Column, Some((ast::ObjectNamePart::Identifier(column), relation))) if !relation.is_empty() => {
-                (self.resolve(&ast::ObjectName(relation.to_vec()))?, Some(identifier(column)))
+                (self.resolve(&ast::ObjectName(relation.to_vec())), Some(identifier(column)))
             }
             _ => return Err(unsupported(format_args!("COMMENT ON {kind} {name}"))),
         };
@@ -445,6 +442,16 @@ impl Session {
             None if self.catalog.contains(name) => Err(wrong_kind(name, ObjectType::View, ObjectType::Table)),
             None => Err(missing(name)),
         }
+    }
+}
+
+/// `None` unless the statement renames its table.
+pub(super) fn new_name_in(alter: &ast::AlterTable) -> Option<&ast::ObjectName> {
+    match alter.operations.as_slice() {
+        [ast::AlterTableOperation::RenameTable { table_name: ast::RenameTableNameKind::To(name) }] => {
+            Some(name)
+        }
+        _ => None,
     }
 }
 

@@ -109,7 +109,7 @@ impl Session {
         syntax: &ast::Statement,
     ) -> Result<Option<ChangeQuery>> {
         let Some((written_name, alias)) = target_of(syntax) else { return Ok(None) };
-        let name = self.resolve(written_name)?;
+        let name = self.resolve(written_name);
         let table = self.writable_table(&name).await?;
         let target = Target { table: &table, name: &name, alias: alias.map(|alias| identifier(&alias.name)) };
         let (mut query, clauses) = match syntax {

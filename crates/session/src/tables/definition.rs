@@ -7,7 +7,7 @@ use crossdock_catalog::{NewColumn, TableDefinition};
 use crossdock_plan::{PartitionKey, TableColumn, Transform, has_part};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
-use crossdock_sql::{Bound, any_table_name, ast, copied_table, identifier, sql_type};
+use crossdock_sql::{Bound, ast, copied_table, identifier, sql_type};
 
 use super::declarations::{Key, KeyKind, REFUSE_ROUNDING, properties_of, quoted_name};
 use super::unsupported;
@@ -135,7 +135,7 @@ impl Session {
         let query = self.parse(format!("SELECT * FROM {}", quoted_name(written))).await?;
         let described =
             self.describe(&query[0], Vec::new()).await.map_err(|error| Error { position: None, ..error })?;
-        let name = self.resolve(written).unwrap_or_else(|_| any_table_name(written));
+        let name = self.resolve(written);
         if self.catalog.view(&name).is_some() {
             let columns = described.columns.into_iter().flatten();
             return Ok(columns.map(|column| NewColumn::new(column.name, column.sql_type)).collect());
@@ -244,7 +244,7 @@ impl Session {
                 unsupported(format_args!("{action} on a foreign key")).with_hint("Keys are not enforced.")
             );
         }
-        let other = self.resolve(&key.foreign_table)?;
+        let other = self.resolve_own(&key.foreign_table)?;
         let kind = KeyKind::Foreign {
             schema: other.schema,
             table: other.name,

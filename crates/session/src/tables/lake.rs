@@ -1,46 +1,20 @@
-//! Statements that reach outside the cluster: its connections, external tables, exports, and writes to
-//! other parties' catalogs.
+//! Statements that reach outside the cluster: its connections, external tables and exports.
 //!
 //! Only an external table is part of the session's transaction. The others commit by themselves.
 
 use arrow::datatypes::DataType;
-use crossdock_catalog::{
-    AttachedAppend, AttachedCatalog, Connection, ConnectionKind, Object, Privilege, View,
-};
-use crossdock_coordinator::{Pinned, QueryHandle};
-use crossdock_plan::{Extension, Origin, Query, Relation, TableColumn, TableRef};
+use crossdock_catalog::{Connection, ConnectionKind, Object, Privilege, View};
+use crossdock_plan::{Extension, Query, Relation, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{
-    Bound, ConnectionChange, ConnectionStatement, Export, READ_FILES, any_table_name, ast, identifier,
-};
+use crossdock_sql::{Bound, ConnectionChange, ConnectionStatement, Export, READ_FILES, ast, identifier};
 use crossdock_storage::with_outage_patience;
-use datafusion_common::ScalarValue;
-use uuid::Uuid;
 
-use super::declarations::{literal, quoted, renumbered};
-use super::write::{Insertion, run_for_files, writing};
-use super::{definition, unsupported};
+use super::declarations::{literal, quoted};
+use super::unsupported;
+use super::write::{run_for_files, writing};
 use crate::query::OUTAGE_PATIENCE;
 use crate::statement::parse_expression;
-use crate::{Outcome, Role, Session, Statement, copy, keep_column_histories};
-
-/// The attached catalog that a statement changes, and the table or the schema in it.
-pub(crate) fn attached_target(statement: &Statement) -> Option<(String, TableRef)> {
-    let name = match statement.syntax()? {
-        ast::Statement::Insert(ast::Insert { table: ast::TableObject::TableName(name), .. }) => name.clone(),
-        ast::Statement::CreateTable(create) if !create.external => create.name.clone(),
-        ast::Statement::Drop { object_type: ast::ObjectType::Table, names, .. } if names.len() == 1 => {
-            names[0].clone()
-        }
-        ast::Statement::CreateSchema { schema_name: ast::SchemaName::Simple(name), .. } => {
-            ast::ObjectName([&name.0[..], &[ast::ObjectNamePart::Identifier("".into())]].concat())
-        }
-        _ => return None,
-    };
-    let name = any_table_name(&name);
-    let Origin::Catalog(catalog) = &name.origin else { return None };
-    Some((catalog.clone(), name))
-}
+use crate::{Outcome, Role, Session, Statement, copy};
 
 impl Statement {
     /// The query whose rows an export writes.
@@ -147,237 +121,6 @@ impl Session {
         self.changed(format!("COPY {rows}"))
     }
 
-    pub(crate) async fn change_attached(
-        &mut self,
-        statement: &Statement,
-        catalog: &str,
-        name: &TableRef,
-        parameters: Vec<ScalarValue>,
-    ) -> Result<Outcome> {
-        self.permit_change()?;
-        let table = Object::relation(name);
-        self.catalog.forget_rights_if_schema_replaced(name).await?;
-        match statement.syntax() {
-            Some(ast::Statement::Insert(_)) => {
-                self.require_on_attached(Privilege::Insert, catalog, name).await
-            }
-            Some(ast::Statement::CreateTable(_)) => self.catalog.require_creation(&table),
-            Some(ast::Statement::CreateSchema { .. }) => self.catalog.require_creation(&table.parent()),
-            _ => self.require_on_attached(Privilege::Alter, catalog, name).await,
-        }?;
-        let catalog = self.database.coordinator().catalog().attached(catalog)?;
-        let tag = match statement.syntax() {
-            Some(ast::Statement::Insert(insert)) if !insert.overwrite && insert.on.is_none() => {
-                format!("INSERT 0 {}", self.insert_attached(statement, insert, &catalog, parameters).await?)
-            }
-            Some(ast::Statement::CreateTable(create)) if !create.or_replace && !create.temporary => {
-                let outcome = self.create_attached(statement, create, &catalog, name, parameters).await;
-                if let Ok((uuid, _)) = outcome {
-                    let owned = match uuid.is_nil() {
-                        true => Err(ErrorKind::Unsupported.with("the catalog gave it no UUID to know it by")),
-                        false => self.catalog.own_attached(&table, Some(uuid)).await,
-                    };
-                    self.warnings.extend(warning_of_no_owner(owned, &table));
-                }
-                match self.unless_it_exists(create.if_not_exists, outcome)? {
-                    Some((_, rows)) if create.query.is_some() => format!("SELECT {rows}"),
-                    _ => "CREATE TABLE".into(),
-                }
-            }
-            Some(ast::Statement::CreateSchema {
-                if_not_exists,
-                or_replace: false,
-                with: None,
-                options: None,
-                default_collate_spec: None,
-                clone: None,
-                schema_name: _,
-            }) => {
-                let outcome = self.create_attached_schema(&catalog, name).await;
-                self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
-            }
-            Some(ast::Statement::Drop { if_exists, purge: false, temporary: false, table: None, .. }) => {
-                // A table that the catalog cannot load may still be dropped.
-                let found = catalog.uuid_of(name).await.ok().flatten();
-                self.keep_histories_of_attached(name).await?;
-                match catalog.drop_table(name).await {
-                    Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => {
-                        return Err(error);
-                    }
-                    _ => {
-                        self.catalog.unpin(name);
-                        self.catalog.forget_rights_on(&table, found).await?;
-                        "DROP TABLE".into()
-                    }
-                }
-            }
-            _ => return Err(unsupported("in another catalog, this form of the statement")),
-        };
-        tracing::info!(user = %self.user.name, change = tag, "changed another catalog");
-        self.changed(tag)
-    }
-
-    /// Loading another party's table is dear, so this does nothing unless a view reads it.
-    async fn keep_histories_of_attached(&self, name: &TableRef) -> Result<()> {
-        let table = Object::relation(name).to_string();
-        let views = self.catalog.views_of_all_users().await?;
-        if !views.iter().any(|view| view.environment.placements.contains_key(&table)) {
-            return Ok(());
-        }
-        let mut apart = self.catalog.outside().transaction();
-        keep_column_histories(&mut apart, std::slice::from_ref(name)).await?;
-        apart.commit().await
-    }
-
-    /// An administrator gains nothing by owning a schema, so theirs goes by its name alone.
-    async fn create_attached_schema(&mut self, catalog: &AttachedCatalog, name: &TableRef) -> Result<()> {
-        let schema = Object::relation(name).parent();
-        let mark = catalog.create_namespace(&name.schema, !self.is_administrator()).await?;
-        let own = async {
-            if mark.is_some() && catalog.uuid_of_namespace(&name.schema).await? != mark {
-                return Err(
-                    ErrorKind::Unsupported.with("the catalog did not keep the property by which we know it")
-                );
-            }
-            self.catalog.own_attached(&schema, mark).await
-        };
-        let warning = warning_of_no_owner(own.await, &schema);
-        self.warnings.extend(warning);
-        Ok(())
-    }
-
-    /// A right on the table alone may be left from an earlier one that another engine has replaced.
-    async fn require_on_attached(&self, privilege: Privilege, catalog: &str, name: &TableRef) -> Result<()> {
-        let table = Object::relation(name);
-        if self.catalog.may(privilege, &table)
-            && !self.catalog.may(privilege, &table.parent())
-            && let Some(found) = self.catalog.outside().attached(catalog)?.uuid_of(name).await?
-        {
-            self.catalog.forget_rights_if_replaced(name, found).await?;
-        }
-        self.catalog.require(privilege, &table)
-    }
-
-    async fn insert_attached(
-        &self,
-        statement: &Statement,
-        insert: &ast::Insert,
-        catalog: &AttachedCatalog,
-        parameters: Vec<ScalarValue>,
-    ) -> Result<u64> {
-        let name = self.table_of(insert)?;
-        let (handle, _deadline) = self.begin_query(statement)?;
-        let plan = handle.attend(async {
-            let append = catalog.begin_append(&name).await?;
-            let Insertion { statement, given, types } =
-                self.insertion(statement, insert, &append.layout()?).await?;
-            let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
-            Ok((append, given, bound.query, pinned))
-        });
-        let (append, given, query, pinned) = plan.await?;
-        let append = self.fill(handle, append, &given, query, pinned).await?;
-        self.commit_attached(statement, &name, append).await
-    }
-
-    /// Returns the new table's UUID, and the number of its rows. Another table may have its name by then.
-    async fn create_attached(
-        &mut self,
-        statement: &Statement,
-        create: &ast::CreateTable,
-        catalog: &AttachedCatalog,
-        name: &TableRef,
-        parameters: Vec<ScalarValue>,
-    ) -> Result<(Uuid, u64)> {
-        let mut columns = self.declared_columns(create).await?;
-        if create.query.is_none() {
-            let definition = self.table_definition(create, &name.name, columns).await?;
-            // Some catalogs are given an empty table at once, with no commit to follow.
-            if !self.is_administrator() && catalog.uuid_of(name).await?.is_none() {
-                self.catalog.note_placer(&Object::relation(name)).await?;
-            }
-            let (uuid, append) = catalog.begin_creation(name, &definition, false, renumbered).await?;
-            if let Some(append) = append {
-                return Ok((uuid, self.commit_attached(statement, name, append).await?));
-            }
-            self.catalog.note_creation(name);
-            return Ok((uuid, 0));
-        }
-        let (handle, _deadline) = self.begin_query(statement)?;
-        let plan = handle.attend(async {
-            let declared = (!columns.is_empty())
-                .then(|| columns.iter().map(|column| column.sql_type.assignment()).collect());
-            let (bound, pinned) = self.bind(&handle, statement, parameters, declared).await?;
-            if columns.is_empty() {
-                columns = definition::derived_columns(&bound);
-            }
-            let given: Vec<_> = (0..columns.len()).collect();
-            let definition = self.table_definition(create, &name.name, columns).await?;
-            let (uuid, append) = catalog.begin_creation(name, &definition, true, renumbered).await?;
-            let append =
-                append.ok_or_else(|| ErrorKind::Internal.with("a table was created before its rows"))?;
-            Ok((uuid, append, given, bound.query, pinned))
-        });
-        let (uuid, append, given, query, pinned) = plan.await?;
-        let append = self.fill(handle, append, &given, query, pinned).await?;
-        Ok((uuid, self.commit_attached(statement, name, append).await?))
-    }
-
-    /// Has the workers write the query's rows. `given` has the position in the table of each
-    /// of the query's columns.
-    async fn fill(
-        &self,
-        handle: QueryHandle,
-        mut append: AttachedAppend,
-        given: &[usize],
-        query: Query,
-        pinned: Pinned,
-    ) -> Result<AttachedAppend> {
-        let prepare = handle.attend(async {
-            let table = append.layout()?;
-            let columns = self.whole_row(&table, given, &query.root.types()).await?;
-            let rows = Relation::Project { columns, input: Box::new(query.root) };
-            Ok(Query { root: writing(rows, append.target()?, table.sort_order().to_vec()), ..query })
-        });
-        let query = prepare.await?;
-        append.add_written_files(run_for_files(handle, query, pinned).await?).await?;
-        Ok(append)
-    }
-
-    /// A catalog can keep a commit waiting for a minute. So it is a query of its own, which can be seen and cancelled.
-    async fn commit_attached(
-        &self,
-        statement: &Statement,
-        name: &TableRef,
-        mut append: AttachedAppend,
-    ) -> Result<u64> {
-        let (handle, _deadline) = self.begin_query(statement)?;
-        let commit = async {
-            let table = Object::relation(name);
-            match statement.syntax() {
-                Some(ast::Statement::Insert(_)) => {
-                    self.catalog.forget_rights_if_replaced(name, append.layout()?.uuid()).await?;
-                    self.require_again(Privilege::Insert, &table)?;
-                }
-                _ => {
-                    self.require_again(Privilege::Create, &table.parent())?;
-                    self.catalog.note_placer(&table).await?;
-                }
-            }
-            append.commit().await
-        };
-        let rows = match handle.attend(with_outage_patience(OUTAGE_PATIENCE, commit)).await {
-            Ok(rows) => rows,
-            Err(failure) => return Err(append.give_up(failure)),
-        };
-        // A cancel that comes now is too late.
-        handle.succeed().ok();
-        if !matches!(statement.syntax(), Some(ast::Statement::Insert(_))) {
-            self.catalog.note_creation(name);
-        }
-        self.catalog.note_insert(name, &append);
-        Ok(rows)
-    }
-
     /// `CALL register_table(name, 'URL of its metadata file')`.
     pub(super) async fn register_table(&mut self, name: &TableRef, url: &ast::Expr) -> Result<Outcome> {
         let url =
@@ -387,11 +130,6 @@ impl Session {
         self.catalog.outside().register_foreign(name, &url, |bytes| charge.resize(bytes)).await?;
         self.changed("CALL")
     }
-}
-
-/// The other catalog has the object by now, so its statement must not fail.
-fn warning_of_no_owner(owned: Result<()>, object: &Object) -> Option<String> {
-    owned.err().map(|error| format!("{object} was created, but has no owner: {}", error.message))
 }
 
 /// As SQL, which is parsed once to make sure that it declares the same type again.

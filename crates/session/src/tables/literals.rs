@@ -59,7 +59,7 @@ impl Session {
     /// `None` unless `text` is the bare name of a relation.
     fn name_with_schema(&self, text: &str) -> Option<String> {
         let name = crossdock_sql::parse_name(text).ok().filter(|name| name.0.len() == 1)?;
-        let table = self.resolve(&name).ok().filter(|table| self.catalog.contains(table))?;
+        let table = self.resolve_own(&name).ok().filter(|table| self.catalog.contains(table))?;
         Some(format!("{}.{text}", quoted(&table.schema)))
     }
 

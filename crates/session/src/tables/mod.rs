@@ -2,6 +2,7 @@
 //! transaction, and none commits.
 
 mod alter;
+mod attached;
 mod changes;
 pub(crate) mod declarations;
 mod defaults;
@@ -10,7 +11,7 @@ mod drop;
 mod incremental;
 mod ingest;
 mod kinds;
-pub(crate) mod lake;
+mod lake;
 mod layout;
 mod literals;
 mod modify;
@@ -95,7 +96,7 @@ impl Session {
                 }
             }
             (StatementKind::Refresh(name), _) => {
-                let name = self.resolve(name)?;
+                let name = self.resolve_own(name)?;
                 self.refresh(statement, &name).await.map(|_| "REFRESH MATERIALIZED VIEW".into())?
             }
             (_, Some(syntax)) => self.change_by_syntax(statement, syntax, parameters).await?,
@@ -189,7 +190,7 @@ impl Session {
         let Some(&name) = rewritten_by(statement).first().filter(|_| !is_alter) else { return Ok(None) };
         self.permit_change()?;
         self.require_on_target(statement)?;
-        let name = self.resolve(name)?;
+        let name = self.resolve(name);
         let limits = self.database.users().limits_of(&self.user, &self.seat);
         let runs_queries = !matches!(statement.syntax(), Some(ast::Statement::Truncate(_)));
         let wait = async {
@@ -228,7 +229,7 @@ impl Session {
         };
         if let Some(name) = table_name {
             let names: Vec<_> = columns.iter().map(identifier).collect();
-            write::positions_of(&names, self.table(&self.resolve(name)?).await?.columns())?;
+            write::positions_of(&names, self.table(&self.resolve(name)).await?.columns())?;
         }
         Outcome::done("ANALYZE")
     }
@@ -258,10 +259,10 @@ impl Session {
             return self.register_table(&self.place(&table.into(), false)?, second).await;
         }
         if procedure == "rollback_to_version" {
-            return self.roll_back_table(&self.resolve(&table.into())?, second).await;
+            return self.roll_back_table(&self.resolve_own(&table.into())?, second).await;
         }
         let keep = definition::positive_number(second).ok_or_else(usage)?;
-        let table = self.resolve(&table.into())?;
+        let table = self.resolve_own(&table.into())?;
         self.expire_versions(statement, &table, keep as usize).await
     }
 }

@@ -42,8 +42,8 @@ impl Session {
                 .with_hint("DELETE drops whole files without reading them."));
         }
         for target in table_names {
-            let name = self.resolve(&target.name)?;
-            if !if_exists || self.catalog.contains(&name) {
+            let name = self.resolve(&target.name);
+            if !if_exists || !self.is_missing(&name) {
                 let files = self.writable_table(&name).await?.data_files(None).await?;
                 self.catalog.check_unchanged_since_read(&name)?;
                 self.catalog.remove(&name, urls_of(&files), Rewrite::Exclusive).await?;
@@ -87,7 +87,7 @@ impl Session {
 
     /// Returns the number of files that were rewritten.
     pub(super) async fn optimize(&mut self, statement: &Statement, optimize: &Optimize) -> Result<usize> {
-        let name = self.resolve(&optimize.table)?;
+        let name = self.resolve(&optimize.table);
         let table = self.table(&name).await?;
         let order = sort_keys(&optimize.order, &table)?;
         let mut files = match &optimize.condition {

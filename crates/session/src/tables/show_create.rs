@@ -20,7 +20,7 @@ use crate::table_builder::TableBuilder;
 impl Session {
     /// One row, whose statements end in semicolons.
     pub(crate) async fn show_create(&self, name: &ast::ObjectName) -> Result<RecordBatch> {
-        let name = self.resolve(name)?;
+        let name = self.resolve_own(name)?;
         let statements = match self.catalog.view(&name) {
             Some(view) => self.catalog.require_sight(&name).and_then(|()| view_statements(&name, &view))?,
             None => table_statements(&name, &*self.table(&name).await?),

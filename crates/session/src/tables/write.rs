@@ -16,7 +16,7 @@ use crossdock_plan::{
     Assignment, Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, WriteTarget,
 };
 use crossdock_protocol::{ErrorKind, QueryId, Result};
-use crossdock_sql::{any_table_name, ast};
+use crossdock_sql::ast;
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
@@ -215,9 +215,7 @@ impl Session {
             return Err(unsupported("PARTITION in an INSERT").with_hint(hint));
         }
         match &insert.table {
-            ast::TableObject::TableName(name) => {
-                Ok(self.resolve(name).unwrap_or_else(|_| any_table_name(name)))
-            }
+            ast::TableObject::TableName(name) => Ok(self.resolve(name)),
             _ => Err(unsupported("this form of INSERT")),
         }
     }

@@ -15,7 +15,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::write::Creation;
-use super::{AttachedAppend, AttachedCatalog, Loaded, in_doubt, is_missing};
+use super::{AttachedCatalog, AttachedWrite, Loaded, in_doubt, is_missing};
 use crate::layout::TableDefinition;
 use crate::names::{already_exists, missing, quoted};
 use crate::sources::staging::{Leftovers, Staging};
@@ -37,11 +37,8 @@ impl AttachedCatalog {
         definition: &TableDefinition,
         has_rows: bool,
         renumber: fn(&Properties, &[i32]) -> Properties,
-    ) -> Result<(uuid::Uuid, Option<AttachedAppend>)> {
-        if [KEEP_VERSIONS, KEEP_SECONDS].iter().any(|key| definition.properties.contains_key(*key)) {
-            return Err(ErrorKind::Unsupported
-                .with("a table in another catalog cannot have keep_versions or keep_seconds"));
-        }
+    ) -> Result<(uuid::Uuid, Option<AttachedWrite>)> {
+        check_properties(&definition.properties)?;
         let layout = definition.to_metadata(String::new())?;
         let is_complete_at_once = !has_rows && layout.properties().keys().all(|key| key == KEEP_VERSIONS);
         if self.load(name).await?.is_some() {
@@ -90,7 +87,7 @@ impl AttachedCatalog {
                 .zip(ids)
                 .flat_map(|(column, id)| crate::column_types::encode(id, &column.sql_type)),
         );
-        let append = AttachedAppend::begin(self, target, loaded, creation, properties, staging).await?;
+        let append = AttachedWrite::begin(self, target, loaded, creation, properties, staging).await?;
         Ok((created.uuid(), Some(append)))
     }
 
@@ -131,6 +128,15 @@ impl AttachedCatalog {
         })
     }
 
+    pub(crate) async fn rename_table(&self, from: &TableRef, to: &TableRef, uuid: uuid::Uuid) -> Result<()> {
+        self.route_of(to).await?;
+        self.confirm_epoch().await?;
+        self.rename(from, to, uuid)
+            .await
+            .map_err(in_doubt)?
+            .map_err(|refusal| Error { hint: None, ..refusal })
+    }
+
     /// Gives the table that has `uuid` its final name. The outer error means that it may have happened.
     pub(super) async fn rename(
         &self,
@@ -141,7 +147,7 @@ impl AttachedCatalog {
         let request =
             json!({"source": self.identifier(from).await?, "destination": self.identifier(to).await?});
         let outcome = self.client.change::<Value>(Method::POST, "tables/rename", Some(&request)).await;
-        if self.current_metadata(to).await?.is_some_and(|table| table.uuid() == uuid) {
+        if self.uuid_of(to).await? == Some(uuid) {
             return Ok(Ok(()));
         }
         let refusal = match outcome {
@@ -211,6 +217,15 @@ impl AttachedCatalog {
             outcome => Err(in_doubt(after.and(outcome).err().unwrap_or_else(|| unconfirmed(&quoted(name))))),
         }
     }
+}
+
+/// Crossdock expires no versions of another party's table, so it must not seem to.
+pub(super) fn check_properties(properties: &Properties) -> Result<()> {
+    if [KEEP_VERSIONS, KEEP_SECONDS].iter().any(|key| properties.contains_key(*key)) {
+        return Err(ErrorKind::Unsupported
+            .with("a table in another catalog cannot have keep_versions or keep_seconds"));
+    }
+    Ok(())
 }
 
 pub(super) fn unconfirmed(name: &str) -> Error {

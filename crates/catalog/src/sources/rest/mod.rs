@@ -3,10 +3,12 @@
 //! Every query asks the catalog for the table's current metadata, so it sees what others have committed.
 //! All that lies behind that answer never changes, and is cached as for the cluster's own tables.
 
+mod change;
 mod client;
 mod create;
 mod receipt;
 mod rewind;
+mod updates;
 mod vending;
 mod write;
 
@@ -16,9 +18,10 @@ use std::time::Duration;
 
 use crossdock_storage::Storage;
 
+pub(crate) use change::OpenTable;
 pub(crate) use client::Client;
 use client::escaped;
-use crossdock_plan::{TableRef, has_part, is_numbered_struct};
+use crossdock_plan::{Origin, TableRef, has_part, is_numbered_struct};
 use crossdock_protocol::{ErrorKind, FileVersion, Result};
 use futures::future::BoxFuture;
 use iceberg::spec::TableMetadata;
@@ -27,7 +30,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use uuid::Uuid;
 use vending::{Renewal, Vended, Vendor};
-pub use write::AttachedAppend;
+pub use write::AttachedWrite;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::in_doubt;
@@ -35,7 +38,7 @@ use super::pins::{Moment, Observations};
 use crate::files::Files;
 use crate::names::{missing, quoted};
 use crate::version::Version;
-use crate::{Shared, Table, metadata};
+use crate::{Catalog, Shared, Table, metadata};
 
 /// Iceberg gives a namespace no identity, so one that must be told from a later one of its name gets this property.
 const NAMESPACE_UUID: &str = "crossdock_uuid";
@@ -68,6 +71,16 @@ impl Loaded {
     }
 }
 
+impl Catalog {
+    /// The attached catalog that `name` is in.
+    pub fn catalog_of(&self, name: &TableRef) -> Result<AttachedCatalog> {
+        match &name.origin {
+            Origin::Catalog(catalog) => self.attached(catalog),
+            _ => Err(ErrorKind::Internal.with(format!("{} is in no attached catalog", quoted(name)))),
+        }
+    }
+}
+
 impl AttachedCatalog {
     pub(crate) fn new(shared: Arc<Shared>, client: Arc<Client>) -> Self {
         Self { shared, client }
@@ -95,20 +108,14 @@ impl AttachedCatalog {
             };
             let load = async {
                 let metadata = metadata::parse(&loaded.metadata)?;
-                let mut version = match rewound {
+                let version = match rewound {
                     Rewound::Unchanged => Version::load(&files, &metadata, name.version.as_ref()).await?,
                     Rewound::To(id) => {
                         let snapshot = id.and_then(|id| metadata.snapshot_by_id(id));
                         Version::of_snapshot(&files, &metadata, snapshot, metadata.current_schema()).await?
                     }
                 };
-                // Other catalogs do not mark their structs.
-                for column in &mut version.columns {
-                    if has_part(&column.data_type, &is_numbered_struct) {
-                        column.sql_type.data_type = column.input_type();
-                    }
-                }
-                Ok(Arc::new(version))
+                Ok(Arc::new(with_structs_unmarked(version)))
             };
             // The metadata's location would not do as a key: a table that is made again may use the same one.
             let content = xxh3_128(loaded.metadata.to_string().as_bytes());
@@ -284,6 +291,16 @@ impl AttachedCatalog {
         let (access, renewal) = vendor.open(std::mem::take(&mut loaded.vended)).await?;
         Ok((self.shared.files.with_access(&access, FileVersion::OfTable(identity)), renewal))
     }
+}
+
+/// Other catalogs do not mark their structs.
+fn with_structs_unmarked(mut version: Version) -> Version {
+    for column in &mut version.columns {
+        if has_part(&column.data_type, &is_numbered_struct) {
+            column.sql_type.data_type = column.input_type();
+        }
+    }
+    version
 }
 
 fn is_missing(error: &crossdock_protocol::Error) -> bool {

@@ -1,43 +1,41 @@
-//! Commits new files to a table in another party's catalog.
+//! Commits a statement's changes to a table in another party's catalog.
 //!
-//! A commit requires that the table's branch is still where we saw it. If another writer came first, the same
-//! manifests are put on top of that writer's snapshot and the commit is sent again.
+//! A commit requires that the table's branch is still where we saw it. If another writer came first, the changes
+//! are put on top of that writer's snapshot, unless they conflict with it, and the commit is sent again.
 //!
 //! No failure proves that a commit did not land: its answer may be lost, or be that of a second copy of the
 //! request. Nor does the absence of our snapshot, which may have expired since. So after each failure we read
 //! the table, and send the commit again or give its files up only if the table's history rules it out.
 
 use std::collections::{HashMap, HashSet};
-use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_datafile::WrittenFile;
 use crossdock_plan::{TableRef, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use iceberg::spec::{
-    DataFile, FormatVersion, MAIN_BRANCH, ManifestFile, NestedFieldRef, Operation, PartitionSpec, Snapshot,
-    Summary, TableMetadata,
-};
+use iceberg::spec::{DataFile, FormatVersion, MAIN_BRANCH, ManifestFile, Snapshot, TableMetadata};
 use iceberg::{TableRequirement, TableUpdate};
+use parking_lot::Mutex;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::create::unconfirmed;
 use super::rewind::is_unchanged_since;
+use super::updates::{alteration, creation_of, marker_of, marking, requirements_of};
 use super::vending::Renewal;
-use super::{AttachedCatalog, Loaded, in_doubt};
+use super::{AttachedCatalog, Loaded, OpenTable, in_doubt};
 use crate::continuity::{Milestone, Receipt, StatementScope};
-use crate::files::Files;
-use crate::layout::{built, changing, children_of, columns_of};
+use crate::draft::{Batch, Draft};
+use crate::file_changes::NewFiles;
+use crate::layout::{built, changing, columns_of};
 use crate::manifest_writer::added_entries;
 use crate::names::{already_exists, missing, quoted};
-use crate::snapshot::{new_snapshot_id, snapshot_after};
-use crate::snapshot_manifests::FILES_IN_A_MANIFEST;
+use crate::snapshot::new_snapshot_id;
+use crate::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
 use crate::sources::pins::Moment;
 use crate::sources::staging::{Leftovers, Staging, delete_all, file_name};
-use crate::types::from_iceberg;
 use crate::version::Version;
 use crate::{Table, fit, metadata};
 
@@ -48,25 +46,24 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const TIDYING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// If it is dropped before it has tried to commit, its files are deleted.
-pub struct AttachedAppend {
+pub struct AttachedWrite {
     catalog: AttachedCatalog,
-    name: TableRef,
-    files: Files,
-    /// The table as the files are made for it.
-    planned: TableMetadata,
+    pub(super) table: Arc<OpenTable>,
     creation: Creation,
-    /// Where the data files go.
-    folder: String,
-    added: Vec<DataFile>,
+    /// Whether the change conflicts with any other of the table's rows.
+    pub(super) needs_same_rows: bool,
+    /// That of the new snapshot. It also identifies a commit that adds none.
     snapshot_id: i64,
-    /// Those that name `added`.
+    /// Those that name the added files. All tries share them.
     manifests: Vec<ManifestFile>,
     /// The tries that may have landed, or may yet.
     undecided: Vec<Try>,
     /// The snapshots on which any try was made.
     parents: HashSet<Option<i64>>,
-    /// The manifest lists of tries that lost, if the commit landed and they could not be deleted at once.
-    lost_lists: Vec<String>,
+    /// The URLs of the other manifests that each try has written, and of its manifest list.
+    files_of_tries: Vec<Vec<String>>,
+    /// Those of tries that lost, if the commit landed and they could not be deleted at once.
+    lost_files: Vec<String>,
     is_renaming: bool,
     staging: Staging,
     /// All that is to be deleted if the write fails for certain.
@@ -94,6 +91,19 @@ struct Try {
     refusal: Option<ErrorKind>,
 }
 
+/// Why a try has not ended the commit.
+enum Setback {
+    /// The change conflicts with another writer's, so no later try could land either.
+    Overtaken(Error),
+    Failed(Error),
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
 /// What reading the table has shown.
 enum Found {
     Committed,
@@ -102,9 +112,13 @@ enum Found {
 }
 
 impl AttachedCatalog {
-    pub async fn begin_append(&self, name: &TableRef) -> Result<AttachedAppend> {
+    pub async fn begin_append(&self, name: &TableRef) -> Result<AttachedWrite> {
         let loaded = self.load(name).await?.ok_or_else(|| missing(name))?;
-        AttachedAppend::begin(
+        self.begin_write(name, loaded).await
+    }
+
+    pub(super) async fn begin_write(&self, name: &TableRef, loaded: Loaded) -> Result<AttachedWrite> {
+        AttachedWrite::begin(
             self,
             name.clone(),
             loaded,
@@ -128,7 +142,7 @@ fn folder_for(table: &TableMetadata, kind: &str) -> String {
     }
 }
 
-impl AttachedAppend {
+impl AttachedWrite {
     /// The commit gives a new table `properties`.
     pub(super) async fn begin(
         catalog: &AttachedCatalog,
@@ -156,18 +170,16 @@ impl AttachedAppend {
         staging.record(&leftovers).await?;
         Ok(Self {
             catalog: catalog.clone(),
-            name,
-            files,
-            planned,
+            table: Arc::new(OpenTable::new(name, files, planned, folder)),
             creation,
-            folder,
-            added: Vec::new(),
+            needs_same_rows: false,
             // With the same id, an earlier commit that lands late is taken for this one, and never added to.
             snapshot_id: earlier_commit().map_or_else(new_snapshot_id, |receipt| receipt.snapshot_id),
             manifests: Vec::new(),
             undecided: Vec::new(),
             parents: HashSet::new(),
-            lost_lists: Vec::new(),
+            files_of_tries: Vec::new(),
+            lost_files: Vec::new(),
             is_renaming: false,
             staging,
             leftovers,
@@ -177,45 +189,68 @@ impl AttachedAppend {
 
     /// The table's columns and defaults, with none of its rows.
     pub fn layout(&self) -> Result<Table> {
-        let version = Version::without_rows(&self.planned, self.planned.current_schema())?;
-        Ok(Table::new(Arc::new(version), self.files.clone(), Arc::new(())))
+        let version = Version::without_rows(&self.table.base, self.table.base.current_schema())?;
+        Ok(Table::new(Arc::new(version), self.table.files.clone(), Arc::new(())))
     }
 
     pub fn target(&self) -> Result<WriteTarget> {
-        fit::target(self.folder.clone(), &self.files, &self.planned)
+        fit::target(self.table.folder.clone(), &self.table.files, &self.table.base)
     }
 
-    pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<()> {
-        let columns = columns_of(&self.planned, self.planned.current_schema())?;
-        self.added.extend(fit::describe_written(&self.files, written, &self.planned, &columns).await?);
-        Ok(())
+    /// Takes all the files of an insert, or of a new table. Returns the number of their rows.
+    pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<u64> {
+        let OpenTable { files, base, .. } = &*self.table;
+        let columns = columns_of(base, base.current_schema())?;
+        let mut data = fit::describe_written(files, written, base, &columns).await?;
+        data.sort_by(|left, right| left.file_path().cmp(right.file_path()));
+        let rows = data.iter().map(DataFile::record_count).sum();
+        let files =
+            NewFiles { data, deletes: Vec::new(), spec: base.default_partition_spec().fields().to_vec() };
+        let mut draft = self.table.draft();
+        draft.has_snapshot = true;
+        draft.batches.push(Arc::new(Batch { writer: None, files, is_tidy: false }));
+        self.table.keep(draft);
+        Ok(rows)
     }
 
-    /// Returns the number of rows added. If this fails or is dropped, call [`Self::give_up`].
-    pub async fn commit(&mut self) -> Result<u64> {
-        let rows = self.added.iter().map(DataFile::record_count).sum();
-        if rows == 0 && self.creation == Creation::None {
-            return Ok(0);
+    /// `count` is that of the statement's command tag. If this fails or is dropped, call [`Self::give_up`].
+    pub async fn commit(&mut self, count: u64) -> Result<()> {
+        let draft = self.table.draft();
+        let adds_rows =
+            draft.batches.iter().flat_map(|batch| &batch.files.data).any(|file| file.record_count() > 0);
+        let is_idle = !adds_rows && draft.removals.touched.is_empty() && draft.changes.is_empty();
+        if is_idle && self.creation == Creation::None {
+            return Ok(());
         }
-        self.staging.begin_publishing(Milestone::Publishing { rows, receipt: Some(self.receipt()) }).await?;
-        self.write_manifests().await?;
-        if !self.leftovers.drops_table {
-            // From here on only the other catalog can say whether the winners' files are wanted.
-            self.staging.record(&self.of_losing_attempts()).await?;
+        self.staging
+            .begin_publishing(Milestone::Publishing { rows: count, receipt: Some(self.receipt()) })
+            .await?;
+        if draft.only_appends() {
+            self.write_manifests(&draft).await?;
+            self.protect_files().await?;
         }
         self.commit_until_settled().await?;
         if let Creation::Renamed(name) = &self.creation {
             // It stays safe to drop whatever has the temporary name, but not to delete its files.
             self.staging.record(&self.of_losing_attempts()).await?;
             self.is_renaming = true;
-            let outcome = self.catalog.rename(&self.name, name, self.planned.uuid()).await?;
+            let outcome = self.catalog.rename(&self.table.name, name, self.table.base.uuid()).await?;
             self.is_renaming = false;
             outcome?;
-        } else if !self.lost_lists.is_empty() {
+        } else if !self.lost_files.is_empty() {
             // The commit has landed, so this must not fail it.
             self.staging.record(&self.of_losing_attempts()).await.ok();
         }
-        Ok(rows)
+        Ok(())
+    }
+
+    /// From here on only the other catalog can say whether the files in the manifests are wanted.
+    async fn protect_files(&self) -> Result<()> {
+        if self.leftovers.drops_table {
+            Ok(())
+        } else {
+            self.staging.record(&self.of_losing_attempts()).await
+        }
     }
 
     fn receipt(&self) -> Receipt {
@@ -223,31 +258,41 @@ impl AttachedAppend {
             table: if let Creation::Renamed(name) = &self.creation {
                 name.clone()
             } else {
-                self.name.clone()
+                self.table.name.clone()
             },
-            uuid: (self.creation == Creation::None).then(|| self.planned.uuid()),
+            uuid: (self.creation == Creation::None).then(|| self.table.base.uuid()),
             snapshot_id: self.snapshot_id,
-            last_sequence: self.planned.last_sequence_number(),
+            last_sequence: self.table.base.last_sequence_number(),
         })
     }
 
     /// What is waste even if the commit lands.
     fn of_losing_attempts(&self) -> Leftovers {
         let manifests = self.manifests.iter().map(|manifest| manifest.manifest_path.clone()).collect();
-        Leftovers { manifests, files: self.lost_lists.clone(), ..self.leftovers.clone() }
+        Leftovers { manifests, files: self.lost_files.clone(), ..self.leftovers.clone() }
+    }
+
+    fn may_have_landed(&self) -> bool {
+        match self.creation {
+            Creation::Renamed(_) => self.is_renaming,
+            _ => !self.undecided.is_empty(),
+        }
+    }
+
+    /// Returns whether the statement may run again after a conflict. The write must be sure never to land, and the root
+    /// must know that it has ended, or a successor could resume it after the next one has committed.
+    pub async fn make_way_for_retry(&mut self) -> bool {
+        self.leftovers.has_ended = !self.may_have_landed();
+        self.leftovers.has_ended && self.staging.record(&self.leftovers).await.is_ok()
     }
 
     /// Has the files deleted, if it is certain that no table has them. Returns what the client is to be told.
     pub fn give_up(self, failure: Error) -> Error {
-        let may_have_landed = match self.creation {
-            Creation::Renamed(_) => self.is_renaming,
-            _ => !self.undecided.is_empty(),
-        };
-        if !may_have_landed {
+        if !self.may_have_landed() {
             // The client need not wait for the store, which may be the reason for the failure.
             let note = async move {
                 if let Err(error) = self.staging.record(&self.leftovers).await {
-                    tracing::warn!(%error, folder = self.folder, "cannot note the files of a write that failed");
+                    tracing::warn!(%error, folder = self.table.folder, "cannot note the files of a write that failed");
                 }
             };
             crossdock_resources::spawn(note).detach();
@@ -259,12 +304,17 @@ impl AttachedAppend {
         if has_lost_race { failure } else { in_doubt(failure) }
     }
 
-    /// After a commit, the snapshot that it added, if any.
-    pub(crate) fn committed_snapshot(&self) -> Option<i64> {
-        (!self.parents.is_empty()).then_some(self.snapshot_id)
+    pub(crate) fn adds_snapshot(&self) -> bool {
+        self.table.draft().has_snapshot
     }
 
-    /// Whether that snapshot is certain to be a child of `parent`.
+    /// The snapshot, if any, with which a commit has left the table. `None` if there was nothing to commit.
+    pub(crate) fn snapshot_after_commit(&self) -> Option<Option<i64>> {
+        let parent = *self.parents.iter().next()?;
+        Some(if self.adds_snapshot() { Some(self.snapshot_id) } else { parent })
+    }
+
+    /// Whether the commit is certain to have been made on `parent`.
     pub(crate) fn follows(&self, parent: Option<i64>) -> bool {
         self.parents.iter().all(|tried| *tried == parent)
     }
@@ -272,7 +322,7 @@ impl AttachedAppend {
     /// Whether it is certain to be a child of the snapshot that was current when the write began, and at `moment`.
     pub(crate) fn follows_version_at(&self, moment: Option<Moment>) -> bool {
         let moment_ms = moment.map_or(i64::MAX, |moment| moment.by(self.catalog.client.clock()));
-        is_unchanged_since(&self.planned, moment_ms) && self.follows(self.planned.current_snapshot_id())
+        is_unchanged_since(&self.table.base, moment_ms) && self.follows(self.table.base.current_snapshot_id())
     }
 
     async fn commit_until_settled(&mut self) -> Result<()> {
@@ -282,7 +332,11 @@ impl AttachedAppend {
         let began = Instant::now();
         let mut pause = Duration::from_millis(20);
         loop {
-            let Err(failure) = self.try_commit().await else { return Ok(()) };
+            let failure = match self.try_commit().await {
+                Ok(()) => return Ok(()),
+                Err(Setback::Overtaken(conflict)) => return Err(conflict),
+                Err(Setback::Failed(failure)) => failure,
+            };
             let mut tries_again = may_pass(&failure);
             if let Some(claimed) = self.undecided.last().map(|sent| sent.sequence_number) {
                 // Look at once, while the snapshots that can tell are still there.
@@ -304,15 +358,19 @@ impl AttachedAppend {
         }
     }
 
-    async fn write_manifests(&mut self) -> Result<()> {
-        self.added.sort_by(|left, right| left.file_path().cmp(right.file_path()));
-        let (table, format) = (&self.planned, self.planned.format_version());
-        for (number, files) in self.added.chunks(FILES_IN_A_MANIFEST).enumerate() {
+    /// An insert may land on a table whose columns have changed, so its files are described as they were made.
+    async fn write_manifests(&mut self, draft: &Draft) -> Result<()> {
+        let table = &self.table.base;
+        let format = table.format_version();
+        let parts: Vec<_> =
+            draft.batches.iter().flat_map(|batch| batch.files.data.chunks(FILES_IN_A_MANIFEST)).collect();
+        for (number, files) in parts.into_iter().enumerate() {
             let url = format!("{}/{}-m{number}.avro", folder_for(table, "metadata"), self.staging.id);
             self.leftovers.files.push(url.clone());
             let entries =
                 added_entries(files, format, table.current_schema(), table.default_partition_spec())?;
-            self.manifests.push(self.files.write_manifest(url, format, self.snapshot_id, entries).await?);
+            self.manifests
+                .push(self.table.files.write_manifest(url, format, self.snapshot_id, entries).await?);
         }
         Ok(())
     }
@@ -321,75 +379,104 @@ impl AttachedAppend {
     async fn look(&mut self) -> Result<Found> {
         let gone = || {
             ErrorKind::UndefinedTable
-                .with(format!("table {} was dropped or renamed meanwhile", quoted(&self.name)))
+                .with(format!("table {} was dropped or renamed meanwhile", quoted(&self.table.name)))
         };
         let is_staged = self.creation == Creation::Staged;
-        let Some(table) = self.catalog.current_metadata(&self.name).await? else {
+        let Some(table) = self.catalog.current_metadata(&self.table.name).await? else {
             // A second copy of a creation that has landed is refused as a conflict, and in no other way.
             let may_have_landed = |sent: &Try| {
                 matches!(sent.refusal, None | Some(ErrorKind::Conflict | ErrorKind::AlreadyExists))
             };
             if is_staged && !self.undecided.iter().any(may_have_landed) {
                 self.undecided.clear();
-                return Ok(Found::Base(Box::new(self.planned.clone())));
+                return Ok(Found::Base(Box::new(self.table.base.clone())));
             }
-            return Err(if is_staged { missing(&self.name) } else { gone() });
+            return Err(if is_staged { missing(&self.table.name) } else { gone() });
         };
         if let Some(snapshot) = table.snapshot_by_id(self.snapshot_id) {
-            self.delete_lists_other_than(snapshot.manifest_list()).await;
+            self.delete_tries_other_than(snapshot.manifest_list()).await;
             return Ok(Found::Committed);
         }
-        if is_staged && table.uuid() == self.planned.uuid() {
+        if table.properties().contains_key(&marker_of(self.snapshot_id)) {
             return Ok(Found::Committed);
         }
-        if table.uuid() != self.planned.uuid() {
-            return Err(if is_staged { already_exists(&self.name) } else { gone() });
+        if is_staged && table.uuid() == self.table.base.uuid() {
+            return Ok(Found::Committed);
+        }
+        if table.uuid() != self.table.base.uuid() {
+            return Err(if is_staged { already_exists(&self.table.name) } else { gone() });
         }
         // Our manifests outlast our snapshot, until someone rewrites them.
         if let Some(current) = table.current_snapshot().filter(|_| !self.undecided.is_empty()) {
-            let listed = self.files.manifest_list(current).await?;
+            let listed = self.table.files.manifest_list(current).await?;
             if listed.iter().any(|manifest| manifest.added_snapshot_id == self.snapshot_id) {
                 return Ok(Found::Committed);
             }
         }
-        if self.undecided.iter().all(|sent| sent.is_absent_from(&table)) {
+        if !self.adds_snapshot() || self.undecided.iter().all(|sent| sent.is_absent_from(&table)) {
             self.undecided
                 .retain(|sent| sent.refusal.is_none() && sent.parent == table.current_snapshot_id());
             return Ok(Found::Base(Box::new(table)));
         }
         let message = format!(
             "the versions of {} that would show whether the commit landed have expired",
-            quoted(&self.name)
+            quoted(&self.table.name)
         );
         Err(ErrorKind::UndefinedObject.with(message))
     }
 
-    async fn try_commit(&mut self) -> Result<()> {
-        let Found::Base(base) = self.look().await? else { return Ok(()) };
-        self.check_still_fits(&base)?;
+    /// Writes what a commit on `base` needs, unless the two conflict. Returns the try, with its requirements and updates.
+    async fn prepare(
+        &mut self,
+        base: &TableMetadata,
+    ) -> Result<(Try, Vec<TableRequirement>, Vec<TableUpdate>)> {
+        let draft = self.table.draft();
+        if draft.only_appends() {
+            self.table.check_still_fits(base)?;
+        } else {
+            self.table.validate(&draft, base, self.needs_same_rows)?;
+        }
+        let layout = draft.layout_on(base.clone())?;
         let (requirements, mut updates) = match self.creation {
-            Creation::None => (requirements_of(&base), Vec::new()),
-            Creation::Staged => (vec![TableRequirement::NotExist], creation_of(&base)),
+            Creation::None => alteration(base, &layout)?,
+            Creation::Staged => (vec![TableRequirement::NotExist], creation_of(base)),
             Creation::Renamed(_) => (
-                requirements_of(&base),
-                vec![TableUpdate::SetProperties { updates: self.planned.properties().clone() }],
+                requirements_of(base),
+                vec![TableUpdate::SetProperties { updates: self.table.base.properties().clone() }],
             ),
         };
-        let snapshot = self.write_snapshot(&base).await?;
+        let snapshot = self.write_snapshot(&draft, &layout).await?;
+        if !draft.only_appends() && self.parents.is_empty() {
+            self.protect_files().await?;
+        }
         let sent = Try {
             parent: base.current_snapshot_id(),
-            sequence_number: snapshot.sequence_number(),
+            sequence_number: snapshot.as_ref().map_or(0, Snapshot::sequence_number),
             earlier: base.snapshots().map(|snapshot| snapshot.snapshot_id()).collect(),
             refusal: None,
         };
-        updates.push(TableUpdate::AddSnapshot { snapshot });
-        updates.push(TableUpdate::SetSnapshotRef {
-            ref_name: MAIN_BRANCH.into(),
-            reference: metadata::main_branch(&base, self.snapshot_id)?,
-        });
-        let identifier = self.catalog.identifier(&self.name).await?;
+        match snapshot {
+            Some(snapshot) => {
+                let reference = metadata::main_branch(base, self.snapshot_id)?;
+                updates.push(TableUpdate::AddSnapshot { snapshot });
+                updates.push(TableUpdate::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference });
+            }
+            None => updates.extend(marking(base, self.snapshot_id)),
+        }
+        Ok((sent, requirements, updates))
+    }
+
+    async fn try_commit(&mut self) -> Result<(), Setback> {
+        let Found::Base(base) = self.look().await? else { return Ok(()) };
+        let (sent, requirements, updates) = match self.prepare(&base).await {
+            Err(conflict) if conflict.kind == ErrorKind::Conflict => {
+                return Err(Setback::Overtaken(conflict));
+            }
+            prepared => prepared?,
+        };
+        let identifier = self.catalog.identifier(&self.table.name).await?;
         let request = json!({"identifier": identifier, "requirements": requirements, "updates": updates});
-        let route = self.catalog.route_of(&self.name).await?;
+        let route = self.catalog.route_of(&self.table.name).await?;
         self.catalog.confirm_epoch().await?;
 
         let number = self.undecided.len();
@@ -401,89 +488,66 @@ impl AttachedAppend {
                 let mut snapshots = answer["metadata"]["snapshots"].as_array().into_iter().flatten();
                 let ours = snapshots.find(|snapshot| snapshot["snapshot-id"] == self.snapshot_id);
                 if let Some(list) = ours.and_then(|snapshot| snapshot["manifest-list"].as_str()) {
-                    self.delete_lists_other_than(list).await;
+                    self.delete_tries_other_than(list).await;
                 }
                 Ok(())
             }
+            Ok(answer) if answer["metadata"]["properties"][marker_of(self.snapshot_id)].is_string() => Ok(()),
             // Something in between may have answered in the catalog's place.
-            Ok(_) => Err(unconfirmed(&quoted(&self.name))),
+            Ok(_) => Err(unconfirmed(&quoted(&self.table.name)).into()),
             Err(failure) => {
                 self.undecided[number].refusal =
                     Some(failure.kind).filter(|&kind| kind != ErrorKind::StoreUnavailable);
-                Err(failure)
+                Err(failure.into())
             }
         }
     }
 
     /// Each try has a manifest list of its own. `landed` is the one that the table has.
-    async fn delete_lists_other_than(&mut self, landed: &str) {
-        let lists = self.leftovers.files[self.manifests.len()..].iter().cloned();
-        let (kept, waste): (Vec<_>, Vec<_>) = lists.partition(|list| file_name(list) == file_name(landed));
+    async fn delete_tries_other_than(&mut self, landed: &str) {
+        let has_landed = |urls: &Vec<String>| urls.iter().any(|url| file_name(url) == file_name(landed));
+        let (kept, lost): (Vec<_>, Vec<_>) = self.files_of_tries.iter().cloned().partition(has_landed);
+        let waste = lost.concat();
         if kept.is_empty() || waste.is_empty() {
             return;
         }
-        let deletion = tokio::time::timeout(TIDYING_TIMEOUT, delete_all(&self.files.storage, &waste)).await;
+        let deletion =
+            tokio::time::timeout(TIDYING_TIMEOUT, delete_all(&self.table.files.storage, &waste)).await;
         if !matches!(deletion, Ok(Ok(()))) {
-            tracing::warn!(?deletion, "cannot delete the manifest lists of commits that lost a race");
-            self.lost_lists = waste;
+            tracing::warn!(?deletion, "cannot delete the manifests of commits that lost a race");
+            self.lost_files = waste;
         }
     }
 
-    /// Writes the manifest list with which our files follow the current snapshot of `base`.
-    async fn write_snapshot(&mut self, base: &TableMetadata) -> Result<Snapshot> {
-        let parent = base.current_snapshot().map(AsRef::as_ref);
-        let mut manifests = self.manifests.clone();
-        if let Some(parent) = parent {
-            manifests.extend(self.files.counted_manifest_list(parent).await?);
-        }
-        let (folder, number) = (folder_for(base, "metadata"), self.leftovers.files.len());
-        let list = format!("{folder}/snap-{}-{number}-{}.avro", self.snapshot_id, self.staging.id);
-        self.leftovers.files.push(list.clone());
-        let date_ms = crate::history::now_ms().max(base.last_updated_ms());
-        let snapshot =
-            snapshot_after(base, self.snapshot_id, date_ms, list, self.summary(parent), &manifests);
-        self.files.write_manifest_list(&snapshot, base.format_version(), manifests).await?;
-        Ok(snapshot)
-    }
-
-    /// Files are matched by field id, so most changes of schema do them no harm. But a table that is replaced
-    /// keeps its UUID, and may give an id another type.
-    fn check_still_fits(&self, current: &TableMetadata) -> Result<()> {
-        let keys = |spec: &PartitionSpec| -> Vec<_> {
-            spec.fields().iter().map(|key| (key.source_id, key.transform)).collect()
+    /// Writes the manifests and the list with which the draft follows the current snapshot of `base`.
+    async fn write_snapshot(&mut self, draft: &Draft, base: &TableMetadata) -> Result<Option<Snapshot>> {
+        let folder = folder_for(base, "metadata");
+        let earlier_files = self.leftovers.files.len();
+        // Each file is noted before it is written, in case this fails or is dropped.
+        let begun = Mutex::new(&mut self.leftovers.files);
+        let url_for = |file: &str| {
+            let url = format!("{folder}/{file}");
+            begun.lock().push(url.clone());
+            url
         };
-        let spec = current.partition_spec_by_id(self.planned.default_partition_spec_id());
-        let [written, wanted] =
-            [&self.planned, current].map(|table| Vec::from_iter(table.current_schema().as_struct().fields()));
-        if spec.is_some_and(|spec| keys(spec) == keys(self.planned.default_partition_spec()))
-            && can_be_read_as(&written, &wanted)
-        {
-            return Ok(());
-        }
-        Err(ErrorKind::TypeMismatch
-            .with(format!("the columns of {} were changed meanwhile", quoted(&self.name))))
-    }
-
-    /// Totals are carried on from the parent's summary, where it has them.
-    fn summary(&self, parent: Option<&Snapshot>) -> Summary {
-        let sum = |of: fn(&DataFile) -> u64| self.added.iter().map(of).sum::<u64>();
-        let added = [
-            ("data-files", self.added.len() as u64),
-            ("records", sum(DataFile::record_count)),
-            ("files-size", sum(DataFile::file_size_in_bytes)),
-        ];
-        let mut counts: HashMap<_, _> =
-            added.iter().map(|(name, count)| (format!("added-{name}"), count.to_string())).collect();
-        for (name, count) in
-            added.into_iter().chain([("delete-files", 0), ("position-deletes", 0), ("equality-deletes", 0)])
-        {
-            let name = format!("total-{name}");
-            let before = parent.map_or(Some(0), |parent| {
-                parent.summary().additional_properties.get(&name)?.parse::<u64>().ok()
-            });
-            counts.extend(before.map(|before| (name, before.saturating_add(count).to_string())));
-        }
-        Summary { operation: Operation::Append, additional_properties: counts }
+        let destination = Destination {
+            snapshot_id: self.snapshot_id,
+            url_for: &url_for,
+            is_attached: true,
+            added_manifests: &self.manifests,
+        };
+        let date_ms = crate::history::now_ms().max(base.last_updated_ms());
+        let Some(new) =
+            draft.snapshot_on(&self.table.files, base, &self.table.name, &destination, date_ms).await?
+        else {
+            return Ok(None);
+        };
+        self.manifests.clone_from(&new.added_manifests);
+        let mut urls = self.leftovers.files[earlier_files..].to_vec();
+        urls.retain(|url| self.manifests.iter().all(|shared| shared.manifest_path != *url));
+        self.files_of_tries.push(urls);
+        new.write_list(base.format_version()).await?;
+        Ok(Some(new.snapshot))
     }
 }
 
@@ -509,53 +573,4 @@ impl Try {
         }
         false
     }
-}
-
-/// Whether files with the `written` fields are valid in a table, or a nested type, with the `wanted` ones.
-fn can_be_read_as(written: &[&NestedFieldRef], wanted: &[&NestedFieldRef]) -> bool {
-    wanted.iter().all(|wanted| {
-        let Some(written) = written.iter().find(|written| written.id == wanted.id) else {
-            return !wanted.required;
-        };
-        let (from, to) = (&*written.field_type, &*wanted.field_type);
-        let is_promoted = || match (from_iceberg(from), from_iceberg(to)) {
-            (Ok(narrow), Ok(wide)) => narrow != wide && fit::widens(&narrow, &wide),
-            _ => false,
-        };
-        let has_fitting_type = match from.is_primitive() {
-            true => from == to || is_promoted(),
-            false => {
-                discriminant(from) == discriminant(to)
-                    && can_be_read_as(&children_of(written), &children_of(wanted))
-            }
-        };
-        has_fitting_type && (written.required || !wanted.required)
-    })
-}
-
-fn requirements_of(table: &TableMetadata) -> Vec<TableRequirement> {
-    vec![
-        TableRequirement::UuidMatch { uuid: table.uuid() },
-        TableRequirement::RefSnapshotIdMatch {
-            r#ref: MAIN_BRANCH.into(),
-            snapshot_id: table.current_snapshot_id(),
-        },
-        TableRequirement::CurrentSchemaIdMatch { current_schema_id: table.current_schema_id() },
-    ]
-}
-
-/// The updates that build a staged table from nothing. An id of -1 means the one that was just added.
-fn creation_of(table: &TableMetadata) -> Vec<TableUpdate> {
-    vec![
-        TableUpdate::AssignUuid { uuid: table.uuid() },
-        TableUpdate::UpgradeFormatVersion { format_version: table.format_version() },
-        TableUpdate::AddSchema { schema: table.current_schema().as_ref().clone() },
-        TableUpdate::SetCurrentSchema { schema_id: -1 },
-        TableUpdate::AddSpec { spec: table.default_partition_spec().as_ref().clone().into_unbound() },
-        TableUpdate::SetDefaultSpec { spec_id: -1 },
-        TableUpdate::AddSortOrder { sort_order: table.default_sort_order().as_ref().clone() },
-        TableUpdate::SetDefaultSortOrder { sort_order_id: -1 },
-        TableUpdate::SetLocation { location: table.location().to_owned() },
-        TableUpdate::SetProperties { updates: table.properties().clone() },
-    ]
 }

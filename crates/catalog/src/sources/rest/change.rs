@@ -1,0 +1,212 @@
+//! Lets a statement change an attached table by the same calls as one of the cluster's own.
+//!
+//! The statement opens the table. From then on the transaction gathers its changes in a [`Draft`], as it does at home,
+//! and reads of the table see that draft. Only the commit differs: [`AttachedWrite`] sends it to the other catalog.
+
+use std::mem::discriminant;
+use std::sync::Arc;
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ErrorKind, Result};
+use iceberg::spec::{NestedFieldRef, Operation, PartitionSpec, SnapshotRef, TableMetadata};
+use parking_lot::Mutex;
+
+use super::AttachedWrite;
+use crate::draft::Draft;
+use crate::file_changes::concurrent_update;
+use crate::files::Files;
+use crate::history::now_ms;
+use crate::layout::children_of;
+use crate::names::{changed_meanwhile, quoted};
+use crate::snapshot::new_snapshot_id;
+use crate::snapshot_manifests::Destination;
+use crate::types::from_iceberg;
+use crate::version::Version;
+use crate::{Table, Transaction, fit};
+
+/// Iceberg's properties by which a table asks that a change of rows conflict with concurrent appends too.
+const ISOLATION_LEVELS: [&str; 3] =
+    ["write.delete.isolation-level", "write.update.isolation-level", "write.merge.isolation-level"];
+
+/// An attached table, and what one statement has done to it so far.
+pub(crate) struct OpenTable {
+    pub name: TableRef,
+    pub files: Files,
+    /// The table as the statement reads it, and makes files for it.
+    pub base: TableMetadata,
+    /// The URL of the folder for the statement's data, delete and scratch files.
+    pub folder: String,
+    draft: Mutex<Draft>,
+}
+
+impl Transaction {
+    /// Opens an attached table for changes, for as long as the result is held.
+    pub async fn open_attached(&mut self, name: &TableRef) -> Result<AttachedWrite> {
+        let catalog = self.catalog.catalog_of(name)?;
+        let mut loaded = catalog.load(name).await?.ok_or_else(|| changed_meanwhile(name))?;
+        (loaded.metadata, loaded.metadata_location) =
+            self.observations().first_metadata(name, (loaded.metadata, loaded.metadata_location));
+        let write = catalog.begin_write(name, loaded).await?;
+        self.open = Arc::downgrade(&write.table);
+        Ok(write)
+    }
+
+    /// `None` for one of the cluster's own tables. An attached one must have been opened.
+    pub(crate) fn open_table(&self, name: &TableRef) -> Result<Option<Arc<OpenTable>>> {
+        if name.origin == crossdock_plan::Origin::Cluster {
+            return Ok(None);
+        }
+        let closed = || {
+            ErrorKind::Unsupported
+                .with(format!("this statement is not supported in another catalog: {}", quoted(name)))
+                .with_hint("There, a statement can change only one table.")
+        };
+        self.open.upgrade().filter(|open| open.name == *name).ok_or_else(closed).map(Some)
+    }
+
+    /// Makes the commit of `write` conflict with any other, if it narrows a column and may rest on the rows that were read.
+    /// See [`Self::note_read`].
+    pub fn guard_rows_read(&self, write: &mut AttachedWrite) -> Result<()> {
+        let name = &write.table.name;
+        if write.table.draft().narrows_a_column() && self.reads.lock().attached.contains_key(name) {
+            self.check_unchanged_since_read(name)?;
+            write.needs_same_rows = true;
+        }
+        Ok(())
+    }
+}
+
+impl AttachedWrite {
+    /// Fails unless the write began from the version that has been `read`. An earlier statement's snapshot may show an older one.
+    pub fn check_began_from(&self, read: &Table) -> Result<()> {
+        let base = &self.table.base;
+        let layout = super::with_structs_unmarked(Version::without_rows(base, base.current_schema())?);
+        let is_same = read.uuid() == base.uuid()
+            && read.version.snapshot_id == base.current_snapshot_id()
+            && read.version.spec_id == layout.spec_id
+            && read.columns() == layout.columns;
+        if is_same { Ok(()) } else { Err(concurrent_update(&self.table.name)) }
+    }
+}
+
+impl OpenTable {
+    pub(super) fn new(name: TableRef, files: Files, base: TableMetadata, folder: String) -> Self {
+        Self { draft: Mutex::new(Draft::new(folder.clone(), &base)), name, files, base, folder }
+    }
+
+    pub fn draft(&self) -> Draft {
+        self.draft.lock().clone()
+    }
+
+    pub fn keep(&self, draft: Draft) {
+        *self.draft.lock() = draft;
+    }
+
+    /// The table as it would be if the draft were committed. `None` while the draft is empty.
+    pub async fn preview(&self) -> Result<Option<Arc<Table>>> {
+        let draft = self.draft();
+        if !draft.has_snapshot && draft.changes.is_empty() {
+            return Ok(None);
+        }
+        let files = self.files.writing_to_memory();
+        let layout = draft.layout_on(self.base.clone())?;
+        let destination = Destination {
+            snapshot_id: new_snapshot_id(),
+            url_for: &|file| format!("{}/{file}", self.folder),
+            is_attached: true,
+            added_manifests: &[],
+        };
+        let snapshot = match draft.snapshot_on(&files, &layout, &self.name, &destination, now_ms()).await? {
+            Some(new) => {
+                new.write_list(layout.format_version()).await?;
+                Some(Arc::new(new.snapshot))
+            }
+            None => layout.current_snapshot().cloned(),
+        };
+        let version =
+            Version::of_snapshot(&files, &layout, snapshot.as_ref(), layout.current_schema()).await?;
+        Ok(Some(Arc::new(Table::new(Arc::new(super::with_structs_unmarked(version)), files, Arc::new(())))))
+    }
+
+    /// Files are matched by field id, so most changes of schema do them no harm. But a table that is replaced
+    /// keeps its UUID, and may give an id another type.
+    pub(super) fn check_still_fits(&self, current: &TableMetadata) -> Result<()> {
+        let keys = |spec: &PartitionSpec| -> Vec<_> {
+            spec.fields().iter().map(|key| (key.source_id, key.transform)).collect()
+        };
+        let spec = current.partition_spec_by_id(self.base.default_partition_spec_id());
+        let [written, wanted] =
+            [&self.base, current].map(|table| Vec::from_iter(table.current_schema().as_struct().fields()));
+        if spec.is_some_and(|spec| keys(spec) == keys(self.base.default_partition_spec()))
+            && can_be_read_as(&written, &wanted)
+        {
+            return Ok(());
+        }
+        Err(ErrorKind::TypeMismatch
+            .with(format!("the columns of {} were changed meanwhile", quoted(&self.name))))
+    }
+
+    /// Fails with `Conflict` if the history of `current` shows that a draft which does more than append has been
+    /// overtaken. Writing its manifests finds the conflicts over single files, as it does at home.
+    pub(super) fn validate(
+        &self,
+        draft: &Draft,
+        current: &TableMetadata,
+        needs_same_rows: bool,
+    ) -> Result<()> {
+        draft.check_layout(current, &self.name)?;
+        if current.format_version() != self.base.format_version() {
+            return Err(changed_meanwhile(&self.name));
+        }
+        if !draft.has_snapshot && !needs_same_rows {
+            return Ok(());
+        }
+        let mut levels = ISOLATION_LEVELS.iter().filter_map(|key| current.properties().get(*key));
+        let is_serializable =
+            draft.removals.changes_rows && levels.any(|level| level.eq_ignore_ascii_case("serializable"));
+        let conflicts = |later: &&SnapshotRef| match later.summary().operation {
+            Operation::Replace => false,
+            Operation::Delete => needs_same_rows,
+            Operation::Append => needs_same_rows || is_serializable,
+            Operation::Overwrite => needs_same_rows || is_serializable || draft.removals.is_exclusive,
+        };
+        match snapshots_since(&self.base, current) {
+            Some(later) if !later.iter().any(conflicts) => Ok(()),
+            _ => Err(concurrent_update(&self.name)),
+        }
+    }
+}
+
+/// Whether files with the `written` fields are valid in a table, or a nested type, with the `wanted` ones.
+fn can_be_read_as(written: &[&NestedFieldRef], wanted: &[&NestedFieldRef]) -> bool {
+    wanted.iter().all(|wanted| {
+        let Some(written) = written.iter().find(|written| written.id == wanted.id) else {
+            return !wanted.required;
+        };
+        let (from, to) = (&*written.field_type, &*wanted.field_type);
+        let is_promoted = || match (from_iceberg(from), from_iceberg(to)) {
+            (Ok(narrow), Ok(wide)) => narrow != wide && fit::widens(&narrow, &wide),
+            _ => false,
+        };
+        let has_fitting_type = match from.is_primitive() {
+            true => from == to || is_promoted(),
+            false => {
+                discriminant(from) == discriminant(to)
+                    && can_be_read_as(&children_of(written), &children_of(wanted))
+            }
+        };
+        has_fitting_type && (written.required || !wanted.required)
+    })
+}
+
+/// The snapshots that lead from `base` to `current`. `None` if the table has been rolled back or replaced, or one has expired.
+fn snapshots_since<'a>(base: &TableMetadata, current: &'a TableMetadata) -> Option<Vec<&'a SnapshotRef>> {
+    let mut later = Vec::new();
+    let mut next = current.current_snapshot_id();
+    while next != base.current_snapshot_id() {
+        let snapshot = current.snapshot_by_id(next?).filter(|_| later.len() < current.snapshots().len())?;
+        later.push(snapshot);
+        next = snapshot.parent_snapshot_id();
+    }
+    Some(later)
+}

@@ -1,0 +1,384 @@
+//! Statements that change an attached catalog. Each commits by itself, also inside a block.
+//!
+//! A statement that changes a table's rows or columns opens the table, and then runs the same code as at home.
+
+use crossdock_catalog::{AttachedCatalog, AttachedWrite, Object, Privilege};
+use crossdock_coordinator::{Pinned, QueryHandle};
+use crossdock_datafile::WrittenFile;
+use crossdock_plan::{Origin, Query, Relation, TableRef};
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::{StatementKind, any_table_name, ast};
+use crossdock_storage::with_outage_patience;
+use datafusion_common::ScalarValue;
+use uuid::Uuid;
+
+use super::alter::new_name_in;
+use super::declarations::renumbered;
+use super::write::{Insertion, run_for_files, writing};
+use super::{definition, rewritten_by, simple_name, unsupported};
+use crate::canceller::unless;
+use crate::query::OUTAGE_PATIENCE;
+use crate::transaction::MAX_TRIES;
+use crate::{Outcome, Session, Statement, keep_column_histories};
+
+impl Session {
+    /// The table that a statement changes in an attached catalog. For a schema there, its name is empty.
+    pub fn attached_target(&self, statement: &Statement) -> Option<TableRef> {
+        use ast::Statement as Sql;
+        let name = match statement.syntax() {
+            Some(Sql::Insert(ast::Insert { table: ast::TableObject::TableName(name), .. })) => {
+                self.resolve(name)
+            }
+            Some(Sql::CreateTable(create)) if !create.external => any_table_name(&create.name),
+            Some(Sql::CreateIndex(create)) => self.resolve(&create.table_name),
+            Some(Sql::Drop { object_type: ast::ObjectType::Table, names, .. }) if names.len() == 1 => {
+                self.resolve(&names[0])
+            }
+            Some(Sql::CreateSchema { schema_name: ast::SchemaName::Simple(name), .. }) => any_table_name(
+                &ast::ObjectName([&name.0[..], &[ast::ObjectNamePart::Identifier("".into())]].concat()),
+            ),
+            Some(Sql::Comment { object_type: ast::CommentObject::Table, object_name, .. }) => {
+                self.resolve(object_name)
+            }
+            Some(Sql::Comment { object_type: ast::CommentObject::Column, object_name, .. }) => {
+                self.resolve(&ast::ObjectName(object_name.0.split_last()?.1.to_vec()))
+            }
+            _ if matches!(statement.parsed.kind, StatementKind::Refresh(_)) => return None,
+            _ => match rewritten_by(statement)[..] {
+                [name] => self.resolve(name),
+                _ => return None,
+            },
+        };
+        matches!(name.origin, Origin::Catalog(_)).then_some(name)
+    }
+
+    pub(crate) async fn change_attached(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
+        self.permit_change()?;
+        let table = Object::relation(name);
+        self.catalog.forget_rights_if_schema_replaced(name).await?;
+        match statement.syntax() {
+            Some(ast::Statement::CreateTable(_)) => self.catalog.require_creation(&table),
+            Some(ast::Statement::CreateSchema { .. }) => self.catalog.require_creation(&table.parent()),
+            _ => self.require_on_attached(statement, name).await,
+        }?;
+        let catalog = self.database.coordinator().catalog().catalog_of(name)?;
+        let tag = match statement.syntax() {
+            Some(ast::Statement::Insert(insert)) if !insert.overwrite && insert.on.is_none() => {
+                format!("INSERT 0 {}", self.insert_attached(statement, insert, &catalog, parameters).await?)
+            }
+            Some(ast::Statement::CreateTable(create)) if !create.or_replace && !create.temporary => {
+                let outcome = self.create_attached(statement, create, &catalog, name, parameters).await;
+                if let Ok((uuid, _)) = outcome {
+                    let owned = match uuid.is_nil() {
+                        true => Err(ErrorKind::Unsupported.with("the catalog gave it no UUID to know it by")),
+                        false => self.catalog.own_attached(&table, Some(uuid)).await,
+                    };
+                    self.warnings.extend(warning_of_no_owner(owned, &table));
+                }
+                match self.unless_it_exists(create.if_not_exists, outcome)? {
+                    Some((_, rows)) if create.query.is_some() => format!("SELECT {rows}"),
+                    _ => "CREATE TABLE".into(),
+                }
+            }
+            Some(ast::Statement::CreateSchema {
+                if_not_exists,
+                or_replace: false,
+                with: None,
+                options: None,
+                default_collate_spec: None,
+                clone: None,
+                schema_name: _,
+            }) => {
+                let outcome = self.create_attached_schema(&catalog, name).await;
+                self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
+            }
+            Some(ast::Statement::Drop { if_exists, purge: false, temporary: false, table: None, .. }) => {
+                // A table that the catalog cannot load may still be dropped.
+                let found = catalog.uuid_of(name).await.ok().flatten();
+                self.keep_histories_of_attached(name).await?;
+                match catalog.drop_table(name).await {
+                    Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => {
+                        return Err(error);
+                    }
+                    _ => {
+                        self.catalog.unpin(name);
+                        self.catalog.forget_rights_on(&table, found).await?;
+                        "DROP TABLE".into()
+                    }
+                }
+            }
+            Some(
+                ast::Statement::Insert(ast::Insert { overwrite: false, .. })
+                | ast::Statement::CreateTable(_)
+                | ast::Statement::CreateSchema { .. }
+                | ast::Statement::Drop { .. },
+            ) => return Err(unsupported("in another catalog, this form of the statement")),
+            Some(ast::Statement::AlterTable(alter))
+                if alter.if_exists && catalog.uuid_of(name).await?.is_none() =>
+            {
+                return Outcome::done("ALTER TABLE");
+            }
+            Some(ast::Statement::Truncate(truncate))
+                if truncate.if_exists && catalog.uuid_of(name).await?.is_none() =>
+            {
+                return Outcome::done("TRUNCATE TABLE");
+            }
+            Some(ast::Statement::AlterTable(alter)) if let Some(new_name) = new_name_in(alter) => {
+                self.keep_histories_of_attached(name).await?;
+                self.catalog
+                    .rename_attached(name, &TableRef { name: simple_name(new_name)?, ..name.clone() })
+                    .await?;
+                "ALTER TABLE".into()
+            }
+            _ => Box::pin(self.change_attached_table(statement, name, parameters)).await?,
+        };
+        tracing::info!(user = %self.user.name, change = tag, "changed another catalog");
+        self.changed(tag)
+    }
+
+    /// Returns the command tag. As at home, a statement that stands alone runs again if it loses to another writer.
+    async fn change_attached_table(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<String> {
+        let stands_alone = self.block.is_none();
+        let _turn = if stands_alone { self.wait_for_rivals(statement).await? } else { None };
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            if stands_alone {
+                self.catalog.forget_reads();
+                self.take_snapshot()?;
+            }
+            let mut write = None;
+            let failure = match self.try_change(statement, name, parameters.clone(), &mut write).await {
+                Ok(tag) => return Ok(tag),
+                Err(failure) => failure,
+            };
+            let may_retry = stands_alone && failure.kind == ErrorKind::Conflict && tries < MAX_TRIES;
+            if let Some(mut write) = write
+                && !(may_retry && write.make_way_for_retry().await)
+            {
+                return Err(write.give_up(failure));
+            }
+            if !may_retry {
+                return Err(failure);
+            }
+            self.prepare_retry();
+        }
+    }
+
+    /// Leaves the statement's write in `opened`, since only that knows what a failure means.
+    async fn try_change(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        parameters: Vec<ScalarValue>,
+        opened: &mut Option<AttachedWrite>,
+    ) -> Result<String> {
+        let interruption = self.interruption();
+        let open = async {
+            let table = self.table(name).await?;
+            self.catalog.forget_rights_if_replaced(name, table.uuid()).await?;
+            let write = opened.insert(self.catalog.open_attached(name).await?);
+            write.check_began_from(&table).map(|()| write)
+        };
+        let write = unless(interruption, with_outage_patience(OUTAGE_PATIENCE, open)).await?;
+        let outcome = unless(self.interruption(), self.change_tables(statement, parameters)).await?;
+        let Outcome::Done(tag) = outcome else {
+            return Err(ErrorKind::Internal.with("a change has returned rows"));
+        };
+        let count = tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(0);
+        self.catalog.guard_rows_read(write)?;
+        self.send_commit(statement, name, write, count).await.map(|()| tag)
+    }
+
+    /// Loading another party's table is dear, so this does nothing unless a view reads it.
+    async fn keep_histories_of_attached(&self, name: &TableRef) -> Result<()> {
+        let table = Object::relation(name).to_string();
+        let views = self.catalog.views_of_all_users().await?;
+        if !views.iter().any(|view| view.environment.placements.contains_key(&table)) {
+            return Ok(());
+        }
+        let mut apart = self.catalog.outside().transaction();
+        keep_column_histories(&mut apart, std::slice::from_ref(name)).await?;
+        apart.commit().await
+    }
+
+    /// An administrator gains nothing by owning a schema, so theirs goes by its name alone.
+    async fn create_attached_schema(&mut self, catalog: &AttachedCatalog, name: &TableRef) -> Result<()> {
+        let schema = Object::relation(name).parent();
+        let mark = catalog.create_namespace(&name.schema, !self.is_administrator()).await?;
+        let own = async {
+            if mark.is_some() && catalog.uuid_of_namespace(&name.schema).await? != mark {
+                return Err(
+                    ErrorKind::Unsupported.with("the catalog did not keep the property by which we know it")
+                );
+            }
+            self.catalog.own_attached(&schema, mark).await
+        };
+        let warning = warning_of_no_owner(own.await, &schema);
+        self.warnings.extend(warning);
+        Ok(())
+    }
+
+    /// A right on the table alone may be left from an earlier one that another engine has replaced.
+    async fn require_on_attached(&self, statement: &Statement, name: &TableRef) -> Result<()> {
+        let table = Object::relation(name);
+        let is_on_table_alone =
+            |privilege| self.catalog.may(privilege, &table) && !self.catalog.may(privilege, &table.parent());
+        if Privilege::ALL.into_iter().any(is_on_table_alone)
+            && let Some(found) = self.catalog.outside().catalog_of(name)?.uuid_of(name).await?
+        {
+            self.catalog.forget_rights_if_replaced(name, found).await?;
+        }
+        match statement.syntax() {
+            Some(ast::Statement::Drop { .. } | ast::Statement::Comment { .. }) => {
+                self.catalog.require(Privilege::Alter, &table)
+            }
+            _ => self.require_on_target(statement),
+        }
+    }
+
+    async fn insert_attached(
+        &self,
+        statement: &Statement,
+        insert: &ast::Insert,
+        catalog: &AttachedCatalog,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<u64> {
+        let name = self.table_of(insert)?;
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let plan = handle.attend(async {
+            let append = catalog.begin_append(&name).await?;
+            let Insertion { statement, given, types } =
+                self.insertion(statement, insert, &append.layout()?).await?;
+            let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
+            Ok((append, given, bound.query, pinned))
+        });
+        let (append, given, query, pinned) = plan.await?;
+        let written = self.fill(handle, &append, &given, query, pinned).await?;
+        self.commit_files(statement, &name, append, written).await
+    }
+
+    /// Returns the new table's UUID, and the number of its rows. Another table may have its name by then.
+    async fn create_attached(
+        &mut self,
+        statement: &Statement,
+        create: &ast::CreateTable,
+        catalog: &AttachedCatalog,
+        name: &TableRef,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<(Uuid, u64)> {
+        let mut columns = self.declared_columns(create).await?;
+        if create.query.is_none() {
+            let definition = self.table_definition(create, &name.name, columns).await?;
+            // Some catalogs are given an empty table at once, with no commit to follow.
+            if !self.is_administrator() && catalog.uuid_of(name).await?.is_none() {
+                self.catalog.note_placer(&Object::relation(name)).await?;
+            }
+            let (uuid, append) = catalog.begin_creation(name, &definition, false, renumbered).await?;
+            if let Some(append) = append {
+                return Ok((uuid, self.commit_files(statement, name, append, Vec::new()).await?));
+            }
+            self.catalog.note_creation(name);
+            return Ok((uuid, 0));
+        }
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let plan = handle.attend(async {
+            let declared = (!columns.is_empty())
+                .then(|| columns.iter().map(|column| column.sql_type.assignment()).collect());
+            let (bound, pinned) = self.bind(&handle, statement, parameters, declared).await?;
+            if columns.is_empty() {
+                columns = definition::derived_columns(&bound);
+            }
+            let given: Vec<_> = (0..columns.len()).collect();
+            let definition = self.table_definition(create, &name.name, columns).await?;
+            let (uuid, append) = catalog.begin_creation(name, &definition, true, renumbered).await?;
+            let append =
+                append.ok_or_else(|| ErrorKind::Internal.with("a table was created before its rows"))?;
+            Ok((uuid, append, given, bound.query, pinned))
+        });
+        let (uuid, append, given, query, pinned) = plan.await?;
+        let written = self.fill(handle, &append, &given, query, pinned).await?;
+        Ok((uuid, self.commit_files(statement, name, append, written).await?))
+    }
+
+    /// Has the workers write the query's rows. `given` has the position in the table of each
+    /// of the query's columns.
+    async fn fill(
+        &self,
+        handle: QueryHandle,
+        append: &AttachedWrite,
+        given: &[usize],
+        query: Query,
+        pinned: Pinned,
+    ) -> Result<Vec<WrittenFile>> {
+        let prepare = handle.attend(async {
+            let table = append.layout()?;
+            let columns = self.whole_row(&table, given, &query.root.types()).await?;
+            let rows = Relation::Project { columns, input: Box::new(query.root) };
+            Ok(Query { root: writing(rows, append.target()?, table.sort_order().to_vec()), ..query })
+        });
+        let query = prepare.await?;
+        run_for_files(handle, query, pinned).await
+    }
+
+    /// Commits an insert, or a new table. Returns the number of rows.
+    async fn commit_files(
+        &self,
+        statement: &Statement,
+        name: &TableRef,
+        mut write: AttachedWrite,
+        written: Vec<WrittenFile>,
+    ) -> Result<u64> {
+        let rows = write.add_written_files(written).await?;
+        match self.send_commit(statement, name, &mut write, rows).await {
+            Ok(()) => Ok(rows),
+            Err(failure) => Err(write.give_up(failure)),
+        }
+    }
+
+    /// A catalog can keep a commit waiting for a minute. So it is a query of its own, which can be seen and cancelled.
+    async fn send_commit(
+        &self,
+        statement: &Statement,
+        name: &TableRef,
+        write: &mut AttachedWrite,
+        count: u64,
+    ) -> Result<()> {
+        let creates_table = matches!(statement.syntax(), Some(ast::Statement::CreateTable(_)));
+        let (handle, _deadline) = self.begin_query(statement)?;
+        let commit = async {
+            if creates_table {
+                let table = Object::relation(name);
+                self.require_again(Privilege::Create, &table.parent())?;
+                self.catalog.note_placer(&table).await?;
+            } else {
+                self.catalog.forget_rights_if_replaced(name, write.layout()?.uuid()).await?;
+                self.catalog.check_rights_again()?;
+            }
+            Box::pin(write.commit(count)).await
+        };
+        handle.attend(with_outage_patience(OUTAGE_PATIENCE, commit)).await?;
+        // A cancel that comes now is too late.
+        handle.succeed().ok();
+        if creates_table {
+            self.catalog.note_creation(name);
+        }
+        self.catalog.note_attached_write(name, write);
+        Ok(())
+    }
+}
+
+/// The other catalog has the object by now, so its statement must not fail.
+fn warning_of_no_owner(owned: Result<()>, object: &Object) -> Option<String> {
+    owned.err().map(|error| format!("{object} was created, but has no owner: {}", error.message))
+}

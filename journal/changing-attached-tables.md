@@ -1,0 +1,35 @@
+# Changing attached tables
+
+## The problem
+
+An attached catalog took only `CREATE`, `INSERT` and `DROP`. dbt renames every model into place, and merges into incremental ones, so it could
+read such a catalog but build nothing there. The insert also had a snapshot writer and a summary of its own.
+
+## Where the interface goes
+
+| Option | Why, or why not |
+|---|---|
+| A trait over `Append`, passed through the session's statements | `INSERT OVERWRITE` and `ALTER` make several changes and read the table between them. Each statement would have needed a second form |
+| Drafts of attached tables among a transaction's own, committed at `COMMIT` | No commit is atomic across two catalogs, so `COMMIT` could fail by half. Renames cannot be part of a table's commit at all |
+| **One open table for the length of a statement** | Chosen. The transaction gives out its `Draft`, and previews it, as for its own tables. The code of the statements did not change |
+
+A draft becomes a snapshot in one place. `Destination` holds all that the two catalogs decide differently: the snapshot's id, the names of its files,
+and whether manifests are merged. The transaction holds the open table weakly, so a statement that is dropped leaves nothing for the next to read.
+
+## Conflicts
+
+Iceberg's specification asks that the files which a commit removes are still there, and that no delete has reached them unseen. Writing the manifests checks
+both, as at home. At home, marks in the summaries also keep two upserts from both inserting one key. Other engines write no marks, so there an exclusive change
+conflicts with every `overwrite`, and is one itself. The snapshot that was read must be an ancestor of the current one, which catches rollbacks and `REPLACE TABLE`.
+
+Spark's default level is `serializable`, and it tests concurrent appends against the statement's filter. We have no such filter at the commit. Conflicting with
+every append would starve a long `DELETE` beside a stream, so that happens only where the table sets the property.
+
+## A commit in doubt
+
+A change of rows is found by its snapshot's id, like an insert. An `ALTER` has no snapshot. Comparing schemas cannot tell our `ADD COLUMN` from another's, nor see one
+that was undone since. A single property that lists recent commits can be overwritten, because the protocol has no requirement on properties. So each such commit
+sets a property of its own.
+
+A statement runs again only if no request of its commit can still land, and only after the root has noted that its write ended. Otherwise a successor could resume the first run
+after the second had committed.

@@ -1,0 +1,197 @@
+"""Statements that change the rows and columns of another party's tables, alone and while that party writes too."""
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from harness import wait_until
+from harness.clients import new_user
+from lake.parties import admits_doubt, error_of
+from lake.proxy import is_commit, lose_the_answer
+from test_attached_faults import expire_all_but_the_newest, lake, wait_for_cleaning  # noqa: F401
+
+STORY = [
+    "CREATE TABLE {} PARTITION BY (k) AS SELECT i AS n, i % 3 AS k, 1.5::numeric(4, 1) AS price FROM generate_series(1, 90) g(i)",
+    "DELETE FROM {} WHERE n IN (1, 2)",
+    "UPDATE {} SET price = 2 WHERE n = 4",
+    "UPDATE {} SET k = 3 WHERE n > 50",
+    "DELETE FROM {} WHERE n = 1000",
+    """MERGE INTO {} t USING (VALUES (5), (6), (200)) s(n) ON t.n = s.n WHEN MATCHED AND s.n = 5 THEN DELETE
+       WHEN MATCHED THEN UPDATE SET price = 9 WHEN NOT MATCHED THEN INSERT VALUES (s.n, 0, 0)""",
+    "INSERT OVERWRITE {} VALUES (300, 1, 3)",
+    "DELETE FROM {} WHERE k = 3",
+    "ALTER TABLE {} ADD COLUMN note varchar(5), ADD COLUMN small int",
+    "UPDATE {} SET note = 'x', small = 1 WHERE n = 9",
+    "ALTER TABLE {} RENAME COLUMN note TO remark",
+    "ALTER TABLE {} ALTER COLUMN small TYPE bigint",
+    "ALTER TABLE {} ALTER COLUMN remark TYPE varchar(4)",
+    "ALTER TABLE {} DROP COLUMN small",
+    "ALTER TABLE {} ALTER COLUMN remark SET DEFAULT 'none'",
+    "COMMENT ON COLUMN {}.n IS 'a number'",
+    "INSERT INTO {} (n, k) VALUES (400, 0)",
+    "OPTIMIZE {}",
+    "OPTIMIZE {} ORDER BY n DESC",
+    "ALTER TABLE {} SET (partitioning = 'bucket(2, n)')",
+    "INSERT OVERWRITE {} VALUES (500, 1, 3, 'y')",
+    "TRUNCATE {}",
+]
+
+
+def before_the_commit(lake, action):
+    """Returns a list that gets the catalog's status for our first try."""
+    statuses = []
+
+    def overtake(request):
+        action()
+        answer = request.forward()
+        statuses.append(answer[0])
+        return answer
+
+    lake.catalog.once(is_commit, overtake)
+    return statuses
+
+
+def test_each_statement_does_there_what_it_does_at_home_and_leaves_no_waste(lake):
+    with lake.cluster.connect() as connection:
+        for statement in STORY:
+            home, there = (connection.execute(statement.format(name)).statusmessage for name in ["t", "lake.sales.t"])
+            assert home == there or statement.startswith("OPTIMIZE") and there != "OPTIMIZE 0", statement
+            rows = connection.execute("SELECT * FROM t ORDER BY n").fetchall()
+            assert connection.execute("SELECT * FROM lake.sales.t ORDER BY n").fetchall() == rows, statement
+            theirs = lake.theirs.load_table("sales.t").scan().to_arrow().sort_by("n").to_pylist()
+            assert [tuple(row.values()) for row in theirs] == rows, statement
+    table = lake.theirs.load_table("sales.t")
+    assert table.schema().find_field("n").doc == "a number"
+    assert {each.summary.operation.value for each in table.snapshots()} == {"append", "delete", "overwrite", "replace"}
+    assert any(each.summary["added-position-deletes"] for each in table.snapshots())
+    assert table.current_snapshot().summary["total-files-size"] == "0"
+    manifests = {manifest.manifest_path: manifest for each in table.snapshots() for manifest in each.manifests(table.io)}
+    named = {entry.data_file.file_path.split("/", 3)[3] for manifest in manifests.values() for entry in manifest.fetch_manifest_entry(table.io)}
+    wait_until(lambda: {key for key in lake.warehouse.keys() if key.endswith(".parquet")} == named, "scratch files, and no others, to go")
+
+
+def test_a_change_goes_on_top_of_an_append_and_runs_again_after_a_conflict(lake):
+    def roll_back():
+        table = lake.theirs.load_table("sales.t")
+        table.manage_snapshots().rollback_to_snapshot(table.current_snapshot().parent_snapshot_id).commit()
+
+    lake.make([1, 2, 3])
+    for rival, change, count, expected in [
+        (lambda: lake.append([4]), "UPDATE lake.sales.t SET n = n + 10", 3, [4, 11, 12, 13]),
+        (lambda: lake.theirs.load_table("sales.t").delete("n = 12"), "UPDATE lake.sales.t SET n = n + 10 WHERE n > 4", 2, [4, 21, 23]),
+        (roll_back, "DELETE FROM lake.sales.t WHERE n < 12", 2, [13]),
+    ]:
+        statuses = before_the_commit(lake, rival)
+        with lake.cluster.connect() as connection:
+            assert connection.execute(change).rowcount == count
+        assert statuses == [409] and lake.their_numbers() == expected
+    lake.theirs.load_table("sales.t").transaction().set_properties({"write.delete.isolation-level": "serializable"}).commit_transaction()
+    statuses = before_the_commit(lake, lambda: lake.append([5]))
+    lake.cluster.query("DELETE FROM lake.sales.t")
+    assert statuses == [409] and lake.their_numbers() == []
+
+
+def test_two_upserts_do_not_both_insert_a_key(lake):
+    lake.make([1])
+    lake.warehouse.attach(lake.cluster, "direct")
+    merge = "MERGE INTO {}.sales.t t USING (VALUES (2)) s(n) ON t.n = s.n WHEN NOT MATCHED THEN INSERT VALUES (s.n)"
+    statuses = before_the_commit(lake, lambda: lake.cluster.query(merge.format("direct")))
+    with lake.cluster.connect() as connection, pytest.raises(psycopg.errors.SerializationFailure):
+        connection.execute("BEGIN; " + merge.format("lake"))
+    assert statuses == [409] and lake.their_numbers() == [1, 2]
+
+
+def test_updates_that_race_each_land_once(lake):
+    lake.make([0])
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(lambda _: lake.cluster.query("UPDATE lake.sales.t SET n = n + 1"), range(8)))
+    assert lake.their_numbers() == [8]
+
+
+def test_a_change_whose_answer_is_lost_lands_once(lake):
+    def send_twice(request):
+        request.forward()
+        return request.forward()
+
+    def lose_and_expire(request):
+        answer = lose_the_answer(request)
+        lake.theirs.load_table("sales.t").delete()
+        lake.append([100])
+        expire_all_but_the_newest(lake)
+        return answer
+
+    lake.make([0])
+    met = []
+    faults = [lose_the_answer, send_twice, lambda _: (502, {}, b"{}")]
+    for number, fault in enumerate(faults):
+        for change in "UPDATE lake.sales.t SET n = n + 1", f"ALTER TABLE lake.sales.t ADD COLUMN c{number} int":
+            lake.catalog.once(is_commit, lambda request, fault=fault: met.append(fault) or fault(request))
+            lake.cluster.query(change)
+    wait_for_cleaning(lake)
+    assert len(met) == 6 and lake.cluster.query("TABLE lake.sales.t") == [(3, None, None, None)] and lake.their_numbers() == [3]
+    lake.catalog.once(is_commit, lose_and_expire)
+    assert admits_doubt(error_of(lake.cluster, "UPDATE lake.sales.t SET n = n + 1"))
+    assert lake.their_numbers() == [100]
+
+
+def test_a_job_changes_rows_there(lake):
+    lake.make([1, 2])
+    lake.cluster.query("SUBMIT JOB 'raise' AS UPDATE lake.sales.t SET n = n + 1")
+    assert "UPDATE 2" in lake.cluster.query("WAIT FOR JOB 'raise'")[0]
+    assert lake.their_numbers() == [2, 3]
+
+
+def test_a_transaction_sees_its_own_changes_and_removes_no_row_that_it_has_not_copied(lake):
+    lake.make([1, 2])
+    with lake.cluster.connect() as connection:
+        connection.execute("""BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE lake.sales.t SET n = n * 10; ALTER TABLE lake.sales.t ADD m int;
+                              ALTER TABLE lake.sales.t RENAME TO u; UPDATE lake.sales.u SET m = 1 WHERE n = 10""")
+        assert connection.execute("SELECT * FROM lake.sales.u ORDER BY n").fetchall() == [(10, 1), (20, None)]
+        connection.execute("COMMIT; BEGIN; CREATE TABLE copied AS TABLE lake.sales.u")
+        lake.append([3], "sales.u")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("TRUNCATE lake.sales.u")
+    assert lake.their_numbers("sales.u") == [3, 10, 20]
+
+
+def test_each_change_needs_its_rights_until_it_commits(lake):
+    lake.make([1, 2])
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query(f"GRANT CREATE ON SCHEMA lake.sales TO {login[0]}")
+    every = {"SELECT", "INSERT", "UPDATE", "DELETE", "ALTER"}
+
+    def grant(rights):
+        lake.cluster.query(f"REVOKE ALL ON lake.sales.t FROM {login[0]}; GRANT {', '.join(rights)} ON lake.sales.t TO {login[0]}")
+
+    with lake.cluster.connect(*login) as connection:
+        grant(every)
+        lake.files.once(lambda request: request.method in ("PUT", "POST") and ".parquet" in request.path,
+                        lambda request: grant(every - {"UPDATE"}) or request.forward())
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("UPDATE lake.sales.t SET n = 0")
+        assert lake.their_numbers() == [1, 2]
+        for change, needed in [
+            ("UPDATE {} SET n = 3 WHERE n = 1", "UPDATE SELECT"), ("DELETE FROM {} WHERE n = 2", "DELETE SELECT"), ("TRUNCATE {}", "DELETE"),
+            ("INSERT OVERWRITE {} VALUES (7)", "INSERT DELETE"), ("OPTIMIZE {}", "ALTER SELECT"), ("COMMENT ON TABLE {} IS 'x'", "ALTER"),
+            ("ALTER TABLE {} RENAME n TO m", "ALTER SELECT"), ("ALTER TABLE {} RENAME TO u", "ALTER SELECT"),
+        ]:
+            for lacking in needed.split():
+                grant(every - {lacking})
+                with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                    connection.execute(change.format("lake.sales.t"))
+            grant(needed.split())
+            connection.execute(change.format("lake.sales.t"))
+        lake.make([8])
+        assert connection.execute("SELECT m FROM lake.sales.u").fetchall() == [(7,)]
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("TABLE lake.sales.t")
+    assert isinstance(error_of(lake.cluster, "ALTER TABLE lake.sales.u RENAME TO t"), psycopg.errors.DuplicateTable)
+
+
+def test_what_cannot_be_done_there_changes_nothing_here_or_there(lake):
+    lake.make([1], properties={"format-version": "1"})
+    lake.cluster.query("CREATE SCHEMA sales; CREATE TABLE sales.t AS SELECT 5 AS n")
+    for statement in ["DELETE FROM lake.sales.t", "TRUNCATE sales.t, lake.sales.t", "CALL expire_versions(lake.sales.t, 1)",
+                      "ALTER TABLE lake.sales.t SET (keep_versions = 1)", "DROP TABLE sales.t, lake.sales.t"]:
+        assert isinstance(error_of(lake.cluster, statement), psycopg.errors.FeatureNotSupported), statement
+    lake.cluster.query("ALTER TABLE IF EXISTS lake.sales.absent ADD m int")
+    assert lake.their_numbers() == [1] and lake.our_numbers("sales.t") == [5]
