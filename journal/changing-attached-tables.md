@@ -33,3 +33,11 @@ sets a property of its own.
 
 A statement runs again only if no request of its commit can still land, and only after the root has noted that its write ended. Otherwise a successor could resume the first run
 after the second had committed.
+
+## Views
+
+Iceberg has views, and storing ours there would have shown their names to other engines. They could not have run them, since each engine reads only its own dialect.
+Several catalogs have no views at all. And a view reads with its owner's rights, so whoever could write to that catalog would have chosen what an administrator's view reads.
+So the root keeps them, in a schema that no name reaches, and all the code for views and their rights applies unchanged.
+
+They could then have been part of the transaction. But dbt swaps a view for a table by two renames in one transaction, and the table's rename cannot wait for the view's to commit.

@@ -195,3 +195,48 @@ def test_what_cannot_be_done_there_changes_nothing_here_or_there(lake):
         assert isinstance(error_of(lake.cluster, statement), psycopg.errors.FeatureNotSupported), statement
     lake.cluster.query("ALTER TABLE IF EXISTS lake.sales.absent ADD m int")
     assert lake.their_numbers() == [1] and lake.our_numbers("sales.t") == [5]
+
+
+def test_a_view_there_shares_its_names_with_tables_and_outlasts_a_restart(lake):
+    lake.make([1, 2])
+    cluster = lake.cluster
+    with cluster.connect() as connection:
+        connection.execute("""BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE VIEW lake.sales.new AS SELECT * FROM lake.sales.t WHERE n > 1;
+                              ALTER TABLE lake.sales.new RENAME TO v; COMMENT ON VIEW lake.sales.v IS 'the large'""")
+        assert connection.execute("TABLE lake.sales.v").fetchall() == [(2,)]
+        connection.execute("CREATE VIEW above AS TABLE lake.sales.v; CREATE SCHEMA sales; DROP SCHEMA sales CASCADE; COMMIT")
+    cluster.coordinator.restart()
+    cluster.restore()
+    cluster.query("ALTER TABLE lake.sales.t RENAME n TO m")
+    assert lake.our_numbers("above") == [2] and "COMMENT ON VIEW lake.sales.v IS 'the large'" in cluster.value("SHOW CREATE VIEW lake.sales.v")
+    assert not cluster.query("SELECT nspname FROM pg_namespace WHERE nspname LIKE '%attached%' UNION SELECT viewname FROM pg_views WHERE viewname = 'v'")
+    for statement, sqlstate in [
+        ("CREATE TABLE lake.sales.v (n int)", "42P07"), ("CREATE OR REPLACE VIEW lake.sales.t AS SELECT 1", "42P07"),
+        ("ALTER VIEW lake.sales.v RENAME TO t", "42P07"), ("ALTER TABLE lake.sales.t RENAME TO v", "42P07"),
+        ("DROP VIEW IF EXISTS lake.sales.t", "42809"), ("DROP TABLE lake.sales.v", "42809"), ("DELETE FROM lake.sales.v", "42809"),
+        ("CREATE VIEW lake.absent.v AS SELECT 1", "42704"), ("CREATE MATERIALIZED VIEW lake.sales.m AS SELECT 1", "0A000"),
+        ("DROP SCHEMA pg_attached_views CASCADE", "42704"), ('TABLE pg_attached_views."[""lake"",""sales"",""v""]"', "42P01"),
+    ]:
+        assert error_of(cluster, statement).sqlstate == sqlstate, statement
+    cluster.query("BEGIN; ALTER VIEW lake.sales.v RENAME TO old; ALTER TABLE lake.sales.t RENAME TO v; DROP VIEW lake.sales.old; COMMIT")
+    assert cluster.value("SELECT count(m) FROM lake.sales.v") == 2 and error_of(cluster, "TABLE lake.sales.old").sqlstate == "42P01"
+
+
+def test_a_view_there_reads_with_its_makers_rights_and_no_others(lake):
+    lake.make([1, 2])
+    login = new_user(lake.cluster, "none")
+    for statement in ["CREATE SCHEMA lake.system", "CREATE TABLE closed AS SELECT 7 AS n", f"GRANT CREATE, SELECT ON SCHEMA lake.system TO {login[0]}",
+                      "CREATE VIEW lake.system.open AS SELECT n FROM lake.sales.t WHERE n = 1", f"GRANT SELECT ON closed TO {login[0]}"]:
+        lake.cluster.query(statement)
+    with lake.cluster.connect(*login) as connection:
+        assert connection.execute("TABLE lake.system.open").fetchall() == [(1,)]
+        connection.execute("DROP VIEW IF EXISTS lake.system.absent; DROP TABLE IF EXISTS lake.system.absent")
+        lake.files.once(lambda request: request.method in ("PUT", "POST") and ".parquet" in request.path,
+                        lambda request: connection.execute("CREATE VIEW lake.system.both AS TABLE closed") and request.forward())
+        lake.cluster.query("CREATE TABLE lake.system.both AS SELECT 1 AS n")
+        assert connection.execute("TABLE lake.system.both").fetchall() == [(7,)]
+        lake.cluster.query(f"REVOKE SELECT ON closed FROM {login[0]}")
+        for statement in ["TABLE lake.system.both", "DROP VIEW IF EXISTS lake.system.open", "CREATE OR REPLACE VIEW lake.system.open AS SELECT 1",
+                          "CREATE VIEW lake.sales.v AS SELECT 1", "DROP TABLE IF EXISTS lake.sales.t"]:
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute(statement)

@@ -77,7 +77,7 @@ impl Catalog {
         let choose = |root: &Root| match root.entry(name) {
             Some(Entry::Table(pointer)) => Ok((pointer.folder.clone(), None)),
             Some(_) => Err(not_a_table(name)),
-            None if !root.schemas.contains_key(&name.schema) => Err(missing_schema(&name.schema)),
+            None if !root.has_schema(&name.schema) => Err(missing_schema(&name.schema)),
             None => {
                 // Loads that race to create one table share its folder, so that all of them can land.
                 let rival = root.chores.values().find_map(|chore| chore.folder_opened_for(name));

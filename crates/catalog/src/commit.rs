@@ -13,6 +13,7 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 
+use crate::attached_views::{ATTACHED_VIEWS, name_at};
 use crate::commit_dates::{CommitDate, TableKey};
 use crate::definitions::check_size_of_views;
 use crate::draft::{Applied, Draft};
@@ -335,7 +336,7 @@ impl Changes {
         }
         let mut created = BTreeSet::new();
         for ((schema, name), change) in &self.names {
-            let name = TableRef::current(schema, name);
+            let name = name_at(schema, name);
             match &change.before {
                 None => _ = created.insert(Object::relation(&name)),
                 Some(before) if root.entry(&name).is_some_and(|entry| entry.is_same_object(before)) => {}
@@ -417,7 +418,7 @@ impl Changes {
         let mut unnamed = HashMap::new();
         let mut renamed = HashSet::new();
         for ((schema, name), change) in &self.names {
-            let entries = root.schemas.get_mut(schema).ok_or_else(|| schema_changed(schema))?;
+            let entries = entries_in(root, schema)?;
             let current = entries.remove(name);
             let is = |expected: &Option<Entry>| match (&current, expected) {
                 (Some(current), Some(expected)) => current.is_same_object(expected),
@@ -427,7 +428,7 @@ impl Changes {
             let is_shared =
                 change.before.is_none() && matches!(current, Some(Entry::Table(_))) && is(&change.after);
             if !is(&change.before) && !is_shared {
-                let name = TableRef::current(schema, name);
+                let name = name_at(schema, name);
                 return Err(match change.before {
                     None => Error { kind: ErrorKind::Conflict, ..already_exists(&name) },
                     Some(_) => changed_meanwhile(&name),
@@ -447,12 +448,19 @@ impl Changes {
                 Some(entry) => entry.clone(),
                 None => continue,
             };
-            root.schema_mut(schema)?.insert(name.clone(), entry);
+            entries_in(root, schema)?.insert(name.clone(), entry);
         }
         renamed.iter().for_each(|folder| root.abandon_creations_in(folder));
         unnamed.values().for_each(|pointer| root.leave_to_sweeper(pointer, self.drop_grace));
         Ok(())
     }
+}
+
+fn entries_in<'a>(root: &'a mut Root, schema: &str) -> Result<&'a mut BTreeMap<String, Entry>> {
+    if schema == ATTACHED_VIEWS {
+        return Ok(root.schemas.entry(schema.to_owned()).or_default());
+    }
+    root.schemas.get_mut(schema).ok_or_else(|| schema_changed(schema))
 }
 
 fn schema_changed(schema: &str) -> Error {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crossdock_plan::TableRef;
+use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::append::new_table_folder;
@@ -71,7 +71,7 @@ impl Transaction {
         if schema == DEFAULT_SCHEMA || schema == TEMPORARY_SCHEMA {
             return Err(ErrorKind::InvalidArgument.with(format!("schema \"{schema}\" cannot be dropped")));
         }
-        if !cascade && self.names(|_| true).iter().any(|name| name.schema == schema) {
+        if !cascade && !self.names_in(schema).is_empty() {
             let error = ErrorKind::HasDependents.with(format!("schema \"{schema}\" is not empty"));
             return Err(error.with_hint("Use DROP SCHEMA ... CASCADE to drop what it holds too."));
         }
@@ -82,8 +82,13 @@ impl Transaction {
 
     /// Drops every table and view in a schema.
     pub fn empty_schema(&mut self, schema: &str) -> Result<()> {
-        let names = self.names(|_| true);
-        names.iter().filter(|name| name.schema == schema).try_for_each(|name| self.unbind(name))
+        self.names_in(schema).iter().try_for_each(|name| self.unbind(name))
+    }
+
+    fn names_in(&self, schema: &str) -> Vec<TableRef> {
+        let mut names = self.names(|_| true);
+        names.retain(|name| name.origin == Origin::Cluster && name.schema == schema);
+        names
     }
 
     fn set_schema(&mut self, schema: &str, exists: bool) -> Result<()> {

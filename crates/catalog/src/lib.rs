@@ -16,6 +16,7 @@ mod alter;
 mod anti_entropy;
 mod append;
 mod archive;
+mod attached_views;
 mod avro;
 mod bootstrap;
 mod catch_up;
@@ -331,7 +332,7 @@ impl Catalog {
     }
 
     pub fn schemas(&self) -> Vec<String> {
-        self.shared.ledger.root().schemas.keys().cloned().collect()
+        self.transaction().schemas()
     }
 
     pub fn tables(&self) -> Vec<TableRef> {

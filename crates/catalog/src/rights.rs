@@ -99,11 +99,14 @@ impl Object {
         (1..=self.0.len()).rev().map(|length| Self(self.0[..length].to_vec()))
     }
 
+    pub(crate) fn as_relation(&self) -> Option<TableRef> {
+        let [catalog, schema, name] = &self.0[..] else { return None };
+        let origin = if self.is_attached() { Origin::Catalog(catalog.clone()) } else { Origin::Cluster };
+        Some(TableRef { origin, ..TableRef::current(schema, name) })
+    }
+
     pub(crate) fn as_own_relation(&self) -> Option<TableRef> {
-        match &self.0[..] {
-            [catalog, schema, name] if catalog == OWN_CATALOG => Some(TableRef::current(schema, name)),
-            _ => None,
-        }
+        self.as_relation().filter(|_| !self.is_attached())
     }
 
     pub(crate) fn is_attached(&self) -> bool {
@@ -213,10 +216,14 @@ impl Root {
     pub(crate) fn has(&self, object: &Object) -> bool {
         match &object.0[..] {
             _ if object.is_attached() => false,
-            [_, schema] => self.schemas.contains_key(schema),
+            [_, schema] => self.has_schema(schema),
             [_, schema, name] => self.entry(&TableRef::current(schema, name)).is_some(),
             _ => true,
         }
+    }
+
+    pub(crate) fn has_attached_view(&self, object: &Object) -> bool {
+        object.is_attached() && object.as_relation().is_some_and(|name| self.entry(&name).is_some())
     }
 
     /// Fails with `Conflict` if another transaction has changed the same list otherwise.
@@ -562,6 +569,15 @@ impl Transaction {
         let mut apart = self.outside().transaction();
         change(&mut apart)?;
         let (root, changes) = (apart.root(), &apart.changes);
+        // A view may have taken the name while a table was being made. It must not come to read as that table's owner.
+        let changes_owner = |change: &Change<Acl>| change.before.owner != change.after.owner;
+        if let Some((view, _)) = changes
+            .acls
+            .iter()
+            .find(|(object, change)| changes_owner(change) && root.has_attached_view(object))
+        {
+            return Err(ErrorKind::AlreadyExists.with(format!("a view has taken the name {view}")));
+        }
         let is_idle = changes.acls.values().all(|change| change.before == change.after)
             && changes.vacancies.iter().all(|(name, change)| root.vacancy(name) == change.after);
         if is_idle { Ok(()) } else { apart.commit().await }
@@ -641,10 +657,13 @@ impl Transaction {
     }
 
     /// What is in an attached catalog is no part of a snapshot, and may be newer. So its list is always the latest.
+    /// Only a view there is in the snapshot, and must read as whoever owned it then.
     fn acl_in(&self, root: &Root, object: &Object) -> Acl {
         match self.changes.acls.get(object) {
             Some(change) => change.after.clone(),
-            None if object.is_attached() => self.catalog.shared.ledger.root().acls.get(object),
+            None if object.is_attached() && !root.has_attached_view(object) => {
+                self.catalog.shared.ledger.root().acls.get(object)
+            }
             None => root.acls.get(object),
         }
     }

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crossdock_commit::Head;
-use crossdock_plan::{Origin, TableRef};
+use crossdock_plan::TableRef;
 use crossdock_protocol::{ClusterId, ErrorKind, Result};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::attached_views::{ATTACHED_VIEWS, key_of};
 use crate::names::{already_exists, changed_meanwhile, missing_schema};
 use crate::rights::{Acls, Object};
 use crate::sources::staging::Leftovers;
@@ -167,11 +168,15 @@ impl Root {
     }
 
     pub fn entry(&self, name: &TableRef) -> Option<&Entry> {
-        self.schemas.get(&name.schema).filter(|_| name.origin == Origin::Cluster)?.get(&name.name)
+        let (schema, key) = key_of(name)?;
+        self.schemas.get(&schema)?.get(&key)
     }
 
     pub fn schema_mut(&mut self, schema: &str) -> Result<&mut BTreeMap<String, Entry>> {
-        self.schemas.get_mut(schema).ok_or_else(|| missing_schema(schema))
+        self.schemas
+            .get_mut(schema)
+            .filter(|_| schema != ATTACHED_VIEWS)
+            .ok_or_else(|| missing_schema(schema))
     }
 
     /// Points `name` at new metadata, provided that it still has the pointer `expected`.

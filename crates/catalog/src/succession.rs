@@ -134,7 +134,7 @@ impl Root {
             match &change.relied_on {
                 // Another relation may have come and gone while the transaction was open.
                 Some((last, placer)) if self.vacancy(name).as_ref() != Some(last) => {
-                    if self.has(name) {
+                    if self.has(name) || self.has_attached_view(name) {
                         self.acls.set(name, self.acls.get(name).with_placers([*placer]));
                     }
                 }
@@ -189,7 +189,7 @@ impl Transaction {
     pub(crate) fn holder_of(&self, object: &Object) -> Predecessor {
         let Acl { owner, placed_by, uuid, is_materialized_view, .. } = self.acl(object);
         let is_view =
-            is_materialized_view || object.as_own_relation().is_some_and(|name| self.view(&name).is_some());
+            is_materialized_view || object.as_relation().is_some_and(|name| self.view(&name).is_some());
         let table_in = (!is_view).then(|| self.acl(&object.parent()).latest_placement());
         Predecessor { owner, placed_by, table_in, uuid }
     }

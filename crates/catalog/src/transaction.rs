@@ -16,6 +16,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
+use crate::attached_views::{key_of, name_at};
 use crate::draft::Draft;
 use crate::foreign::FOREIGN_GRACE;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
@@ -145,7 +146,7 @@ impl Transaction {
     pub fn has_schema(&self, schema: &str) -> bool {
         match self.changes.schemas.get(schema) {
             Some(change) => change.after,
-            None => schema == TEMPORARY_SCHEMA || self.root().schemas.contains_key(schema),
+            None => schema == TEMPORARY_SCHEMA || self.root().has_schema(schema),
         }
     }
 
@@ -258,18 +259,16 @@ impl Transaction {
             meaning = Entry::Table(Arc::new(Pointer::unsaved(&folder)));
             reads.versions.entry(folder).or_insert_with(|| pointer.last_write().metadata.to_owned());
         }
-        if !self.changes.names.contains_key(&key_of(name)) {
-            reads.meanings.entry(key_of(name)).or_insert(meaning);
+        if let Some(key) = self.unchanged_key(name) {
+            reads.meanings.entry(key).or_insert(meaning);
         }
     }
 
     /// Call it before any change to `name` other than an append. Under `READ COMMITTED` the name may have passed
     /// to another table since it was read, and a copy of the first must not take the place of the second's rows.
     pub(crate) fn check_means_what_was_read(&self, name: &TableRef) -> Result<()> {
-        let key = key_of(name);
-        if let Some(read) = self.reads.lock().meanings.get(&key)
-            && name.origin == Origin::Cluster
-            && !self.changes.names.contains_key(&key)
+        if let Some(key) = self.unchanged_key(name)
+            && let Some(read) = self.reads.lock().meanings.get(&key)
             && !self.root().entry(name).is_some_and(|entry| entry.is_same_object(read))
         {
             return Err(changed_meanwhile(name));
@@ -295,8 +294,8 @@ impl Transaction {
     /// Makes the commit fail if `name` has passed to another table by then. The rows would go to a table
     /// that has been replaced, and may already have been copied.
     pub(crate) fn note_write(&mut self, name: &TableRef, folder: &str) -> Result<()> {
-        if name.origin == Origin::Cluster && !self.changes.names.contains_key(&key_of(name)) {
-            self.changes_mut()?.written_as.insert((key_of(name), folder.to_owned()));
+        if let Some(key) = self.unchanged_key(name) {
+            self.changes_mut()?.written_as.insert((key, folder.to_owned()));
         }
         Ok(())
     }
@@ -360,10 +359,19 @@ impl Transaction {
         self.snapshot.clone().unwrap_or_else(|| self.catalog.shared.ledger.root())
     }
 
+    fn change_of(&self, name: &TableRef) -> Option<&Change<Option<Entry>>> {
+        self.changes.names.get(&key_of(name)?)
+    }
+
+    /// The key of a name in the cluster's own catalog, unless this transaction has changed its meaning.
+    fn unchanged_key(&self, name: &TableRef) -> Option<(String, String)> {
+        key_of(name).filter(|key| name.origin == Origin::Cluster && !self.changes.names.contains_key(key))
+    }
+
     pub(crate) fn entry(&self, name: &TableRef) -> Option<Entry> {
-        match self.changes.names.get(&key_of(name)) {
-            Some(change) if name.origin == Origin::Cluster => change.after.clone(),
-            _ => self.root().entry(name).cloned(),
+        match self.change_of(name) {
+            Some(change) => change.after.clone(),
+            None => self.root().entry(name).cloned(),
         }
     }
 
@@ -376,7 +384,7 @@ impl Transaction {
 
     /// A name that this transaction has changed may hold a pointer that is old, or only a folder.
     fn committed_pointer(&self, name: &TableRef, named: &Arc<Pointer>) -> Option<Arc<Pointer>> {
-        match self.changes.names.contains_key(&key_of(name)) {
+        match self.change_of(name).is_some() {
             true => self.root().pointer_in(&named.folder).cloned(),
             false => Some(named.clone()),
         }
@@ -384,18 +392,18 @@ impl Transaction {
 
     /// Gives `name` a new meaning, or none.
     pub(crate) fn bind(&mut self, name: &TableRef, after: Option<Entry>) -> Result<()> {
-        if name.origin != Origin::Cluster {
+        let is_attached = name.origin != Origin::Cluster;
+        if is_attached && matches!(after, Some(Entry::Table(_))) {
             return Err(ErrorKind::Unsupported.with(format!("{} is in another catalog", quoted(name))));
         }
-        if !self.has_schema(&name.schema) {
-            return Err(crate::names::missing_schema(&name.schema));
-        }
+        let key = key_of(name).filter(|_| is_attached || self.has_schema(&name.schema));
+        let key = key.ok_or_else(|| crate::names::missing_schema(&name.schema))?;
         self.check_means_what_was_read(name)?;
         let before = self.entry(name);
         let names = &mut self.changes_mut()?.names;
-        let before = names.remove(&key_of(name)).map_or(before, |earlier| earlier.before);
+        let before = names.remove(&key).map_or(before, |earlier| earlier.before);
         if before.is_some() || after.is_some() {
-            names.insert(key_of(name), Change { before, after });
+            names.insert(key, Change { before, after });
         }
         Ok(())
     }
@@ -421,10 +429,6 @@ impl Transaction {
             entries.insert((schema, name), change.after.as_ref());
         }
         entries.retain(|_, entry| entry.is_some_and(&wanted));
-        entries.into_keys().map(|(schema, name)| TableRef::current(schema, name)).collect()
+        entries.into_keys().map(|(schema, key)| name_at(schema, key)).collect()
     }
-}
-
-fn key_of(name: &TableRef) -> (String, String) {
-    (name.schema.clone(), name.name.clone())
 }

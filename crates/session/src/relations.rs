@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_catalog::{QUERY, TEMPORARY_SCHEMA, Table, View};
-use crossdock_plan::TableRef;
+use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::Result;
 use crossdock_storage::with_outage_patience;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 
-use crate::tables::declarations::{COMMENT, default_to_show, query_to_show, quoted};
+use crate::tables::declarations::{COMMENT, default_to_show, query_to_show};
+use crate::tables::full_name;
 use crate::{Column, Description, Session, system};
 
 const CONCURRENT_LOOKUPS: usize = 16;
@@ -81,7 +82,8 @@ impl Session {
     /// In order of schema and name.
     pub async fn relations(&self) -> Result<Vec<Relation>> {
         let catalog = &self.catalog;
-        let lookups = catalog.tables().into_iter().chain(catalog.views()).map(|name| self.relation(name));
+        let names = catalog.tables().into_iter().chain(catalog.views());
+        let lookups = names.filter(|name| name.origin == Origin::Cluster).map(|name| self.relation(name));
         let lookups: Vec<_> = lookups.collect();
         let mut relations: Vec<_> =
             futures::stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS).collect().await;
@@ -143,7 +145,7 @@ impl Session {
 
     /// Boxed because a view may read the catalog, which lists the views.
     pub(crate) fn describe_view(&self, view: &TableRef) -> BoxFuture<'_, Result<Description>> {
-        let query = format!("SELECT * FROM {}.{}", quoted(&view.schema), quoted(&view.name));
+        let query = format!("SELECT * FROM {}", full_name(view));
         Box::pin(async move { self.describe(&self.parse(query).await?[0], Vec::new()).await })
     }
 }

@@ -58,7 +58,7 @@ impl Session {
                     objects => objects?,
                 };
                 if let Some(view) = kind_of_view {
-                    self.check_kind(&self.resolve_own(object)?, *view).await?;
+                    self.check_kind(&self.resolve(object), *view).await?;
                 }
                 objects.iter().try_for_each(|object| self.catalog.set_owner(object, owner))?;
                 let otherwise = if *kind == ObjectKind::Schema {
@@ -128,7 +128,10 @@ impl Session {
             (ObjectKind::Schema, [schema]) if self.has_lasting_schema(schema) => vec![Object::schema(schema)],
             (ObjectKind::AllRelationsInSchema, [schema]) if self.has_lasting_schema(schema) => {
                 let relations = self.catalog.tables().into_iter().chain(self.catalog.views());
-                relations.filter(|name| name.schema == *schema).map(|name| Object::relation(&name)).collect()
+                relations
+                    .filter(|name| name.origin == Origin::Cluster && name.schema == *schema)
+                    .map(|name| Object::relation(&name))
+                    .collect()
             }
             (ObjectKind::Schema | ObjectKind::AllRelationsInSchema, _) => return Err(missing("schema")),
             (ObjectKind::Relation, [catalog, _, _]) if is_attached(catalog) => {
@@ -222,8 +225,7 @@ impl Session {
             self.reader_for(view).is_some_and(|reader| self.may_read(&reader, name))
         };
         // The system's own views have no owner. Whoever may read one may read what is behind it.
-        let is_of_system = view.as_ref().is_some_and(|view| view.schema == system::SCHEMA);
-        let is_allowed = is_of_system || allowed_through(view.as_ref());
+        let is_allowed = is_of_system(&view) || allowed_through(view.as_ref());
         if let Some(view) = view.filter(|_| !allowed_through(None)) {
             rights.guarded_views.insert(view);
             rights.is_confidential = true;
@@ -236,8 +238,6 @@ impl Session {
 
     /// The rights that a query which has just been bound relies on.
     pub(crate) fn rights_used(&self, reads: Vec<Read>) -> Vec<RightUsed> {
-        let is_of_system =
-            |view: &Option<TableRef>| view.as_ref().is_some_and(|view| view.schema == system::SCHEMA);
         let right = |(view, name): Read| {
             let owner = view.and_then(|view| self.catalog.acl(&Object::relation(&view)).owner);
             RightUsed { reader: owner.unwrap_or(self.user.id), folder: self.catalog.folder_of(&name), name }
@@ -385,6 +385,10 @@ impl Session {
             _ => self.catalog.allows(reader, Privilege::Select, &Object::relation(name)),
         }
     }
+}
+
+fn is_of_system(view: &Option<TableRef>) -> bool {
+    view.as_ref().is_some_and(|view| view.origin == Origin::Cluster && view.schema == system::SCHEMA)
 }
 
 pub(crate) fn grants_table(rows: &[[String; 4]]) -> Result<RecordBatch> {

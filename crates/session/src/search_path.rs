@@ -13,7 +13,7 @@ use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, VisitMut, VisitorMut};
-use crossdock_sql::{StatementKind, any_table_name, identifier, table_name};
+use crossdock_sql::{StatementKind, any_table_name, identifier, in_own_catalog};
 
 use crate::{Session, Statement};
 
@@ -25,7 +25,7 @@ impl Session {
 
     /// The same, for a statement that works only in the cluster's own catalog.
     pub(crate) fn resolve_own(&self, name: &ast::ObjectName) -> Result<TableRef> {
-        found(name, &self.catalog, &self.search_path()).map_or_else(|| table_name(name), Ok)
+        in_own_catalog(self.resolve(name))
     }
 
     /// The table that a load into `name` fills: the one that SQL would find, or else the one that it would create.
@@ -34,9 +34,14 @@ impl Session {
         if self.catalog.contains(&found) { Ok(found) } else { self.place(name, false) }
     }
 
-    /// Where a new table or view called `name` goes.
+    /// As [`Self::place_anywhere`], for what can be made only in the cluster's own catalog.
     pub(crate) fn place(&self, name: &ast::ObjectName, is_temporary: bool) -> Result<TableRef> {
-        let mut placed = table_name(name)?;
+        in_own_catalog(self.place_anywhere(name, is_temporary)?)
+    }
+
+    /// Where a new table or view called `name` goes.
+    pub(crate) fn place_anywhere(&self, name: &ast::ObjectName, is_temporary: bool) -> Result<TableRef> {
+        let mut placed = any_table_name(name);
         if name.0.len() == 1 && !is_temporary && placed.schema == "public" {
             let nowhere = || ErrorKind::UndefinedObject.with("no schema has been selected to create in");
             placed.schema = self.search_path().into_iter().next().ok_or_else(nowhere)?;

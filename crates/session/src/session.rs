@@ -128,6 +128,15 @@ impl Session {
         }
     }
 
+    /// A session that works for this one's statement, outside its transaction.
+    pub(crate) fn session_apart(&self) -> Self {
+        let mut session = self.database.session(self.user.clone());
+        session.settings = self.settings.clone();
+        session.seat = self.seat.clone();
+        session.details = self.details.clone();
+        session
+    }
+
     /// For a client that is sent the batches themselves, which must then have their columns' types.
     pub fn with_fixed_scales(mut self) -> Self {
         self.shows_exact_numbers = false;

@@ -14,7 +14,7 @@ use crossdock_sql::Context;
 use futures::future::BoxFuture;
 
 use crate::pg_catalog::Facts;
-use crate::tables::declarations::quoted;
+use crate::tables::full_name;
 use crate::{Session, Statement, audit, pg_catalog, system};
 
 /// A view, or with `None` the statement itself, and a relation that it names.
@@ -321,7 +321,7 @@ impl Session {
             return Ok(());
         }
         let check = async {
-            let query = self.parse(format!("TABLE {}.{}", quoted(&name.schema), quoted(&name.name))).await?;
+            let query = self.parse(format!("TABLE {}", full_name(name))).await?;
             let (mut context, ..) =
                 self.pin_tables(&query[0], Vec::new(), Facts::without_relations()).await?;
             let refusal = |read: &TableRef| {

@@ -16,6 +16,7 @@ use serde_json::json;
 
 use crate::column_names::{NameHistory, former_columns};
 use crate::tables::declarations::quoted;
+use crate::tables::full_name;
 use crate::{Session, Statement, pg_catalog};
 
 /// The relations that a view names, each as it is now.
@@ -119,10 +120,12 @@ fn source_of(name: &TableRef, context: &Context, pinned: &Pinned) -> Option<View
             former_tables: BTreeSet::new(),
         });
     }
-    if name.origin != Origin::Cluster || pg_catalog::SCHEMAS.contains(&name.schema.as_str()) {
+    if matches!(name.origin, Origin::Files(_))
+        || name.origin == Origin::Cluster && pg_catalog::SCHEMAS.contains(&name.schema.as_str())
+    {
         return None;
     }
-    let query = format!("TABLE {}.{}", quoted(&name.schema), quoted(&name.name));
+    let query = format!("TABLE {}", full_name(name));
     let found = crossdock_sql::describe(crossdock_sql::parse(&query).ok()?.first()?, context).ok()?;
     let columns = found.column_names.iter().zip(&found.column_types);
     Some(ViewSource {

@@ -26,7 +26,9 @@ pub use sqlparser::ast;
 
 pub use context::{ColumnStatistics, Context, ReadRights, ResolvedColumn, Table, TableStatistics, View};
 pub use files::{READ_FILES, arguments_of_stored_call, calls_of_files};
-pub use references::{DATABASE_NAME, any_table_name, copied_table, identifier, table_name, table_references};
+pub use references::{
+    DATABASE_NAME, any_table_name, copied_table, identifier, in_own_catalog, table_name, table_references,
+};
 pub use syntax::{
     ConnectionChange, ConnectionStatement, Export, JobStatement, ObjectKind, RenameView, RightsChange,
     job_literal, submission,

@@ -42,9 +42,15 @@ pub fn any_table_name(name: &ast::ObjectName) -> TableRef {
 
 /// For the statements that work only in the cluster's own catalog.
 pub fn table_name(name: &ast::ObjectName) -> Result<TableRef> {
-    Some(any_table_name(name)).filter(|table| table.origin == Origin::Cluster).ok_or_else(|| {
-        ErrorKind::Unsupported.with(format!("this statement is not supported in another catalog: {name}"))
-    })
+    in_own_catalog(any_table_name(name))
+}
+
+pub fn in_own_catalog(name: TableRef) -> Result<TableRef> {
+    if name.origin != Origin::Cluster {
+        return Err(ErrorKind::Unsupported
+            .with(format!("this statement is not supported in another catalog: {name}")));
+    }
+    Ok(name)
 }
 
 /// From `FOR VERSION AS OF` a number, a branch or a tag, or from `FOR TIMESTAMP AS OF` a constant.

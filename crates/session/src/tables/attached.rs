@@ -13,6 +13,7 @@ use datafusion_common::ScalarValue;
 use uuid::Uuid;
 
 use super::alter::new_name_in;
+use super::attached_views::is_for_a_view;
 use super::declarations::renumbered;
 use super::write::{Insertion, run_for_files, writing};
 use super::{definition, rewritten_by, simple_name, unsupported};
@@ -30,19 +31,23 @@ impl Session {
                 self.resolve(name)
             }
             Some(Sql::CreateTable(create)) if !create.external => any_table_name(&create.name),
+            Some(Sql::CreateView(create)) => self.place_of_view(statement, create).ok()?,
             Some(Sql::CreateIndex(create)) => self.resolve(&create.table_name),
-            Some(Sql::Drop { object_type: ast::ObjectType::Table, names, .. }) if names.len() == 1 => {
-                self.resolve(&names[0])
-            }
+            Some(Sql::Drop {
+                object_type: ast::ObjectType::Table | ast::ObjectType::View, names, ..
+            }) if names.len() == 1 => self.resolve(&names[0]),
             Some(Sql::CreateSchema { schema_name: ast::SchemaName::Simple(name), .. }) => any_table_name(
                 &ast::ObjectName([&name.0[..], &[ast::ObjectNamePart::Identifier("".into())]].concat()),
             ),
-            Some(Sql::Comment { object_type: ast::CommentObject::Table, object_name, .. }) => {
-                self.resolve(object_name)
-            }
+            Some(Sql::Comment {
+                object_type: ast::CommentObject::Table | ast::CommentObject::View,
+                object_name,
+                ..
+            }) => self.resolve(object_name),
             Some(Sql::Comment { object_type: ast::CommentObject::Column, object_name, .. }) => {
                 self.resolve(&ast::ObjectName(object_name.0.split_last()?.1.to_vec()))
             }
+            _ if let StatementKind::RenameView(rename) = &statement.parsed.kind => self.resolve(&rename.name),
             _ if matches!(statement.parsed.kind, StatementKind::Refresh(_)) => return None,
             _ => match rewritten_by(statement)[..] {
                 [name] => self.resolve(name),
@@ -61,6 +66,9 @@ impl Session {
         self.permit_change()?;
         let table = Object::relation(name);
         self.catalog.forget_rights_if_schema_replaced(name).await?;
+        if self.catalog.apart().contains(name) || is_for_a_view(statement) {
+            return Box::pin(self.change_attached_view(statement, name)).await;
+        }
         match statement.syntax() {
             Some(ast::Statement::CreateTable(_)) => self.catalog.require_creation(&table),
             Some(ast::Statement::CreateSchema { .. }) => self.catalog.require_creation(&table.parent()),
@@ -96,6 +104,12 @@ impl Session {
             }) => {
                 let outcome = self.create_attached_schema(&catalog, name).await;
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
+            }
+            // The table has been found missing, and one that has appeared since is not this user's to drop.
+            Some(ast::Statement::Drop { if_exists: true, .. })
+                if !self.catalog.may(Privilege::Alter, &table) =>
+            {
+                return Outcome::done("DROP TABLE");
             }
             Some(ast::Statement::Drop { if_exists, purge: false, temporary: false, table: None, .. }) => {
                 // A table that the catalog cannot load may still be dropped.
@@ -240,6 +254,7 @@ impl Session {
             self.catalog.forget_rights_if_replaced(name, found).await?;
         }
         match statement.syntax() {
+            Some(ast::Statement::Drop { if_exists: true, .. }) => self.require_to_alter_attached(name).await,
             Some(ast::Statement::Drop { .. } | ast::Statement::Comment { .. }) => {
                 self.catalog.require(Privilege::Alter, &table)
             }

@@ -33,7 +33,10 @@ impl Session {
             return Ok(());
         }
         // All are resolved first, since dropping one could uncover another of its name further down the search path.
-        let mut names: Vec<_> = names.iter().map(|name| self.resolve_own(name)).collect::<Result<_>>()?;
+        let mut names: Vec<_> = match names {
+            [only] => vec![self.resolve(only)],
+            _ => names.iter().map(|name| self.resolve_own(name)).collect::<Result<_>>()?,
+        };
         let mut seen = std::collections::HashSet::new();
         names.retain(|name| seen.insert(name.clone()));
         let existing = names.iter().filter(|name| self.catalog.contains(name));

@@ -4,7 +4,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_catalog::{TEMPORARY_SCHEMA, Table, View};
 use crossdock_plan::{
-    PLAIN_SCALE, PartitionKey, SqlType, TableColumn, TableRef, Transform, TypeModifier, has_part,
+    Origin, PLAIN_SCALE, PartitionKey, SqlType, TableColumn, TableRef, Transform, TypeModifier, has_part,
     has_plain_numeric,
 };
 use crossdock_protocol::Result;
@@ -20,7 +20,7 @@ use crate::table_builder::TableBuilder;
 impl Session {
     /// One row, whose statements end in semicolons.
     pub(crate) async fn show_create(&self, name: &ast::ObjectName) -> Result<RecordBatch> {
-        let name = self.resolve_own(name)?;
+        let name = self.resolve(name);
         let statements = match self.catalog.view(&name) {
             Some(view) => self.catalog.require_sight(&name).and_then(|()| view_statements(&name, &view))?,
             None => table_statements(&name, &*self.table(&name).await?),
@@ -37,7 +37,10 @@ fn with_semicolon(statement: String) -> String {
 }
 
 fn full_name(name: &TableRef) -> String {
-    format!("{}.{}", quoted(&name.schema), quoted(&name.name))
+    match name.origin {
+        Origin::Cluster => format!("{}.{}", quoted(&name.schema), quoted(&name.name)),
+        _ => super::full_name(name),
+    }
 }
 
 fn view_statements(name: &TableRef, view: &View) -> Result<Vec<String>> {

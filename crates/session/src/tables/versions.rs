@@ -70,10 +70,7 @@ impl Session {
         {
             optimize.is_for_erasure = true;
         }
-        let mut session = self.database.session(self.user.clone());
-        session.settings = self.settings.clone();
-        session.seat = self.seat.clone();
-        session.details = self.details.clone();
+        let mut session = self.session_apart();
         let outcome = Box::pin(session.change(&rewrite, Vec::new())).await?;
         Ok(!matches!(outcome, Outcome::Done(tag) if tag == "OPTIMIZE 0"))
     }

@@ -38,10 +38,7 @@ impl Session {
         if !create.query.locks.is_empty() {
             return Err(unsupported("locking rows in a view"));
         }
-        // As in PostgreSQL, a view of a temporary table is temporary itself.
-        let read = crossdock_sql::table_references(&statement.parsed, &Default::default());
-        let reads_temporaries = read.iter().any(|name| name.schema == TEMPORARY_SCHEMA);
-        let name = self.place(&create.name, create.temporary || reads_temporaries)?;
+        let name = self.place_of_view(statement, create)?;
         let query = statement.parsed.view_text().ok_or_else(|| unsupported("this form of CREATE VIEW"))?;
         let mut query = self.with_literals_settled(&query)?;
         if !create.columns.is_empty() {
@@ -64,6 +61,16 @@ impl Session {
             View { query, environment, comments, ..View::default() },
             create.or_replace,
         )
+    }
+
+    pub(super) fn place_of_view(&self, statement: &Statement, create: &ast::CreateView) -> Result<TableRef> {
+        // As in PostgreSQL, a view of a temporary table is temporary itself.
+        let read = crossdock_sql::table_references(&statement.parsed, &Default::default());
+        let is_temporary = create.temporary || read.iter().any(|name| name.schema == TEMPORARY_SCHEMA);
+        match create.materialized {
+            true => self.place(&create.name, is_temporary),
+            false => self.place_anywhere(&create.name, is_temporary),
+        }
     }
 
     /// Binds the query of a new view. Returns its environment and the names of its columns.

@@ -1,0 +1,107 @@
+//! Views whose names lie in an attached catalog. The cluster keeps them, by the same code as its own.
+//!
+//! They share their names with tables, whose changes cannot wait for a `COMMIT`. So a change to such a view commits by
+//! itself too, and a table can take its name in the next statement.
+
+use crossdock_catalog::{Object, Privilege};
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::StatementKind;
+use crossdock_sql::ast::{self, ObjectType};
+
+use super::alter::new_name_in;
+use super::kinds::wrong_kind;
+use super::simple_name;
+use crate::{Outcome, Session, Statement};
+
+pub(super) fn is_for_a_view(statement: &Statement) -> bool {
+    use ast::Statement::{Comment, CreateView, Drop};
+    matches!(statement.parsed.kind, StatementKind::RenameView(_))
+        || matches!(
+            statement.syntax(),
+            Some(
+                CreateView(_)
+                    | Drop { object_type: ObjectType::View, .. }
+                    | Comment { object_type: ast::CommentObject::View, .. }
+            )
+        )
+}
+
+impl Session {
+    /// Runs a statement that is for a view, or whose target is one.
+    pub(super) async fn change_attached_view(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+    ) -> Result<Outcome> {
+        use ast::Statement::{AlterTable, Comment, CreateTable, CreateView, Drop};
+        let new_name = match (&statement.parsed.kind, statement.syntax()) {
+            (StatementKind::RenameView(rename), _) => Some(&rename.new_name),
+            (_, Some(AlterTable(alter))) => new_name_in(alter),
+            _ => None,
+        };
+        match statement.syntax() {
+            Some(CreateTable(create)) => {
+                self.catalog.require_creation(&Object::relation(name))?;
+                self.unless_it_exists::<()>(create.if_not_exists, Err(already_exists(name)))?;
+                return Outcome::done("CREATE TABLE");
+            }
+            Some(CreateView(create)) => {
+                let is_taken = self.catalog.apart().contains(name);
+                let free = if is_taken { Ok(()) } else { self.check_no_table_has(name).await };
+                if self.unless_it_exists(create.if_not_exists, free)?.is_none() {
+                    return Outcome::done("CREATE VIEW");
+                }
+            }
+            syntax => {
+                self.require_to_alter_attached(name).await?;
+                if !self.catalog.apart().contains(name) && self.has_attached_table(name).await? {
+                    return Err(wrong_kind(name, ObjectType::Table, ObjectType::View));
+                }
+                if new_name.is_none() && !matches!(syntax, Some(Drop { .. } | Comment { .. })) {
+                    return Err(wrong_kind(name, ObjectType::View, ObjectType::Table));
+                }
+            }
+        }
+        if let Some(new_name) = new_name {
+            self.check_no_table_has(&TableRef { name: simple_name(new_name)?, ..name.clone() }).await?;
+        }
+        let mut session = self.session_apart();
+        session.catalog = self.catalog.apart();
+        session.canceller = self.canceller();
+        let outcome = session.change(statement, Vec::new()).await?;
+        self.warnings.append(&mut session.warnings);
+        self.catalog.catch_up_on_attached_views();
+        if let Outcome::Done(tag) = outcome { self.changed(tag) } else { Ok(outcome) }
+    }
+
+    /// As at home, those who could make a relation may learn that there is none. `DROP ... IF EXISTS` then works for them.
+    pub(super) async fn require_to_alter_attached(&self, name: &TableRef) -> Result<()> {
+        let relation = Object::relation(name);
+        let Err(refusal) = self.catalog.require(Privilege::Alter, &relation) else { return Ok(()) };
+        let is_known_to_be_missing = self.catalog.may(Privilege::Create, &relation.parent())
+            && !self.catalog.apart().contains(name)
+            && !self.has_attached_table(name).await?;
+        if is_known_to_be_missing { Ok(()) } else { Err(refusal) }
+    }
+
+    async fn has_attached_table(&self, name: &TableRef) -> Result<bool> {
+        Ok(self.catalog.outside().catalog_of(name)?.uuid_of(name).await?.is_some())
+    }
+
+    /// Fails unless the user may give a view this name, its schema exists, and no table has it.
+    async fn check_no_table_has(&self, name: &TableRef) -> Result<()> {
+        let relation = Object::relation(name);
+        self.catalog.require_creation(&relation)?;
+        if self.catalog.outside().catalog_of(name)?.uuid_of_namespace(&name.schema).await?.is_none() {
+            return Err(
+                ErrorKind::UndefinedObject.with(format!("schema \"{}\" does not exist", relation.parent()))
+            );
+        }
+        if self.has_attached_table(name).await? { Err(already_exists(name)) } else { Ok(()) }
+    }
+}
+
+fn already_exists(name: &TableRef) -> crossdock_protocol::Error {
+    ErrorKind::AlreadyExists.with(format!("\"{name}\" already exists"))
+}
