@@ -112,6 +112,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Merge on read](merge-on-read.md): delete files, and erasure that stays real.
 - [Table metadata](table-metadata.md): planning on 700,000 files.
 - [Data in place](data-in-place.md): folders, other parties' catalogs, and delete files.
+- [Browsing attached catalogs](browsing-attached-catalogs.md): a catalog as a database, and loading only the tables that a tool asks about.
 - [Changing attached tables](changing-attached-tables.md): one draft for two catalogs, conflicts with other engines, and commits in doubt.
 - [One reader of files](one-reader-of-files.md): loads and queries infer and parse alike.
 - [Trusting other programs](trusting-other-programs.md): which statistics, counts and answers are checked.

@@ -7,7 +7,7 @@ from harness import wait_until
 from harness.clients import new_user
 from lake.parties import admits_doubt, error_of
 from lake.proxy import is_commit, lose_the_answer
-from test_attached_faults import expire_all_but_the_newest, lake, wait_for_cleaning  # noqa: F401
+from test_attached_faults import expire_all_but_the_newest, wait_for_cleaning
 
 STORY = [
     "CREATE TABLE {} PARTITION BY (k) AS SELECT i AS n, i % 3 AS k, 1.5::numeric(4, 1) AS price FROM generate_series(1, 90) g(i)",
@@ -201,7 +201,7 @@ def test_a_view_there_shares_its_names_with_tables_and_outlasts_a_restart(lake):
     lake.make([1, 2])
     cluster = lake.cluster
     with cluster.connect() as connection:
-        connection.execute("""BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE VIEW lake.sales.new AS SELECT * FROM lake.sales.t WHERE n > 1;
+        connection.execute("""BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE lake.sales.t; CREATE VIEW lake.sales.new AS SELECT * FROM lake.sales.t WHERE n > 1;
                               ALTER TABLE lake.sales.new RENAME TO v; COMMENT ON VIEW lake.sales.v IS 'the large'""")
         assert connection.execute("TABLE lake.sales.v").fetchall() == [(2,)]
         connection.execute("CREATE VIEW above AS TABLE lake.sales.v; CREATE SCHEMA sales; DROP SCHEMA sales CASCADE; COMMIT")

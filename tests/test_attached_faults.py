@@ -29,14 +29,6 @@ from test_old_disks import restore_from, restore_on_new_machines
 SEEDS = range(*map(int, os.environ.get("FAULTY_RUNS", "0:2").split(":")))
 
 
-@pytest.fixture
-def lake(start_cluster, seaweedfs, monkeypatch):
-    monkeypatch.setenv("no_proxy", "*")
-    lake = Lake(start_cluster(workers=1), seaweedfs)
-    yield lake
-    lake.stop()
-
-
 def expire_all_but_the_newest(lake, name="sales.t"):
     table = lake.theirs.load_table(name)
     older = [each.snapshot_id for each in table.snapshots() if each.snapshot_id != table.current_snapshot().snapshot_id]

@@ -6,7 +6,6 @@ import psycopg
 import pytest
 from harness.clients import new_user
 from lake.parties import refuse_staging
-from test_attached_faults import lake  # noqa: F401
 
 STAFF = "CREATE TABLE staff AS VALUES (1), (2); CREATE VIEW v AS SELECT column1 FROM staff WHERE column1 IN (TABLE lake.sales.t); GRANT SELECT ON v TO public"
 

@@ -219,3 +219,17 @@ def test_six_hundred_workers_fit_on_a_screen(page, cluster):
     expect(page.get_by_role("row").filter(has_text="w77")).to_have_count(2)
     expect(page.locator("canvas")).to_be_in_viewport(ratio=1)
     look(page, "600-workers-query")
+
+
+def test_browsing_an_attached_catalog(page, lake):
+    lake.make([1], "sales.first")
+    lake.make([41, 42], "sales.second")
+    sign_in(page, lake.cluster)
+    page.get_by_role("link", name="Tables").click()
+    page.get_by_role("button", name="lake").click()
+    page.get_by_role("button", name="second").click()
+    expect(page.get_by_role("heading", name="lake.sales.second")).to_be_visible()
+    expect(page.get_by_role("cell", name="bigint")).to_be_visible()
+    look(page, "attached")
+    page.get_by_role("button", name="Query it").click()
+    expect(page.get_by_label("SQL")).to_have_value(re.compile("FROM lake.sales.second"))

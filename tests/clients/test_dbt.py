@@ -30,10 +30,15 @@ def dbt_program():
 
 
 @pytest.mark.timeout(900)
-def test_incremental_models_snapshots_and_docs(cluster, dbt_program, tmp_path):
+@pytest.mark.parametrize("database", ["crossdock", "lake"])
+def test_incremental_models_snapshots_and_docs(request, dbt_program, tmp_path, database):
+    is_attached = database == "lake"
+    cluster = request.getfixturevalue("lake").cluster if is_attached else request.getfixturevalue("cluster")
     project = shutil.copytree(PROJECT, tmp_path / "project")
+    if is_attached:
+        (project / "models/as_materialized_view.sql").unlink()
     target = {"type": "postgres", "host": cluster.host, "port": cluster.postgres_port, "user": "admin",
-              "password": cluster.password, "dbname": "crossdock", "schema": "dbt", "threads": 4}
+              "password": cluster.password, "dbname": database, "schema": "dbt", "threads": 4}
     (project / "profiles.yml").write_text(json.dumps({"depot": {"target": "t", "outputs": {"t": target}}}))
 
     def dbt(*words):
@@ -46,9 +51,10 @@ def test_incremental_models_snapshots_and_docs(cluster, dbt_program, tmp_path):
     dbt("build")
     dbt("docs", "generate")
 
-    rows = lambda table, where="true": cluster.query(f"SELECT id, status FROM dbt.{table} WHERE {where} ORDER BY 1, 2")
+    rows = lambda table, where="true": cluster.query(f"SELECT id, status FROM {database}.dbt.{table} WHERE {where} ORDER BY 1, 2")
     now = [(1, "lost"), (2, "arrived"), (3, "sent")]
-    assert rows("as_view") == rows("as_table") == rows("as_materialized_view") == rows("history", "dbt_valid_to IS NULL") == now
+    assert rows("as_view") == rows("as_table") == rows("history", "dbt_valid_to IS NULL") == now
+    assert is_attached or rows("as_materialized_view") == now
     assert rows("by_merge") == rows("by_delete_insert") == [(1, "sent"), (2, "arrived"), (3, "sent")]
     assert rows("by_append") == rows("by_widening") == [(1, "sent"), (2, "arrived"), (2, "sent"), (3, "sent")]
     assert rows("history", "dbt_valid_to IS NOT NULL") == [(1, "sent"), (2, "sent")]
@@ -56,4 +62,4 @@ def test_incremental_models_snapshots_and_docs(cluster, dbt_program, tmp_path):
     assert nodes["model.depot.as_view"]["metadata"]["comment"] == "What's on its way"
     assert nodes["model.depot.as_table"]["columns"]["id"]["comment"] == "Its number"
     assert nodes["model.depot.by_widening"]["columns"]["status"]["type"] == "character varying(9)"
-    cluster.query("DROP SCHEMA dbt CASCADE")
+    cluster.query("DROP SCHEMA IF EXISTS dbt CASCADE")

@@ -23,7 +23,7 @@ SECRET_ROW = "for employees only"
 OUTSIDE = ["catalog/root.json", "spool/q1_1/1/0.0.0", "tables/../catalog/root.json", "tables/x/../../catalog/root.json",
            "tables/x/data/../../../catalog/root.json", "tables//../catalog/root.json", "../identity", "/etc/passwd", "tables"]
 TABLE = "/iceberg/v1/namespaces/public/tables/private"
-READING = [("GET", path) for path in ("/metrics", "/api/queries", "/api/queries/q1_1", "/api/tables", "/api/workers", "/api/load",
+READING = [("GET", path) for path in ("/metrics", "/api/queries", "/api/queries/q1_1", "/api/databases", "/api/tables", "/api/workers", "/api/load",
            "/iceberg/v1/config", "/iceberg/v1/namespaces", "/iceberg/v1/namespaces/public/tables", TABLE)]
 LOAD = "/api/loads/00000000-0000-0000-0000-000000000000"
 WRITING = [

@@ -8,7 +8,7 @@ from harness import wait_until
 from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, s3_error
 from lake.spark import attach_crossdock
-from test_attached_faults import lake, wait_for_cleaning  # noqa: F401
+from test_attached_faults import wait_for_cleaning
 from test_clocks import with_a_table_dated_tomorrow
 from test_exports import EXPORT, is_copy_to, place  # noqa: F401
 from test_spark import spark  # noqa: F401

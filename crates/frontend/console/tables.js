@@ -1,12 +1,13 @@
 // Tables and views, and the columns of the one that is chosen.
 
 import { call } from "./api.js";
-import { empty, figures, h, panel, render, table } from "./dom.js";
+import { empty, figures, h, panel, problem, render, table } from "./dom.js";
 import { openInEditor } from "./editor.js";
 import { bytes, count, exact, moment } from "./format.js";
 
 const quoted = name => /^[a-z_][a-z0-9_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`;
-const fullName = relation => `${quoted(relation.schema)}.${quoted(relation.name)}`;
+const nameParts = relation => [relation.catalog, relation.schema, relation.name].filter(Boolean);
+const fullName = relation => nameParts(relation).map(quoted).join(".");
 
 const COLUMNS = [
   ["Column", column => h("code", column.name)],
@@ -22,7 +23,7 @@ function maintenanceFigures(status) {
 function details(relation) {
   const onclick = () => openInEditor(`SELECT *\nFROM ${fullName(relation)}\nLIMIT 100`);
   return h("div.page",
-    h("header.title", h("h1", `${relation.schema}.${relation.name}`), h("button", { onclick }, "Query it")),
+    h("header.title", h("h1", nameParts(relation).join(".")), h("button", { onclick }, "Query it")),
     relation.kind === "table" &&
       figures(["Rows", exact(relation.rows)], ["Files", exact(relation.files)], ["Size", bytes(relation.bytes)],
         ...maintenanceFigures(relation.maintenance)),
@@ -34,16 +35,37 @@ const noTables = () => h("section.panel",
   empty("There are no tables yet. ", h("code", "crossdock load TABLE FILES"), " makes one from Parquet or CSV."));
 
 export const tablesPage = root => async () => {
-  const relations = (await call("tables")).sort((a, b) => Number(a.kind === "system") - Number(b.kind === "system"));
+  const [own, ...attached] = await call("databases");
+  let latestChoice;
 
-  function draw(chosen) {
-    const entry = relation => h("button", { "aria-pressed": String(relation === chosen), onclick: () => draw(relation) },
-      h("span", relation.name), h("span.muted", { table: count(relation.rows ?? 0), view: "view" }[relation.kind]));
-    const schemas = [...new Set(relations.map(relation => relation.schema))];
-    render(root, relations[0].kind === "system" && noTables(), h("div.split",
-      h("aside.panel", schemas.map(schema => [h("h2", schema), relations.filter(relation => relation.schema === schema).map(entry)])),
-      details(chosen)));
+  /** An attached catalog is asked only for its names, and then about the one table that is chosen. */
+  async function choose(catalog, relations, chosen) {
+    const choice = latestChoice = {};
+    let shown;
+    try {
+      relations ??= (await call(`tables?${new URLSearchParams(catalog ? { catalog } : {})}`))
+        .sort((a, b) => Number(a.kind === "system") - Number(b.kind === "system"));
+      chosen ??= relations[0];
+      const { schema, name, kind } = chosen;
+      const [described] = catalog && kind !== "system" ? await call(`tables?${new URLSearchParams({ catalog, schema, name })}`) : [];
+      shown = details(described ? { ...described, catalog } : chosen);
+    } catch (error) {
+      if (!catalog) throw error;
+      shown = problem(error);
+    }
+    if (choice === latestChoice) draw(catalog, relations ?? [], chosen, shown);
   }
 
-  draw(relations[0]);
+  function draw(catalog, relations, chosen, shown) {
+    const database = name => h("button", { "aria-pressed": String(name === catalog), onclick: () => choose(name) }, h("span", name ?? own));
+    const entry = relation => h("button", { "aria-pressed": String(relation === chosen), onclick: () => choose(catalog, relations, relation) },
+      h("span", relation.name), h("span.muted", { table: !catalog && count(relation.rows ?? 0), view: "view" }[relation.kind]));
+    const schemas = [...new Set(relations.map(relation => relation.schema))];
+    render(root, !attached.length && relations[0].kind === "system" && noTables(), h("div.split",
+      h("aside.panel", attached.length > 0 && [h("h2", "Databases"), [null, ...attached].map(database)],
+        schemas.map(schema => [h("h2", schema), relations.filter(relation => relation.schema === schema).map(entry)])),
+      shown));
+  }
+
+  await choose(null);
 };

@@ -40,6 +40,7 @@ pub struct Backend {
 pub(crate) struct Status {
     pub client: Option<SocketAddr>,
     pub application_name: String,
+    pub attached_database: Option<String>,
     /// The latest statement, which may have ended.
     pub sql: String,
     pub statement_started: Option<SystemTime>,

@@ -323,6 +323,7 @@ impl Session {
         mut facts: Facts,
     ) -> BoxFuture<'a, Result<(Context, Pinned, Charge)>> {
         Box::pin(async move {
+            facts.serve(self, statement, &parameters);
             let mut narrowing = Narrowing::Untried;
             let gathered = self.gather_tables(statement, &parameters, &mut facts, &mut narrowing).await;
             let Narrowing::Surveyed(survey) = narrowing else { return gathered };
@@ -350,6 +351,7 @@ impl Session {
             defaults: statement.defaults.clone(),
             parameter_types: statement.parameter_types.to_vec(),
             may_omit_last_columns: statement.may_omit_last_columns,
+            attached_database: self.attached_database().map(str::to_owned),
             search_path: self.search_path(),
             ..Context::default()
         };

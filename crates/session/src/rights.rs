@@ -11,8 +11,7 @@ use crossdock_coordinator::Pinned;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use crossdock_sql::{
-    Context, DATABASE_NAME, ObjectKind, ReadRights, RightsChange, StatementKind, any_table_name, ast,
-    identifier,
+    Context, DATABASE_NAME, ObjectKind, ReadRights, RightsChange, StatementKind, ast, identifier,
 };
 
 use crate::table_builder::TableBuilder;
@@ -110,7 +109,13 @@ impl Session {
     }
 
     fn objects_named(&self, kind: ObjectKind, name: &ast::ObjectName) -> Result<Vec<Object>> {
-        let parts: Vec<_> = name.0.iter().filter_map(ast::ObjectNamePart::as_ident).map(identifier).collect();
+        let mut parts: Vec<_> =
+            name.0.iter().filter_map(ast::ObjectNamePart::as_ident).map(identifier).collect();
+        if let (Some(catalog), [_], ObjectKind::Schema | ObjectKind::AllRelationsInSchema) =
+            (self.attached_database(), &parts[..], kind)
+        {
+            parts.insert(0, catalog.to_owned());
+        }
         let missing = |what: &str| {
             ErrorKind::UndefinedObject.with(format!("{what} \"{}\" does not exist", parts.join(".")))
         };
@@ -134,8 +139,8 @@ impl Session {
                     .collect()
             }
             (ObjectKind::Schema | ObjectKind::AllRelationsInSchema, _) => return Err(missing("schema")),
-            (ObjectKind::Relation, [catalog, _, _]) if is_attached(catalog) => {
-                vec![Object::relation(&any_table_name(name))]
+            (ObjectKind::Relation, _) if self.catalog.outside().catalog_of(&self.resolve(name)).is_ok() => {
+                vec![Object::relation(&self.resolve(name))]
             }
             (ObjectKind::Relation, _) => match self.resolve_own(name)? {
                 name if self.has_lasting_schema(&name.schema) && self.catalog.contains(&name) => {

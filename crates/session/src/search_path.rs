@@ -1,5 +1,5 @@
 //! Finds the schema of a name that has none: the first in the search path that has it. The session's temporary
-//! schema comes before them all, unless the path gives it a place.
+//! schema comes before them all, unless the path gives it a place. A name without a catalog is in the current database.
 //!
 //! Only a statement's own text is looked at. A view is stored with the schemas written in, so what it reads
 //! does not depend on who reads it.
@@ -9,18 +9,56 @@ use std::convert::Infallible;
 use std::ops::ControlFlow::{self, Continue};
 use std::sync::Arc;
 
-use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction};
-use crossdock_plan::TableRef;
+use crossdock_catalog::TEMPORARY_SCHEMA;
+use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, VisitMut, VisitorMut};
 use crossdock_sql::{StatementKind, any_table_name, identifier, in_own_catalog};
 
-use crate::{Session, Statement};
+use crate::statement::PrivateTable;
+use crate::{Session, Statement, pg_catalog, system};
 
 impl Session {
     /// What `name` refers to, or would if it existed.
     pub(crate) fn resolve(&self, name: &ast::ObjectName) -> TableRef {
-        found(name, &self.catalog, &self.search_path()).unwrap_or_else(|| any_table_name(name))
+        self.found(name, &self.search_path()).unwrap_or_else(|| any_table_name(name))
+    }
+
+    /// The relation that `schema.name` means.
+    pub(crate) fn in_database(&self, schema: &str, name: &str) -> TableRef {
+        let catalog = self.attached_database().filter(|_| !is_in_every_database(schema));
+        let origin = catalog.map_or(Origin::Cluster, |catalog| Origin::Catalog(catalog.to_owned()));
+        TableRef { origin, ..TableRef::current(schema, name) }
+    }
+
+    /// `None` if the name says all. One that is nowhere is given the path's first schema, so that it is not looked for in `public`.
+    fn found(&self, name: &ast::ObjectName, path: &[String]) -> Option<TableRef> {
+        use ast::ObjectNamePart::Identifier;
+        let name = match name.0.as_slice() {
+            [Identifier(name)] => identifier(name),
+            [Identifier(schema), Identifier(name)] => {
+                return Some(self.in_database(&identifier(schema), &identifier(name)));
+            }
+            _ => return None,
+        };
+        let temporary = TableRef::current(TEMPORARY_SCHEMA, &name);
+        if self.catalog.contains(&temporary) && !path.iter().any(|schema| schema == TEMPORARY_SCHEMA) {
+            return Some(temporary);
+        }
+        let mut candidates = path.iter().map(|schema| self.in_database(schema, &name));
+        let first = candidates.clone().next().unwrap_or(temporary);
+        (!name.starts_with("pg_"))
+            .then(|| candidates.find(|table| self.catalog.contains(table)).unwrap_or(first))
+    }
+
+    /// The schema that `name` refers to, as a relation without a name of its own.
+    pub(crate) fn resolve_schema(&self, name: &ast::ObjectName) -> TableRef {
+        self.resolve(&ast::ObjectName([&name.0[..], &[ast::ObjectNamePart::Identifier("".into())]].concat()))
+    }
+
+    /// The same, for a statement that works only in the cluster's own catalog.
+    pub(crate) fn own_schema(&self, name: &ast::ObjectName) -> Result<String> {
+        in_own_catalog(self.resolve_schema(name)).map(|found| found.schema)
     }
 
     /// The same, for a statement that works only in the cluster's own catalog.
@@ -46,6 +84,9 @@ impl Session {
             let nowhere = || ErrorKind::UndefinedObject.with("no schema has been selected to create in");
             placed.schema = self.search_path().into_iter().next().ok_or_else(nowhere)?;
         }
+        if name.0.len() < 3 {
+            placed = self.in_database(&placed.schema, &placed.name);
+        }
         if !is_temporary || placed.schema == TEMPORARY_SCHEMA {
             return Ok(placed);
         }
@@ -57,15 +98,15 @@ impl Session {
         Ok(TableRef::current(TEMPORARY_SCHEMA, placed.name))
     }
 
-    /// `statement`, with a schema written before each name that it reads from another than `public`.
+    /// `statement`, with a schema written before each name that it reads from another than `public`, and a catalog if that is attached.
     pub(crate) fn qualify<'a>(&self, statement: &'a Statement) -> Cow<'a, Statement> {
         let mut statement = Cow::Borrowed(statement);
         let path = self.search_path();
-        if (self.catalog.has_temporaries() || path != ["public"])
+        if (self.catalog.has_temporaries() || self.attached_database().is_some() || path != ["public"])
             && let StatementKind::Sql(syntax) = &mut statement.to_mut().parsed.kind
         {
             let Continue(()) = Arc::make_mut(syntax).visit(&mut Qualifier {
-                catalog: &self.catalog,
+                session: self,
                 path: &path,
                 queries: Vec::new(),
             });
@@ -74,21 +115,14 @@ impl Session {
     }
 }
 
-/// A name that is nowhere is given the path's first schema, so that it is not looked for in `public`.
-fn found(name: &ast::ObjectName, catalog: &Transaction, path: &[String]) -> Option<TableRef> {
-    let [ast::ObjectNamePart::Identifier(name)] = name.0.as_slice() else { return None };
-    let name = identifier(name);
-    let temporary = TableRef::current(TEMPORARY_SCHEMA, &name);
-    if catalog.contains(&temporary) && !path.iter().any(|schema| schema == TEMPORARY_SCHEMA) {
-        return Some(temporary);
-    }
-    let mut candidates = path.iter().map(|schema| TableRef::current(schema, &name));
-    let first = candidates.clone().next().unwrap_or(temporary);
-    (!name.starts_with("pg_")).then(|| candidates.find(|table| catalog.contains(table)).unwrap_or(first))
+/// These schemas hide any of the same name in an attached catalog, unless that is named too.
+pub(crate) fn is_in_every_database(schema: &str) -> bool {
+    [system::SCHEMA, TEMPORARY_SCHEMA, PrivateTable::SCHEMA].contains(&schema)
+        || pg_catalog::SCHEMAS.contains(&schema)
 }
 
 struct Qualifier<'a> {
-    catalog: &'a Transaction,
+    session: &'a Session,
     path: &'a [String],
     /// One for each query around the place that is being visited.
     queries: Vec<CommonTables>,
@@ -121,15 +155,26 @@ impl VisitorMut for Qualifier<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut ast::TableFactor) -> ControlFlow<Infallible> {
-        if let ast::TableFactor::Table { name, args: None, .. } = factor
-            && let Some(table) = found(name, self.catalog, self.path)
-            && !self
-                .queries
-                .iter()
-                .flat_map(|query| query.names.iter().take(query.defined))
-                .any(|name| *name == table.name)
+        let ast::TableFactor::Table { name, args: None, .. } = factor else { return Continue(()) };
+        // dbt names the current database before `information_schema`.
+        if let TableRef { origin: Origin::Catalog(catalog), schema, .. } = any_table_name(name)
+            && catalog == self.session.database_name()
+            && pg_catalog::SCHEMAS.contains(&schema.as_str())
         {
-            name.0.insert(0, ast::ObjectNamePart::Identifier(ast::Ident::with_quote('"', table.schema)));
+            name.0.remove(0);
+        }
+        let Some(table) = self.session.found(name, self.path) else { return Continue(()) };
+        let part = |name| ast::ObjectNamePart::Identifier(ast::Ident::with_quote('"', name));
+        if name.0.len() == 1 {
+            let mut common_tables =
+                self.queries.iter().flat_map(|query| query.names.iter().take(query.defined));
+            if common_tables.any(|name| *name == table.name) {
+                return Continue(());
+            }
+            name.0.insert(0, part(table.schema));
+        }
+        if let Origin::Catalog(catalog) = table.origin {
+            name.0.insert(0, part(catalog));
         }
         Continue(())
     }

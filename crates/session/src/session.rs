@@ -165,7 +165,9 @@ impl Session {
     /// Shows other sessions the state that this one is in between statements.
     pub fn publish_state(&self) {
         self.backend.set_transaction(self.transaction_state());
-        self.settings.application_name().clone_into(&mut self.backend.status.lock().application_name);
+        let mut status = self.backend.status.lock();
+        self.settings.application_name().clone_into(&mut status.application_name);
+        status.attached_database = self.attached_database().map(str::to_owned);
     }
 
     /// What the last statement had to say beside its outcome.

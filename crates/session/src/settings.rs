@@ -7,8 +7,9 @@ use arrow::array::RecordBatch;
 use crossdock_coordinator::Tuning;
 use crossdock_expression::{zone_abbreviation, zone_label, zone_spelling};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_sql::{ast, identifier};
+use crossdock_sql::{DATABASE_NAME, ast, identifier};
 
+use crate::search_path::is_in_every_database;
 use crate::table_builder::TableBuilder;
 use crate::{Outcome, Session, User, pg_catalog, system};
 
@@ -17,6 +18,9 @@ pub(crate) const SERVER_VERSION: &str = concat!("16.0 (Crossdock ", env!("CARGO_
 
 const MAX_VALUE_BYTES: usize = 256;
 const MAX_PATH_BYTES: usize = 1024;
+
+/// The catalog of names that have none. A login sets it to its database.
+const DATABASE: &str = "crossdock.database";
 
 /// Units, largest first, and what each is worth.
 type Units = &'static [(&'static str, u64)];
@@ -51,6 +55,7 @@ const DEFINITIONS: &[Definition] = &[
     define("client_encoding", "UTF8", Accepts::Only(&["utf8", "utf-8", "unicode"])),
     define("client_min_messages", "notice", Accepts::Only(&["notice", "warning"])),
     define("crossdock.broadcast_bytes", "auto", Accepts::Amount(BYTES)),
+    define(DATABASE, DATABASE_NAME, Accepts::Anything),
     define("crossdock.first_attempt_bytes", "auto", Accepts::Amount(BYTES)),
     define("crossdock.task_bytes", "auto", Accepts::Amount(BYTES)),
     define("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "mdy", "us", "iso,mdy", "mdy,iso", "iso,us"])),
@@ -227,6 +232,30 @@ impl Session {
         Ok(())
     }
 
+    /// Takes the database that a login names: the cluster's own catalog, or an attached one.
+    pub fn connect_to(&mut self, database: &str) -> Result<()> {
+        if database == DATABASE_NAME {
+            return Ok(());
+        }
+        match self.catalog.outside().attached(database) {
+            Err(error) if error.kind == ErrorKind::UndefinedDatabase => {
+                let hint =
+                    format!("The database is called {DATABASE_NAME}. Each attached catalog is one too.");
+                Err(error.kind.with(format!("database \"{database}\" does not exist")).with_hint(hint))
+            }
+            _ => self.set_at_login(DATABASE, database),
+        }
+    }
+
+    pub(crate) fn database_name(&self) -> &str {
+        self.settings.get(DATABASE)
+    }
+
+    /// The current database, if it is an attached catalog.
+    pub(crate) fn attached_database(&self) -> Option<&str> {
+        Some(self.database_name()).filter(|&name| name != DATABASE_NAME)
+    }
+
     /// The zone in which a timestamp's text is read, if it names none. `None` stands for UTC.
     pub fn time_zone(&self) -> Option<String> {
         self.settings.time_zone()
@@ -238,8 +267,14 @@ impl Session {
     }
 
     /// The schemas in which a name without one is looked for, in order. Only those that exist are given.
+    /// An attached catalog would have to be asked about each name in turn, so there only the first that is named counts.
     pub(crate) fn search_path(&self) -> Vec<String> {
         let written = schemas_in(self.settings.get("search_path")).unwrap_or_default();
+        if self.attached_database().is_some() {
+            return Vec::from_iter(
+                written.into_iter().find(|name| name != "$user" && !is_in_every_database(name)),
+            );
+        }
         let named =
             written.into_iter().map(|name| if name == "$user" { self.user.name.to_string() } else { name });
         let is_built_in = |name: &str| name == system::SCHEMA || pg_catalog::SCHEMAS.contains(&name);

@@ -100,6 +100,8 @@ pub(crate) struct PrivateTable {
 }
 
 impl PrivateTable {
+    /// No schema of a user's can have this name.
+    pub const SCHEMA: &str = "pg_private";
     /// The table that the statement changes, or a part of it.
     pub const TARGET: &str = "target of the statement";
     pub const CHANGES: &str = "changes of the statement";
@@ -108,13 +110,12 @@ impl PrivateTable {
         Self { name: Self::TARGET, known_as: None, columns: table.columns().to_vec(), table }
     }
 
-    /// No schema of a user's can have this name.
     pub fn reference(name: &str) -> TableRef {
-        TableRef::current("pg_private", name)
+        TableRef::current(Self::SCHEMA, name)
     }
 
     pub fn sql_name(name: &str) -> String {
-        format!("pg_private.\"{name}\"")
+        format!("{}.\"{name}\"", Self::SCHEMA)
     }
 }
 
@@ -159,7 +160,7 @@ impl Statement {
         {
             copy::select_from_table(source)?;
         }
-        shorthand::expand(parsed)?;
+        let subject = shorthand::expand(parsed)?;
         let mut parameter_count = 0;
         if let StatementKind::Sql(syntax) = &parsed.kind {
             let _: ControlFlow<()> = ast::visit_expressions(&**syntax, |expression| {
@@ -175,7 +176,8 @@ impl Statement {
             masked_text: crossdock_sql::with_secrets_masked(parsed.text()).map(Arc::from),
             parameter_count,
             set_config,
-            catalog_query: pg_catalog::restate(parsed)?.map(Arc::new),
+            catalog_query: pg_catalog::restate(parsed)?
+                .map(|query| Arc::new(CatalogQuery { subject, ..query })),
         })
     }
 

@@ -53,7 +53,8 @@ pub(crate) async fn catalog_table(
         for attached in
             catalog.list_connections().into_iter().filter(|found| found.kind == ConnectionKind::Catalog)
         {
-            let found = catalog.attached(&attached.name)?.tables().await?;
+            let other = catalog.attached(&attached.name)?;
+            let found = other.tables_in(&other.namespaces().await?).await?;
             tables.extend(found.into_iter().map(|(schema, table)| [attached.name.clone(), schema, table]));
         }
         tables.retain(|[catalog, schema, table]| {

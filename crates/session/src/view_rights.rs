@@ -298,7 +298,11 @@ impl Session {
             (Origin::Cluster, schema, table) if pg_catalog::SCHEMAS.contains(&schema) => {
                 matches!(table, "_sessions" | "_users" | "_memberships" | "_role_names")
                     || LISTINGS.contains(&table)
-                        && !self.catalog.allows(user, Privilege::Select, &Object::own_catalog())
+                        && !self.catalog.allows(
+                            user,
+                            Privilege::Select,
+                            &Object::catalog(self.database_name()),
+                        )
             }
             _ => false,
         }

@@ -38,6 +38,8 @@ pub struct Context {
     /// The binder sets this when it uses either time. Clones share it.
     pub clock_read: Arc<AtomicBool>,
     pub user: String,
+    /// The current database, if it is an attached catalog.
+    pub attached_database: Option<String>,
     /// For `current_schema`. The caller has already written a schema before each name that is not in `public`.
     pub search_path: Vec<String>,
     /// As `crossdock_expression::zone_label` spells it. `None` stands for UTC.
@@ -60,6 +62,10 @@ impl Context {
         time(self)
     }
 
+    pub(crate) fn database(&self) -> &str {
+        self.attached_database.as_deref().unwrap_or(crate::DATABASE_NAME)
+    }
+
     pub fn was_clock_read(&self) -> bool {
         self.clock_read.load(Relaxed)
     }
@@ -79,6 +85,7 @@ impl Context {
             statement_time: _,
             clock_read: _,
             user,
+            attached_database,
             search_path,
             time_zone,
             zone_abbreviation,
@@ -98,6 +105,7 @@ impl Context {
             && self.parameter_types == *parameter_types
             && self.defaults == *defaults
             && self.user == *user
+            && self.attached_database == *attached_database
             && self.search_path == *search_path
             && self.time_zone == *time_zone
             && self.zone_abbreviation == *zone_abbreviation

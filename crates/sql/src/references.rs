@@ -11,7 +11,7 @@ use sqlparser::ast::{self, Visit, Visitor};
 
 use crate::{Context, Statement, StatementKind, files, typing};
 
-/// A cluster has one database.
+/// The cluster's own catalog. Each attached one is a database too.
 pub const DATABASE_NAME: &str = "crossdock";
 
 /// Names are folded to lower case unless they are quoted.

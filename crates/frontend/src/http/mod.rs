@@ -69,6 +69,7 @@ fn router(database: Database, has_tls: bool) -> Router {
         .merge(load::routes())
         .merge(jobs::routes())
         .merge(iceberg::routes(&database, has_tls))
+        .route("/api/databases", get(status::databases))
         .route("/api/tables", get(status::tables))
         .route_layer(from_fn_with_state(database.clone(), confirm_epoch));
     // The others show the cluster's state, or go through a session, which confirms for itself.

@@ -4,9 +4,11 @@
 use std::time::SystemTime;
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use crossdock_coordinator::{AttemptStatus, QueryStatus, StageStatus};
+use crossdock_plan::{Origin, TableRef};
 use crossdock_session::{Column, Database, RelationKind, blocking};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::{HttpError, LoggedIn};
@@ -72,9 +74,33 @@ pub(super) async fn workers(State(database): State<Database>, _: LoggedIn) -> An
     Ok(Json(workers.collect()))
 }
 
-pub(super) async fn tables(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Answer {
+pub(super) async fn databases(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Answer {
+    Ok(Json(database.session(user).databases().into()))
+}
+
+/// An attached catalog, whose relations are listed without their columns, and perhaps the one to describe.
+#[derive(Deserialize)]
+pub(super) struct Choice {
+    catalog: Option<String>,
+    schema: Option<String>,
+    name: Option<String>,
+}
+
+pub(super) async fn tables(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Query(choice): Query<Choice>,
+) -> Answer {
     let session = database.session(user);
-    let relations = session.relations().await?.into_iter().map(|relation| {
+    let relations = match (choice.catalog, choice.schema.zip(choice.name)) {
+        (None, _) => session.relations().await?,
+        (Some(catalog), None) => session.attached_relations(&catalog).await?,
+        (Some(catalog), Some((schema, name))) => {
+            let name = TableRef { origin: Origin::Catalog(catalog), ..TableRef::current(schema, name) };
+            Vec::from_iter(session.described_relation(&name).await?)
+        }
+    };
+    let relations = relations.into_iter().map(|relation| {
         let mut table = match &relation.kind {
             RelationKind::Table { rows, files, bytes } => {
                 json!({"kind": "table", "rows": rows, "files": files, "bytes": bytes})

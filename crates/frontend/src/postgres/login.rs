@@ -6,7 +6,7 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{DATABASE_NAME, Session, User};
+use crossdock_session::{Session, User};
 use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
 use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion, PasswordMessageFamily};
 use pgwire::messages::{PgWireFrontendMessage as Request, SslNegotiationMetaMessage as Encryption};
@@ -146,14 +146,12 @@ async fn start_session(
 
     let name = parameters.get("user").ok_or_else(|| ErrorKind::Protocol.with("no user name was given"))?;
     let user = authenticate(server, wire, name, &login, client).await?;
-    if let Some(database) = parameters.get("database").filter(|database| *database != DATABASE_NAME) {
-        let error = ErrorKind::UndefinedDatabase.with(format!("database \"{database}\" does not exist"));
-        return Err(error.with_hint(format!("The database is called {DATABASE_NAME}.")));
-    }
-    wire.input.context.authentication_in_progress = false;
-
     let (name, voucher) = (user.name.to_string(), server.database.users().vouch_for(&user));
     let mut session = server.database.session(user);
+    if let Some(database) = parameters.get("database") {
+        session.connect_to(database)?;
+    }
+    wire.input.context.authentication_in_progress = false;
     apply_settings(&mut session, parameters)?;
     let key = CancelKey { process: session.backend().pid(), secret: rand::random() };
     Ok((session, Introduction { user: name, voucher, parameters: login.parameters, key }))

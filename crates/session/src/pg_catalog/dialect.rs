@@ -36,7 +36,11 @@ pub(crate) fn restate(statement: &mut Statement) -> Result<Option<CatalogQuery>>
         && let StatementKind::Sql(syntax) = &mut statement.kind
     {
         let syntax = Arc::make_mut(syntax);
-        let found = CatalogQuery { wire_types: WireTypes::of(syntax), signals: Signals::take_from(syntax) };
+        let found = CatalogQuery {
+            wire_types: WireTypes::of(syntax),
+            signals: Signals::take_from(syntax),
+            subject: None,
+        };
         // A user's column may have the name of one of the catalog's.
         let mut expander = Expander { sees_catalog_columns: reads_catalog, ..Expander::default() };
         if reads_catalog {

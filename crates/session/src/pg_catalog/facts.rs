@@ -5,20 +5,24 @@ use std::collections::{BTreeMap, HashSet};
 
 use arrow::array::RecordBatch;
 use crossdock_expression::functions;
-use crossdock_plan::TableRef;
+use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::Result;
-use crossdock_sql::ast;
+use crossdock_sql::{DATABASE_NAME, ast};
+use datafusion_common::ScalarValue;
+use futures::FutureExt;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::roles::{self, Owner};
-use super::{SCHEMAS, keys};
+use super::{SCHEMAS, keys, relevance};
 use crate::User;
+use crate::activity::Status;
 use crate::database::HIDDEN;
+use crate::shorthand::Subject;
 use crate::table_builder::TableBuilder;
 use crate::tables::declarations::{Key, KeyKind, quoted};
 use crate::tables::schema_comment_key;
 use crate::types::{Definition, listed_types};
-use crate::{Column, PostgresType, Relation, RelationKind, Session};
+use crate::{Column, PostgresType, Relation, RelationKind, Session, Statement, blocking};
 
 /// Those below are PostgreSQL's own.
 const FIRST_OID: u64 = 16_384;
@@ -27,6 +31,13 @@ const OID_LIMIT: u64 = 1 << 31;
 /// Serves one statement, so that all its catalog tables agree.
 #[derive(Default)]
 pub(crate) struct Facts {
+    /// The attached catalog that is listed in the place of the cluster's own.
+    catalog: Option<String>,
+    /// The only relation that `DESCRIBE` wants.
+    described: Option<TableRef>,
+    /// The statement and its parameters, if its text alone says what it reads of an attached catalog.
+    question: Option<(crossdock_sql::Statement, Vec<ScalarValue>)>,
+    namespaces: Option<Vec<Vec<String>>>,
     relations: Option<Vec<(u64, Relation)>>,
 }
 
@@ -34,13 +45,37 @@ impl Facts {
     /// For a statement of which only the columns are wanted. Listing the relations describes every
     /// view, so describing a view must not list the relations.
     pub fn without_relations() -> Self {
-        Self { relations: Some(Vec::new()) }
+        Self { namespaces: Some(Vec::new()), relations: Some(Vec::new()), ..Self::default() }
+    }
+
+    /// Call it before the statement's first table is looked up.
+    pub fn serve(&mut self, session: &Session, statement: &Statement, parameters: &[ScalarValue]) {
+        self.catalog = session.attached_database().map(str::to_owned);
+        match statement.catalog_query.as_ref().and_then(|query| query.subject.as_ref()) {
+            Some(Subject::Relation(name)) => self.described = Some(session.resolve(name)),
+            Some(Subject::Catalog(name)) => {
+                self.catalog = Some(name.clone()).filter(|name| name != DATABASE_NAME)
+            }
+            None => {}
+        }
+        // A user's view may read the catalog too.
+        let reads_a_view = || {
+            let named = crossdock_sql::table_references(&statement.parsed, &Default::default());
+            named.iter().any(|name| session.catalog.view(name).is_some())
+        };
+        if self.catalog.is_some() && !reads_a_view() {
+            self.question = Some((statement.parsed.clone(), parameters.to_vec()));
+        }
     }
 
     pub async fn table(&mut self, name: &str, session: &Session) -> Result<Option<RecordBatch>> {
         let table = match name {
             "_scalar_types" => scalar_types(),
-            "_schemas" => schemas(session),
+            "_databases" => TableBuilder::new(&session.databases())
+                .integer("_oid", |name| database_oid(name))
+                .text("_name", |name| name)
+                .finish(),
+            "_schemas" => schemas(self.schemas(session).await?, session),
             "_relations" => relations(self.relations(session).await?, session),
             "_keys" => keys::keys(self.relations(session).await?),
             "_key_columns" => keys::key_columns(self.relations(session).await?),
@@ -58,21 +93,67 @@ impl Facts {
             "_cursors" => TableBuilder::new(&session.cursors.names()).text("_name", |name| name).finish(),
             "_users" => roles::users(session),
             "_memberships" => roles::memberships(session),
-            "_role_names" => roles::names(session),
+            "_role_names" => {
+                roles::names(&self.schemas(session).await?, self.relations(session).await?, session)
+            }
             _ => return Ok(None),
         };
         table.map(Some)
     }
 
+    async fn namespaces(&mut self, catalog: &str, session: &Session) -> Result<&[Vec<String>]> {
+        if self.namespaces.is_none() {
+            self.namespaces = Some(session.namespaces_of(catalog).await?);
+        }
+        Ok(self.namespaces.as_deref().unwrap_or_default())
+    }
+
+    async fn schemas(&mut self, session: &Session) -> Result<Vec<String>> {
+        let Some(catalog) = self.catalog.clone() else { return Ok(session.schemas()) };
+        let namespaces = self.namespaces(&catalog, session).await?;
+        Ok(session.with_common_schemas(namespaces.iter().map(|levels| levels.join(".")).collect()))
+    }
+
     async fn relations(&mut self, session: &Session) -> Result<&[(u64, Relation)]> {
         if self.relations.is_none() {
-            let mut oids = Oids::default();
-            let number =
-                |relation: Relation| (oids.of(&format!("{}\0{}", relation.schema, relation.name)), relation);
-            self.relations = Some(session.relations().await?.into_iter().map(number).collect());
+            self.relations = Some(self.list_relations(session).boxed().await?);
         }
         Ok(self.relations.as_deref().unwrap_or_default())
     }
+
+    async fn list_relations(&mut self, session: &Session) -> Result<Vec<(u64, Relation)>> {
+        if let Some(name) = &self.described {
+            return Ok(numbered(session.described_relation(name).await?));
+        }
+        let Some(catalog) = self.catalog.clone() else { return Ok(numbered(session.relations().await?)) };
+        let namespaces = self.namespaces(&catalog, session).await?;
+        let listed = numbered(session.attached_relations_in(&catalog, namespaces).await?);
+        let question = self.question.clone();
+        let choose = move || {
+            let wanted = question
+                .map(|(statement, parameters)| relevance::to_describe(&statement, &parameters, &listed));
+            Ok((wanted, listed))
+        };
+        let (wanted, mut listed) = blocking(choose).await?;
+        let mut chosen = Vec::new();
+        for (place, (_, relation)) in listed.iter_mut().enumerate() {
+            if relation.origin != Origin::Cluster && wanted.as_ref().is_none_or(|wanted| wanted.value(place))
+            {
+                chosen.push(relation);
+            }
+        }
+        session.describe_relations(chosen).await.map(|()| listed)
+    }
+}
+
+fn numbered(relations: impl IntoIterator<Item = Relation>) -> Vec<(u64, Relation)> {
+    let mut oids = Oids::default();
+    let number = |relation: Relation| (oids.of(&format!("{}\0{}", relation.schema, relation.name)), relation);
+    relations.into_iter().map(number).collect()
+}
+
+fn database_oid(name: &str) -> u64 {
+    if name == DATABASE_NAME { 1 } else { Oids::default().of(name) }
 }
 
 /// A tool looks an object up in one query and uses its number in the next, so numbers come from names.
@@ -108,9 +189,9 @@ fn scalar_types() -> Result<RecordBatch> {
         .finish()
 }
 
-fn schemas(session: &Session) -> Result<RecordBatch> {
+fn schemas(names: Vec<String>, session: &Session) -> Result<RecordBatch> {
     let mut oids = Oids::default();
-    let names = SCHEMAS.map(String::from).into_iter().chain(session.schemas());
+    let names = SCHEMAS.map(String::from).into_iter().chain(names);
     let schemas: Vec<_> = names.map(|name| (oids.of(&name), name)).collect();
     let comment =
         |name: &str| session.catalog.value(&schema_comment_key(name)).ok()?.filter(|text| !text.is_empty());
@@ -119,7 +200,9 @@ fn schemas(session: &Session) -> Result<RecordBatch> {
         .text("_name", |(_, name)| name)
         .integer("_owner", |(_, name)| Owner::of_schema(name, session).oid)
         .text("_owner_name", |(_, name)| Owner::of_schema(name, session).name)
-        .optional_text("_comment", |(_, name)| comment(name))
+        .optional_text("_comment", |(_, name)| {
+            comment(name).filter(|_| session.attached_database().is_none())
+        })
         .finish()
 }
 
@@ -148,9 +231,7 @@ fn relations(relations: &[(u64, Relation)], session: &Session) -> Result<RecordB
             .flat_map(|table| Key::all_of(table))
             .any(|key| !matches!(key.kind, KeyKind::Foreign { .. }))
     };
-    let owner = |relation: &Relation| {
-        Owner::of_relation(&TableRef::current(&relation.schema, &relation.name), session)
-    };
+    let owner = |relation: &Relation| Owner::of_relation(&relation.reference(), session);
     TableBuilder::new(relations)
         .integer("_oid", |(oid, _)| *oid)
         .text("_schema", |(_, relation)| &relation.schema)
@@ -227,6 +308,10 @@ fn receiver_of(listed: &Definition) -> String {
     function_prefix(listed) + "recv"
 }
 
+fn database_of(status: &Status) -> &str {
+    status.attached_database.as_deref().unwrap_or(DATABASE_NAME)
+}
+
 fn sessions(session: &Session) -> Result<RecordBatch> {
     let backends = session.database.backends().visible_to(&session.user);
     let rows: Vec<_> = backends.iter().map(|backend| (backend, backend.status.lock().clone())).collect();
@@ -236,6 +321,8 @@ fn sessions(session: &Session) -> Result<RecordBatch> {
         .integer("_pid", |(backend, _)| backend.pid())
         .integer("_user", |(backend, _)| backend.user.id.0)
         .text("_user_name", |(backend, _)| &backend.user.name)
+        .integer("_database_oid", |(_, status)| database_oid(database_of(status)))
+        .text("_database", |(_, status)| database_of(status))
         .text("_application", |(_, status)| &status.application_name)
         .optional_text("_address", |(_, status)| Some(status.client?.ip()))
         .integer("_port", |(_, status)| status.client.map_or(-1, |client| i32::from(client.port())))

@@ -39,7 +39,7 @@ const TYPE_OID: &str = r"(SELECT min(_oid) FROM pg_catalog._type_spellings WHERE
 
 /// A name that ends in `/N` is for calls with N arguments.
 const FUNCTIONS: &[(&str, &str)] = &[
-    ("current_database", "'crossdock'"),
+    ("current_database", "current_catalog"),
     (
         "current_setting/1",
         "coalesce((SELECT _value FROM pg_catalog._settings WHERE lower(_name) = lower($1)), _unknown_setting($1))",

@@ -10,6 +10,7 @@ mod emptiness;
 mod facts;
 mod functions;
 mod keys;
+mod relevance;
 mod roles;
 mod signals;
 mod user_functions;
@@ -30,6 +31,7 @@ pub(crate) const SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
 pub(crate) struct CatalogQuery {
     pub wire_types: wire_types::WireTypes,
     pub signals: signals::Signals,
+    pub subject: Option<crate::shorthand::Subject>,
 }
 
 /// What to plan in place of a catalog query that could not be. Tools ask about keys and functions in

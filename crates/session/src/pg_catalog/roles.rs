@@ -9,9 +9,9 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
 use crossdock_sql::DATABASE_NAME;
 
-use crate::Session;
 use crate::groups::RoleRow;
 use crate::table_builder::TableBuilder;
+use crate::{Relation, Session};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Owner {
@@ -21,7 +21,7 @@ pub(super) struct Owner {
 
 impl Owner {
     pub fn of_schema(name: &str, session: &Session) -> Self {
-        Self::of(&Object::schema(name), session)
+        Self::of(&Object::relation(&session.in_database(name, "")).parent(), session)
     }
 
     pub fn of_relation(name: &TableRef, session: &Session) -> Self {
@@ -45,7 +45,7 @@ fn visible_roles(session: &Session) -> Vec<RoleRow> {
 
 pub(super) fn users(session: &Session) -> Result<RecordBatch> {
     let may = |role: &RoleRow, privilege| {
-        session.catalog.allows(&role.principal, privilege, &Object::own_catalog())
+        session.catalog.allows(&role.principal, privilege, &Object::catalog(session.database_name()))
     };
     TableBuilder::new(&visible_roles(session))
         .integer("_oid", |role| role.principal.id.0)
@@ -68,13 +68,16 @@ pub(super) fn memberships(session: &Session) -> Result<RecordBatch> {
 }
 
 /// Every role whose number the user can find in the catalog.
-pub(super) fn names(session: &Session) -> Result<RecordBatch> {
+pub(super) fn names(
+    schemas: &[String],
+    relations: &[(u64, Relation)],
+    session: &Session,
+) -> Result<RecordBatch> {
     let mut known = BTreeSet::from([Owner::database()]);
     let roles = visible_roles(session).into_iter().map(|role| role.principal);
     known.extend(roles.map(|role| Owner { oid: role.id.0, name: role.name }));
-    known.extend(session.schemas().iter().map(|name| Owner::of_schema(name, session)));
-    let relations = session.catalog.tables().into_iter().chain(session.catalog.views());
-    known.extend(relations.map(|name| Owner::of_relation(&name, session)));
+    known.extend(schemas.iter().map(|name| Owner::of_schema(name, session)));
+    known.extend(relations.iter().map(|(_, relation)| Owner::of_relation(&relation.reference(), session)));
     TableBuilder::new(&Vec::from_iter(known))
         .integer("_oid", |role| role.oid)
         .text("_name", |role| &role.name)

@@ -29,7 +29,7 @@ FROM (
 
 -- Every way to name a relation. Tools name a few of the catalog's own, to say which a number belongs to.
 CREATE VIEW pg_catalog._spellings AS
-SELECT unnest(ARRAY[CAST(_oid AS text), _schema || '.' || _name, 'crossdock.' || _schema || '.' || _name,
+SELECT unnest(ARRAY[CAST(_oid AS text), _schema || '.' || _name, current_catalog || '.' || _schema || '.' || _name,
         CASE WHEN _is_visible THEN _name END]) AS _spelling,
     _oid, _shortest_name, _bytes, _definition
 FROM (
@@ -80,10 +80,11 @@ WHERE s._name = 'pg_catalog';
 CREATE VIEW pg_catalog.pg_language AS SELECT 12 AS oid, 'internal' AS lanname;
 
 CREATE VIEW pg_catalog.pg_database AS
-SELECT 1 AS oid, 'crossdock' AS datname, 0 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
+SELECT _oid AS oid, _name AS datname, 0 AS datdba, 6 AS encoding, 'c' AS datlocprovider,
     false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663 AS dattablespace, 'C' AS datcollate,
     'C' AS datctype, CAST(NULL AS text) AS daticulocale, CAST(NULL AS text) AS daticurules,
-    CAST(NULL AS text[]) AS datacl;
+    CAST(NULL AS text[]) AS datacl
+FROM pg_catalog._databases;
 
 CREATE VIEW pg_catalog.pg_tablespace AS SELECT 1663 AS oid, 'pg_default' AS spcname;
 
@@ -156,7 +157,7 @@ FROM pg_catalog._keys WHERE _kind <> 'f';
 CREATE VIEW pg_catalog.pg_am AS SELECT 403 AS oid, 'btree' AS amname, 'i' AS amtype;
 
 CREATE VIEW pg_catalog.pg_stat_activity AS
-SELECT 1 AS datid, 'crossdock' AS datname, CAST(_pid AS integer) AS pid, CAST(NULL AS integer) AS leader_pid,
+SELECT _database_oid AS datid, _database AS datname, CAST(_pid AS integer) AS pid, CAST(NULL AS integer) AS leader_pid,
     _user AS usesysid, _user_name AS usename, _application AS application_name, _address AS client_addr,
     CAST(NULL AS text) AS client_hostname, _port AS client_port, _started AS backend_start,
     coalesce(_transaction_started, CASE _state WHEN 'active' THEN _statement_started END) AS xact_start,
@@ -217,27 +218,27 @@ CREATE VIEW pg_catalog.pg_get_keywords AS
 SELECT * FROM (VALUES ('analyze'), ('explain'), ('ilike'), ('limit'), ('offset'), ('qualify'), ('show')) AS words (word);
 
 CREATE VIEW information_schema.schemata AS
-SELECT 'crossdock' AS catalog_name, _name AS schema_name, _owner_name AS schema_owner FROM pg_catalog._schemas;
+SELECT current_catalog AS catalog_name, _name AS schema_name, _owner_name AS schema_owner FROM pg_catalog._schemas;
 
 CREATE VIEW information_schema.tables AS
-SELECT 'crossdock' AS table_catalog, _schema AS table_schema, _name AS table_name,
+SELECT current_catalog AS table_catalog, _schema AS table_schema, _name AS table_name,
     CASE WHEN _kind <> 'r' THEN 'VIEW' WHEN _schema = 'pg_temp' THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE' END AS table_type,
     CASE _kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into
 FROM pg_catalog._relations WHERE _kind <> 'm';
 
 CREATE VIEW information_schema.views AS
-SELECT 'crossdock' AS table_catalog, _schema AS table_schema, _name AS table_name, _definition AS view_definition
+SELECT current_catalog AS table_catalog, _schema AS table_schema, _name AS table_name, _definition AS view_definition
 FROM pg_catalog._relations WHERE _kind = 'v';
 
 CREATE VIEW information_schema.columns AS
-SELECT 'crossdock' AS table_catalog, r._schema AS table_schema, r._name AS table_name, c._name AS column_name,
+SELECT current_catalog AS table_catalog, r._schema AS table_schema, r._name AS table_name, c._name AS column_name,
     c._number AS ordinal_position, c._default AS column_default,
     CASE WHEN c._not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
     CASE t._category WHEN 'A' THEN 'ARRAY' ELSE t._sql_name END AS data_type,
     CAST(CASE t._category WHEN 'S' THEN nullif(c._modifier, -1) - 4 END AS integer) AS character_maximum_length,
     CAST(CASE t._category WHEN 'S' THEN coalesce(4 * (nullif(c._modifier, -1) - 4), 1073741824) END AS integer)
         AS character_octet_length,
-    CAST(NULL AS text) AS collation_name, CAST(NULL AS text) AS domain_name, 'crossdock' AS udt_catalog,
+    CAST(NULL AS text) AS collation_name, CAST(NULL AS text) AS domain_name, current_catalog AS udt_catalog,
     CASE WHEN t._name = 'numeric' THEN 10 WHEN t._category = 'N' THEN 2 END AS numeric_precision_radix,
     CASE r._kind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable,
     CASE t._name WHEN 'numeric' THEN (nullif(c._modifier, -1) - 4) / 65536 WHEN 'int2' THEN 16 WHEN 'int4' THEN 32
@@ -252,27 +253,27 @@ JOIN pg_catalog._relations r ON r._oid = c._relation
 JOIN pg_catalog._types t ON t._oid = c._type;
 
 CREATE VIEW information_schema.table_constraints AS
-SELECT 'crossdock' AS constraint_catalog, _schema AS constraint_schema, _name AS constraint_name,
-    'crossdock' AS table_catalog, _schema AS table_schema, _table AS table_name,
+SELECT current_catalog AS constraint_catalog, _schema AS constraint_schema, _name AS constraint_name,
+    current_catalog AS table_catalog, _schema AS table_schema, _table AS table_name,
     CASE _kind WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' ELSE 'FOREIGN KEY' END AS constraint_type,
     'NO' AS is_deferrable, 'NO' AS initially_deferred, 'NO' AS enforced
 FROM pg_catalog._keys WHERE _kind <> 'i';
 
 CREATE VIEW information_schema.key_column_usage AS
-SELECT 'crossdock' AS constraint_catalog, _schema AS constraint_schema, _name AS constraint_name,
-    'crossdock' AS table_catalog, _schema AS table_schema, _table AS table_name, _column AS column_name,
+SELECT current_catalog AS constraint_catalog, _schema AS constraint_schema, _name AS constraint_name,
+    current_catalog AS table_catalog, _schema AS table_schema, _table AS table_name, _column AS column_name,
     _place AS ordinal_position, CASE _kind WHEN 'f' THEN _place END AS position_in_unique_constraint
 FROM pg_catalog._keys JOIN pg_catalog._key_columns ON _key = _oid WHERE _kind <> 'i';
 
 CREATE VIEW information_schema.constraint_column_usage AS
-SELECT 'crossdock' AS table_catalog, coalesce(_other_schema, _schema) AS table_schema,
+SELECT current_catalog AS table_catalog, coalesce(_other_schema, _schema) AS table_schema,
     coalesce(_other_table, _table) AS table_name, coalesce(_other_column, _column) AS column_name,
-    'crossdock' AS constraint_catalog, _schema AS constraint_schema, _name AS constraint_name
+    current_catalog AS constraint_catalog, _schema AS constraint_schema, _name AS constraint_name
 FROM pg_catalog._keys JOIN pg_catalog._key_columns ON _key = _oid WHERE _kind IN ('p', 'u') OR _other <> 0;
 
 CREATE VIEW information_schema.referential_constraints AS
-SELECT 'crossdock' AS constraint_catalog, _schema AS constraint_schema, _name AS constraint_name,
-    'crossdock' AS unique_constraint_catalog, _other_schema AS unique_constraint_schema,
+SELECT current_catalog AS constraint_catalog, _schema AS constraint_schema, _name AS constraint_name,
+    current_catalog AS unique_constraint_catalog, _other_schema AS unique_constraint_schema,
     _other_key AS unique_constraint_name, 'NONE' AS match_option, 'NO ACTION' AS update_rule, 'NO ACTION' AS delete_rule
 FROM pg_catalog._keys WHERE _kind = 'f';
 

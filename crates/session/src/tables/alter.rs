@@ -368,7 +368,7 @@ impl Session {
         use ast::CommentObject::{Column, MaterializedView, Schema, Table, View};
         let text = text.filter(|text| !text.is_empty());
         let (relation, column) = match (kind, name.0.split_last()) {
-            (Schema, _) => return self.comment_on_schema(&simple_name(name)?, text),
+            (Schema, _) => return self.comment_on_schema(&self.own_schema(name)?, text),
             (Table | View | MaterializedView, _) => {
                 let wanted = match kind {
                     Table => ObjectType::Table,

@@ -7,7 +7,7 @@ use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_plan::{Origin, Query, Relation, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{StatementKind, any_table_name, ast};
+use crossdock_sql::{StatementKind, ast};
 use crossdock_storage::with_outage_patience;
 use datafusion_common::ScalarValue;
 use uuid::Uuid;
@@ -30,15 +30,17 @@ impl Session {
             Some(Sql::Insert(ast::Insert { table: ast::TableObject::TableName(name), .. })) => {
                 self.resolve(name)
             }
-            Some(Sql::CreateTable(create)) if !create.external => any_table_name(&create.name),
+            Some(Sql::CreateTable(create)) if !create.external => {
+                self.place_anywhere(&create.name, create.temporary).ok()?
+            }
             Some(Sql::CreateView(create)) => self.place_of_view(statement, create).ok()?,
             Some(Sql::CreateIndex(create)) => self.resolve(&create.table_name),
             Some(Sql::Drop {
                 object_type: ast::ObjectType::Table | ast::ObjectType::View, names, ..
             }) if names.len() == 1 => self.resolve(&names[0]),
-            Some(Sql::CreateSchema { schema_name: ast::SchemaName::Simple(name), .. }) => any_table_name(
-                &ast::ObjectName([&name.0[..], &[ast::ObjectNamePart::Identifier("".into())]].concat()),
-            ),
+            Some(Sql::CreateSchema { schema_name: ast::SchemaName::Simple(name), .. }) => {
+                self.resolve_schema(name)
+            }
             Some(Sql::Comment {
                 object_type: ast::CommentObject::Table | ast::CommentObject::View,
                 object_name,

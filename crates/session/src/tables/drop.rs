@@ -8,7 +8,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{Ident, ObjectName, ObjectType};
 use crossdock_sql::identifier;
 
-use super::{simple_name, unsupported};
+use super::unsupported;
 use crate::{Session, keep_column_histories};
 
 impl Session {
@@ -22,7 +22,7 @@ impl Session {
     ) -> Result<()> {
         if what == ObjectType::Schema {
             for name in names {
-                self.drop_schema(&simple_name(name)?, if_exists, cascade).await?;
+                self.drop_schema(&self.own_schema(name)?, if_exists, cascade).await?;
             }
             return Ok(());
         }

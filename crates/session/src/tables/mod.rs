@@ -153,7 +153,7 @@ impl Session {
                 default_collate_spec: None,
                 clone: None,
             } => {
-                let outcome = self.catalog.create_schema(&simple_name(name)?);
+                let outcome = self.catalog.create_schema(&self.own_schema(name)?);
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
             }
             Sql::Drop {

@@ -15,7 +15,7 @@ use super::table_functions::lists_of;
 use super::whole_rows::starred_table;
 use super::{Binder, hypothetical, refuse, unsupported};
 use crate::identifier;
-use crate::references::{DATABASE_NAME, name_parts};
+use crate::references::name_parts;
 use crate::sugar::subqueries;
 use crate::syntax::unbracketed;
 use crate::tree::{Scalar, scalar};
@@ -236,7 +236,7 @@ impl Binder<'_> {
                     list(None)?,
                 ))
             }
-            ("current_database", []) => Ok(scalar::text(DATABASE_NAME)),
+            ("current_database", []) => Ok(scalar::text(self.context.database())),
             ("pg_typeof", [value]) => {
                 // The value is still read, so that a subquery in it is placed with the clause that it stands in.
                 let operand = self.operand_types.iter().flatten().last();
@@ -302,7 +302,7 @@ impl Binder<'_> {
             "current_date" => scalar::cast(self.now(), &DataType::Date32),
             "current_time" => scalar::cast(self.now(), &typing::time_tz::data_type()),
             "localtime" => scalar::cast(self.now(), &typing::TIME),
-            "current_catalog" => scalar::text(DATABASE_NAME),
+            "current_catalog" => scalar::text(self.context.database()),
             "current_schema" => {
                 self.context.search_path.first().map_or(scalar::null(&typing::TEXT), scalar::text)
             }

@@ -24,7 +24,6 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use crossdock_protocol::{ErrorKind, Result};
-use sqlparser::ast::ObjectNamePart::Identifier;
 use sqlparser::ast::{self, Visit, Visitor};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
@@ -113,17 +112,17 @@ impl Statement {
         self.source[self.text.clone()].trim_end()
     }
 
-    /// The query of a `CREATE VIEW` as it was written, and with any schemas that have since been put before its names.
+    /// The query of a `CREATE VIEW` as it was written, and with any catalogs and schemas that have since been put before its names.
     pub fn view_text(&self) -> Option<String> {
         let mut added = Vec::new();
         let _: ControlFlow<()> = ast::visit_relations(self.query()?, |name| {
-            if let [Identifier(schema), Identifier(table)] = &name.0[..]
-                && position(schema.span.start).is_none()
-            {
-                added.extend(
-                    position(table.span.start)
-                        .map(|_| (table.span.start, format!("\"{}\".", schema.value.replace('"', "\"\"")))),
-                );
+            let mut prefix = String::new();
+            for part in name.0.iter().filter_map(ast::ObjectNamePart::as_ident) {
+                if position(part.span.start).is_some() {
+                    added.extend((!prefix.is_empty()).then_some((part.span.start, prefix)));
+                    break;
+                }
+                prefix += &format!("\"{}\".", part.value.replace('"', "\"\""));
             }
             ControlFlow::Continue(())
         });

@@ -6,13 +6,13 @@
 mod change;
 mod client;
 mod create;
+mod listing;
 mod receipt;
 mod rewind;
 mod updates;
 mod vending;
 mod write;
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,8 +43,6 @@ use crate::{Catalog, Shared, Table, metadata};
 /// Iceberg gives a namespace no identity, so one that must be told from a later one of its name gets this property.
 const NAMESPACE_UUID: &str = "crossdock_uuid";
 
-/// Namespaces and tables together, in one listing.
-const MAX_LISTED: usize = 100_000;
 /// The store's own patience would outlast that of a commit, which tries again by itself.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -124,64 +122,6 @@ impl AttachedCatalog {
             let version = version.map_err(|error| error.context(format_args!("table {}", quoted(name))))?;
             Ok(Some(Arc::new(Table::new(version, files, Arc::new(renewal)))))
         })
-    }
-
-    /// The namespace and the name of each table.
-    pub async fn tables(&self) -> Result<Vec<(String, String)>> {
-        let levels_of = |namespace: Value| Vec::<String>::deserialize(namespace).ok();
-        let mut pending: Vec<_> =
-            self.list("namespaces?", "namespaces").await?.into_iter().filter_map(levels_of).collect();
-        let mut visited = HashSet::new();
-        let mut tables = Vec::new();
-        while let Some(levels) = pending.pop() {
-            // Some catalogs name namespaces of every depth when they are asked for those at the top.
-            if !visited.insert(levels.clone()) {
-                continue;
-            }
-            let route = self.client.route_of(&levels).await?;
-            let found = self.list(&format!("namespaces/{route}/tables?"), "identifiers").await?;
-            let names = found.iter().filter_map(|table| table["name"].as_str());
-            let names = names.filter(|name| !name.starts_with(create::TEMPORARY_PREFIX));
-            tables.extend(names.map(|name| (levels.join("."), name.to_owned())));
-            // A catalog whose namespaces have one level may refuse this, or answer as if it had not been asked.
-            let inner = match self.list(&format!("namespaces?parent={route}&"), "namespaces").await {
-                Err(error)
-                    if is_missing(&error)
-                        || matches!(error.kind, ErrorKind::Unsupported | ErrorKind::InvalidArgument) =>
-                {
-                    Vec::new()
-                }
-                inner => inner?,
-            };
-            pending
-                .extend(inner.into_iter().filter_map(levels_of).filter(|inner| inner.starts_with(&levels)));
-            if visited.len() + pending.len() + tables.len() > MAX_LISTED {
-                return Err(self.too_many());
-            }
-        }
-        tables.sort();
-        Ok(tables)
-    }
-
-    /// `route` ends where a parameter can follow.
-    async fn list(&self, route: &str, key: &str) -> Result<Vec<Value>> {
-        let mut items = Vec::new();
-        let mut next = route.trim_end_matches(['?', '&']).to_owned();
-        for _ in 0..MAX_LISTED {
-            let page = Value::Object(self.client.get(&next).await?);
-            items.extend(page[key].as_array().into_iter().flatten().cloned());
-            match page["next-page-token"].as_str().filter(|token| !token.is_empty()) {
-                None => return Ok(items),
-                Some(_) if items.len() > MAX_LISTED => break,
-                Some(token) => next = format!("{route}pageToken={}", escaped(token)),
-            }
-        }
-        Err(self.too_many())
-    }
-
-    fn too_many(&self) -> crossdock_protocol::Error {
-        ErrorKind::TooComplex
-            .with(format!("catalog \"{}\" has more than {MAX_LISTED} tables", self.client.name))
     }
 
     async fn route_of(&self, name: &TableRef) -> Result<String> {

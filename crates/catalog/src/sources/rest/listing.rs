@@ -1,0 +1,128 @@
+//! Lists another party's namespaces and tables, and describes a table without reading any of its files.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{ErrorKind, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Deserialize;
+use serde_json::Value;
+
+use super::client::escaped;
+use super::create::TEMPORARY_PREFIX;
+use super::{AttachedCatalog, is_missing, with_structs_unmarked};
+use crate::snapshot::TOTAL_POSITION_DELETES;
+use crate::version::Version;
+use crate::{Table, TableStatistics};
+
+/// Of namespaces, and of tables, in one listing.
+const MAX_LISTED: usize = 100_000;
+const CONCURRENT_LISTINGS: usize = 16;
+
+/// The levels of a namespace's name.
+pub type Namespace = Vec<String>;
+
+impl AttachedCatalog {
+    /// Those of every depth, in order.
+    pub async fn namespaces(&self) -> Result<Vec<Namespace>> {
+        let mut found = BTreeSet::new();
+        let mut pending = namespaces_in(self.list("namespaces?", "namespaces").await?);
+        while !pending.is_empty() {
+            // Some catalogs name namespaces of every depth when they are asked for those at the top.
+            pending.retain(|levels| found.insert(levels.clone()));
+            if found.len() > MAX_LISTED {
+                return Err(self.too_many());
+            }
+            let listings: Vec<_> = pending.into_iter().map(|parent| self.namespaces_below(parent)).collect();
+            pending = stream::iter(listings).buffer_unordered(CONCURRENT_LISTINGS).try_concat().await?;
+        }
+        Ok(found.into_iter().collect())
+    }
+
+    async fn namespaces_below(&self, parent: Namespace) -> Result<Vec<Namespace>> {
+        let route = format!("namespaces?parent={}&", self.client.route_of(&parent).await?);
+        // A catalog whose namespaces have one level may refuse this, or answer as if it had not been asked.
+        let mut inner = match self.list_unless_closed(&route, "namespaces").await {
+            Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::InvalidArgument) => {
+                Vec::new()
+            }
+            inner => namespaces_in(inner?),
+        };
+        inner.retain(|levels| levels.starts_with(&parent));
+        Ok(inner)
+    }
+
+    /// The schema and the name of each table in the `namespaces`, in order.
+    pub async fn tables_in(&self, namespaces: &[Namespace]) -> Result<Vec<(String, String)>> {
+        let listings: Vec<_> = namespaces.iter().map(|levels| self.tables_of(levels)).collect();
+        let mut listings = stream::iter(listings).buffer_unordered(CONCURRENT_LISTINGS);
+        let mut tables = Vec::new();
+        while let Some(found) = listings.try_next().await? {
+            tables.extend(found);
+            if tables.len() > MAX_LISTED {
+                return Err(self.too_many());
+            }
+        }
+        tables.sort();
+        tables.dedup();
+        Ok(tables)
+    }
+
+    async fn tables_of(&self, levels: &Namespace) -> Result<Vec<(String, String)>> {
+        let route = format!("namespaces/{}/tables?", self.client.route_of(levels).await?);
+        let found = self.list_unless_closed(&route, "identifiers").await?;
+        let names = found.iter().filter_map(|table| table["name"].as_str());
+        let names = names.filter(|name| !name.starts_with(TEMPORARY_PREFIX));
+        Ok(names.map(|name| (levels.join("."), name.to_owned())).collect())
+    }
+
+    /// A table's columns and properties, with the sizes that its latest snapshot states. It cannot be scanned.
+    pub async fn describe(&self, name: &TableRef) -> Result<Option<Arc<Table>>> {
+        let Some(metadata) = self.current_metadata(name).await? else { return Ok(None) };
+        let total = |name: &str| {
+            let summary = &metadata.current_snapshot()?.summary().additional_properties;
+            summary.get(name)?.parse::<u64>().ok()
+        };
+        let [rows, deleted, files, bytes] =
+            ["total-records", TOTAL_POSITION_DELETES, "total-data-files", "total-files-size"]
+                .map(|name| total(name).unwrap_or(0));
+        let mut version = with_structs_unmarked(Version::without_rows(&metadata, metadata.current_schema())?);
+        version.statistics =
+            TableStatistics { rows: rows.saturating_sub(deleted), files, bytes, columns: Vec::new() };
+        Ok(Some(Arc::new(Table::new(Arc::new(version), self.shared.files.clone(), Arc::new(())))))
+    }
+
+    /// A namespace that has just been dropped, or that our login may not look into, must not hide the others.
+    async fn list_unless_closed(&self, route: &str, key: &str) -> Result<Vec<Value>> {
+        match self.list(route, key).await {
+            Err(error) if is_missing(&error) || error.kind == ErrorKind::Forbidden => Ok(Vec::new()),
+            listed => listed,
+        }
+    }
+
+    /// `route` ends where a parameter can follow.
+    async fn list(&self, route: &str, key: &str) -> Result<Vec<Value>> {
+        let mut items = Vec::new();
+        let mut next = route.trim_end_matches(['?', '&']).to_owned();
+        for _ in 0..MAX_LISTED {
+            let page = Value::Object(self.client.get(&next).await?);
+            items.extend(page[key].as_array().into_iter().flatten().cloned());
+            match page["next-page-token"].as_str().filter(|token| !token.is_empty()) {
+                None => return Ok(items),
+                Some(_) if items.len() > MAX_LISTED => break,
+                Some(token) => next = format!("{route}pageToken={}", escaped(token)),
+            }
+        }
+        Err(self.too_many())
+    }
+
+    fn too_many(&self) -> crossdock_protocol::Error {
+        ErrorKind::TooComplex
+            .with(format!("catalog \"{}\" has more than {MAX_LISTED} tables", self.client.name))
+    }
+}
+
+fn namespaces_in(items: Vec<Value>) -> Vec<Namespace> {
+    items.into_iter().filter_map(|item| Namespace::deserialize(item).ok()).collect()
+}
