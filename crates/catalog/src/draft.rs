@@ -94,15 +94,21 @@ impl Transaction {
 
     /// Whether so many statements have files of their own in the table that the next should merge those it touches.
     pub fn has_many_writes_to(&self, name: &TableRef) -> bool {
-        let draft = self.folder_of(name).and_then(|folder| self.changes.drafts.get(&folder));
-        draft.is_some_and(|draft| draft.batches.len() >= MANY_BATCHES)
+        self.batches_of(name).len() >= MANY_BATCHES
     }
 
     /// Returns the URLs of the files that this transaction has added to the table. They must get no delete files, since
     /// a reader of changes takes every row of a snapshot's new files for a row that was committed.
-    pub fn uncommitted_files(&self, name: &TableRef) -> HashSet<&str> {
+    pub fn uncommitted_files(&self, name: &TableRef) -> HashSet<String> {
+        self.batches_of(name).iter().flat_map(|batch| batch.files.urls()).map(str::to_owned).collect()
+    }
+
+    fn batches_of(&self, name: &TableRef) -> Vec<Arc<Batch>> {
+        if let Ok(Some(open)) = self.open_table(name) {
+            return open.draft().batches;
+        }
         let draft = self.folder_of(name).and_then(|folder| self.changes.drafts.get(&folder));
-        draft.into_iter().flat_map(|draft| &draft.batches).flat_map(|batch| batch.files.urls()).collect()
+        draft.map_or_else(Vec::new, |draft| draft.batches.clone())
     }
 
     pub(crate) fn keep(&mut self, mut draft: Draft) -> Result<()> {
