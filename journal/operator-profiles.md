@@ -23,6 +23,20 @@ of 60 on 32 cores, a stage of 2.4 CPU s showed 6.9 s. The shares stay right, and
 A profile is a flat list in the order of the fragment's nodes, so neither the plan nor the task needs an id for an operator.
 Attempts that lose are left out, or a retry would double the rows.
 
+## What a kept profile may hold
+
+The audit trail first kept a slow query's plan as `EXPLAIN` prints it. That undid the masking of the SQL beside it: parameters, an `INSERT`'s values and marked secrets are all constants in a plan.
+
+| Option | Verdict |
+|---|---|
+| Mask the known values in the text | Folding changes them: `upper($1)` is another string |
+| Hide constants only if the SQL hides some | A view's text, or a subquery that was answered first, gives constants that no such test sees |
+| Describe each stage twice, once without constants | Every short query would pay for what only slow ones keep |
+| Mask every quoted string | Long names are cut in the middle of a string, so quotes do not pair |
+| Cut each line at its first constant | Chosen. What comes before it is unambiguous, and names the operator, its table and its keys |
+
+Errors had the same hole, and can also quote a stored row, a line of a `COPY`, or a cursor's parameter. So the trail and the logs drop the message of every data exception, whatever the statement.
+
 ## The progress bar
 
 It gave each round of stages half of what remained, however small the round was. It is now the work of finished tasks over

@@ -56,6 +56,34 @@ def test_the_trail_says_who_did_what_and_outlasts_the_coordinator(start_cluster,
     assert f"CREATE USER {name}" in everything and password not in everything
 
 
+def test_no_profile_or_error_keeps_a_value_that_the_text_does_not_show(cluster):
+    name, password = new_user(cluster, "write")
+    cluster.query(f"CREATE TABLE {name} AS SELECT 'private row' AS v")
+    endless = f"FROM {name}, generate_series(1, 1e14::bigint) AS s(m)"
+    mine = f"user_name = '{name}'"
+    with cluster.connect(name, password) as connection, ThreadPoolExecutor() as pool:
+        for sql, parameters in [(f"SELECT max(upper(%s) || m) {endless}", ["private parameter"]),
+                                (f"INSERT INTO {name} SELECT max('private value' || m) {endless}", None),
+                                (f"SELECT max('password=private' || m) {endless}", None)]:
+            running = pool.submit(connection.execute, sql, parameters)
+            slow = f"SELECT query_id FROM system.queries WHERE {mine} AND state = 'running' AND tasks > 0 AND elapsed_seconds > 1"
+            wait_until(lambda slow=slow: cluster.query(slow), "the query to run for a second")
+            plan = cluster.query(f"SELECT description FROM system.operators WHERE query_id IN ({slow})")
+            connection.cancel()
+            assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
+            assert plan and "password=private" not in str(plan)
+        for sql, parameters in [(f"DELETE FROM {name} WHERE (%s || v)::int = 1", ["private parameter"]),
+                                (f"SELECT v::int FROM {name}", None)]:
+            with pytest.raises(psycopg.DataError, match="private"):
+                connection.execute(sql, parameters)
+    kept = f"SELECT profile, error FROM system.audit WHERE {mine} AND error IS NOT NULL"
+    wait_until(lambda: len(cluster.query(kept)) == 5, "the statements to enter the trail")
+    trail = cluster.query(kept)
+    assert sum("max(" in (profile or "") for profile, _ in trail) == 3 and "private" not in str(trail).lower()
+    assert not any("private parameter" in node.log() for node in cluster.nodes)
+    cluster.query(f"DROP TABLE {name}")
+
+
 def check_saved(cluster, sql, parameters, expected):
     """A coordinator that stops waits only 2 s for the stores, and says so if that was not enough."""
     rows = cluster.restore().query(sql, parameters)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crossdock_plan::{Names, NodeDescription, Query};
+use crossdock_plan::{Names, NodeDescription, Query, without_constants};
 use crossdock_planner::{Describer, Stage};
 use crossdock_protocol::{OperatorUsage, describe_bytes};
 use serde_json::{Value, json};
@@ -84,6 +84,16 @@ impl StageStatus {
     /// As `EXPLAIN` shows it.
     pub fn plan(&self) -> String {
         self.lines(false).join("\n")
+    }
+
+    /// Removes the constants of its plan, and the messages of its attempts' errors.
+    pub fn hide_values(&mut self) {
+        for operator in &mut self.operators {
+            operator.description = without_constants(&operator.description);
+        }
+        for error in self.attempts.iter_mut().filter_map(|attempt| attempt.error.as_deref_mut()) {
+            *error = error.withheld();
+        }
     }
 
     fn lines(&self, is_measured: bool) -> Vec<String> {

@@ -431,7 +431,7 @@ impl Coordinator {
     }
 
     pub fn query(&self, query: QueryId) -> Option<QueryDetail> {
-        self.0.control.registry.find(query).map(|record| record.detail())
+        self.0.control.registry.find(query).map(|record| record.detail_without_secrets())
     }
 
     pub fn query_status(&self, query: QueryId) -> Option<QueryStatus> {

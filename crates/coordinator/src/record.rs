@@ -156,7 +156,7 @@ impl Record {
             rows = status.result_rows,
             tasks = status.tasks,
             attempts = status.attempts,
-            error = status.error.as_ref().map(|error| shortened(&error.message, MAX_LOGGED_BYTES)),
+            error = status.error.as_ref().map(|error| shortened(&error.without_value().message, MAX_LOGGED_BYTES).to_owned()),
             sql = shortened(&status.sql, MAX_LOGGED_BYTES),
             "a query ended"
         );
@@ -355,6 +355,15 @@ impl Record {
     pub(crate) fn detail(&self) -> QueryDetail {
         let stages = self.progress.lock().stages.values().cloned().collect();
         QueryDetail { status: self.status(), stages }
+    }
+
+    /// For the history, which others than the query's client may read.
+    pub(crate) fn detail_without_secrets(&self) -> QueryDetail {
+        let mut detail = self.detail();
+        if self.withholds_error.load(Relaxed) {
+            detail.stages.iter_mut().for_each(StageStatus::hide_values);
+        }
+        detail
     }
 }
 

@@ -46,6 +46,27 @@ impl Display for NodeDescription {
     }
 }
 
+/// Cuts the text of a [`NodeDescription`] at its first constant, for records that must hold no values.
+///
+/// A constant may come from a parameter, a secret or a table's row. What follows it is dropped too, because the text
+/// does not show reliably where a string ends.
+pub fn without_constants(description: &str) -> String {
+    if description.starts_with("Stage ") || description.starts_with("Shared ") {
+        return description.to_owned();
+    }
+    let is_separator = |character: char| !character.is_alphanumeric() && !"_#".contains(character);
+    let mut kept = String::new();
+    for word in description.split_inclusive(is_separator) {
+        let is_number = word.starts_with(|first: char| first.is_ascii_digit());
+        let is_boolean = matches!(word.trim_end_matches(is_separator), "true" | "false");
+        if is_number || is_boolean || word.ends_with('\'') {
+            return kept + "...";
+        }
+        kept += word;
+    }
+    kept
+}
+
 impl Relation {
     /// Describes each node, parents first, and names the relation's columns. `exchange_names` gives
     /// those of an exchange.
@@ -409,4 +430,23 @@ pub fn type_name(data_type: &DataType) -> String {
         other => return other.to_string(),
     };
     name.to_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::without_constants;
+
+    #[test]
+    fn a_description_is_cut_at_its_first_constant() {
+        for (description, expected) in [
+            ("Scan public.t2: a where md5(b) = 'it's' AND c", "Scan public.t2: a where md5(b) = ..."),
+            ("Filter: (#12 + é_1) > -0.5", "Filter: (#12 + é_1) > -..."),
+            ("Output by ('a name that was cu...", "Output by (..."),
+            ("Project: truest, true, a", "Project: truest, ..."),
+            ("Inner join (build left): a = b", "Inner join (build left): a = b"),
+            ("Stage 3", "Stage 3"),
+        ] {
+            assert_eq!(without_constants(description), expected);
+        }
+    }
 }

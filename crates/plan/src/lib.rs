@@ -29,7 +29,7 @@ mod types;
 mod values;
 
 pub use batches::{BATCH_ROWS, Batches, batch_of, schema_of};
-pub use display::{Names, NodeDescription, type_name};
+pub use display::{Names, NodeDescription, type_name, without_constants};
 pub use elements::{ElementQuery, ElementResult, ElementStep};
 pub use equality_deletes::{EqualityDeletes, EqualityFiles};
 pub use expression::{

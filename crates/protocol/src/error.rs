@@ -205,6 +205,15 @@ impl Error {
         self.kind.with("the message is left out, since it may quote a secret")
     }
 
+    /// Drops the message if it may quote the value that was wrong. This is for records that outlast the erasure of rows.
+    pub fn without_value(&self) -> Self {
+        let is_data_exception = self.kind.sqlstate().starts_with("22");
+        match is_data_exception && self.kind != ErrorKind::DivisionByZero {
+            true => self.kind.with("a value was refused"),
+            false => self.clone(),
+        }
+    }
+
     /// Only its kind, for the reader of a view that hides values.
     pub fn without_hidden_value(&self) -> Self {
         let withheld = self.kind.with("a value does not suit this query, and may be one that a view hides");

@@ -141,7 +141,7 @@ impl Attempts {
         if let Err(error) = &outcome
             && error.kind != ErrorKind::Cancelled
         {
-            tracing::warn!(query = %id.query(), attempt = %id, kind = ?error.kind, %error, "an attempt failed");
+            tracing::warn!(query = %id.query(), attempt = %id, kind = ?error.kind, error = %error.without_value(), "an attempt failed");
         }
         // A thread that has crashed may have overwritten any memory, so no output is trusted after it.
         let outcome = outcome.and_then(|manifest| match crashes::has_happened() {

@@ -2,6 +2,8 @@
 //!
 //! Recording an [`Event`] only puts it in a queue. `files` writes the queue to the store every few seconds,
 //! and `system.audit` reads those files as any table is read, on the workers.
+//!
+//! The trail outlasts the erasure of rows. So an event's error and profile hold no value that its SQL does not show.
 
 mod files;
 mod requests;
@@ -15,7 +17,7 @@ use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Object, Table, Transaction};
-use crossdock_coordinator::Coordinator;
+use crossdock_coordinator::{Coordinator, QueryDetail, StageStatus};
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 use futures::{StreamExt, stream};
@@ -84,8 +86,8 @@ struct Draft {
     details: Details,
     /// Those on which a right has been required.
     touched: Arc<Mutex<BTreeSet<Object>>>,
-    /// The trail outlasts the erasure of rows, so it keeps no values of an `INSERT`.
-    is_insert: bool,
+    /// Whether the statement has values that its recorded text lacks: its parameters, or those of an `INSERT`.
+    has_hidden_values: bool,
 }
 
 #[derive(Clone, Default)]
@@ -122,7 +124,7 @@ impl Audit {
             event,
             details: Details::default(),
             touched: Arc::default(),
-            is_insert: false,
+            has_hidden_values: false,
         }));
         let number = self.open.next_number.fetch_add(1, Relaxed);
         self.open.drafts.lock().insert(number, draft.clone());
@@ -168,12 +170,13 @@ impl Entry {
     /// See also [`Self::note_start_of`].
     pub(crate) fn of_statement(self, statement: &Statement) -> Self {
         self.set_sql(&statement.text_while_waiting());
+        self.draft.lock().has_hidden_values |= statement.parameter_count() > 0;
         self
     }
 
     fn set_sql(&self, text: &str) {
         let masked = crossdock_sql::with_inserted_values_masked(text, MAX_TEXT_BYTES);
-        self.draft.lock().is_insert |= masked.is_some();
+        self.draft.lock().has_hidden_values |= masked.is_some();
         let text = masked.as_deref().unwrap_or(text);
         // Comments must not push what the statement does out of the part that is kept.
         let squeezed =
@@ -252,16 +255,21 @@ impl Draft {
             event.cpu = Some(event.cpu.unwrap_or_default() + status.usage.cpu);
             event.input_bytes += status.usage.input_bytes;
             event.result_rows = status.result_rows;
-            if status.tasks > 0 && status.elapsed.max(status.usage.cpu) >= PROFILED_FROM {
-                coordinator.query(status.id).inspect(|query| event.add_profile(&query.profile()));
+            if status.tasks > 0
+                && status.elapsed.max(status.usage.cpu) >= PROFILED_FROM
+                && let Some(query) = coordinator.query(status.id)
+            {
+                event.add_profile(query);
             }
             if self.event.error.is_none() {
                 event.error = status.error.map(|error| error.kind.with(recorded(&error.message)));
             }
         }
-        if self.is_insert {
-            event.error = event.error.map(without_values);
-        }
+        // A constant can be quoted by errors of more kinds than a row can, since it is bound and folded too.
+        event.error = event.error.map(|error| match self.has_hidden_values && error.kind.may_quote_a_row() {
+            true => error.withheld().without_value(),
+            false => error.without_value(),
+        });
         event
     }
 }
@@ -271,9 +279,10 @@ impl Event {
         self.error = Some(error.kind.with(recorded(&error.message)));
     }
 
-    fn add_profile(&mut self, profile: &str) {
+    fn add_profile(&mut self, mut query: QueryDetail) {
+        query.stages.iter_mut().for_each(StageStatus::hide_values);
         let all = self.profile.get_or_insert_default();
-        all.extend([&crossdock_sql::with_urls_masked(profile), "\n"]);
+        all.extend([&query.profile(), "\n"]);
         all.truncate(all.floor_char_boundary(MAX_PROFILE_BYTES));
         all.shrink_to_fit();
     }
@@ -289,14 +298,6 @@ impl Event {
         let texts =
             self.objects.iter().chain(&self.sql).chain(self.error.as_ref().map(|error| &error.message));
         size_of::<Self>() + self.user.len() + texts.chain(&self.profile).map(String::len).sum::<usize>()
-    }
-}
-
-/// The errors of SQLSTATE's class 22 quote the value that was wrong.
-pub(crate) fn without_values(error: Error) -> Error {
-    match error.kind.sqlstate().starts_with("22") {
-        true => error.kind.with("a value was refused"),
-        false => error,
     }
 }
 

@@ -7,8 +7,6 @@ use crossdock_catalog::{Footprint, Receipt};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::audit::without_values;
-
 pub(super) type Values = BTreeMap<String, String>;
 
 const KEY_PREFIX: &str = "job/";
@@ -190,7 +188,7 @@ impl Job {
         let shorten = |text: &str| text[..text.floor_char_boundary(ENDED_TEXT_BYTES)].to_owned();
         // The record outlasts the erasure of rows.
         let masked = crossdock_sql::with_inserted_values_masked(&self.sql, ENDED_TEXT_BYTES);
-        let outcome = if masked.is_some() { outcome.map_err(without_values) } else { outcome };
+        let outcome = if masked.is_some() { outcome.map_err(|error| error.without_value()) } else { outcome };
         self.state = match &outcome {
             Ok(_) => JobState::Succeeded,
             Err(error) if error.kind == ErrorKind::Cancelled && self.state == JobState::Running => {
