@@ -40,6 +40,16 @@ With several versions kept, those still name the old files. The choices were to 
 Workers' caches were keyed by hashes alone. A key now carries a tag of its file, and the sweeper logs the tags of the files that it deletes. Workers are sent that log when they join, and then what is added.
 Having each worker ask the store whether its files still exist would need no log, but costs a request for each file and worker, again and again.
 
+## An expiry inside a transaction
+
+`DELETE ...; CALL expire_versions(t, 1)` in one message erased nothing, because the call committed before the `DELETE` did. Refusing it would fail the manual's own example in any client that sends a script.
+Making the expiry a part of the transaction would put a rewrite of files under its conflict checks. So the call waits for the commit. A failure there is a warning, since after an error clients send the transaction again.
+
+Whether a kept version may show deleted rows is now read from the snapshots' operations. It was inferred from the call's own rewrite, which missed a `DELETE` that had rewritten its files itself.
+
+Branches' retention needs each snapshot's parents, which a segment of the archive does not tell. A table that has branches or such settings therefore reads its whole history to expire it, but only
+when a new segment is due, once in about 112 commits. Other tables still drop segments unread.
+
 ## Measured
 
 On 15 million orders, with two workers of three cores on a crowded machine, so only bytes and CPU time mean much. Every answer matched DuckDB's.

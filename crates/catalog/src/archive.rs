@@ -60,10 +60,7 @@ impl Files {
         if archive.is_empty() {
             return Ok((stored, json));
         }
-        let mut archived = read_all(self, &archive.0).await?;
-        for name in [SNAPSHOTS, LOG] {
-            items(&mut json, name)?.splice(..0, items(&mut archived, name)?.drain(..));
-        }
+        archive.restore_to(&mut json, self).await?;
         Ok((metadata::parse(&json).map_err(|error| damaged(path, error))?, json))
     }
 }
@@ -97,6 +94,20 @@ impl Archive {
         }
     }
 
+    /// Puts the segments' snapshots and log entries back into the stored metadata `json`.
+    pub async fn restore_to(&self, json: &mut Value, files: &Files) -> Result<()> {
+        let mut archived = read_all(files, &self.0).await?;
+        for name in [SNAPSHOTS, LOG] {
+            items(json, name)?.splice(..0, items(&mut archived, name)?.drain(..));
+        }
+        Ok(())
+    }
+
+    /// Whether [`Self::take_from`] would move any snapshots.
+    pub fn is_due(json: &Value) -> bool {
+        movable_snapshots(json).len() >= MOST_SNAPSHOTS
+    }
+
     /// Moves the older snapshots of the stored metadata `json` into new segments in `folder`, if it has many.
     pub async fn take_from(
         &mut self,
@@ -105,9 +116,7 @@ impl Archive {
         folder: &str,
         now_ms: i64,
     ) -> Result<()> {
-        let named = named_snapshots(json);
-        let ids = items(json, SNAPSHOTS)?.iter().filter_map(id_of);
-        let movable: Vec<_> = ids.filter(|id| !named.contains(id)).collect();
+        let movable = movable_snapshots(json);
         if movable.len() < MOST_SNAPSHOTS {
             return Ok(());
         }
@@ -206,6 +215,12 @@ fn items<'a>(json: &'a mut Value, name: &str) -> Result<&'a mut Vec<Value>> {
 
 fn id_of(item: &Value) -> Option<i64> {
     item["snapshot-id"].as_i64()
+}
+
+fn movable_snapshots(json: &Value) -> Vec<i64> {
+    let named = named_snapshots(json);
+    let ids = json[SNAPSHOTS].as_array().into_iter().flatten().filter_map(id_of);
+    ids.filter(|id| !named.contains(id)).collect()
 }
 
 /// The current snapshot and those of branches and tags must be in the metadata file itself.

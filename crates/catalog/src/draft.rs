@@ -15,9 +15,10 @@ use serde_json::Value;
 
 use crate::file_changes::{NewFiles, Reading, Removals};
 use crate::files::{Files, METADATA_SUFFIX};
-use crate::history::{Retention, now_ms};
+use crate::history::now_ms;
 use crate::names::{changed_meanwhile, quoted};
 use crate::past_types::DatedColumns;
+use crate::retention::Retention;
 use crate::root::Pointer;
 use crate::snapshot::{NewSnapshot, new_snapshot_id};
 use crate::snapshot_manifests::Destination;

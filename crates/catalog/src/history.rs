@@ -1,159 +1,33 @@
 //! A table's earlier versions: listing them, and forgetting them. [`crate::expiry`] deletes their files.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::clock;
-use iceberg::spec::{Snapshot, TableMetadata, TableMetadataBuilder};
+use iceberg::spec::{TableMetadata, TableMetadataBuilder};
 use serde_json::Value;
 
 use crate::archive::Archive;
-use crate::file_changes::BY_MAINTENANCE;
-use crate::files::{Files, loose_metadata_path};
+use crate::files::loose_metadata_path;
 use crate::interruption::note_sent;
 use crate::layout::{built, changing, name_mapping, with_name_mapping};
 use crate::ledger::TableTurn;
-use crate::metadata::{self, references};
+use crate::metadata::{self, ancestors};
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::past_types::DatedColumns;
+use crate::retention::{Expired, Retention, check_gc_enabled};
 use crate::root::{Pointer, Root};
 use crate::snapshot::TOTAL_POSITION_DELETES;
 use crate::{Catalog, TableChange, Transaction};
 
-/// A table with this property forgets its older versions as it is written to, down to about this many.
-pub const KEEP_VERSIONS: &str = "crossdock.keep-versions";
-/// Versions that were current within this many seconds are kept, however many there are.
-pub const KEEP_SECONDS: &str = "crossdock.keep-seconds";
 /// Gets a new value whenever the main branch is moved to a snapshot that does not descend from the one before.
 /// The snapshots' parents cannot tell that later, since those in between may have expired.
 pub(crate) const LAST_ROLLBACK: &str = "crossdock.last-rollback";
 /// In the summary of a snapshot that was made while the coordinator's clock may have been well behind: the latest
 /// that the time may have been, in milliseconds after 1970.
 pub(crate) const STORE_TIME: &str = "crossdock.store-time";
-
-pub(crate) const USUAL_VERSIONS_KEPT: usize = 100;
-const USUAL_SECONDS_KEPT: u32 = 3600;
-
-/// Which versions of a table are kept, besides the current one and those that a branch or a tag names.
-pub(crate) struct Retention {
-    versions: usize,
-    milliseconds: i64,
-}
-
-impl Retention {
-    pub fn of(metadata: &TableMetadata) -> Option<Self> {
-        let number = |key| metadata.properties().get(key)?.parse::<u32>().ok();
-        let versions = number(KEEP_VERSIONS)? as usize;
-        // Whoever asks for fewer versions than usual wants the others gone.
-        let seconds = number(KEEP_SECONDS).unwrap_or(if versions < USUAL_VERSIONS_KEPT {
-            0
-        } else {
-            USUAL_SECONDS_KEPT
-        });
-        Some(Self { versions, milliseconds: i64::from(seconds) * 1000 })
-    }
-
-    /// Returns the stored form of `metadata`, which follows the stored JSON `previous` and has a new snapshot. Its older
-    /// versions have expired or moved to the archive in `folder`. Also returns whether that has made any file waste.
-    pub async fn apply(
-        &self,
-        mut metadata: TableMetadata,
-        previous: &Value,
-        files: &Files,
-        folder: &str,
-        may_expire: bool,
-    ) -> Result<(Value, bool)> {
-        let mut archive = Archive::of(previous)?;
-        let mut has_waste = false;
-        if may_expire && archive.is_empty() {
-            // Finding their files means reading the lists of all that stay, so they go in batches of a quarter as many.
-            let expired = self.expired(&metadata)?;
-            has_waste = expired.len() * 4 >= (metadata.snapshots().len() - expired.len() - 1).max(1);
-            if has_waste {
-                metadata = built(Ok(changing(metadata, None)?.remove_snapshots(&expired)))?;
-            }
-        } else if may_expire {
-            let recent = metadata.snapshots().filter(|snapshot| self.counts(snapshot)).count();
-            has_waste = archive.expire(self.versions.saturating_sub(recent), self.cutoff_ms());
-            has_waste |= archive.merge(files, folder).await?;
-        }
-        let mut json = metadata::encode(&metadata, previous)?;
-        let latest_ms = metadata.last_updated_ms().max(milliseconds_of(clock::latest()));
-        archive.take_from(&mut json, files, folder, latest_ms).await?;
-        archive.list_in(&mut json);
-        Ok((json, has_waste))
-    }
-
-    /// Versions that were current after this are kept.
-    fn cutoff_ms(&self) -> i64 {
-        if self.milliseconds == 0 { i64::MAX } else { milliseconds_of(clock::earliest()) - self.milliseconds }
-    }
-
-    /// Returns how long it takes until some of `count` versions have grown too old, if only their age keeps them.
-    pub fn time_for(&self, count: usize) -> Option<Duration> {
-        (count > self.versions && self.milliseconds > 0)
-            .then(|| Duration::from_millis(self.milliseconds as u64))
-    }
-
-    /// Whether `snapshot` counts among the versions to keep. One that maintenance has made must not push out a user's.
-    /// If only the current rows are to be kept it does, so that the files which it has replaced are erased.
-    pub fn counts(&self, snapshot: &Snapshot) -> bool {
-        self.versions <= 1 || !snapshot.summary().additional_properties.contains_key(BY_MAINTENANCE)
-    }
-
-    pub fn expired(&self, metadata: &TableMetadata) -> Result<Vec<i64>> {
-        let mut snapshots: Vec<_> = metadata.snapshots().collect();
-        if snapshots.len() <= self.versions {
-            return Ok(Vec::new());
-        }
-        snapshots
-            .sort_by_key(|snapshot| std::cmp::Reverse((snapshot.sequence_number(), snapshot.timestamp_ms())));
-        if self.versions <= 1 {
-            // After a rollback the newest snapshot is not the current one, and must be erased too.
-            snapshots.sort_by_key(|snapshot| metadata.current_snapshot_id() != Some(snapshot.snapshot_id()));
-        }
-        let named: Vec<_> = references(metadata)?.into_values().map(|found| found.snapshot_id).collect();
-        let recent = self.recently_current(metadata);
-        let mut counted = snapshots.iter().enumerate().filter(|(_, snapshot)| self.counts(snapshot));
-        let Some((oldest_kept, _)) = counted.nth(self.versions.saturating_sub(1)) else {
-            return Ok(Vec::new());
-        };
-        let older = snapshots.iter().skip(oldest_kept + 1).map(|snapshot| snapshot.snapshot_id());
-        let is_wanted = |id: &i64| {
-            named.contains(id) || recent.contains(id) || metadata.current_snapshot_id() == Some(*id)
-        };
-        Ok(older.filter(|id| !is_wanted(id)).collect())
-    }
-
-    /// The snapshots that may have been current within the time that is kept, on the main branch or on another.
-    fn recently_current(&self, metadata: &TableMetadata) -> HashSet<i64> {
-        let cutoff = self.cutoff_ms();
-        let made = || metadata.snapshots().filter(|snapshot| latest_date_of(snapshot) > cutoff);
-        let mut recent: HashSet<_> = made().map(|snapshot| snapshot.snapshot_id()).collect();
-        // The log also has the older snapshots that the table was rolled back to.
-        let log = metadata.history();
-        let first =
-            log.iter().position(|entry| entry.timestamp_ms > cutoff || recent.contains(&entry.snapshot_id));
-        // Each was current until the next one came.
-        recent.extend(
-            first
-                .into_iter()
-                .flat_map(|first| &log[first.saturating_sub(1)..])
-                .map(|entry| entry.snapshot_id),
-        );
-        recent.extend(made().filter_map(|snapshot| snapshot.parent_snapshot_id()));
-        recent
-    }
-}
-
-fn latest_date_of(snapshot: &Snapshot) -> i64 {
-    let of_store =
-        snapshot.summary().additional_properties.get(STORE_TIME).and_then(|time| time.parse().ok());
-    snapshot.timestamp_ms().max(of_store.unwrap_or(0))
-}
 
 /// See [`clock::now`].
 pub(crate) fn now_ms() -> i64 {
@@ -181,11 +55,8 @@ impl Transaction {
     /// many went. Files that only they had are deleted once no query can be reading them.
     ///
     /// It commits by itself, and acts on the table that `name` means in this transaction.
-    pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<usize> {
-        let (folder, Some(_)) = self.locate(name)? else {
-            let message = format!("table {} has no versions, since it has not been committed", quoted(name));
-            return Err(ErrorKind::UndefinedObject.with(message));
-        };
+    pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<Expired> {
+        let folder = self.folder_to_expire(name).await?;
         let catalog = &self.catalog;
         let turn = catalog.shared.ledger.table_turn([folder.clone()].into()).await?;
         let committed_name =
@@ -195,16 +66,35 @@ impl Transaction {
             return Err(changed_meanwhile(name));
         }
         let mut update = catalog.begin_update(&committed_name, &pointer).await?;
-        let expired = Retention { versions: keep, milliseconds: 0 }.expired(&update.before)?;
+        check_gc_enabled(&update.before)?;
+        let retention = Retention::of_newest(keep);
+        let expired = retention.expired(&update.before)?;
+        let outcome = retention.outcome(&update.before, &expired)?;
         update.expire(catalog, &turn, &expired).await?;
-        Ok(expired.len())
+        Ok(outcome)
+    }
+
+    /// Returns the folder of the table `name`, or fails if its versions cannot expire.
+    pub async fn folder_to_expire(&self, name: &TableRef) -> Result<String> {
+        let (folder, Some(pointer)) = self.locate(name)? else {
+            let message = format!("table {} has no versions, since it has not been committed", quoted(name));
+            return Err(ErrorKind::UndefinedObject.with(message));
+        };
+        let (metadata, _) = self.catalog.shared.files.stored_metadata(&pointer.metadata).await?;
+        check_gc_enabled(&metadata)?;
+        Ok(folder)
+    }
+
+    /// Whether this transaction has changed the rows or the definition of the table in `folder`.
+    pub fn has_changed_table_in(&self, folder: &str) -> bool {
+        self.changes.drafts.contains_key(folder)
     }
 }
 
 impl Catalog {
     /// See [`Transaction::expire_versions`].
     pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<usize> {
-        self.transaction().expire_versions(name, keep).await
+        Ok(self.transaction().expire_versions(name, keep).await?.versions)
     }
 
     /// Oldest first.
@@ -333,9 +223,6 @@ impl Update {
 
 /// Whether the current snapshot is `ancestor`, or has it among its parents.
 fn descends_from(metadata: &TableMetadata, ancestor: Option<i64>) -> bool {
-    let parent = |&id: &i64| metadata.snapshot_by_id(id)?.parent_snapshot_id();
-    // Another writer's snapshots could name each other as parents.
-    let mut line =
-        std::iter::successors(metadata.current_snapshot_id(), parent).take(metadata.snapshots().len() + 1);
+    let mut line = ancestors(metadata, metadata.current_snapshot_id());
     ancestor.is_none_or(|ancestor| line.any(|id| id == ancestor))
 }

@@ -21,7 +21,8 @@ use iceberg::spec::{
 use crate::KEEP_VERSIONS;
 use crate::column_types::{self, NUMBERED_STRUCT};
 use crate::files::refused;
-use crate::history::{USUAL_VERSIONS_KEPT, milliseconds_of, now_ms};
+use crate::history::{milliseconds_of, now_ms};
+use crate::retention::USUAL_VERSIONS_KEPT;
 use crate::types::{from_iceberg, from_literal, refuse_nested_time_tz, to_iceberg};
 
 /// The property that gives field ids to the columns of files that have none.

@@ -13,7 +13,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{FormatVersion, TableMetadata};
 use tokio::sync::watch;
 
-use crate::history::{KEEP_VERSIONS, Retention};
+use crate::retention::{KEEP_VERSIONS, Retention};
 use crate::snapshot::is_ours;
 use crate::{Catalog, Transaction};
 

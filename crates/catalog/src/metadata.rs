@@ -107,7 +107,14 @@ pub(crate) fn references(metadata: &TableMetadata) -> Result<HashMap<String, Sna
     references(&built(Ok(upgraded))?)
 }
 
-fn references_in(json: &Value) -> Result<HashMap<String, SnapshotReference>> {
+/// Yields `head`, its parent, and so on. The last may be a snapshot that has expired.
+pub(crate) fn ancestors(metadata: &TableMetadata, head: Option<i64>) -> impl Iterator<Item = i64> {
+    let parent = |&id: &i64| metadata.snapshot_by_id(id)?.parent_snapshot_id();
+    // Another writer's snapshots could name each other as parents.
+    std::iter::successors(head, parent).take(metadata.snapshots().len() + 1)
+}
+
+pub(crate) fn references_in(json: &Value) -> Result<HashMap<String, SnapshotReference>> {
     let references = Option::deserialize(&json["refs"]).map(Option::unwrap_or_default);
     references.map_err(|error| {
         ErrorKind::Unsupported.with(format!("its branches and tags cannot be read: {error}"))

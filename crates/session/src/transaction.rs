@@ -22,6 +22,7 @@ use crate::canceller::unless;
 use crate::query::MAX_TABLES;
 use crate::resumption::Execution;
 use crate::settings::Settings;
+use crate::tables::DeferredExpiry;
 use crate::{Outcome, Session, Statement};
 
 const MAX_SAVEPOINTS: usize = 1000;
@@ -54,6 +55,8 @@ pub(crate) struct Block {
     /// They keep maintenance from replacing files that this block may replace too.
     claims: Mutex<Vec<Claim>>,
     savepoints: Vec<(String, Mark, Arc<Charge>)>,
+    /// They run once the block has committed. Each has the moment of its call.
+    pub(crate) expiries: Vec<(Moment, DeferredExpiry)>,
 }
 
 /// Orders cursors and portals among a session's blocks and savepoints. A rollback closes those that came later.
@@ -350,6 +353,7 @@ impl Session {
             start: self.mark(),
             claims: Mutex::default(),
             savepoints: Vec::new(),
+            expiries: Vec::new(),
         }
     }
 
@@ -414,7 +418,7 @@ impl Session {
     }
 
     /// If this fails, the block has ended all the same, and has been rolled back.
-    async fn commit_block(&mut self, block: Block) -> Result<()> {
+    async fn commit_block(&mut self, mut block: Block) -> Result<()> {
         let commit = async {
             self.finish_ingestions().await?;
             let interruption = self.interruption();
@@ -427,6 +431,11 @@ impl Session {
         }
         self.settings.end_block();
         self.close_block();
+        let expiries = std::mem::take(&mut block.expiries);
+        drop(block);
+        for (_, expiry) in expiries {
+            self.expire_after_commit(expiry).await;
+        }
         Ok(())
     }
 
@@ -479,6 +488,7 @@ impl Session {
         block.failed = false;
         let mark = block.savepoints[index].1.clone();
         block.read_only = mark.read_only;
+        block.expiries.retain(|(called, _)| *called < mark.moment);
         let irreversible = block.irreversible - mark.irreversible;
         self.return_to(mark);
         rolled_back(irreversible)

@@ -66,7 +66,9 @@ pub(super) async fn run(
                 }
             };
         }
-        session.end_implicit_block().await.map(|()| answer)
+        session.end_implicit_block().await?;
+        warnings.extend(session.take_warnings());
+        Ok(answer)
     };
     match answer.await {
         Ok(mut answer) => {

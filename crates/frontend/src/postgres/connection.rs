@@ -173,8 +173,11 @@ impl Connection {
     /// Commits the statements that the client sent together, and tells it that we are ready for more.
     async fn end_requests(&mut self, input: &mut Input, cancels: &mut Cancels<'_>) -> Result<()> {
         let canceller = self.session.canceller();
-        if let Err(error) = under_watch(self.session.end_implicit_block(), canceller, input, cancels).await? {
-            self.fail(&error)?;
+        // What is left belongs to a statement that has failed.
+        self.session.take_warnings();
+        match under_watch(self.session.end_implicit_block(), canceller, input, cancels).await? {
+            Ok(()) => self.send_warnings()?,
+            Err(error) => self.fail(&error)?,
         }
         self.ready()
     }
@@ -277,8 +280,12 @@ impl Connection {
             }
             Outcome::Rows(_) => return Err(ErrorKind::Internal.with("a command returned rows")),
         };
-        self.session.take_warnings().iter().try_for_each(|warning| self.output.send_warning(warning))?;
+        self.send_warnings()?;
         self.output.send(CommandComplete::new(tag))
+    }
+
+    fn send_warnings(&mut self) -> Result<()> {
+        self.session.take_warnings().iter().try_for_each(|warning| self.output.send_warning(warning))
     }
 
     fn fail(&mut self, error: &Error) -> Result<()> {

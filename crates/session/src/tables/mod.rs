@@ -37,6 +37,7 @@ pub(crate) use ingest::Ingestion;
 pub use ingest::{IfExists, Load, LoadColumn};
 pub(crate) use literals::spliced;
 pub use slices::check_row_size;
+pub(crate) use versions::DeferredExpiry;
 pub(crate) use write::Insertion;
 
 use crate::{Outcome, Session, Statement};

@@ -1,4 +1,4 @@
-//! The procedures that act on a table's history. Each commits by itself.
+//! The procedures that act on a table's history. Each commits by itself, apart from the session's transaction.
 
 use std::sync::Arc;
 
@@ -6,13 +6,21 @@ use crossdock_catalog::{Object, Privilege};
 use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
+use futures::future::BoxFuture;
 
 use super::changes::full_name;
 use crate::{Outcome, Session, Statement};
 
+/// A call of `expire_versions` that waits for its transaction to commit.
+pub(crate) struct DeferredExpiry {
+    statement: Statement,
+    /// The table may be renamed before the commit.
+    folder: String,
+    keep: usize,
+}
+
 impl Session {
-    /// Keeps the newest `keep` versions of a table. The rows that none of them shows must leave the store, so the
-    /// files that still hold deleted rows are rewritten first.
+    /// Waits for the commit if this transaction has changed the table, since the rows that it has deleted are to go too.
     pub(super) async fn expire_versions(
         &mut self,
         statement: &Statement,
@@ -20,18 +28,52 @@ impl Session {
         keep: usize,
     ) -> Result<Outcome> {
         self.catalog.require(Privilege::Alter, &Object::relation(name))?;
+        let folder = self.catalog.folder_to_expire(name).await?;
+        if self.catalog.has_changed_table_in(&folder)
+            && let Some(block) = &mut self.block
+        {
+            block.expiries.push((self.moment, DeferredExpiry { statement: statement.clone(), folder, keep }));
+            return Outcome::done("CALL");
+        }
+        self.expire_now(statement, name, keep).await?;
+        self.changed("CALL")
+    }
+
+    /// A failure is only a warning, because an error would tell the client that its transaction has not committed.
+    pub(crate) fn expire_after_commit(&mut self, expiry: DeferredExpiry) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            self.catalog.release_snapshot();
+            let Some(name) = self.catalog.table_in(&expiry.folder) else { return };
+            let interruption = self.interruption();
+            let work = self.expire_now(&expiry.statement, &name, expiry.keep);
+            if let Err(error) = crossdock_catalog::commit_unless(interruption, work).await {
+                tracing::warn!(table = %name, %error, "cannot expire versions after a commit");
+                self.warnings.push(format!("the transaction has committed, but expire_versions failed for {name}, so call it again: {error}"));
+            }
+        })
+    }
+
+    /// Keeps the newest `keep` versions of a table. The rows that none of them shows must leave the store, so the
+    /// files that still hold deleted rows are rewritten first.
+    async fn expire_now(&mut self, statement: &Statement, name: &TableRef, keep: usize) -> Result<()> {
         let has_rewritten = self.rewrite_files_with_deleted_rows(statement, name).await?;
         // The new version has the same rows as the one before it, and must not push out another that was asked for.
         let keeps_deleted_rows = has_rewritten && keep > 1;
         let expired = self.catalog.expire_versions(name, keep + usize::from(keeps_deleted_rows)).await?;
-        if keeps_deleted_rows {
+        if keeps_deleted_rows || expired.keeps_deleted_rows {
             let warning = "deleted rows stay in the store until the versions that were kept have expired too; \
                 to erase them now, keep 1 version";
             self.warnings.push(warning.into());
-        } else if expired == 0 {
+        } else if expired.versions == 0 {
             self.warnings.push("there was no version to expire".into());
         }
-        self.changed("CALL")
+        if !expired.kept_by.is_empty() {
+            let names = expired.kept_by.join(", ");
+            self.warnings.push(format!(
+                "other versions and their rows stay in the store, since tags or branches keep them: {names}"
+            ));
+        }
+        Ok(())
     }
 
     /// `version` is what `FOR VERSION AS OF` takes.
