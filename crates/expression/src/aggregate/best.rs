@@ -13,10 +13,9 @@ use crossdock_keys::{KeyEncoder, prefetch};
 use crossdock_plan::{AggregateCall, SortKey};
 use crossdock_protocol::Result;
 
-use super::collected::order_encoder;
+use super::collected::{order_encoder, rank_of};
 use super::words::{CACHED_BYTES, Words};
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
-use crate::value::NOTHING;
 
 pub(super) fn extreme(argument: &DataType, greatest: bool) -> Result<Box<dyn Function>> {
     let better = if greatest { Ordering::Greater } else { Ordering::Less };
@@ -249,11 +248,7 @@ impl Function for BestRow {
         let wanted = wanted_rows(&inputs[..usize::from(self.skips_nulls)], filter);
         for_each_row(groups, wanted.as_ref(), |row, group| {
             self.ranks.prefetch(groups, row);
-            self.offer(
-                group,
-                ranks.as_ref().map_or(NOTHING.as_bytes(), |ranks| ranks.row(row).data()),
-                values.row(row).data(),
-            );
+            self.offer(group, rank_of(ranks.as_ref(), row), values.row(row).data());
         });
         Ok(())
     }

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
-use arrow::row::{RowConverter, SortField};
+use arrow::row::{RowConverter, Rows, SortField};
 use crossdock_keys::{KeyEncoder, has_variants, prefetch};
 use crossdock_plan::{AggregateCall, SortKey};
 use crossdock_protocol::Result;
@@ -36,6 +36,12 @@ const LARGE_GROUP_BYTES: usize = 1 << 20;
 pub(super) fn order_encoder(call: &AggregateCall, types: &[DataType]) -> Result<Option<KeyEncoder>> {
     let keys = call.order.iter().zip(call.arguments.len()..).map(|(key, column)| SortKey { column, ..*key });
     (!call.order.is_empty()).then(|| KeyEncoder::sorting(&keys.collect::<Vec<_>>(), types)).transpose()
+}
+
+/// `ranks` come from the [`order_encoder`]. If the call has no order, every row's rank is empty.
+#[inline(always)]
+pub(super) fn rank_of(ranks: Option<&Rows>, row: usize) -> &[u8] {
+    ranks.map_or(NOTHING.as_bytes(), |ranks| ranks.row(row).data())
 }
 
 pub(super) struct Collected {
@@ -258,7 +264,7 @@ impl Function for Collected {
         let mut entry = Vec::new();
         for_each_row(groups, wanted.as_ref(), |row, group| {
             self.prefetch(groups, row);
-            let rank = ranks.as_ref().map_or(NOTHING.as_bytes(), |ranks| ranks.row(row).data());
+            let rank = rank_of(ranks.as_ref(), row);
             entry.clear();
             write_part(rank, &mut entry);
             write_part(arguments.row(row).data(), &mut entry);

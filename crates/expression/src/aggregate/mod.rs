@@ -19,8 +19,9 @@ mod terms;
 mod words;
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, BinaryViewBuilder};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use crossdock_batch::{Column, flatten_all};
@@ -248,6 +249,18 @@ trait Function: Send {
     fn largest_group_bytes(&self) -> usize {
         0
     }
+}
+
+/// Returns a column with one byte string for each of `states`.
+fn encoded_states<S>(states: &[S], encode: impl Fn(&S, &mut Vec<u8>)) -> Result<ArrayRef> {
+    let mut builder = BinaryViewBuilder::with_capacity(states.len());
+    let mut encoded = Vec::new();
+    for state in states {
+        encoded.clear();
+        encode(state, &mut encoded);
+        builder.try_append_value(&encoded)?;
+    }
+    Ok(Arc::new(builder.finish()))
 }
 
 /// A call's result for each of `count` groups, given its [`inputs`] for all their rows. `groups` is ascending.

@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder, BooleanArray, Float64Array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter;
 use arrow::datatypes::{DataType, Float64Type, i256};
@@ -19,7 +19,7 @@ use super::exact_sum::{Exact, ExactSum, Leading, narrow_centred, narrow_variance
 use super::few_groups::only_group;
 use super::numeric_sum::{self, exact_statistic};
 use super::words::{Words, for_each_state, prefetch_states};
-use super::{Function, capacity_bytes, grow_to, reserve_for, wanted_rows};
+use super::{Function, capacity_bytes, encoded_states, grow_to, reserve_for, wanted_rows};
 use crate::cast::cast;
 use crate::functions;
 use crate::kernels::out_of_range;
@@ -62,6 +62,11 @@ impl Statistic {
             Self::Paired(Paired::Slope | Paired::Intercept) => &[0, 2, 3, 4],
             Self::Paired(Paired::Correlation | Paired::Determination) => &[0, 1, 2, 3, 4],
         }
+    }
+
+    /// The argument, or the two that are multiplied, for each of [`Self::terms`].
+    fn factors(self) -> impl Iterator<Item = (usize, Option<usize>)> {
+        self.terms().iter().map(|&term| TERMS[term])
     }
 }
 
@@ -128,9 +133,7 @@ impl Moments {
             |input: &ArrayRef| wanted.as_ref().map_or(Ok(input.clone()), |wanted| filter(input, wanted));
         let inputs = inputs.iter().map(only_wanted).collect::<Result<Vec<_>, _>>()?;
         let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];
-        for (sums, (left, right)) in
-            self.sums.iter_mut().zip(self.statistic.terms().iter().map(|&term| TERMS[term]))
-        {
+        for (sums, (left, right)) in self.sums.iter_mut().zip(self.statistic.factors()) {
             self.heap_bytes += match right {
                 None => add_values(&mut sums[group], values(left)),
                 Some(right) => add_products(&mut sums[group], values(left), values(right)),
@@ -265,9 +268,7 @@ impl Function for Moments {
         }
         let values = |argument: usize| &inputs[argument].as_primitive::<Float64Type>().values()[..];
         let mut grown = 0;
-        for (sums, (left, right)) in
-            self.sums.iter_mut().zip(self.statistic.terms().iter().map(|&term| TERMS[term]))
-        {
+        for (sums, (left, right)) in self.sums.iter_mut().zip(self.statistic.factors()) {
             let (sums, left) = (sums.as_mut_slice(), values(left));
             match right.map(values) {
                 None => for_each_state(sums, groups, wanted.as_ref(), |row, sum| grown += sum.add(left[row])),
@@ -291,15 +292,9 @@ impl Function for Moments {
     }
 
     fn states(&mut self, words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        let (mut states, mut encoded) = (self.count.states(words, groups.clone())?, Vec::new());
+        let mut states = self.count.states(words, groups.clone())?;
         for sums in &self.sums {
-            let mut builder = BinaryViewBuilder::with_capacity(groups.len());
-            for sum in &sums[groups.clone()] {
-                encoded.clear();
-                sum.encode(&mut encoded);
-                builder.append_value(&encoded);
-            }
-            states.push(Arc::new(builder.finish()));
+            states.push(encoded_states(&sums[groups.clone()], ExactSum::encode)?);
         }
         Ok(states)
     }

@@ -7,14 +7,13 @@ mod histogram;
 mod hyperloglog;
 
 use std::ops::Range;
-use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryViewBuilder};
+use arrow::array::{ArrayRef, AsArray};
 use arrow::buffer::BooleanBuffer;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::words::{Words, prefetch_states};
-use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
+use super::{Function, capacity_bytes, encoded_states, for_each_row, grow_to, reserve_for, wanted_rows};
 
 /// `(value)`: about how many distinct values there are.
 pub const SKETCH_DISTINCT: &str = "sketch.count_distinct";
@@ -98,14 +97,7 @@ impl<S: Sketch> Function for Sketches<S> {
     }
 
     fn states(&mut self, _: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
-        let mut builder = BinaryViewBuilder::with_capacity(groups.len());
-        let mut encoded = Vec::new();
-        for sketch in &self.groups[groups] {
-            encoded.clear();
-            sketch.encode(&mut encoded);
-            builder.try_append_value(&encoded)?;
-        }
-        Ok(vec![Arc::new(builder.finish())])
+        Ok(vec![encoded_states(&self.groups[groups], S::encode)?])
     }
 
     fn results(&mut self, _: Words, groups: Range<usize>) -> Result<ArrayRef> {
