@@ -45,7 +45,17 @@ pub struct Relay {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HomeChanges {
     shards: u32,
-    moves: Vec<(Range<u32>, WorkerId)>,
+    moves: Vec<Move>,
+}
+
+/// Gives equal runs of shards to workers with successive ids. Every worker is sent a stage's first homes, and those
+/// take one of these for each gap in the cluster's ids.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Move {
+    first_shard: u32,
+    first_home: WorkerId,
+    shards_per_home: u32,
+    homes: u32,
 }
 
 /// Positions in a stage's log. Clones share their memory until one is changed.
@@ -166,12 +176,24 @@ impl HomeChanges {
         if Arc::ptr_eq(old, new) {
             return None;
         }
-        let mut moves = Vec::<(Range<u32>, WorkerId)>::new();
+        let mut runs = Vec::<(Range<u32>, WorkerId)>::new();
         for (shard, &home) in (0..).zip(&**new).filter(|&(shard, home)| old.get(shard as usize) != Some(home))
         {
-            match moves.last_mut() {
+            match runs.last_mut() {
                 Some((shards, theirs)) if shards.end == shard && *theirs == home => shards.end += 1,
-                _ => moves.push((shard..shard + 1, home)),
+                _ => runs.push((shard..shard + 1, home)),
+            }
+        }
+        let mut moves = Vec::<Move>::new();
+        for (shards, home) in runs {
+            match moves.last_mut() {
+                Some(last) if last.run(last.homes) == (shards.clone(), home) => last.homes += 1,
+                _ => moves.push(Move {
+                    first_shard: shards.start,
+                    first_home: home,
+                    shards_per_home: shards.len() as u32,
+                    homes: 1,
+                }),
             }
         }
         (!moves.is_empty() || old.len() != new.len()).then_some(Self { shards: new.len() as u32, moves })
@@ -180,10 +202,19 @@ impl HomeChanges {
     pub fn apply_to(&self, old: &[WorkerId]) -> Arc<[WorkerId]> {
         let mut homes = old.to_vec();
         homes.resize(self.shards as usize, WorkerId(0));
-        for (shards, home) in &self.moves {
-            homes[shards.start as usize..shards.end as usize].fill(*home);
+        for moved in &self.moves {
+            for (shards, home) in (0..moved.homes).map(|number| moved.run(number)) {
+                homes[shards.start as usize..shards.end as usize].fill(home);
+            }
         }
         homes.into()
+    }
+}
+
+impl Move {
+    fn run(&self, number: u32) -> (Range<u32>, WorkerId) {
+        let first_shard = self.first_shard + number * self.shards_per_home;
+        (first_shard..first_shard + self.shards_per_home, WorkerId(self.first_home.0 + u64::from(number)))
     }
 }
 
@@ -261,6 +292,15 @@ mod tests {
                 assert_eq!(changed.as_ref(), (old != new).then_some(new));
             }
         }
+    }
+
+    #[test]
+    fn the_first_homes_of_a_large_cluster_take_an_entry_for_each_gap_in_its_ids() {
+        let ids = (700..2000).chain(1..700).filter(|&id| id != 900);
+        let homes: Arc<[_]> = ids.flat_map(|id| [WorkerId(id); 8]).collect();
+        let changes = HomeChanges::between(&Arc::default(), &homes).unwrap();
+        assert_eq!(changes.moves.len(), 3);
+        assert_eq!(changes.apply_to(&[]), homes);
     }
 
     #[test]
