@@ -122,12 +122,12 @@ impl Copier {
         let copies = self.copies.clone();
         let exchange = self.finder.exchange.clone();
         let stage = self.finder.source.stage;
-        let _turn = copies.turn_to_save().await;
         let mut parts = Vec::new();
         for wants in self.wants_in_groups() {
             parts.extend(self.locate(wants).await?);
         }
         parts.retain(|part| !self.failed.contains(part.want.winner));
+        let _turn = copies.turn_to_save(parts.iter().map(weight_of_part).sum()).await;
 
         let (run, extents) = NewRun::lay_out(parts.iter().map(as_part));
         let front = Bytes::from(run.standalone().concat());

@@ -17,7 +17,7 @@ use crate::boundary::{Boundary, Detail, SegmentKey};
 use crate::copies::{Copies, Role};
 use crate::index::Found;
 use crate::peers::{self, Call, Peers, Service};
-use crate::regions::{Region, StageBytes};
+use crate::regions::{Region, RegionWriter};
 use crate::run::{NewRun, PartHead};
 use crate::source::Want;
 use crate::spool::Object;
@@ -205,9 +205,9 @@ impl Service for CopyService {
     type Request = Request;
     type Answer = Answer;
 
-    fn body_destination(&self, request: &Request) -> Option<StageBytes> {
-        let Verb::Keep { body_bytes, .. } = request.verb else { return None };
-        self.copies.make_room(body_bytes).then(|| self.copies.bytes_of(request.stage))
+    fn body_destination(&self, request: &Request, bytes: usize) -> Option<RegionWriter> {
+        let Verb::Keep { .. } = request.verb else { return None };
+        self.copies.begin(request.stage, bytes).ok()
     }
 
     async fn answer(&self, Request { stage, verb }: Request, body: Option<Region>) -> (Answer, Vec<Region>) {

@@ -1,5 +1,6 @@
 //! Writes an object of any size while holding only a part or two of it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -26,6 +27,8 @@ use crate::{Priority, Storage, may_be_reused};
 /// S3's least size of a part. It grows as the object does, since S3 also allows only 10,000 parts.
 const PART_BYTES: usize = 5 << 20;
 const PARTS_OF_EACH_SIZE: usize = 1000;
+/// The link is idle while the store answers a part, and saves must keep up with a query that overflows.
+const BACKGROUND_PARTS_AT_ONCE: usize = 2;
 /// Our stores drop an upload that nobody has touched for a while, taking its writer for dead.
 /// Writing the last possible part, empty and never used, is such a touch.
 const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
@@ -34,7 +37,7 @@ const SMALL_WRITE: Demand =
     Demand { priority: Priority::Bulk, is_write: true, bytes: 0, lost_store_patience: None };
 
 /// Nothing is visible before [`Self::finish`], and dropping the upload removes its parts. It holds
-/// about 10 MiB: one part being filled and one being sent.
+/// about 10 MiB: one part being filled and one being sent. In the background it sends two at once.
 pub struct Upload {
     storage: Storage,
     path: String,
@@ -61,7 +64,7 @@ struct Transfer {
 struct Multipart {
     id: MultipartId,
     parts: Vec<PartId>,
-    sending: Option<AbortOnDropHandle<Result<PartId>>>,
+    sending: VecDeque<AbortOnDropHandle<Result<PartId>>>,
     finished: CancellationToken,
     _dropped: DropGuard,
 }
@@ -326,7 +329,7 @@ impl Transfer {
                 outcome => outcome.map(drop),
             };
         };
-        multipart.collect_part().await?;
+        multipart.collect_parts(0).await?;
         if self.condition != PutMode::Overwrite {
             return self
                 .shard
@@ -362,12 +365,13 @@ impl Transfer {
             Some(multipart) => multipart,
             none => none.insert(Multipart::begin(&self.shard, &self.location, self.demand).await?),
         };
-        multipart.collect_part().await?;
+        let at_once = if demand.priority == Priority::Background { BACKGROUND_PARTS_AT_ONCE } else { 1 };
+        multipart.collect_parts(at_once - 1).await?;
         let payload = PutPayload::from_iter(self.pending.drain(..));
         self.pending_bytes = 0;
         let (shard, location) = (self.shard.clone(), self.location.clone());
-        let (id, index) = (multipart.id.clone(), multipart.parts.len());
-        multipart.sending = Some(AbortOnDropHandle::new(Handle::current().spawn(async move {
+        let (id, index) = (multipart.id.clone(), multipart.parts.len() + multipart.sending.len());
+        multipart.sending.push_back(AbortOnDropHandle::new(Handle::current().spawn(async move {
             let send = || shard.objects.put_part(&location, &id, index, payload.clone());
             shard.retry(demand, location.as_ref(), send).await
         })));
@@ -387,7 +391,7 @@ impl Multipart {
             finished.clone(),
             dropped.clone(),
         ));
-        Ok(Self { id, parts: Vec::new(), sending: None, finished, _dropped: dropped.drop_guard() })
+        Ok(Self { id, parts: Vec::new(), sending: VecDeque::new(), finished, _dropped: dropped.drop_guard() })
     }
 
     /// `object_store` cannot put a condition on this request. It has done its work once the condition no longer holds.
@@ -418,8 +422,11 @@ impl Multipart {
         Ok(())
     }
 
-    async fn collect_part(&mut self) -> Result<()> {
-        if let Some(sending) = self.sending.take() {
+    /// Waits until at most `most_left` parts are being sent.
+    async fn collect_parts(&mut self, most_left: usize) -> Result<()> {
+        while self.sending.len() > most_left
+            && let Some(sending) = self.sending.pop_front()
+        {
             self.parts.push(sending.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))??);
         }
         Ok(())

@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::boundary::SegmentKey;
 use crate::index::Cover;
-use crate::regions::{Region, RegionStore, StageBytes};
+use crate::regions::{Region, RegionStore, RegionWriter};
 use crate::run::{NewRun, PartHead, Run};
 use crate::source::Log;
 
@@ -32,8 +32,10 @@ const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 const ROOM_PATIENCE: Duration = Duration::from_secs(4);
 const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// About what one save holds: a batch, and two parts of its upload.
-const SAVE_BYTES: u64 = 32 << 20;
+/// About what one save holds: a batch, and three parts of its upload. A smaller object holds only itself.
+const SAVE_BYTES: u64 = 18 << 20;
+/// A worker runs one large save for each of these in its buffers.
+const BUFFER_BYTES_PER_SAVE: u64 = 64 << 20;
 const MERGED_RUN_BYTES: (usize, usize) = (1 << 20, 64 << 20);
 const BATCH_BYTES: (usize, usize) = (1 << 20, 16 << 20);
 
@@ -47,15 +49,16 @@ pub struct Copies {
     /// Bounds the batches that are in memory on their way from one copy to another, in bytes.
     buffers: Semaphore,
     buffer_bytes: usize,
+    /// Bounds what saves hold, in bytes.
     saves: Semaphore,
-    max_saves: usize,
+    save_bytes: usize,
 }
 
 impl Copies {
     /// Copying may hold about `buffer_bytes` of memory, or one segment if that is larger. The index may hold
     /// `index_bytes`.
     pub fn new(regions: Arc<RegionStore>, buffer_bytes: u64, index_bytes: u64) -> Arc<Self> {
-        let max_saves = (buffer_bytes / (2 * SAVE_BYTES)).clamp(1, 8) as usize;
+        let save_bytes = ((buffer_bytes / BUFFER_BYTES_PER_SAVE).clamp(1, 8) * SAVE_BYTES) as usize;
         let buffer_bytes = buffer_bytes.min(1 << 30) as usize;
         Arc::new(Self {
             regions,
@@ -64,8 +67,8 @@ impl Copies {
             full_since: Mutex::default(),
             buffers: Semaphore::new(buffer_bytes),
             buffer_bytes,
-            saves: Semaphore::new(max_saves),
-            max_saves,
+            saves: Semaphore::new(save_bytes),
+            save_bytes,
         })
     }
 
@@ -112,10 +115,6 @@ impl Copies {
 
     pub(crate) fn discarded(&self, stage: StageId) -> CancellationToken {
         self.with_stage(stage, |copies| copies.discarded.clone())
-    }
-
-    pub(crate) fn bytes_of(&self, stage: StageId) -> StageBytes {
-        self.with_stage(stage, |copies| copies.bytes.clone())
     }
 
     pub(crate) fn cover(
@@ -192,35 +191,48 @@ impl Copies {
 
     async fn store(self: &Arc<Self>, stage: StageId, chunks: Vec<Bytes>) -> Result<Region> {
         let copies = self.clone();
-        let append = move || {
-            if !copies.make_room(chunks.iter().map(Bytes::len).sum()) {
-                return Err(ErrorKind::DiskFull.with("there is no room for a copy"));
-            }
-            copies.bytes_of(stage).append(&chunks)
-        };
+        let append = move || copies.begin(stage, chunks.iter().map(Bytes::len).sum())?.fill(&chunks);
         tokio::task::spawn_blocking(append)
             .await
             .map_err(|error| ErrorKind::Internal.with(error.to_string()))?
     }
 
+    /// Reserves room for a run, by evicting if need be. It may block on the disk.
+    pub(crate) fn begin(&self, stage: StageId, bytes: usize) -> Result<RegionWriter> {
+        while self.make_room(bytes) {
+            match self.with_stage(stage, |copies| copies.bytes.clone()).begin(bytes) {
+                // Another run has taken the room first.
+                Err(_) if !self.has_room(bytes) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(ErrorKind::DiskFull.with("there is no room for a copy"))
+    }
+
     pub(crate) fn has_room(&self, bytes: usize) -> bool {
+        self.has_index_room(0) && self.regions.has_room(bytes)
+    }
+
+    fn has_index_room(&self, bytes: usize) -> bool {
         let Usage { pinned, evictable } = usage_of(&self.stages.lock());
-        pinned.index_bytes + evictable.index_bytes < self.index_limit_bytes && self.regions.has_room(bytes)
+        pinned.index_bytes + evictable.index_bytes + bytes < self.index_limit_bytes
     }
 
     /// Evicts until there is room for a run of this size, and returns whether there is. It may block on the disk.
-    pub(crate) fn make_room(&self, bytes: usize) -> bool {
+    fn make_room(&self, bytes: usize) -> bool {
         while !self.has_room(bytes) {
+            let index = Victim::ObjectIndex { must_be_stored: self.has_index_room(0) };
             let mut stages = self.stages.lock();
-            let victims = [Victim::Run(Role::Row), Victim::Run(Role::Cells), Victim::ObjectIndex];
+            let victims = [Victim::Run(Role::Row), Victim::Run(Role::Cells), index];
             // Earlier stages go first, since more of their output has been read.
             let mut in_order: Vec<_> = stages.iter_mut().collect();
             in_order.sort_unstable_by_key(|(stage, _)| stage.number);
-            let evict = |victim| in_order.iter_mut().find_map(|(_, copies)| copies.evict(victim));
+            let evict =
+                |victim| in_order.iter_mut().find_map(|(_, copies)| copies.evict(victim, &self.regions));
             let evicted = victims.into_iter().find_map(evict);
             drop(stages);
             if evicted.is_none() {
-                return false;
+                return self.has_room(bytes);
             }
         }
         true
@@ -243,7 +255,7 @@ impl Copies {
             return false;
         }
         let pinned_bytes = usage_of(&self.stages.lock()).pinned.stored_bytes;
-        let is_saving = self.saves.available_permits() < self.max_saves;
+        let is_saving = self.saves.available_permits() < self.save_bytes;
         let waited = self.full_since.lock().get_or_insert_with(Instant::now).elapsed();
         let would_fit = bytes <= pinned_bytes || self.regions.has_room(bytes - pinned_bytes);
         would_fit && (is_saving || waited < ROOM_PATIENCE)
@@ -264,8 +276,12 @@ impl Copies {
         self.buffers.acquire_many(permits).await.expect("the semaphore is never closed")
     }
 
-    pub(crate) async fn turn_to_save(&self) -> SemaphorePermit<'_> {
-        self.saves.acquire().await.expect("the semaphore is never closed")
+    /// Small saves mostly wait for the store's answers, so several may share the place of a large one.
+    pub(crate) async fn turn_to_save(&self, object_bytes: usize) -> SemaphorePermit<'_> {
+        self.saves
+            .acquire_many(SAVE_BYTES.min(object_bytes as u64) as u32)
+            .await
+            .expect("the semaphore is never closed")
     }
 
     pub(crate) fn add_saved_object(&self, stage: StageId, holding: Holding) {
@@ -304,13 +320,16 @@ impl Copies {
         bytes: Bytes,
     ) -> Region {
         let mut size = Size::of_run(parts, bytes.len());
-        let region = self.store(stage, vec![bytes.clone()]).await.unwrap_or_else(|_| {
+        // Indexes that evicted each other would be downloaded again by every reader.
+        let stays_in_memory = !self.regions.has_room(bytes.len())
+            && self.has_index_room(size.index_bytes + bytes.len() + self.index_limit_bytes / 2);
+        let stored = if stays_in_memory { None } else { self.store(stage, vec![bytes.clone()]).await.ok() };
+        let region = stored.unwrap_or_else(|| {
             size.index_bytes += std::mem::take(&mut size.stored_bytes);
             bytes.into()
         });
+        let fits = self.has_index_room(size.index_bytes);
         let mut stages = self.stages.lock();
-        let Usage { pinned, evictable } = usage_of(&stages);
-        let fits = pinned.index_bytes + evictable.index_bytes + size.index_bytes <= self.index_limit_bytes;
         let Some(copies) = stages.get_mut(&stage) else { return region };
         match copies.objects.get_mut(path) {
             Some((_, charged)) if fits => {
@@ -334,9 +353,26 @@ fn usage_of(stages: &HashMap<StageId, StageCopies>) -> Usage {
 
 #[cfg(test)]
 mod tests {
+    use crossdock_protocol::{Epoch, QueryId};
     use crossdock_resources::Scratch;
 
     use super::*;
+
+    #[test]
+    fn runs_that_arrive_together_are_not_refused_while_anything_can_be_evicted() {
+        const RUN_BYTES: usize = 1 << 10;
+        let scratch = Scratch::new(std::env::temp_dir(), 256 * RUN_BYTES as u64);
+        let copies = Copies::new(RegionStore::new(scratch), 0, 1 << 30);
+        let stage = QueryId { epoch: Epoch(1), number: 1 }.stage(1);
+        let keep_many = || {
+            for _ in 0..2000 {
+                let body =
+                    copies.begin(stage, RUN_BYTES).unwrap().fill(&[vec![0; RUN_BYTES].into()]).unwrap();
+                copies.publish(stage, Vec::new(), &body, Role::Restored).unwrap();
+            }
+        };
+        std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(keep_many))));
+    }
 
     #[test]
     fn a_heartbeat_does_not_wait_for_a_lock_that_a_crashed_thread_holds() {

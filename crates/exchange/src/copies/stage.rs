@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use crossdock_protocol::Holding;
 use futures::future::{BoxFuture, Shared};
+use itertools::Itertools;
 use tokio::sync::OnceCell;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::merge::has_small_extents;
 use crate::index::{Index, overlap};
-use crate::regions::StageBytes;
+use crate::regions::{RegionStore, StageBytes};
 use crate::run::{PartHead, Run};
 
 /// About how much memory it takes to keep track of a run, and of each of its parts.
@@ -86,7 +87,10 @@ pub(super) struct Usage {
 #[derive(Clone, Copy)]
 pub(super) enum Victim {
     Run(Role),
-    ObjectIndex,
+    /// An index that is only in memory takes no room among the regions.
+    ObjectIndex {
+        must_be_stored: bool,
+    },
 }
 
 impl Size {
@@ -215,7 +219,9 @@ impl StageCopies {
             }
             kept.unsaved.is_empty()
         };
-        for kept in self.pinned.extract_if(.., is_all_saved).collect::<Vec<_>>() {
+        // Runs are evicted in the order of their object, so that a reader gets the evicted ones with one request.
+        let first_segment = |kept: &KeptRun| kept.heads.first().map(|head| head.segment);
+        for kept in self.pinned.extract_if(.., is_all_saved).sorted_by_key(first_segment) {
             self.usage.pinned.subtract(kept.size);
             self.usage.evictable.add(kept.size);
             self.evictable(kept.role).push(kept);
@@ -230,18 +236,21 @@ impl StageCopies {
     }
 
     /// Dropping what is returned frees its room, which may block on the disk.
-    pub(super) fn evict(&mut self, victim: Victim) -> Option<Box<dyn Send>> {
+    pub(super) fn evict(&mut self, victim: Victim, regions: &RegionStore) -> Option<Box<dyn Send>> {
         match victim {
             Victim::Run(role) => {
                 let kept = self.evictable(role).pop()?;
                 self.index.remove(&kept.heads, &kept.run);
                 self.usage.evictable.subtract(kept.size);
                 self.has_evicted = true;
+                regions.note_evicted(&kept.run.entries);
                 Some(Box::new(kept))
             }
-            Victim::ObjectIndex => {
+            Victim::ObjectIndex { must_be_stored } => {
+                let freed_bytes =
+                    |size: &Size| if must_be_stored { size.stored_bytes } else { size.index_bytes };
                 let (_, (slot, size)) =
-                    self.objects.extract_if(|_, (_, size)| size.index_bytes > 0).next()?;
+                    self.objects.extract_if(|_, (_, size)| freed_bytes(size) > 0).next()?;
                 self.usage.evictable.subtract(size);
                 Some(Box::new(slot))
             }

@@ -47,6 +47,8 @@ pub(super) struct Origins {
     other_workers: Vec<Holding>,
     objects: Vec<Holding>,
     prefers_producers: bool,
+    /// An object has a partition of many producers in one piece. Asking those that are left would cut it into many.
+    prefers_objects: bool,
     /// It is `None` if the reader does better to ask the store itself.
     restoring_peers: Option<Arc<Peers>>,
     restorers: OnceLock<Vec<WorkerId>>,
@@ -78,6 +80,9 @@ impl Origins {
             other_workers,
             objects,
             prefers_producers: is_wide || source.has_many_readers || relieves_home,
+            prefers_objects: exchange.priority == Priority::Bulk
+                && !is_wide
+                && exchange.storage.unreadable_store_count() == 0,
             restoring_peers,
             restorers: OnceLock::new(),
             suspects: HashSet::new(),
@@ -153,13 +158,18 @@ impl Origins {
             let has_it = holding.shards.contains(&shard) && holding.winners.contains(winner);
             has_it.then(|| (holding.holder.into(), holding.shards.clone()))
         };
+        // An object that has every shard is read by every task, so a restorer should serve it.
+        let is_preferred = move |object: &&Holding| {
+            self.prefers_objects && object.shards.len() < source.layout.shards as usize
+        };
+        let objects_then_row = self.objects.iter().filter(is_preferred).filter_map(held).chain(row.clone());
         chain!(
             location.inline.is_some().then(|| (Origin::Inline(winner), all.clone())),
-            row.clone().filter(move |(origin, _)| Some(*origin) == own),
+            row.filter(move |(origin, _)| Some(*origin) == own),
             self.own_holdings.iter().filter_map(held),
-            row.clone().filter(move |_| prefers_row),
+            prefers_row.then(|| objects_then_row.clone()).into_iter().flatten(),
             self.other_workers.iter().filter_map(held),
-            row,
+            objects_then_row,
             std::iter::once_with(|| Some((self.restorer(source, want)?, 0..source.layout.shards))).flatten(),
             self.objects.iter().filter_map(held),
             location.is_stored.then_some((Origin::Object(Object::Segment(segment)), all)),

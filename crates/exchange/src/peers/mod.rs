@@ -64,6 +64,9 @@ const BACKGROUND_FETCHES: usize = 4;
 /// Every worker pushes to every other, so what each has in flight is about what queues in front of each.
 const PUSH_LATENCY: Duration = Duration::from_millis(80);
 const FIRST_PUSH_WINDOW_BYTES: u64 = 768 << 10;
+/// A push counts for no more than this, so even the smallest window has six under way. TCP shares a link by connections,
+/// and a lone push would lose to the downloads, saves and gathers beside it (`journal/keeping-the-links-full.md`).
+const MAX_PUSH_WEIGHT_BYTES: usize = 64 << 10;
 
 /// A worker that moves bytes more slowly than this is treated as one that has failed.
 const MIN_BYTES_PER_SECOND: f64 = 64e3;
@@ -249,7 +252,8 @@ impl Peers {
             Priority::Background => &self.background_fetches,
         };
         let _place = places.acquire().await;
-        let admission = is_bulk_push.then(|| self.push_window.admit(body_bytes as u64));
+        let admission =
+            is_bulk_push.then(|| self.push_window.admit(body_bytes.min(MAX_PUSH_WEIGHT_BYTES) as u64));
         let in_window = OptionFuture::from(admission).await;
 
         // The worker may have failed or filled up while this call waited.

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 
 use super::wire::{self, Header, Kind, STALL_LIMIT};
 use super::{Peers, bodies};
-use crate::regions::{Region, StageBytes};
+use crate::regions::{Region, RegionWriter};
 
 /// Callers that have not yet proved the secret cannot hold more sockets than this.
 const MAX_HANDSHAKES: usize = 1024;
@@ -27,11 +27,11 @@ const MAX_HANDSHAKES: usize = 1024;
 pub(super) const OFFERS_AT_ONCE: usize = 8;
 
 pub(crate) trait Service: Send + Sync + 'static {
-    type Request: DeserializeOwned + Send;
+    type Request: DeserializeOwned + Send + Sync;
     type Answer: Serialize + Send;
 
-    /// Where the body of `request` is to be stored, if it has one. `None` declines it.
-    fn body_destination(&self, request: &Self::Request) -> Option<StageBytes>;
+    /// Makes room for the body of `request`. `None` declines it.
+    fn body_destination(&self, request: &Self::Request, bytes: usize) -> Option<RegionWriter>;
 
     /// Returns the head and the body of the answer. `body` is `None` if it was declined or could not be stored.
     /// This may take long, and is dropped if the caller goes.
@@ -111,10 +111,7 @@ impl<S: Service> Server<S> {
         let request = header.receive_head(stream).await?;
         let body = match header.body_bytes {
             0 => Some(Region::from(Bytes::new())),
-            _ => {
-                let destination = self.service.body_destination(&request);
-                self.receive_body(stream, &header, destination).await?
-            }
+            _ => self.receive_body(stream, &header, &request).await?,
         };
         let (answer, body) = keep_waiting(stream, self.service.answer(request, body)).await?;
         let start = wire::encode(last_kind, &answer, bodies::length_of(&body))?;
@@ -126,10 +123,10 @@ impl<S: Service> Server<S> {
         &self,
         stream: &mut BulkStream,
         header: &Header,
-        destination: Option<StageBytes>,
+        request: &S::Request,
     ) -> io::Result<Option<Region>> {
         let bytes = header.body_bytes as usize;
-        let make_room = || destination?.begin(bytes).ok();
+        let make_room = || self.service.body_destination(request, bytes);
         if header.kind != Kind::Offer {
             return bodies::receive(stream, bytes, make_room()).await;
         }

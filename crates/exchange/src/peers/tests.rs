@@ -10,7 +10,7 @@ use futures::future::join_all;
 
 use super::server::OFFERS_AT_ONCE;
 use super::*;
-use crate::regions::{RegionStore, StageBytes};
+use crate::regions::{RegionStore, RegionWriter, StageBytes};
 
 struct Echo(StageBytes);
 
@@ -19,8 +19,8 @@ impl Service for Echo {
     type Request = bool;
     type Answer = bool;
 
-    fn body_destination(&self, is_wanted: &bool) -> Option<StageBytes> {
-        is_wanted.then(|| self.0.clone())
+    fn body_destination(&self, is_wanted: &bool, bytes: usize) -> Option<RegionWriter> {
+        is_wanted.then(|| self.0.begin(bytes))?.ok()
     }
 
     async fn answer(&self, _: bool, body: Option<Region>) -> (bool, Vec<Region>) {
@@ -102,6 +102,18 @@ async fn bodies_of_any_size_pass_between_memory_and_disk_and_one_that_is_decline
         }
         assert_eq!(connections.len(), 1);
     }
+}
+
+#[tokio::test]
+async fn several_large_pushes_are_under_way_at_once() {
+    let callees = join_all((0..6).map(|number| Callee::start(number, 8, u64::MAX))).await;
+    let caller = node(None, 8, &callees);
+    let pushes = callees.iter().map(|callee| callee.assert_echoes(&caller, 1 << 20));
+    let mut pushes = Box::pin(join_all(pushes));
+    assert!(futures::poll!(&mut pushes).is_pending());
+    let another = std::pin::pin!(caller.push_window.admit(1));
+    assert!(futures::poll!(another).is_ready(), "some of the pushes wait for the window");
+    pushes.await;
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::IoSlice;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +24,8 @@ pub(super) struct Extent {
     slot: Option<Slot>,
     /// Its entry in [`Memory::extents`], if it began in memory.
     entry: Option<(Arc<Memory>, u64)>,
+    /// Once it has been evicted, its bytes count towards this total until it is dropped.
+    evicted_total: OnceLock<Arc<AtomicU64>>,
 }
 
 #[derive(Clone)]
@@ -42,19 +44,31 @@ pub(super) enum Location<'a> {
 impl Extent {
     /// Without a `buffer`, the bytes must have been written to `slot`.
     pub(super) fn stored(slot: Slot, buffer: Option<Buffer>) -> Arc<Self> {
-        let Some(buffer) = buffer else {
-            return Arc::new(Self { state: Mutex::new(State::OnDisk), slot: Some(slot), entry: None });
-        };
+        let Some(buffer) = buffer else { return Self::new(State::OnDisk, Some(slot), None) };
         let memory = buffer.memory.clone();
         let number = memory.appends.fetch_add(1, Relaxed);
-        let state = Mutex::new(State::InMemory(Bytes::from_owner(buffer)));
-        let extent = Arc::new(Self { state, slot: Some(slot), entry: Some((memory.clone(), number)) });
+        let state = State::InMemory(Bytes::from_owner(buffer));
+        let extent = Self::new(state, Some(slot), Some((memory.clone(), number)));
         memory.extents.lock().insert(number, Arc::downgrade(&extent));
         extent
     }
 
     pub(super) fn unstored(bytes: Bytes) -> Arc<Self> {
-        Arc::new(Self { state: Mutex::new(State::InMemory(bytes)), slot: None, entry: None })
+        Self::new(State::InMemory(bytes), None, None)
+    }
+
+    fn new(state: State, slot: Option<Slot>, entry: Option<(Arc<Memory>, u64)>) -> Arc<Self> {
+        Arc::new(Self { state: Mutex::new(state), slot, entry, evicted_total: OnceLock::new() })
+    }
+
+    pub(super) fn count_as_evicted(&self, total: &Arc<AtomicU64>) {
+        if self.evicted_total.set(total.clone()).is_ok() {
+            total.fetch_add(self.reserved_bytes(), Relaxed);
+        }
+    }
+
+    fn reserved_bytes(&self) -> u64 {
+        self.slot.as_ref().map_or(0, |slot| slot.bytes as u64)
     }
 
     pub(super) fn location(&self) -> Result<Location<'_>> {
@@ -96,6 +110,9 @@ impl Extent {
 impl Drop for Extent {
     fn drop(&mut self) {
         self.remove_entry();
+        if let Some(total) = self.evicted_total.get() {
+            total.fetch_sub(self.reserved_bytes(), Relaxed);
+        }
     }
 }
 

@@ -13,7 +13,7 @@ mod region;
 
 use std::io::IoSlice;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
@@ -27,6 +27,8 @@ pub struct RegionStore {
     memory: Arc<Memory>,
     /// The latest write to the disk failed. Copies could not give way, so none is taken into memory.
     is_disk_failing: AtomicBool,
+    /// The size of the appends that have been evicted, and that readers still hold.
+    evicted_bytes: Arc<AtomicU64>,
 }
 
 /// Appends the copies of one stage. They share a few files, which are closed with the last of them.
@@ -48,7 +50,12 @@ pub(crate) struct RegionWriter {
 impl RegionStore {
     /// It keeps nothing in memory until it is [given a limit](Self::limit_memory).
     pub fn new(scratch: Arc<Scratch>) -> Arc<Self> {
-        Arc::new(Self { scratch, memory: Arc::default(), is_disk_failing: AtomicBool::new(false) })
+        Arc::new(Self {
+            scratch,
+            memory: Arc::default(),
+            is_disk_failing: AtomicBool::new(false),
+            evicted_bytes: Arc::default(),
+        })
     }
 
     pub(crate) fn stage(self: &Arc<Self>) -> StageBytes {
@@ -56,7 +63,14 @@ impl RegionStore {
     }
 
     pub(crate) fn has_room(&self, bytes: usize) -> bool {
-        self.scratch.would_stay_half_empty(bytes as u64)
+        let soon_free_bytes = self.evicted_bytes.load(Relaxed).min(self.room_bytes() / 4);
+        self.scratch.used_bytes() + bytes as u64 <= self.room_bytes() + soon_free_bytes
+    }
+
+    /// The append of `region` now counts as free, up to a quarter of the room. A running reader holds a little of every
+    /// run at its home. If those counted as taken, making room for one more run would evict them all.
+    pub(crate) fn note_evicted(&self, region: &Region) {
+        region.extent.count_as_evicted(&self.evicted_bytes);
     }
 
     /// What copies may take in all, in memory and on disk together.
@@ -105,10 +119,7 @@ impl StageBytes {
     /// Stores `chunks` back to back. It may block on the disk. Do not call it on an attempt's own thread, or that
     /// attempt and its successors would be charged for the copy's memory.
     pub(crate) fn append(&self, chunks: &[Bytes]) -> Result<Region> {
-        let mut writer = self.begin(chunks.iter().map(Bytes::len).sum())?;
-        let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
-        writer.write(&mut slices)?;
-        Ok(writer.finish())
+        self.begin(chunks.iter().map(Bytes::len).sum())?.fill(chunks)
     }
 
     /// Makes room for exactly `bytes`. The error is `DiskFull` if there is none.
@@ -138,6 +149,13 @@ impl RegionWriter {
         let position = self.bytes_on_disk;
         self.bytes_on_disk += slices.iter().map(|slice| slice.len()).sum::<usize>();
         self.store.note_write(self.slot.write(position, slices))
+    }
+
+    /// Writes all of the append's bytes at once.
+    pub(crate) fn fill(mut self, chunks: &[Bytes]) -> Result<Region> {
+        let mut slices: Vec<_> = chunks.iter().map(|chunk| IoSlice::new(chunk)).collect();
+        self.write(&mut slices)?;
+        Ok(self.finish())
     }
 
     pub(crate) fn finish(mut self) -> Region {

@@ -11,7 +11,7 @@ use super::extent::{Extent, Location};
 /// Some bytes of one append. They stay readable for as long as this is held, though they may move to the disk.
 #[derive(Clone)]
 pub(crate) struct Region {
-    extent: Arc<Extent>,
+    pub(super) extent: Arc<Extent>,
     range: Range<usize>,
 }
 
