@@ -70,16 +70,14 @@ struct TaskLeaves {
     resources: Resources,
 }
 
-impl TaskLeaves {
-    /// Whether the task has only a part of a hot partition of another input. The other parts then read `selection` too.
-    fn meets_split_partition(&self, selection: &Selection) -> bool {
-        self.sources.values().any(|source| {
-            let Source::Output { selection: other, .. } = source else { return false };
-            other.stage != selection.stage
-                && other.partitions == selection.partitions
-                && other.producers != [Producers::EVERY]
-        })
-    }
+/// Whether the task has only a part of a hot partition of another input. The other parts then read `selection` too.
+fn meets_split_partition(sources: &BTreeMap<SourceId, Source>, selection: &Selection) -> bool {
+    sources.values().any(|source| {
+        let Source::Output { selection: other, .. } = source else { return false };
+        other.stage != selection.stage
+            && other.partitions == selection.partitions
+            && other.producers != [Producers::EVERY]
+    })
 }
 
 impl Leaves for TaskLeaves {
@@ -103,7 +101,7 @@ impl Leaves for TaskLeaves {
             inputs.find(|(input, _)| input.stage == selection.stage).ok_or_else(|| missing(source))?;
         let log = log.wait(input.version, &self.resources)?;
         let source = crossdock_exchange::Source::new(&log, input.clone(), selection)?;
-        let source = source.with_many_readers(self.meets_split_partition(selection));
+        let source = source.with_many_readers(meets_split_partition(&self.sources, selection));
         let rows =
             crossdock_exchange::read_encoded(source, types, self.exchange.clone(), self.resources.clone());
         Ok(crossdock_exchange::keep_subdivision(rows, subdivision.clone()))
@@ -127,4 +125,27 @@ impl Leaves for TaskLeaves {
 /// A source that was not given is never an empty one.
 fn missing(source: SourceId) -> Error {
     ErrorKind::Internal.with(format!("the task was not given its {source:?}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use crossdock_protocol::{Epoch, QueryId};
+
+    use super::*;
+
+    #[test]
+    fn only_the_other_side_of_a_split_partition_has_many_readers() {
+        let has_many_readers = |producers: [Producers; 2]| {
+            let selections = [0, 1].map(|side| Selection {
+                stage: QueryId { epoch: Epoch(1), number: 1 }.stage(side),
+                partitions: 3..4,
+                producers: vec![producers[side as usize].clone()],
+            });
+            let sources = selections.clone().map(|selection| Source::Output { selection, subdivision: None });
+            let sources = (0..).map(SourceId).zip(sources).collect();
+            selections.map(|selection| meets_split_partition(&sources, &selection))
+        };
+        assert_eq!(has_many_readers([Producers::EVERY, Producers::whole(0..5)]), [true, false]);
+        assert_eq!(has_many_readers([Producers::EVERY, Producers::EVERY]), [false, false]);
+    }
 }

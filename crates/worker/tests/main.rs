@@ -224,6 +224,22 @@ async fn a_reader_waits_for_a_log_that_the_coordinator_sends_after_its_relay_has
     assert_eq!(link.outcome_of(2).await.unwrap().rows, 10);
 }
 
+/// The store does not exist, so the output cannot have been sent.
+#[tokio::test]
+async fn a_heavy_attempt_returns_its_grant_before_its_output_has_been_sent() {
+    let mut rig = Rig::start().await;
+    let (mut link, _) = rig.welcome().await;
+    let heavy = Assignment { priority: Priority::Level, inline_bytes: 0, ..assignment(1) };
+    link.start_as(heavy, encode(series(10))).await;
+    loop {
+        match link.serve().await.unwrap() {
+            ToCoordinator::Flushing(flushing) => return assert_eq!(flushing, attempt(1)),
+            ToCoordinator::Finished { .. } => panic!("the attempt kept its grant to the end"),
+            _ => {}
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_stopped_attempt_is_reported_once() {
     let mut rig = Rig::start().await;
