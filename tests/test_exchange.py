@@ -134,6 +134,17 @@ def test_after_a_mass_failure_requests_to_s3_grow_with_the_segments_and_not_with
     assert segments <= reads < 3 * segments + 100
 
 
+def test_without_peers_or_room_requests_to_s3_grow_with_the_segments_plus_their_readers(start_cluster, bucket):
+    cluster = start_cluster(workers=2, cores=1, worker_options=["--spill-limit", "1MiB", "--machine", "one"], **bucket.cluster_options)
+    bucket.requests(reset=True)
+    assert Running(cluster, JOIN, SMALL_TASKS).rows() == ANSWER
+    reads = sum(count for (method, _), count in bucket.requests().items() if method == "GET")
+    segments = tasks(cluster, "stage < 3 AND state = 'committed'")
+    readers = cluster.value("SELECT tasks FROM system.stages WHERE stage = 3")
+    assert segments > 20 and readers > 20
+    assert segments <= reads < 8 * (segments + readers)
+
+
 def test_tasks_that_carry_their_input_keep_a_worker_within_its_memory(start_cluster):
     """Each of the 55 parts is small enough to travel inside the one task that reads them all."""
     cluster, parts = start_cluster(workers=1, cores=1, memory_mib=192), range(55)

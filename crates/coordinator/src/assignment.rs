@@ -51,7 +51,7 @@ impl Start {
             let layout = scheduler.layout(input);
             let tasks = run.stage_mut(input).tasks.expect("a task starts only while its inputs are complete");
             let producers = || stage.producers_read(attempt.task.number, input, tasks);
-            let holdings = scheduler.holdings(input, layout.shards_of(partitions), producers);
+            let holdings = scheduler.first_holdings(input, layout.shards_of(partitions), producers);
             inputs.push(Input { stage: input, version, tasks, layout, holdings });
         }
         let assignment = Assignment {

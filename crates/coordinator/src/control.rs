@@ -71,7 +71,7 @@ struct State {
 impl Control {
     pub(crate) fn new(epoch: Epoch, peers: Arc<Peers>, storage: Storage, max_queries: usize) -> Self {
         let state = State {
-            scheduler: Scheduler::new(Instant::now()),
+            scheduler: Scheduler::new(Instant::now()).with_compaction(!storage.reads_many_ranges_at_once()),
             peers: BTreeMap::new(),
             directory: Directory::new(peers),
             workers_seen: 0,

@@ -261,6 +261,8 @@ pub struct Heartbeat {
     pub draining: bool,
     /// Copies that may not be evicted take so much of their room that some should be saved.
     pub is_short_of_room: bool,
+    /// Its downloads queue for so long that a further scan would only wait.
+    pub is_download_bound: bool,
     /// What each running attempt has spooled so far, so that a limit holds before any of them ends.
     pub spooled_bytes: Vec<(AttemptId, u64)>,
     /// The attempts that have just gone some seconds with next to no CPU time.

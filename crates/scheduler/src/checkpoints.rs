@@ -27,6 +27,9 @@ const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
 /// Room is made by the queries that have at least this part of what the largest has outside the store.
 const ROOM_DIVISOR: u64 = 4;
 
+/// A round of saves for room begins once this part of what could be saved is not in an earlier round.
+const ROUND_DIVISOR: u64 = 3;
+
 /// What an object costs besides its bytes, including the requests of those who may read it.
 const OBJECT_SECONDS: f64 = 0.1;
 
@@ -89,13 +92,7 @@ impl Scheduler {
             if is_news_under_way(query) || !is_large || now - query.started < MIN_AGE_TO_MAKE_ROOM {
                 continue;
             }
-            for stage in query.stages.values_mut() {
-                stage.ledger.has_overflowed = true;
-                let savable = savable(stage);
-                if !savable.is_empty() && savable.is_disjoint(&stage.ledger.due) {
-                    stage.save_all(now);
-                }
-            }
+            save_for_room(query, now);
         }
     }
 
@@ -132,6 +129,24 @@ impl Prospect {
     fn gain_per_winner(self, stage: &Stage, winner_loss: f64) -> f64 {
         let bytes = stage.ledger.bytes_per_winner(&Span::Whole);
         winner_loss * self.time_left.as_secs_f64() - bytes as f64 * self.cost_per_byte
+    }
+}
+
+/// Begins another round of saves, without waiting for the slowest home to finish the last one. Readers pay a request for
+/// each round, so an unfinished stage takes part only if its new output is not far smaller than another's.
+fn save_for_room(query: &mut Query, now: Instant) {
+    let bytes = |stage: &Stage, winners: u64| winners * stage.ledger.bytes_per_winner(&Span::Whole);
+    let savable_bytes: u64 = query.stages.values().map(|stage| bytes(stage, savable(stage).len())).sum();
+    let new_bytes = |stage: &Stage| bytes(stage, savable(stage).difference_len(&stage.ledger.due));
+    let all_new_bytes: u64 = query.stages.values().map(new_bytes).sum();
+    let most_new_bytes = query.stages.values().map(new_bytes).max().unwrap_or(0);
+    let is_due = all_new_bytes * ROUND_DIVISOR >= savable_bytes;
+    for stage in query.stages.values_mut() {
+        stage.ledger.has_overflowed = true;
+        let least_bytes = if stage.is_complete() { 0 } else { most_new_bytes / ROUND_DIVISOR };
+        if is_due && new_bytes(stage) > least_bytes {
+            stage.save_all(now);
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crossdock_protocol::{CopyTarget, Error, ErrorKind, QueryId, StageId, WinnerSet, WorkerId};
+use crossdock_protocol::{CopyTarget, Error, ErrorKind, Holding, QueryId, StageId, WinnerSet, WorkerId};
 use roaring::RoaringBitmap;
 
 use crate::job::{Job, Progress};
@@ -75,7 +75,8 @@ impl Scheduler {
         }
         job.progress = Progress::Queued(worker);
         let urgency = job.transfer.urgency;
-        self.pool.change(worker, |worker| worker.orders.queued.insert((urgency, id)));
+        let target = job.target_for(worker);
+        self.pool.change(worker, |worker| worker.orders.enqueue(id, target, urgency));
         self.workers_with_jobs.insert(worker);
     }
 
@@ -101,21 +102,28 @@ impl Scheduler {
         job.ordered = self.now;
         let winners = WinnerSet::from(&*job.transfer.winners & &stage.ledger.unstored);
         let target = job.target_for(worker);
-        let shards = stage.ledger.shards_of(&job.transfer.span);
         let sources = stage.ledger.sources(&job.transfer.span, &winners, &self.pool);
+        let transfer = Transfer { winners, target, ..job.transfer.clone() };
+        self.send_order(worker, id, transfer, sources);
+    }
+
+    /// Returns the order's id.
+    pub(crate) fn send_order(
+        &mut self,
+        worker: WorkerId,
+        job: JobId,
+        transfer: Transfer,
+        sources: Vec<Holding>,
+    ) -> u64 {
         self.last_copy_number += 1;
-        let transfer = Transfer { winners: winners.clone(), target, ..job.transfer.clone() };
-        let order = Order { id: self.last_copy_number, job: id, given: self.now, transfer };
-        self.commands.push(Command::Copy {
-            worker,
-            stage: id.stage,
-            id: order.id,
-            shards,
-            winners,
-            sources,
-            target,
-        });
+        let id = self.last_copy_number;
+        let shards = self.stage(job.stage).expect("the query is live").ledger.shards_of(&transfer.span);
+        let winners = transfer.winners.clone();
+        let target = transfer.target;
+        self.commands.push(Command::Copy { worker, stage: job.stage, id, shards, winners, sources, target });
+        let order = Order { id, job, given: self.now, transfer };
         self.pool.change(worker, |worker| worker.orders.begin(order, self.now));
+        id
     }
 
     pub(crate) fn finish_order(&mut self, worker: WorkerId, id: u64, outcome: Result<WinnerSet, Error>) {

@@ -1,10 +1,14 @@
 //! Starts waiting tasks wherever there is room.
 
+use std::cmp::Reverse;
+
 use crossdock_protocol::{AttemptId, QueryId, TaskId, WorkerId};
+use itertools::Itertools;
 
 use crate::affinity::Choice;
 use crate::fairness::Lane;
 use crate::locality;
+use crate::stage::Stage;
 use crate::worker::{Attempt, Grant, Need, Worker};
 use crate::{AttemptCause, Command, Scheduler};
 
@@ -71,8 +75,14 @@ impl Scheduler {
         if let Some(retry) = query.retries.pop_front() {
             return Some(retry);
         }
-        query.stages.values_mut().filter(|stage| stage.may_begin()).find_map(|stage| {
-            let task = locality::next_task(stage, &self.pool, lane, self.now)?;
+        let awaits_downloads = |stage: &Stage| self.is_download_bound && stage.is_cold_scan(lane);
+        // Of several such scans, the one with the smallest tasks goes last, so that the workers finish together.
+        let rank = |stage: &&mut Stage| awaits_downloads(stage).then_some(Reverse(stage.spec.task_cpu));
+        query.stages.values_mut().filter(|stage| stage.may_begin()).sorted_by_key(rank).find_map(|stage| {
+            let task = match awaits_downloads(stage) {
+                true => locality::next_download(stage, &self.pool)?,
+                false => locality::next_task(stage, &self.pool, lane, self.now)?,
+            };
             Some(stage.begin(task, self.now))
         })
     }
@@ -137,7 +147,10 @@ impl Scheduler {
         if !task.is_plain() {
             return self.place_with_care(id, task.need(lane));
         }
-        let home = stage.home(id.number).and_then(|home| self.pool.open_worker(home, lane));
+        let mut home = stage.home(id.number).and_then(|home| self.pool.open_worker(home, lane));
+        if self.is_download_bound && stage.is_cold_scan(lane) {
+            home = locality::downloader(id.stage.query, home, &self.pool);
+        }
         let choice = match (home, stage.affinity(id.number)) {
             (Some(home), _) => Choice::Start(home),
             (None, Some(affinity)) => self.affinities.choose(affinity, &self.pool, lane, !task.has_waited),

@@ -67,7 +67,11 @@ impl Scheduler {
         self.update_homes(id);
         self.chase_jobs(id);
         self.consider_checkpoints(id);
-        if self.queries[&id].stages.values().any(is_survey_due) {
+        let mut has_compacted = false;
+        for number in Vec::from_iter(self.queries[&id].stages.keys().copied()) {
+            has_compacted |= self.compact(id.stage(number));
+        }
+        if has_compacted || self.queries[&id].stages.values().any(is_survey_due) {
             self.review(id);
         }
         // Workers evict only to make room, so until one is short of it they need not hear what is in the store.

@@ -102,6 +102,8 @@ pub struct Health {
     pub draining: bool,
     /// Copies that are not in the store take most of the room that it has for copies.
     pub is_short_of_room: bool,
+    /// Its downloads queue for so long that a further scan would only wait.
+    pub is_download_bound: bool,
 }
 
 impl Health {
@@ -111,6 +113,7 @@ impl Health {
         reaches_peers: true,
         draining: false,
         is_short_of_room: false,
+        is_download_bound: false,
     };
 }
 

@@ -12,7 +12,7 @@ use crate::worker::{Reach, Worker};
 
 /// An order that takes this long is given to another worker too, even if its own completes others. This patience
 /// and [`WORKER_PATIENCE`] double for each worker that has taken too long.
-const ORDER_PATIENCE: Duration = Duration::from_secs(30);
+pub(crate) const ORDER_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_DOUBLINGS: usize = 3;
 
 /// Thousands of jobs may need a substitute at once. Each looks at the holders of its first few winners, up to this

@@ -15,6 +15,7 @@ use crossdock_protocol::{Holding, Layout, WorkerId};
 use roaring::{MultiOps, RoaringBitmap};
 
 use crate::band::{Band, Rows};
+use crate::compaction::Compaction;
 use crate::pool::Pool;
 use crate::{Output, WorkerSpec};
 
@@ -35,7 +36,7 @@ pub(crate) struct Ledger {
     pub(crate) incomplete: RoaringBitmap,
     /// These are shards, not winners. No task is going to read them.
     pub(crate) finished_shards: RoaringBitmap,
-    /// Whether winners have been saved to make room.
+    /// Whether winners have gone to the store for want of room.
     pub(crate) has_overflowed: bool,
     /// The winners that could not be copied shard by shard. Each is saved whole, or found to be lost.
     pub(crate) doubted: RoaringBitmap,
@@ -44,6 +45,9 @@ pub(crate) struct Ledger {
     /// The winners that `whole` accounts for, and those that `bands` do.
     whole_rows: RoaringBitmap,
     scattered_rows: RoaringBitmap,
+    /// The winners whose producers have ever failed, and the whole rows whose collectors have.
+    failed_producers: RoaringBitmap,
+    failed_collectors: RoaringBitmap,
     /// The latest scattered winners, by the homes that they pushed to. They are entered in the bands only when
     /// something depends on it, and then all at once.
     unposted: Vec<(Arc<[WorkerId]>, RoaringBitmap)>,
@@ -55,6 +59,7 @@ pub(crate) struct Ledger {
     bytes: u64,
     outputs: u64,
     pub(crate) backlog: Backlog,
+    pub(crate) compaction: Compaction,
 }
 
 /// Names some of a ledger's bands.
@@ -116,6 +121,8 @@ impl Ledger {
             unreadable: RoaringBitmap::new(),
             whole_rows: RoaringBitmap::new(),
             scattered_rows: RoaringBitmap::new(),
+            failed_producers: RoaringBitmap::new(),
+            failed_collectors: RoaringBitmap::new(),
             unposted: Vec::new(),
             rows: Rows::default(),
             whole: Band::new(0..layout.shards),
@@ -123,6 +130,7 @@ impl Ledger {
             bytes: 0,
             outputs: 0,
             backlog: Backlog::default(),
+            compaction: Compaction::default(),
         }
     }
 
@@ -151,6 +159,10 @@ impl Ledger {
         if location.is_unstored() {
             self.unstored.insert(position);
             self.rows.add(position, producer);
+        } else {
+            self.compaction.add(position, output);
+            // A result that is too large to keep has no partitions.
+            self.has_overflowed |= location.producer.is_none() && self.layout != Layout::WHOLE;
         }
         let is_whole =
             homes.is_empty() || location.strays.iter().any(|stray| stray.shards == self.whole.shards);
@@ -236,7 +248,7 @@ impl Ledger {
         Some(Span::Shards(self.bands[&first].shards.clone()))
     }
 
-    fn split(&mut self, shards: Range<u32>) -> Span {
+    pub(crate) fn split(&mut self, shards: Range<u32>) -> Span {
         self.split_at(shards.start);
         self.split_at(shards.end);
         Span::Shards(shards)
@@ -324,6 +336,27 @@ impl Ledger {
         self.unstored.remove(position);
         self.unreadable.remove(position);
         self.saved.remove(position);
+        self.compaction.remove(position);
+    }
+
+    pub(crate) fn note_failure(&mut self, worker: WorkerId) {
+        self.backlog.everything |= !self.unstored.is_empty();
+        if let Some(rows) = self.rows.by_producer.get(&worker) {
+            self.failed_producers |= rows;
+        }
+        if let Some(held) = self.whole.held.get(&worker) {
+            self.failed_collectors |= &*held.winners;
+        }
+    }
+
+    /// Returns the winners for which a reader is likely to need an object of whole rows, if there is one.
+    pub(crate) fn likely_read_from_store(&self) -> RoaringBitmap {
+        let mut winners = RoaringBitmap::new();
+        winners.insert_range(0..self.log.len() as u32);
+        if self.has_overflowed {
+            return winners;
+        }
+        (winners - &self.whole_rows) | (&self.failed_producers & &self.failed_collectors) | &self.doubted
     }
 
     pub(crate) fn has_whole_objects(&self) -> bool {

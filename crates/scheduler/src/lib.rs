@@ -23,7 +23,8 @@
 //!
 //! `homes` says where outputs are pushed, and each stage's `ledger` where they are. `durability` has what is left with
 //! one copy copied again, `checkpoints` has outputs saved when their `risk` pays for it, and `recovery` has those
-//! that were lost computed again. `readers` spares them the shards that have been read.
+//! that were lost computed again. `readers` spares them the shards that have been read. `compaction` has outputs that
+//! went straight to the store merged by partition.
 
 mod admission;
 mod adoption;
@@ -31,6 +32,7 @@ mod affinity;
 mod band;
 mod checkpoints;
 mod claims;
+mod compaction;
 mod copying;
 mod dispatch;
 mod durability;
@@ -120,6 +122,10 @@ pub struct Scheduler {
     save_speed: SaveSpeed,
     /// Whether any worker was short of room for copies at the last tick.
     is_short_of_room: bool,
+    /// Whether half of the workers had a long queue of downloads at the last tick.
+    is_download_bound: bool,
+    /// Whether `compaction` is on.
+    compacts: bool,
     /// Jobs and orders for copies are numbered from this one sequence.
     last_copy_number: u64,
     /// The workers that may be able to begin a job that they have queued.
@@ -151,10 +157,17 @@ impl Scheduler {
             losses: Losses::default(),
             save_speed: SaveSpeed::default(),
             is_short_of_room: false,
+            is_download_bound: false,
+            compacts: true,
             last_copy_number: 0,
             workers_with_jobs: BTreeSet::new(),
             commands: Vec::new(),
         }
+    }
+
+    /// Compaction saves requests at the price of bytes, so it should be off if one request can read many ranges.
+    pub fn with_compaction(self, compacts: bool) -> Self {
+        Self { compacts, ..self }
     }
 
     /// Events about workers, queries and attempts that are unknown or over are ignored, so a late
@@ -239,6 +252,26 @@ impl Scheduler {
         stage.ledger.holdings(shards, winners.as_ref(), &self.pool)
     }
 
+    /// Returns those of [`Self::holdings`] that a reader is started with. It must ask for the rest before it fails.
+    ///
+    /// Every reader may need every object of whole rows, and a wide stage has thousands. So this leaves out those whose
+    /// rows are still on workers.
+    pub fn first_holdings(
+        &self,
+        stage: StageId,
+        shards: Range<u32>,
+        tasks: impl FnOnce() -> Range<u32>,
+    ) -> Vec<Holding> {
+        let Some(found) = self.find_stage(stage).filter(|stage| stage.ledger.has_whole_objects()) else {
+            return self.holdings(stage, shards, tasks);
+        };
+        let mut winners = found.ledger.likely_read_from_store();
+        if let Some(wanted) = found.few_positions(tasks()) {
+            winners &= wanted;
+        }
+        found.ledger.holdings(shards, Some(&winners), &self.pool)
+    }
+
     /// Whether anyone may yet read the object that the order with this `id` writes. Once false, it stays so.
     pub fn needs_object(&self, stage: StageId, id: u64) -> bool {
         self.find_stage(stage).is_some_and(|stage| id >= stage.first_object)
@@ -299,6 +332,7 @@ impl Scheduler {
         let Some(completion) = self.stage(id).and_then(Stage::complete) else { return };
         self.commands.push(Command::StageComplete { stage: id, tasks: completion.tasks });
         completion.abandoned.into_iter().for_each(|task| self.stop_attempts(task));
+        self.compact(id);
         if completion.has_changed
             && let Err(error) = self.restart_readers(id, |_| true)
         {

@@ -2,18 +2,30 @@
 //!
 //! A home is only a preference, since a task can fetch its input from anywhere. It waits for a slot
 //! at home while that is likely to be quicker than moving the input again (delay scheduling).
+//!
+//! While workers' downloads queue, a cold scan leaves some slots empty. Its tasks would only wait there, and the workers
+//! that had taken the largest would finish long after the others (`journal/keeping-the-links-full.md`).
 
 use std::time::{Duration, Instant};
+
+use crossdock_protocol::QueryId;
 
 use crate::fairness::Lane;
 use crate::pool::Pool;
 use crate::stage::Stage;
+use crate::worker::Worker;
 
 /// A task that would wait longer than this for its home runs on an idle core elsewhere.
 const LOCALITY_WAIT: Duration = Duration::from_millis(300);
 
 /// A home that has had no slot come free for this long may have none for hours. Its tasks take any slot.
 const HOME_STANDSTILL: Duration = Duration::from_secs(3);
+
+/// While downloads queue, a query runs a scan for every two cores of a worker, and at least this many.
+const MIN_DOWNLOADS_PER_WORKER: usize = 2;
+
+/// This many of the least crowded workers are considered for such a scan.
+const DOWNLOAD_CANDIDATES: usize = 32;
 
 /// What a stage's tasks find at their homes, if they have any.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,6 +36,29 @@ pub(crate) enum Locality {
     WarmCaches,
     /// Nothing yet, so no slot should stay empty for the sake of a home.
     ColdCaches,
+}
+
+impl Stage {
+    pub(crate) fn is_cold_scan(&self, lane: Lane) -> bool {
+        lane == Lane::Bulk && self.locality == Locality::ColdCaches && self.affinity(0).is_some()
+    }
+}
+
+/// Returns a worker that is about to run out of downloads for the query. It is `home` if that is one.
+pub(crate) fn downloader<'a>(query: QueryId, home: Option<&'a Worker>, pool: &'a Pool) -> Option<&'a Worker> {
+    let mut candidates = home.into_iter().chain(pool.open(Lane::Bulk).take(DOWNLOAD_CANDIDATES));
+    candidates.find(|worker| {
+        let scans =
+            worker.attempts.iter().filter(|attempt| attempt.id.query() == query && !attempt.is_flushing);
+        scans.count() < MIN_DOWNLOADS_PER_WORKER.max(worker.spec.cores as usize / 2)
+    })
+}
+
+/// Does the work of [`next_task`] for a cold scan, while downloads queue.
+pub(crate) fn next_download(stage: &Stage, pool: &Pool) -> Option<u32> {
+    let worker = downloader(stage.spec.id.query, None, pool)?;
+    let of_longest_line = || stage.lines().max_by_key(|&(_, _, waiting)| waiting).map(|(_, task, _)| task);
+    stage.first_in_line(Some(worker.spec.id)).or_else(of_longest_line)
 }
 
 /// The task of `stage` that should begin now. `None` if they all do better to wait for their homes.

@@ -18,7 +18,7 @@ use crate::worker::{Reach, Worker};
 /// A reader pays one request for each object, so objects are large: this part of their writer's memory, up to
 /// the most that is worth writing again after a failure.
 const OBJECT_MEMORY_DIVISOR: u64 = 4;
-const MAX_OBJECT_BYTES: u64 = 256 << 20;
+pub(crate) const MAX_OBJECT_BYTES: u64 = 256 << 20;
 
 /// A holder is given this many objects of one band at a time.
 const OBJECTS_AT_ONCE: usize = 2;

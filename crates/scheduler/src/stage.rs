@@ -177,9 +177,9 @@ impl Stage {
         self.is_complete
     }
 
-    /// Whether every task of a reader could fetch its part of the output now.
+    /// Whether every task of a reader could fetch its part of the output now, and should.
     pub(crate) fn is_readable(&self) -> bool {
-        self.is_complete && self.ledger.unreadable.is_empty()
+        self.is_complete && self.ledger.unreadable.is_empty() && !self.ledger.compaction.is_running()
     }
 
     /// Whether the output is complete, and would outlast any number of workers.
@@ -295,7 +295,7 @@ impl Stage {
 
     /// Lets the tasks whose input was on `worker` run anywhere, and has the output surveyed.
     pub(crate) fn note_failure(&mut self, worker: WorkerId) {
-        self.ledger.backlog.everything |= !self.ledger.unstored.is_empty();
+        self.ledger.note_failure(worker);
         for home in self.homes.iter_mut().filter(|home| **home == Some(worker)) {
             *home = None;
         }

@@ -1,5 +1,6 @@
 //! A copy that is to be made of some cells, and the orders that a worker has for such copies.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
@@ -7,10 +8,10 @@ use crossdock_protocol::{CopyTarget, StageId, WinnerSet, WorkerId};
 
 use crate::ledger::{Ledger, Span};
 
-/// A worker has at most this many orders. The rest wait here, where they cost nothing if they prove unnecessary.
+/// A worker has at most this many orders to save, and as many to gather. The rest wait here, where they cost nothing if they prove unnecessary.
 const ORDERS_PER_WORKER: usize = 4;
 
-/// A checkpoint begins only on a worker with fewer orders than this, which leaves room for repairs.
+/// A checkpoint begins only on a worker with fewer saves than this, which leaves room for repairs.
 const CHECKPOINTS_PER_WORKER: usize = 2;
 
 /// A worker that has orders and completes none for this long is stuck, unless their size explains it.
@@ -58,10 +59,15 @@ pub(crate) struct JobId {
     pub(crate) stage: StageId,
 }
 
+/// Among checkpoints, a later stage's go first, since its bytes stand for more work.
+type Queue = BTreeSet<(Urgency, Option<Reverse<u32>>, JobId)>;
+
 /// One worker's orders, and the jobs that it is to do next.
 pub(crate) struct Orders {
     pub(crate) running: Vec<Order>,
-    pub(crate) queued: BTreeSet<(Urgency, JobId)>,
+    /// Gathers and saves use opposite directions of the link, so neither waits for the other.
+    gathers: Queue,
+    saves: Queue,
     /// When it last completed an order, or was given one while it had none.
     progress: Instant,
 }
@@ -81,11 +87,11 @@ impl Transfer {
 
 impl Orders {
     pub(crate) fn new(now: Instant) -> Self {
-        Self { running: Vec::new(), queued: BTreeSet::new(), progress: now }
+        Self { running: Vec::new(), gathers: Queue::new(), saves: Queue::new(), progress: now }
     }
 
     pub(crate) fn load(&self) -> usize {
-        self.running.len() + self.queued.len()
+        self.running.len() + self.gathers.len() + self.saves.len()
     }
 
     /// The time that its orders may take because of their size.
@@ -102,15 +108,28 @@ impl Orders {
         !self.is_stuck(now) && self.load() < CHECKPOINTS_PER_WORKER
     }
 
-    /// Takes the most urgent job from the queue, if there is room for it.
-    pub(crate) fn next_job(&mut self) -> Option<JobId> {
-        let &(urgency, job) = self.queued.first()?;
-        let room = if urgency <= Urgency::Repair { ORDERS_PER_WORKER } else { CHECKPOINTS_PER_WORKER };
-        if self.running.len() >= room {
-            return None;
+    pub(crate) fn enqueue(&mut self, job: JobId, target: CopyTarget, urgency: Urgency) {
+        let stage = (urgency > Urgency::Repair).then_some(Reverse(job.stage.number));
+        self.queue(target).insert((urgency, stage, job));
+    }
+
+    fn queue(&mut self, target: CopyTarget) -> &mut Queue {
+        match target {
+            CopyTarget::Keep => &mut self.gathers,
+            CopyTarget::Store => &mut self.saves,
         }
-        self.queued.pop_first();
-        Some(job)
+    }
+
+    /// Takes the most urgent job for which there is room.
+    pub(crate) fn next_job(&mut self) -> Option<JobId> {
+        let fitting = [CopyTarget::Keep, CopyTarget::Store].into_iter().filter_map(|target| {
+            let running = self.running.iter().filter(|order| order.transfer.target == target).count();
+            let &(urgency, _, job) = self.queue(target).first()?;
+            let room = if urgency <= Urgency::Repair { ORDERS_PER_WORKER } else { CHECKPOINTS_PER_WORKER };
+            (running < room).then_some((target, (urgency, job)))
+        });
+        let (target, _) = fitting.min_by_key(|&(_, rank)| rank)?;
+        self.queue(target).pop_first().map(|(.., job)| job)
     }
 
     pub(crate) fn begin(&mut self, order: Order, now: Instant) {

@@ -56,6 +56,12 @@ struct Client {
 }
 
 impl ExternalStores {
+    /// It returns none while another thread has the lock, since a heartbeat asks.
+    pub fn shards(&self) -> Vec<Arc<Shard>> {
+        let Some(clients) = self.0.try_lock() else { return Vec::new() };
+        clients.iter().map(|client| client.shard.clone()).collect()
+    }
+
     pub fn client_for(&self, url: &str, grant: &Grant) -> Result<Arc<Shard>> {
         let (bucket, _) = split_url(url).ok_or_else(|| unusable(url, "it is not a URL"))?;
         let mut clients = self.0.lock();

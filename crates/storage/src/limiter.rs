@@ -7,7 +7,7 @@
 //! Requests that are under way share the link equally. So while a request of a higher [`Priority`] is under way,
 //! lower ones start only if few of their bytes are in flight. Every priority may always have one request, so none starves.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -49,7 +49,7 @@ pub(crate) struct Limiter {
     /// The requests of each priority queue for its lock, which is fair. The first in line holds it.
     queues: [tokio::sync::Mutex<()>; PRIORITIES],
     /// How many requests are in each queue.
-    waiting: [AtomicUsize; PRIORITIES],
+    waiting: [AtomicU64; PRIORITIES],
     released: Notify,
 }
 
@@ -102,7 +102,7 @@ impl Limiter {
     }
 
     async fn wait_in_line(&self, priority: Priority, bytes: u64) -> Duration {
-        let _waiter = Waiter::count_in(&self.waiting[priority as usize]);
+        let _waiter = Waiter::count_in(&self.waiting[priority as usize], 1);
         let _first_in_line = self.queues[priority as usize].lock().await;
         loop {
             let released = self.released.notified();
@@ -115,19 +115,22 @@ impl Limiter {
     }
 }
 
-/// Counts a request as waiting until it is dropped.
-struct Waiter<'a>(&'a AtomicUsize);
+/// Adds a waiting request's weight to a total until it is dropped.
+pub(crate) struct Waiter<'a> {
+    total: &'a AtomicU64,
+    weight: u64,
+}
 
 impl<'a> Waiter<'a> {
-    fn count_in(waiting: &'a AtomicUsize) -> Self {
-        waiting.fetch_add(1, Relaxed);
-        Self(waiting)
+    pub fn count_in(total: &'a AtomicU64, weight: u64) -> Self {
+        total.fetch_add(weight, Relaxed);
+        Self { total, weight }
     }
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
+        self.total.fetch_sub(self.weight, Relaxed);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Ranged reads: one request for all that a store of ours holds, or one for each range elsewhere.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -30,6 +31,9 @@ const CONCURRENT_REQUESTS: usize = 16;
 /// store of a large cluster would serve thousands at once, too slowly for TCP to keep any of them going.
 pub(crate) const MAX_SCATTERED_REQUESTS: usize = 32;
 
+/// A node whose queued downloads need this long would gain nothing by asking for more.
+const LONG_BACKLOG: Duration = Duration::from_secs(1);
+
 /// Returns what is wanted of some bytes, or `Corrupt`.
 pub type Check<'a, T> = &'a (dyn Fn(Bytes) -> Result<T> + Sync);
 
@@ -58,6 +62,14 @@ impl Storage {
             answer?.into_iter().for_each(|(position, bytes)| found[position] = bytes);
         }
         Ok(found)
+    }
+
+    /// Whether heavy queries' downloads have a long queue, at every store that they use.
+    pub fn is_download_bound(&self) -> bool {
+        let external = self.external.shards();
+        let shards = self.shards.iter().chain(&external);
+        let mut verdicts = shards.filter_map(|shard| shard.downloads.has_backlog_of(LONG_BACKLOG)).peekable();
+        verdicts.peek().is_some() && verdicts.all(|is_long| is_long)
     }
 
     fn group(&self, ranges: &[(String, Range<u64>)]) -> Vec<Request<'_>> {

@@ -8,11 +8,14 @@
 //! it therefore grows by that factor in each round trip, and it stops growing when the link is full.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
+
+use crate::limiter::Waiter;
 
 /// A measured rate counts half as much after this long, so that the window follows a link that slows down.
 const RATE_HALF_LIFE: Duration = Duration::from_secs(1);
@@ -37,6 +40,7 @@ pub struct Window {
     state: Mutex<State>,
     /// Requests queue for this lock, which is fair. The first in line holds it.
     queue: tokio::sync::Mutex<()>,
+    queued_bytes: AtomicU64,
     released: Notify,
 }
 
@@ -81,12 +85,14 @@ impl Window {
             first_bytes,
             state: Mutex::new(state),
             queue: Default::default(),
+            queued_bytes: AtomicU64::new(0),
             released: Notify::new(),
         }
     }
 
     /// Waits until a request that moves `bytes` may be sent.
     pub async fn admit(&self, bytes: u64) -> Place<'_> {
+        let _waiter = Waiter::count_in(&self.queued_bytes, bytes);
         let _first_in_line = self.queue.lock().await;
         loop {
             let released = self.released.notified();
@@ -96,6 +102,16 @@ impl Window {
             // Time alone can make room, since requests become overdue.
             let _ = timeout(self.target_latency, released).await;
         }
+    }
+
+    /// Whether the requests that are queued or in flight need longer than `duration`. It is `None` if there are none.
+    /// It never waits for a lock, since a heartbeat asks.
+    pub(crate) fn has_backlog_of(&self, duration: Duration) -> Option<bool> {
+        let state = self.state.try_lock()?;
+        let in_flight_bytes: u64 = state.in_flight.iter().map(|flight| flight.bytes).sum();
+        let bytes = in_flight_bytes + self.queued_bytes.load(Relaxed);
+        (bytes > 0)
+            .then(|| state.total_rate > 0.0 && bytes as f64 > state.total_rate * duration.as_secs_f64())
     }
 
     fn try_start(&self, bytes: u64, now: Instant) -> Option<Flight> {
@@ -218,6 +234,20 @@ mod tests {
     fn the_window_fills_the_link_even_if_every_request_takes_longer_than_the_target() {
         let window = Window::new(TARGET, REQUEST_BYTES);
         assert!(settle(&window, link(Duration::from_secs(1), 100e6)) >= 24);
+    }
+
+    #[tokio::test]
+    async fn the_backlog_counts_requests_for_as_long_as_they_wait() {
+        let window = Window::new(Duration::from_secs(3600), REQUEST_BYTES);
+        window.state.lock().total_rate = 1.0;
+        let has_backlog_of =
+            |requests: u64| window.has_backlog_of(Duration::from_secs(requests * REQUEST_BYTES - 1));
+        let _in_flight = window.admit(2 * REQUEST_BYTES).await;
+        let mut waiting = Box::pin(window.admit(REQUEST_BYTES));
+        assert!(futures::poll!(&mut waiting).is_pending());
+        assert_eq!([3, 4].map(has_backlog_of), [Some(true), Some(false)]);
+        drop(waiting);
+        assert_eq!([2, 3].map(has_backlog_of), [Some(true), Some(false)]);
     }
 
     #[test]

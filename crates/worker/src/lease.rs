@@ -294,6 +294,7 @@ impl Lease<'_> {
             reaches_peers: self.worker.port.is_some() && self.stores.membership.peers.are_reachable(),
             draining,
             is_short_of_room: self.worker.copies.is_short_of_room(),
+            is_download_bound: self.stores.clients().storage.is_download_bound(),
             spooled_bytes: attempts.spooled_bytes(),
             stalled: self.stalls.find(attempts),
             kept_stages: self.worker.copies.stages(),

@@ -105,6 +105,7 @@ impl Control {
             reaches_peers,
             draining,
             is_short_of_room,
+            is_download_bound,
             spooled_bytes,
             stalled,
             kept_stages,
@@ -124,6 +125,7 @@ impl Control {
             reaches_peers,
             draining,
             is_short_of_room,
+            is_download_bound,
         };
         self.apply(state, Event::Heartbeat { worker, health }, None);
         for attempt in stalled {

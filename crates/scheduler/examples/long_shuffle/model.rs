@@ -283,7 +283,7 @@ impl Model {
         let layout = self.scheduler.layout(input);
         let began = cpu_time();
         let holdings =
-            self.scheduler.holdings(input, layout.shards_of(partition..partition + 1), || 0..u32::MAX);
+            self.scheduler.first_holdings(input, layout.shards_of(partition..partition + 1), || 0..u32::MAX);
         self.figures.scheduler_time += cpu_time() - began;
         self.figures.holdings_bytes += encoded_bytes(&holdings);
         self.send_log(worker, input.number);

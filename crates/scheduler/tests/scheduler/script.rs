@@ -6,6 +6,7 @@
 //!
 //! An attempt that is `ok` has put its output in the store, unless `copies` names a worker that holds it whole, or says
 //! `homes`. A shard whose home is the producer goes to the `spare`. Its `bytes` and `rows` are its fingerprint.
+//! If it is `unkept`, its producer had no room for it. The tasks of a stage that is a `scan` read a table.
 //! `copied by w1` answers that worker's oldest order to save or gather, and `missed` says that it found nothing.
 //!
 //! With `RECORD=1` the scripts are rewritten with what the scheduler did, for a review of the difference.
@@ -82,6 +83,8 @@ scripts! {
     grown_cluster
     home_lost_before_the_report
     stored_output_may_be_evicted
+    stored_outputs_are_compacted
+    cold_scan_waits_for_downloads
     input_outlasts_unstored_output
     first_row_waits_for_the_store
     worker_cut_off_from_its_peers
@@ -176,6 +179,19 @@ fn uploads_that_failed_in_an_outage_do_not_turn_a_moments_silence_into_a_loss() 
     uploader(play("wait 6000ms"));
 }
 
+#[test]
+fn a_reader_is_told_at_once_of_an_object_of_whole_rows_only_if_no_worker_has_them() {
+    let mut player = Player::new();
+    let lines =
+        ["join w1", "join w2", "query 1", "stage 1.1", "ok 1.1.0.0 copies=w2", "kill w1", "copied by w2"];
+    lines.into_iter().for_each(|line| _ = player.play_line(line));
+    let all = player.scheduler.holdings(stage("1.1"), 0..1, || 0..1);
+    assert_eq!(all.len(), 1);
+    assert_eq!(player.scheduler.first_holdings(stage("1.1"), 0..1, || 0..1), []);
+    player.play_line("kill w2");
+    assert_eq!(player.scheduler.first_holdings(stage("1.1"), 0..1, || 0..1), all);
+}
+
 /// Kills each worker that the task starts on, and with `churn` an idle one too. Returns how many that took.
 fn deaths_until_given_up(churn: bool) -> Option<u32> {
     let mut player = Player::new();
@@ -215,6 +231,7 @@ enum Health {
     Stranded,
     Draining,
     ShortOfRoom,
+    DownloadBound,
 }
 
 struct Player {
@@ -293,6 +310,7 @@ impl Player {
             ["isolate", name] => return self.set_health(worker(name), Health::Isolated),
             ["drain", name] => return self.set_health(worker(name), Health::Draining),
             ["fill", name] => return self.set_health(worker(name), Health::ShortOfRoom),
+            ["congest", name] => return self.set_health(worker(name), Health::DownloadBound),
             ["heal", name] => return self.set_health(worker(name), Health::Well),
             ["query", name, ..] => {
                 Event::QueryStarted { query: query(name), user: UserId(number("user").unwrap_or(1) as u32) }
@@ -308,7 +326,9 @@ impl Player {
                     })),
                     enough_rows: number("enough"),
                     horizon: number("horizon").map(|task| task as u32),
-                    affinity: Vec::new(),
+                    affinity: (0..number("tasks").unwrap_or(1))
+                        .map(|task| words.contains(&"scan").then_some(task))
+                        .collect(),
                     near: numbers("near")
                         .map(|partition| Some(Near::Partition { input: 1, partition }))
                         .collect(),
@@ -346,7 +366,9 @@ impl Player {
             ["ok" | "fail", name, ..] => {
                 let rows = number("rows").unwrap_or(1);
                 let fingerprint = Fingerprint { bytes: number("bytes").unwrap_or(0), partition_rows: rows };
-                let location = self.locate(attempt(name), option("copies"), option("spare").map(worker));
+                let mut location = self.locate(attempt(name), option("copies"), option("spare").map(worker));
+                location.segments = number("segments").unwrap_or(1) as u32;
+                location.producer.take_if(|_| words.contains(&"unkept"));
                 let unreadable_input = option("input").map(attempt);
                 let outcome = match words[0] {
                     "ok" => Ok(Output { rows, fingerprint, bytes: number("size").unwrap_or(1000), location }),
@@ -419,6 +441,7 @@ impl Player {
             reaches_peers: !matches!(health, Health::Isolated | Health::Stranded),
             draining: health == Health::Draining,
             is_short_of_room: health == Health::ShortOfRoom,
+            is_download_bound: health == Health::DownloadBound,
         };
         self.scheduler.handle(self.now, Event::Heartbeat { worker, health })
     }

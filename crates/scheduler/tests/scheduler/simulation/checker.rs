@@ -11,8 +11,9 @@ use crossdock_scheduler::{AttemptState, Command, Event, StageSpec};
 /// How often each thing worth testing came about.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
-pub const MUST_HAPPEN: [&str; 30] = [
+pub const MUST_HAPPEN: [&str; 31] = [
     "grant returned early",
+    "compaction",
     "save of another's output",
     "limit changed its length",
     "save of shards",
@@ -343,6 +344,9 @@ impl Checker {
                         "{stage} is moved to {worker}, which is leaving"
                     );
                     return self.count("gather");
+                }
+                if winners.iter().all(|position| self.is_stored(self.logged(stage, position))) {
+                    self.count("compaction");
                 }
                 let is_whole = bits(shards) == self.stages[&stage].all_shards();
                 self.count(if is_whole { "save of whole rows" } else { "save of shards" });

@@ -554,8 +554,14 @@ impl World {
                 let missed_stores =
                     if reaches_stores { usize::from(self.partial.is_second_store_lost) } else { 2 };
                 let is_short_of_room = self.scenario.is_short_of_room && index == 0;
-                let health =
-                    Health { reaches_stores, missed_stores, reaches_peers, draining, is_short_of_room };
+                let health = Health {
+                    reaches_stores,
+                    missed_stores,
+                    reaches_peers,
+                    draining,
+                    is_short_of_room,
+                    is_download_bound: self.scenario.is_short_of_room,
+                };
                 self.send_up(index, Event::Heartbeat { worker, health });
             }
             (None, Some(Harm::Crashed | Harm::Unheard | Harm::Deaf | Harm::Isolated | Harm::Draining)) => {}
