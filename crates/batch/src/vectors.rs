@@ -3,13 +3,16 @@
 //! The executable requires only AVX2, which cannot multiply 64-bit integers or take their minimum. So each loop is
 //! compiled a second time for AVX-512, from the same source. `journal/wide-vectors.md` has the measurements.
 //!
+//! A build with assertions picks one of the two copies at random for each call. So every test runs both, and
+//! mixes their results as a cluster of unlike machines would.
+//!
 //! Pass `move` closures. The compiler must assume that a store changes whatever a closure has only borrowed.
 
 /// Calls `kernel`, which should be `#[inline(always)]`. Only code that is inlined into it gets the wide vectors.
 #[inline(always)]
 pub fn vectorized<R>(kernel: impl FnOnce() -> R) -> R {
     #[cfg(target_arch = "x86_64")]
-    if *avx512::IS_AVAILABLE {
+    if *avx512::IS_AVAILABLE && (!cfg!(debug_assertions) || avx512::wins_coin_toss()) {
         // SAFETY: the processor has every feature that the function is compiled for.
         return unsafe { avx512::call(kernel) };
     }
@@ -18,6 +21,7 @@ pub fn vectorized<R>(kernel: impl FnOnce() -> R) -> R {
 
 #[cfg(target_arch = "x86_64")]
 mod avx512 {
+    use std::hash::{BuildHasher, RandomState};
     use std::sync::LazyLock;
 
     /// Asking for VBMI2 leaves out the first processors with AVX-512, which lower their clock when it is used.
@@ -29,6 +33,10 @@ mod avx512 {
             && is_x86_feature_detected!("avx512vbmi")
             && is_x86_feature_detected!("avx512vbmi2")
     });
+
+    pub fn wins_coin_toss() -> bool {
+        RandomState::new().hash_one(()) & 1 == 1
+    }
 
     #[target_feature(enable = "avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi,avx512vbmi2")]
     #[inline]
