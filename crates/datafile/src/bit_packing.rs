@@ -5,17 +5,38 @@ pub(crate) const GROUP: usize = 8;
 /// Lets every group be read as whole words, even a last one that its writer cut short.
 const PADDING_BYTES: usize = 40;
 
+/// Calls a function whose width is a constant, so that every offset and shift in its loop is one too.
+macro_rules! with_constant_width {
+    ($width:expr, $function:ident $arguments:tt) => {
+        with_constant_width!($width, $function $arguments:
+            0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32)
+    };
+    ($width:expr, $function:ident $arguments:tt: $($constant:literal)*) => {
+        match $width {
+            $($constant => $function::<$constant> $arguments,)*
+            _ => $function::<0> $arguments,
+        }
+    };
+}
+
 /// Every value must fit in `width` bits. The result ends with padding.
-pub(crate) fn pack(width: usize, values: impl ExactSizeIterator<Item = u32>) -> Box<[u8]> {
-    let mut bytes = vec![0; values.len().div_ceil(GROUP) * width + PADDING_BYTES];
-    let mut pending = 0_u64;
-    let mut end_bit = 0;
-    for value in values {
-        pending |= u64::from(value) << (end_bit % 8);
-        bytes[end_bit / 8..][..8].copy_from_slice(&pending.to_le_bytes());
-        pending >>= (end_bit % 8 + width) / 8 * 8;
-        end_bit += width;
+pub(crate) fn pack(width: usize, mut values: Vec<u32>) -> Box<[u8]> {
+    fn pack_fixed<const WIDTH: usize>(groups: &[[u32; GROUP]], bytes: &mut [u8]) {
+        for (group, values) in groups.iter().enumerate() {
+            let mut words = [0_u64; 5];
+            for (index, &value) in values.iter().enumerate() {
+                let shifted = u128::from(value) << (index * WIDTH % 64);
+                words[index * WIDTH / 64] |= shifted as u64;
+                words[index * WIDTH / 64 + 1] |= (shifted >> 64) as u64;
+            }
+            // The next group overwrites what is too much.
+            let packed = bytes[group * WIDTH..][..WIDTH.next_multiple_of(8)].as_chunks_mut().0;
+            packed.iter_mut().zip(words).for_each(|(bytes, word)| *bytes = word.to_le_bytes());
+        }
     }
+    values.resize(values.len().next_multiple_of(GROUP), 0);
+    let mut bytes = vec![0; values.len() / GROUP * width + PADDING_BYTES];
+    with_constant_width!(width, pack_fixed(values.as_chunks().0, &mut bytes));
     bytes.into()
 }
 
@@ -69,7 +90,6 @@ fn unpack_vectors(width: usize, bytes: &[u8], output: &mut [[u32; GROUP]]) {
     }
 }
 
-/// With the width a constant, every offset and shift in the loop is one too.
 fn unpack_words(width: usize, bytes: &[u8], output: &mut [[u32; GROUP]]) {
     fn unpack_fixed<const WIDTH: usize>(bytes: &[u8], output: &mut [[u32; GROUP]]) {
         for (group, values) in output.iter_mut().enumerate() {
@@ -80,15 +100,7 @@ fn unpack_words(width: usize, bytes: &[u8], output: &mut [[u32; GROUP]]) {
             }
         }
     }
-    macro_rules! dispatch {
-        ($($width:literal)*) => {
-            match width {
-                $($width => unpack_fixed::<$width>(bytes, output),)*
-                _ => output.fill([0; GROUP]),
-            }
-        };
-    }
-    dispatch!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32);
+    with_constant_width!(width, unpack_fixed(bytes, output));
 }
 
 #[cfg(test)]
@@ -106,7 +118,7 @@ mod tests {
                 assert_eq!(value, bits.rfold(0, |value, bit| value << 1 | u32::from(bit)), "{width} bits");
             }
             let values = output.as_flattened();
-            let packed = pack(width, values.iter().copied());
+            let packed = pack(width, values.to_vec());
             assert_eq!(packed[..bytes.len()], bytes);
             assert_eq!(pick(width, &packed, 3, &[0, 9, 36]), [values[3], values[12], values[39]]);
         }

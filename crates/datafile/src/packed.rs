@@ -9,7 +9,8 @@ use std::sync::Arc;
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::DataType;
 use crossdock_batch::{
-    Bounds, Column, Entries, Integers, Template, Width, filter_nulls, take_nulls, with_values,
+    Bounds, Column, Entries, Integers, Step, Template, Values, Width, compress, filter_nulls, map_pairs,
+    map_values, take_nulls, update_values,
 };
 use crossdock_exchange::block::own_strings;
 use crossdock_plan::BATCH_ROWS;
@@ -23,6 +24,8 @@ const CHUNK_OVERHEAD_BYTES: usize = 256;
 const CACHE_LINE_BYTES: usize = 64;
 /// Values are picked out one by one if fewer than one in this many are wanted.
 const SPARSE: usize = 8;
+/// Wider values stay as they are, and so need not be copied to be read.
+const MAX_PACKED_BITS: u32 = 52;
 
 #[derive(Default)]
 pub(crate) struct PackedChunk {
@@ -39,12 +42,22 @@ enum Piece {
     Packed(Packed),
 }
 
+/// Each value is held as its distance from the lower bound, counted in steps.
 struct Packed {
-    /// Each value's distance from the lower bound, in as many bits as the bounds call for.
-    distances: Box<[u8]>,
+    /// The distances' low 32 bits, or as few as they have.
+    low: Words,
+    /// Their other bits, if they have any.
+    high: Option<Words>,
     bounds: Bounds,
+    step: u64,
     nulls: Option<NullBuffer>,
     meaning: Meaning,
+}
+
+/// Numbers of `width` bits each.
+struct Words {
+    width: usize,
+    bytes: Box<[u8]>,
 }
 
 /// What packed integers stand for.
@@ -111,7 +124,8 @@ impl Piece {
             Column::Dictionary(dictionary) => {
                 // A Parquet dictionary has fewer than 2^31 entries.
                 let codes: &[i32] = bytemuck::cast_slice(dictionary.codes());
-                Packed::of(codes, dictionary.nulls(), Meaning::Codes(dictionary.entries().clone()))
+                let meaning = Meaning::Codes(dictionary.entries().clone());
+                Packed::of(codes, Bounds::of(codes), Step::ONE, dictionary.nulls(), meaning)
             }
             // Strings may keep a whole page or dictionary alive.
             Column::Flat(array) if column.flat_bytes() < column.memory_bytes() / 4 * 3 => {
@@ -126,8 +140,10 @@ impl Piece {
     fn bytes(&self) -> usize {
         let bytes = match self {
             Self::Shared(column) => column.memory_bytes(),
-            Self::Packed(Packed { distances, nulls, .. }) => {
-                distances.len() + nulls.as_ref().map_or(0, |nulls| nulls.buffer().capacity())
+            Self::Packed(Packed { low, high, nulls, .. }) => {
+                low.bytes.len()
+                    + high.as_ref().map_or(0, |high| high.bytes.len())
+                    + nulls.as_ref().map_or(0, |nulls| nulls.buffer().capacity())
             }
         };
         bytes + bytes / 8
@@ -136,110 +152,167 @@ impl Piece {
     /// The rows lie within this piece.
     fn read(&self, rows: &Rows) -> Result<Column> {
         let start = rows.first % BATCH_ROWS;
-        let is_sparse = rows.wanted_count() < rows.count / SPARSE;
-        if let Self::Packed(packed) = self {
-            packed.prefetch(start, rows);
-        }
         match (self, rows.wanted()) {
             (Self::Shared(column), None) => Ok(column.slice(start, rows.count)),
-            (Self::Shared(column), _) if is_sparse => {
+            (Self::Shared(column), _) if is_sparse(rows) => {
                 column.slice(start, rows.count).take(rows.wanted_rows())
             }
             (Self::Shared(column), Some(wanted)) => column.slice(start, rows.count).filter(wanted),
-            (Self::Packed(packed), _) if is_sparse => Ok(packed.pick(start, rows)),
-            (Self::Packed(packed), _) => Ok(packed.unpack(start, rows)),
+            (Self::Packed(packed), _) => Ok(packed.read(start, rows)),
         }
     }
 }
 
+fn is_sparse(rows: &Rows) -> bool {
+    rows.wanted_count() < rows.count / SPARSE
+}
+
 impl Packed {
     fn of_integers(integers: &Integers, meaning: Meaning) -> Option<Self> {
-        with_values!(integers, |values| Self::of(values, integers.nulls(), meaning))
+        match integers.values() {
+            Values::I32(values) => Self::of(values, Bounds::of(values), Step::ONE, integers.nulls(), meaning),
+            Values::I64(values) => {
+                let bounds = Bounds::of(values);
+                Self::of(values, bounds, Step::of(values, bounds), integers.nulls(), meaning)
+            }
+        }
     }
 
     /// `None` if the values lie too far apart.
-    fn of<T: Width>(values: &[T], nulls: Option<&NullBuffer>, meaning: Meaning) -> Option<Self> {
-        let bounds = Some(Bounds::of(values)).filter(|bounds| bounds.bits() <= u32::BITS)?;
-        let distances = values.iter().map(|&value| (Width::widen(value) - bounds.min) as u32);
-        let distances = bit_packing::pack(bounds.bits() as usize, distances);
-        Some(Self { distances, bounds, nulls: nulls.cloned(), meaning })
+    fn of<T: Width>(
+        values: &[T],
+        bounds: Bounds,
+        step: Step,
+        nulls: Option<&NullBuffer>,
+        meaning: Meaning,
+    ) -> Option<Self> {
+        let bits = u64::BITS - step.divide(bounds.max.abs_diff(bounds.min)).leading_zeros();
+        let words_from = |first_bit: u32| {
+            let offset = move |value: T| Width::widen(value).wrapping_sub(bounds.min) as u64;
+            let words = match step.value {
+                1 => map_values(values, move |value| (offset(value) >> first_bit) as u32),
+                _ => map_values(values, move |value| (step.divide(offset(value)) >> first_bit) as u32),
+            };
+            let width = (bits - first_bit).min(u32::BITS) as usize;
+            Words { width, bytes: bit_packing::pack(width, words) }
+        };
+        (bits <= MAX_PACKED_BITS).then(|| Self {
+            low: words_from(0),
+            high: (bits > u32::BITS).then(|| words_from(u32::BITS)),
+            bounds,
+            step: step.value,
+            nulls: nulls.cloned(),
+            meaning,
+        })
+    }
+
+    fn read(&self, start: usize, rows: &Rows) -> Column {
+        let nulls = self.read_nulls(start, rows);
+        let integers = |nulls| Integers::new(self.read_values(start, rows), nulls, self.bounds);
+        match &self.meaning {
+            Meaning::Values(data_type) => Column::narrow(data_type.clone(), integers(nulls)),
+            Meaning::Digits(template) => Column::templated(template.clone(), integers(nulls)),
+            Meaning::Codes(entries) => {
+                Column::dictionary(entries.clone(), self.read_truncated(start, rows), nulls)
+            }
+        }
+    }
+
+    fn read_nulls(&self, start: usize, rows: &Rows) -> Option<NullBuffer> {
+        let all = self.nulls.as_ref()?;
+        // A slice counts its nulls anew.
+        let nulls = if rows.count == all.len() { all.clone() } else { all.slice(start, rows.count) };
+        match rows.wanted() {
+            None => Some(nulls),
+            Some(_) if is_sparse(rows) => take_nulls(Some(&nulls), rows.wanted_rows()),
+            Some(wanted) => filter_nulls(Some(&nulls), wanted),
+        }
+    }
+
+    fn read_values(&self, start: usize, rows: &Rows) -> Values {
+        if self.bounds.fits_i32() {
+            return ScalarBuffer::<i32>::from(self.read_truncated(start, rows).into_inner()).into();
+        }
+        let least = self.bounds.min;
+        match self.step {
+            1 => self.read_wide(start, rows, move |distance| least.wrapping_add_unsigned(distance)),
+            step => self.read_wide(start, rows, move |distance| least.wrapping_add_unsigned(distance * step)),
+        }
+    }
+
+    fn read_wide(&self, start: usize, rows: &Rows, value_at: impl Fn(u64) -> i64) -> Values {
+        let low = self.low.read(start, rows);
+        let Some(high) = &self.high else { return map_values(&low, move |low| value_at(low.into())).into() };
+        let join = move |low: u32, high: u32| value_at(u64::from(high) << u32::BITS | u64::from(low));
+        map_pairs(&low, &high.read(start, rows), join).into()
+    }
+
+    /// The low 32 bits of each value.
+    fn read_truncated(&self, start: usize, rows: &Rows) -> ScalarBuffer<u32> {
+        let mut words = self.low.read(start, rows);
+        let least = self.bounds.min as u32;
+        let step = self.step as u32;
+        if least != 0 || step != 1 {
+            update_values(&mut words, move |distance| distance.wrapping_mul(step).wrapping_add(least));
+        }
+        words.into()
+    }
+}
+
+impl Words {
+    /// The wanted `rows`, the first of which would be number `start`.
+    fn read(&self, start: usize, rows: &Rows) -> Vec<u32> {
+        self.prefetch(start, rows);
+        if is_sparse(rows) {
+            return bit_packing::pick(self.width, &self.bytes, start, rows.wanted_rows());
+        }
+        let skipped = start % GROUP;
+        let mut words = vec![0; (skipped + rows.count).next_multiple_of(GROUP)];
+        bit_packing::unpack(self.width, &self.bytes[start / GROUP * self.width..], words.as_chunks_mut().0);
+        words.drain(..skipped);
+        words.truncate(rows.count);
+        match rows.wanted() {
+            Some(wanted) => compress(&words, wanted),
+            None => words,
+        }
     }
 
     /// A piece is too short for the processor to fetch ahead by itself.
     fn prefetch(&self, start: usize, rows: &Rows) {
-        let width = self.bounds.bits() as usize;
-        let lines = (start * width / 8..(start + rows.count) * width / 8).step_by(CACHE_LINE_BYTES);
+        let lines = (start * self.width / 8..(start + rows.count) * self.width / 8).step_by(CACHE_LINE_BYTES);
         if rows.wanted_count() >= lines.len() {
-            lines.for_each(|line| crossdock_keys::prefetch(&self.distances, line));
+            lines.for_each(|line| crossdock_keys::prefetch(&self.bytes, line));
         }
-    }
-
-    fn nulls_within(&self, start: usize, count: usize) -> Option<NullBuffer> {
-        // A slice counts its nulls anew.
-        self.nulls
-            .as_ref()
-            .map(|nulls| if count == nulls.len() { nulls.clone() } else { nulls.slice(start, count) })
-    }
-
-    fn pick(&self, start: usize, rows: &Rows) -> Column {
-        let wanted = rows.wanted_rows();
-        let distances = bit_packing::pick(self.bounds.bits() as usize, &self.distances, start, wanted);
-        self.column_of(distances, take_nulls(self.nulls_within(start, rows.count).as_ref(), wanted))
-    }
-
-    fn unpack(&self, start: usize, rows: &Rows) -> Column {
-        let width = self.bounds.bits() as usize;
-        let skipped = start % GROUP;
-        let mut distances = vec![0; (skipped + rows.count).next_multiple_of(GROUP)];
-        bit_packing::unpack(width, &self.distances[start / GROUP * width..], distances.as_chunks_mut().0);
-        distances.drain(..skipped);
-        distances.truncate(rows.count);
-        let nulls = self.nulls_within(start, rows.count);
-        match rows.wanted() {
-            Some(wanted) => self.column_of(
-                crossdock_batch::compress(&distances, wanted),
-                filter_nulls(nulls.as_ref(), wanted),
-            ),
-            None => self.column_of(distances, nulls),
-        }
-    }
-
-    fn column_of(&self, distances: Vec<u32>, nulls: Option<NullBuffer>) -> Column {
-        match &self.meaning {
-            Meaning::Values(data_type) => Column::narrow(data_type.clone(), self.integers(distances, nulls)),
-            Meaning::Digits(template) => Column::templated(template.clone(), self.integers(distances, nulls)),
-            Meaning::Codes(entries) => Column::dictionary(entries.clone(), self.low_words(distances), nulls),
-        }
-    }
-
-    fn integers(&self, distances: Vec<u32>, nulls: Option<NullBuffer>) -> Integers {
-        if self.bounds.fits_i32() {
-            let values = ScalarBuffer::<i32>::from(self.low_words(distances).into_inner());
-            return Integers::new(values, nulls, self.bounds);
-        }
-        let least = self.bounds.min;
-        let values: Vec<_> = distances.iter().map(|&distance| least.wrapping_add(distance.into())).collect();
-        Integers::new(values, nulls, self.bounds)
-    }
-
-    /// The low 32 bits of each value.
-    fn low_words(&self, mut distances: Vec<u32>) -> ScalarBuffer<u32> {
-        let least = self.bounds.min as u32;
-        if least != 0 {
-            distances.iter_mut().for_each(|distance| *distance = distance.wrapping_add(least));
-        }
-        distances.into()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use arrow::array::{ArrayRef, Int64Array};
     use arrow::buffer::BooleanBuffer;
     use arrow::compute::filter;
     use crossdock_batch::testing::Scrambler;
     use rand::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn wide_values_and_clocks_take_only_the_bits_that_tell_them_apart() {
+        for (least, step, bits) in
+            [(7, 1, 33), (-1 << 50, 1, 52), (1 << 50, 1_000_000, 12), (i64::MIN, 1 << 23, 40), (-900, 100, 5)]
+        {
+            let mut random = StdRng::seed_from_u64(bits);
+            let value = |_| least + step * random.random_range(0..1_i64 << bits);
+            let values: ArrayRef = Arc::new(Int64Array::from_iter_values((0..BATCH_ROWS).map(value)));
+            let piece = Piece::of(values.clone().into()).unwrap();
+            assert!(piece.bytes() < BATCH_ROWS * bits as usize / 7, "{bits} bits");
+            for stride in [1, 2, 100] {
+                let wanted = BooleanBuffer::collect_bool(5000, |row| row % stride == 0);
+                let found = piece.read(&Rows::new(3, 5000, Some(wanted.clone()))).unwrap();
+                assert!(found.flatten().unwrap() == filter(&values.slice(3, 5000), &wanted.into()).unwrap());
+            }
+        }
+    }
 
     #[test]
     fn any_rows_of_any_encoding_come_back() {

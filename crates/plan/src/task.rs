@@ -73,6 +73,14 @@ impl Partitioning {
 }
 
 impl Source {
+    /// About how many rows this reads from table files.
+    pub fn file_rows(&self) -> u64 {
+        match self {
+            Self::Files(splits) => splits.iter().map(|split| split.rows).fold(0, u64::saturating_add),
+            Self::Output { .. } => 0,
+        }
+    }
+
     /// A digest of exactly which rows this gives an attempt at `stage` that has these `inputs`.
     pub fn fingerprint(&self, stage: StageId, inputs: &[Input]) -> Option<u128> {
         // A selection may give other rows once one of its tasks has been computed again.

@@ -41,6 +41,7 @@ pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> R
     let destination = Destination { inline_bytes, placement, layout, homes, reports_sizes };
     let mut writer =
         Writer::new(attempt, &fragment.types(), &output, destination, exchange.clone(), resources.clone())?;
+    writer.expect_rows(sources.values().map(Source::file_rows).max().unwrap_or(0));
     let leaves = TaskLeaves {
         attempt,
         sources,

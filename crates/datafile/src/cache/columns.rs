@@ -21,6 +21,8 @@ const MIN_CHUNKS: usize = 16;
 const RANKING_DIVISOR: usize = 32;
 /// Long enough for a thread that holds the lock, and lacks only a core, to get one.
 const SHEDDING_TIMEOUT: Duration = Duration::from_millis(500);
+/// Heavy queries are expected to need again what they have needed within one or two such periods.
+const ROOM_PERIOD: Duration = Duration::from_secs(120);
 
 pub struct ColumnCache {
     largest_chunk_bytes: usize,
@@ -33,6 +35,14 @@ struct State {
     ranking: Ranking,
     /// What the rest of the process leaves to the cache at present.
     room_bytes: u64,
+    least_room: RecentMinimum,
+}
+
+/// The least of the values in this period of [`ROOM_PERIOD`] and the one before.
+struct RecentMinimum {
+    period: u64,
+    current: u64,
+    previous: u64,
 }
 
 pub(crate) enum Lookup {
@@ -49,7 +59,12 @@ impl ColumnCache {
         Arc::new(Self {
             largest_chunk_bytes: (limit_bytes / MIN_CHUNKS).min(u32::MAX as usize),
             began: Instant::now(),
-            state: Mutex::new(State { chunks: HashMap::new(), ranking, room_bytes: u64::MAX }),
+            state: Mutex::new(State {
+                chunks: HashMap::new(),
+                ranking,
+                room_bytes: u64::MAX,
+                least_room: RecentMinimum { period: 0, current: u64::MAX, previous: u64::MAX },
+            }),
         })
     }
 
@@ -67,6 +82,7 @@ impl ColumnCache {
     pub fn set_room(&self, bytes: u64) {
         if let Some(mut state) = self.state.try_lock() {
             state.room_bytes = bytes;
+            state.least_room.record(bytes, self.began.elapsed());
             state.shrink_to(bytes);
         }
     }
@@ -92,19 +108,21 @@ impl ColumnCache {
         state.ranking.record_read(key, kind, now);
         match state.chunks.get(&key) {
             Some(chunk) => Lookup::Hit(chunk.clone()),
-            None if was_read_before && self.price_of(state, key, expected_bytes).is_some() => Lookup::Wanted,
+            None if was_read_before && self.price_of(state, key, expected_bytes, kind).is_some() => {
+                Lookup::Wanted
+            }
             None => Lookup::Unwanted,
         }
     }
 
-    pub(crate) fn wants(&self, key: Key, expected_bytes: usize) -> bool {
-        self.price_of(&self.state.lock(), key, expected_bytes).is_some()
+    pub(crate) fn wants(&self, key: Key, expected_bytes: usize, kind: ScanKind) -> bool {
+        self.price_of(&self.state.lock(), key, expected_bytes, kind).is_some()
     }
 
     /// The cache takes the chunk if that is worth what it has to evict.
-    pub(crate) fn offer(&self, key: Key, chunk: &Arc<PackedChunk>) {
+    pub(crate) fn offer(&self, key: Key, chunk: &Arc<PackedChunk>, kind: ScanKind) {
         let state = &mut *self.state.lock();
-        let Some(victims) = self.price_of(state, key, chunk.bytes()) else { return };
+        let Some(victims) = self.price_of(state, key, chunk.bytes(), kind) else { return };
         victims.into_iter().for_each(|victim| state.evict(victim));
         state.ranking.mark_cached(key, chunk.bytes() as u32, self.began.elapsed());
         state.chunks.insert(key, chunk.clone());
@@ -122,11 +140,28 @@ impl ColumnCache {
         self.state.lock().evict(key);
     }
 
-    fn price_of(&self, state: &State, key: Key, bytes: usize) -> Option<Vec<Key>> {
+    fn price_of(&self, state: &State, key: Key, bytes: usize, kind: ScanKind) -> Option<Vec<Key>> {
         if bytes > self.largest_chunk_bytes {
             return None;
         }
-        state.ranking.price_of(key, bytes as u32, state.room_bytes, self.began.elapsed())
+        // A heavy query scans while its exchanges are still empty. If it filled the present room, it would evict its own
+        // columns a moment later, in every run.
+        let room_bytes = if kind == ScanKind::Short { state.room_bytes } else { state.least_room.get() };
+        state.ranking.price_of(key, bytes as u32, room_bytes, self.began.elapsed())
+    }
+}
+
+impl RecentMinimum {
+    fn record(&mut self, value: u64, now: Duration) {
+        let period = now.as_secs() / ROOM_PERIOD.as_secs();
+        if period != self.period {
+            *self = Self { period, current: value, previous: self.current };
+        }
+        self.current = self.current.min(value);
+    }
+
+    fn get(&self) -> u64 {
+        self.current.min(self.previous)
     }
 }
 
@@ -150,11 +185,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_shortage_is_remembered_for_at_least_one_period_and_at_most_two() {
+        let mut room = RecentMinimum { period: 0, current: 10, previous: u64::MAX };
+        for (periods, least) in [(0.9, 10), (1.0, 10), (1.9, 10), (2.0, 50)] {
+            room.record(50, ROOM_PERIOD.mul_f64(periods));
+            assert_eq!(room.get(), least);
+        }
+    }
+
+    #[test]
     fn giving_way_does_not_wait_for_a_thread_that_waits_for_memory() {
         let cache = ColumnCache::new(1 << 20);
         let key = Key([0; 16], FileTag::default());
         cache.find(key, 1, ScanKind::Short);
-        cache.offer(key, &Arc::default());
+        cache.offer(key, &Arc::default(), ScanKind::Short);
         let held_by_an_attempt = cache.state.lock();
         let (sender, has_shed) = std::sync::mpsc::sync_channel(1);
         let shedding = cache.clone();

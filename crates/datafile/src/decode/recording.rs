@@ -42,6 +42,7 @@ pub struct CacheFiller {
 struct WantedChunk {
     key: Key,
     expected_bytes: usize,
+    kind: ScanKind,
     group: usize,
     field: usize,
     column: TableColumn,
@@ -91,7 +92,8 @@ impl CachedColumns {
         let stored = || footer.chunks_for(group, field, column);
         let expected_bytes = stored().map(decoded_bytes).fold(0, usize::saturating_add);
         let resources = blocks.resources();
-        Ok(match self.cache.find(key, expected_bytes, blocks.kind()) {
+        let kind = blocks.kind();
+        Ok(match self.cache.find(key, expected_bytes, kind) {
             // The chunk is reserved because it outlives its eviction for as long as it is read.
             Lookup::Hit(chunk) if can_spare(memory, resources, chunk.bytes()) => {
                 let stored_bytes = stored().map(|chunk| chunk.compressed_size() as u64).sum();
@@ -103,7 +105,15 @@ impl CachedColumns {
                 Some(ColumnDecoder::Recording(Box::new(Decoder {
                     decoder: ColumnDecoder::open(fetcher, Some(field), column, BATCH_ROWS)?,
                     recording: Some(Recording::new(memory)?),
-                    wanted: WantedChunk { key, expected_bytes, group, field, column: column.clone(), ahead },
+                    wanted: WantedChunk {
+                        key,
+                        expected_bytes,
+                        kind,
+                        group,
+                        field,
+                        column: column.clone(),
+                        ahead,
+                    },
                     columns: self.clone(),
                     blocks: blocks.clone(),
                     memory: memory.clone(),
@@ -204,7 +214,7 @@ impl Decoder {
             return Ok(());
         }
         let chunk = Arc::new(recording.chunk);
-        self.columns.cache.offer(self.wanted.key, &chunk);
+        self.columns.cache.offer(self.wanted.key, &chunk, self.wanted.kind);
         self.decoder = ColumnDecoder::Cached(CachedChunk { chunk, unreported: None, _held: recording.held });
         self.needs_filler = false;
         Ok(())
@@ -265,10 +275,10 @@ impl CacheFiller {
             Ok(recording.chunk)
         };
         // Whatever is wrong with a chunk is for a scan of it to report.
-        if self.cache.wants(wanted.key, wanted.expected_bytes)
+        if self.cache.wants(wanted.key, wanted.expected_bytes, wanted.kind)
             && let Ok(chunk) = record()
         {
-            self.cache.offer(wanted.key, &Arc::new(chunk));
+            self.cache.offer(wanted.key, &Arc::new(chunk), wanted.kind);
         }
     }
 }

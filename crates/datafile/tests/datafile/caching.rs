@@ -99,6 +99,18 @@ fn the_cache_stays_within_the_room_that_it_is_left() {
 }
 
 #[test]
+fn a_heavy_scan_does_not_refill_room_that_was_lately_needed() {
+    let (file, cache, _) = cached(&random_rows(11, 30_000), zstd());
+    file.check(&file.scan(None));
+    file.check(&file.scan(None));
+    let room_bytes = cache.bytes() / 3;
+    cache.set_room(room_bytes);
+    cache.set_room(u64::MAX);
+    file.check(&file.scan(None));
+    assert!((1..=room_bytes).contains(&cache.bytes()));
+}
+
+#[test]
 fn a_bad_value_fails_only_the_scans_that_want_it_and_no_type_gets_the_entry_of_another() {
     let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..20_000));
     let values: ArrayRef =

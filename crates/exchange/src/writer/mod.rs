@@ -40,6 +40,7 @@ pub struct Writer {
     chunk_bytes: usize,
     /// The same for the rows of all earlier chunks.
     decoded_bytes: u64,
+    expected_rows: usize,
     output: Output,
 }
 
@@ -82,7 +83,13 @@ impl Writer {
             chunk_bytes: 0,
             schema,
             decoded_bytes: 0,
+            expected_rows: 0,
         })
+    }
+
+    /// Tells the writer not to allocate for more rows than these, until it has got more.
+    pub fn expect_rows(&mut self, rows: u64) {
+        self.expected_rows = rows as usize;
     }
 
     pub fn write(&mut self, batch: impl Into<Batch>) -> Result<()> {
@@ -138,8 +145,11 @@ impl Writer {
     fn reserve_chunk(&mut self) {
         let limit_bytes = self.router.chunk_limit_bytes;
         if self.router.rows() >= LARGE_OUTPUT_ROWS && self.reservation.available() >= 3 * limit_bytes {
+            let mut rows = self.router.full_chunk_rows();
+            if self.router.rows() <= self.expected_rows.saturating_add(self.expected_rows / 16) {
+                rows = rows.min(self.expected_rows);
+            }
             // The last batch overshoots, and each partition's last page is partly empty.
-            let rows = self.router.full_chunk_rows();
             self.chunk.reserve(rows + rows / 8, limit_bytes + limit_bytes / 4);
         }
     }
