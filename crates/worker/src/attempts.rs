@@ -175,11 +175,10 @@ impl Attempt {
             thread.yield_to_others();
         }
         let is_short = work.assignment.priority == Priority::Short;
-        let compute_and_flush = || {
-            let output = task::run(work, clients, &self.resources)?;
+        let run = || {
+            let output = self.account.charge(|| task::run(work, clients, &self.resources))?;
             if is_short { output.flush() } else { self.flush_without_grant(output, flush_budget.clone()) }
         };
-        let run = || self.account.charge(compute_and_flush);
         let outcome =
             catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| Err(describe(panic.as_ref())));
         (outcome, Usage { cpu: threads::own_cpu_time(), ..self.resources.usage() })

@@ -116,8 +116,10 @@ impl WriteBack {
         }
     }
 
+    /// An attempt that is only sending its output has freed its operators' memory.
     fn reserved_bytes(&self) -> u64 {
-        self.attempts.snapshot().iter().map(|attempt| attempt.resources.peak_memory_bytes() as u64).sum()
+        let computing = self.attempts.snapshot().into_iter().filter(|attempt| attempt.account.is_open());
+        computing.map(|attempt| attempt.resources.peak_memory_bytes() as u64).sum()
     }
 
     fn free_disk_bytes(&self) -> u64 {

@@ -13,7 +13,7 @@ use super::jemalloc::Arena;
 use super::recycling;
 
 /// Last in, first out, so that an attempt finds pages that are already resident. There are never
-/// more than the most attempts that ran at once.
+/// more than the most attempts that computed at once.
 static SPARE: Mutex<Vec<&'static Ledger>> = Mutex::new(Vec::new());
 
 thread_local! {
@@ -26,43 +26,61 @@ struct Ledger {
     wanted_bytes: AtomicU64,
 }
 
-pub(crate) struct Account(&'static Ledger);
+/// It has its ledger until the attempt has computed its output.
+pub(crate) struct Account(Mutex<Option<&'static Ledger>>);
 
 impl Account {
     pub(crate) fn open() -> Result<Self> {
-        Ok(Self(match SPARE.lock().pop() {
+        let ledger = match SPARE.lock().pop() {
             Some(ledger) => ledger,
             None => Box::leak(Box::new(Ledger { arena: Arena::create()?, wanted_bytes: AtomicU64::new(0) })),
-        }))
+        };
+        Ok(Self(Mutex::new(Some(ledger))))
     }
 
-    /// Runs `work`, charging what it allocates to this account.
+    /// Runs `work`, charging what it allocates to this account, and then closes the account. The next attempt so gets
+    /// the arena's resident pages even while this one is still sending its output.
     pub(crate) fn charge<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        struct Discharge;
-        impl Drop for Discharge {
+        struct Discharge<'a>(&'a Account);
+        impl Drop for Discharge<'_> {
             fn drop(&mut self) {
                 CHARGED.set(None);
+                self.0.close();
             }
         }
-        self.0.arena.bind_this_thread()?;
-        CHARGED.set(Some(self.0));
-        let _discharge = Discharge;
+        let ledger = self.ledger().expect("an account is charged once");
+        ledger.arena.bind_this_thread()?;
+        CHARGED.set(Some(ledger));
+        let _discharge = Discharge(self);
         recycling::during(work)
     }
 
+    pub(crate) fn is_open(&self) -> bool {
+        self.ledger().is_some()
+    }
+
     pub(crate) fn wanted_bytes(&self) -> u64 {
-        self.0.wanted_bytes.load(SeqCst)
+        self.ledger().map_or(0, |ledger| ledger.wanted_bytes.load(SeqCst))
     }
 
     /// What the attempt held at the last measurement, and what it is waiting for.
     pub(crate) fn needed_bytes(&self) -> u64 {
-        self.0.arena.active_bytes().saturating_add(self.wanted_bytes())
+        self.ledger().map_or(0, |ledger| ledger.arena.active_bytes()).saturating_add(self.wanted_bytes())
+    }
+
+    fn ledger(&self) -> Option<&'static Ledger> {
+        *self.0.lock()
+    }
+
+    fn close(&self) {
+        let ledger = self.0.lock().take();
+        SPARE.lock().extend(ledger);
     }
 }
 
 impl Drop for Account {
     fn drop(&mut self) {
-        SPARE.lock().push(self.0);
+        self.close();
     }
 }
 
