@@ -231,6 +231,16 @@ impl Host {
                 self.control.reconnect(worker, incarnation, Reconnection { connection, received })
             }
             Some(ToCoordinator::Inquire(worker)) => _ = timeout(LEASE, self.inform(connection, worker)).await,
+            Some(ToCoordinator::Sentinel { worker, incarnation }) => {
+                let Some(expelled) = self.control.expulsion_of(worker, incarnation) else { return };
+                expelled
+                    .run_until_cancelled(crossdock_link::sentinel::watch(
+                        connection,
+                        &ToWorker::Peers(Vec::new()),
+                    ))
+                    .await;
+                expelled.cancel();
+            }
             Some(ToCoordinator::Announce(theirs)) => {
                 let ours = self.catalog.checkpoint();
                 let is_challenge = theirs.cluster == ours.cluster && theirs.epoch > ours.epoch;

@@ -11,6 +11,7 @@ mod frames;
 mod handshake;
 pub mod pacing;
 mod replay;
+pub mod sentinel;
 mod tcp;
 pub mod tls;
 mod window;

@@ -29,7 +29,7 @@ pub const GRACE_PERIOD: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToCoordinator {
-    /// Always first, but for a `Reconnect`, an `Inquire` or an `Announce`.
+    /// Always first, but for a `Reconnect`, an `Inquire`, an `Announce` or a `Sentinel`.
     Register(Registration),
     /// Moves a registration whose lease has lapsed to this connection. The answer is `Reconnected`, or nothing.
     Reconnect {
@@ -44,6 +44,11 @@ pub enum ToCoordinator {
     Inquire(Registration),
     /// From a coordinator that has taken over, to its predecessors. It is answered by a `Remember`.
     Announce(Checkpoint),
+    /// From a registered worker, on a second connection that closes as soon as its process dies.
+    Sentinel {
+        worker: WorkerId,
+        incarnation: u64,
+    },
     Heartbeat(Heartbeat),
     /// Answers a `Remember`.
     Remembered {

@@ -1,10 +1,11 @@
 //! Finds the coordinator, and finds it again whenever it is lost.
 
 use std::cell::Cell;
+use std::convert::Infallible;
 use std::net::SocketAddr;
 
 use crossdock_protocol::messages::{LEASE, Registration, ToCoordinator, ToWorker, Welcome};
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result, WorkerId};
 use crossdock_resources::is_copied_folder;
 use tokio::time::{Instant, timeout};
 
@@ -48,6 +49,7 @@ async fn serve_coordinators(worker: &Worker, registrar: &Registrar<'_>) -> Resul
         let connected = registered.connection.peer;
         let outcome = tokio::select! {
             outcome = lease::hold(worker, registered, &stores) => outcome,
+            never = post_sentinel(worker, connected, id, registrar.incarnation) => match never {},
             error = witness::until_replaced(worker, checkpoint) => Err(error),
             never = coordinators::look_for_successor(worker, connected, || registrar.registration()) => match never {},
         };
@@ -59,6 +61,19 @@ async fn serve_coordinators(worker: &Worker, registrar: &Registrar<'_>) -> Resul
         }
         worker.attempts.stop_all("the worker lost its lease");
     }
+}
+
+async fn post_sentinel(
+    worker: &Worker,
+    coordinator: SocketAddr,
+    id: WorkerId,
+    incarnation: u64,
+) -> Infallible {
+    let greeting = ToCoordinator::Sentinel { worker: id, incarnation };
+    if let Err(error) = crossdock_link::sentinel::post(coordinator, &worker.config.secret, &greeting).await {
+        tracing::info!(%error, "the coordinator may take half a second to notice if this worker dies");
+    }
+    std::future::pending().await
 }
 
 struct Registrar<'a> {

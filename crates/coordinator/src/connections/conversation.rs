@@ -110,7 +110,8 @@ impl Host {
                     ToCoordinator::Register(_)
                     | ToCoordinator::Reconnect { .. }
                     | ToCoordinator::Inquire(_)
-                    | ToCoordinator::Announce(_),
+                    | ToCoordinator::Announce(_)
+                    | ToCoordinator::Sentinel { .. },
                 ) => {
                     return ErrorKind::Protocol.with("it registered twice");
                 }
@@ -202,5 +203,5 @@ impl Inbound {
 }
 
 pub(super) fn expulsion() -> Error {
-    ErrorKind::Io.with("it was silent for too long, or has registered again")
+    ErrorKind::Io.with("it has died, was silent for too long, or has registered again")
 }

@@ -86,6 +86,13 @@ impl Control {
         }
     }
 
+    /// Cancelling the result ends the worker's registration, and it is cancelled when that ends.
+    pub(crate) fn expulsion_of(&self, worker: WorkerId, incarnation: u64) -> Option<CancellationToken> {
+        let state = self.state.lock();
+        let peer = state.peers.get(&worker).filter(|peer| peer.registration.incarnation == incarnation)?;
+        Some(peer.expelled.clone())
+    }
+
     pub(crate) fn leave(&self, worker: WorkerId) {
         self.remove_worker(&mut self.state.lock(), worker);
     }
