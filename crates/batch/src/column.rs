@@ -14,6 +14,7 @@ use crate::integers::{Integers, Narrow, is_narrowable};
 use crate::size::{ARRAY_OVERHEAD_BYTES, column_bytes, largest_row_bytes, rows_bytes};
 use crate::take::{take, take_flags, take_nulls, take_values};
 use crate::template::{Template, Templated};
+use crate::uuids::Uuids;
 
 #[derive(Clone, Debug)]
 pub enum Column {
@@ -21,6 +22,7 @@ pub enum Column {
     Constant(Constant),
     Narrow(Narrow),
     Templated(Templated),
+    Uuids(Uuids),
     Dictionary(Dictionary),
 }
 
@@ -92,6 +94,7 @@ impl Column {
             Self::Constant(constant) => constant.rows,
             Self::Narrow(narrow) => narrow.integers.len(),
             Self::Templated(templated) => templated.numbers.len(),
+            Self::Uuids(uuids) => uuids.values().len(),
             Self::Dictionary(dictionary) => dictionary.codes.len(),
         }
     }
@@ -105,7 +108,7 @@ impl Column {
             Self::Flat(array) => array.data_type(),
             Self::Constant(constant) => constant.value.data_type(),
             Self::Narrow(narrow) => &narrow.data_type,
-            Self::Templated(_) => &DataType::Utf8View,
+            Self::Templated(_) | Self::Uuids(_) => &DataType::Utf8View,
             Self::Dictionary(dictionary) => dictionary.entries.column.data_type(),
         }
     }
@@ -117,6 +120,7 @@ impl Column {
             Self::Constant(constant) => constant.is_null().then(|| NullBuffer::new_null(constant.rows)),
             Self::Narrow(narrow) => narrow.integers.nulls().cloned(),
             Self::Templated(templated) => templated.numbers.nulls().cloned(),
+            Self::Uuids(uuids) => uuids.nulls().cloned(),
             Self::Dictionary(dictionary) => dictionary.nulls.clone(),
         })
     }
@@ -129,6 +133,7 @@ impl Column {
             Self::Constant(Constant { value, rows }) => take(value, &UInt32Array::from(vec![0; *rows]))?,
             Self::Narrow(narrow) => narrow.flatten(),
             Self::Templated(templated) => Arc::new(templated.template.spell(&templated.numbers)),
+            Self::Uuids(uuids) => Arc::new(uuids.flatten()),
             Self::Dictionary(dictionary) => dictionary.look_up()?.flatten()?,
         })
     }
@@ -151,7 +156,7 @@ impl Column {
                 Some(Integers::repeated((!constant.is_null()).then_some(value), constant.rows))
             }
             Self::Narrow(narrow) => Some(narrow.integers.clone()),
-            Self::Templated(_) => None,
+            Self::Templated(_) | Self::Uuids(_) => None,
             Self::Dictionary(dictionary) => dictionary.look_up().ok()?.integers(),
         }
     }
@@ -184,6 +189,7 @@ impl Column {
             Self::Templated(Templated { template, numbers }) => {
                 Self::templated(template.clone(), numbers.take(rows))
             }
+            Self::Uuids(uuids) => Self::Uuids(uuids.take_with_nulls(rows, take_nulls(uuids.nulls(), rows))),
             Self::Dictionary(Dictionary { entries, codes, nulls }) => Self::Dictionary(Dictionary {
                 entries: entries.clone(),
                 codes: take_values(codes, rows).into(),
@@ -201,6 +207,7 @@ impl Column {
             Self::Templated(Templated { template, numbers }) => {
                 Self::templated(template.clone(), numbers.filter(flags))
             }
+            Self::Uuids(uuids) => Self::Uuids(uuids.filter(flags)),
             Self::Dictionary(Dictionary { entries, codes, nulls }) => Self::Dictionary(Dictionary {
                 entries: entries.clone(),
                 codes: compress(codes, flags).into(),
@@ -219,6 +226,7 @@ impl Column {
             Self::Templated(Templated { template, numbers }) => {
                 Self::templated(template.clone(), numbers.slice(first, rows))
             }
+            Self::Uuids(uuids) => Self::Uuids(uuids.slice(first, rows)),
             Self::Dictionary(Dictionary { entries, codes, nulls }) => Self::Dictionary(Dictionary {
                 entries: entries.clone(),
                 codes: codes.slice(first, rows),
@@ -256,6 +264,7 @@ impl Column {
             Self::Flat(array) | Self::Constant(Constant { value: array, .. }) => largest_row_bytes(array),
             Self::Narrow(narrow) => narrow.data_type.primitive_width().unwrap_or_default(),
             Self::Templated(templated) => size_of::<u128>() + templated.template.length(),
+            Self::Uuids(_) => size_of::<u128>() + Uuids::LENGTH,
             Self::Dictionary(Dictionary { entries, .. }) => {
                 *entries.largest_bytes.get_or_init(|| entries.column.largest_row_bytes())
             }
@@ -270,6 +279,7 @@ impl Column {
             }
             Self::Narrow(narrow) => narrow.integers.memory_bytes(),
             Self::Templated(templated) => templated.numbers.memory_bytes(),
+            Self::Uuids(uuids) => uuids.memory_bytes(),
             Self::Dictionary(Dictionary { entries, codes, .. }) => {
                 codes.inner().capacity() + codes.len() / 8 + entries.column.memory_bytes()
             }
@@ -317,6 +327,7 @@ impl Dictionary {
             Column::Templated(Templated { template, numbers }) => {
                 Column::templated(template.clone(), numbers.take_with_nulls(&self.codes, nulls))
             }
+            Column::Uuids(uuids) => Column::Uuids(uuids.take_with_nulls(&self.codes, nulls)),
             Column::Flat(array) if let Some(booleans) = array.as_boolean_opt() => {
                 Column::Flat(Arc::new(BooleanArray::new(take_flags(booleans.values(), &self.codes), nulls)))
             }
@@ -326,7 +337,7 @@ impl Dictionary {
 }
 
 impl Entries {
-    /// `column` must be flat, narrow or templated.
+    /// `column` must be neither a constant nor a dictionary.
     pub fn new(column: Column) -> Arc<Self> {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         assert!(!matches!(column, Column::Constant(_) | Column::Dictionary(_)));

@@ -8,6 +8,7 @@ use crossdock_protocol::Result;
 
 use crate::column::{Column, flatten_all};
 use crate::integers::{Bounds, Integers, Width};
+use crate::uuids::Uuids;
 use crate::with_values;
 
 impl Column {
@@ -25,6 +26,7 @@ impl Column {
 }
 
 fn concat_encoded(parts: &[Column]) -> Option<Column> {
+    let all_nulls = || concat_nulls(parts.iter().map(|part| (part.len(), part.nulls())));
     match parts.first()? {
         Column::Narrow(first) => {
             let integers = parts.iter().map(Column::integers).collect::<Option<Vec<_>>>()?;
@@ -38,6 +40,14 @@ fn concat_encoded(parts: &[Column]) -> Option<Column> {
             let numbers = numbers.collect::<Option<Vec<_>>>()?;
             Some(Column::templated(first.template.clone(), Integers::concat(&numbers)))
         }
+        Column::Uuids(first) => {
+            let values = parts.iter().map(|part| match part {
+                Column::Uuids(part) if part.ten() == first.ten() => Some(&part.values()[..]),
+                _ => None,
+            });
+            let values = values.collect::<Option<Vec<_>>>()?.concat();
+            Some(Column::Uuids(Uuids::new(first.ten(), values, all_nulls())))
+        }
         Column::Dictionary(first) => {
             let codes = parts.iter().map(|part| match part {
                 Column::Dictionary(part) if Arc::ptr_eq(part.entries(), first.entries()) => {
@@ -46,8 +56,7 @@ fn concat_encoded(parts: &[Column]) -> Option<Column> {
                 _ => None,
             });
             let codes = codes.collect::<Option<Vec<_>>>()?.concat();
-            let nulls = concat_nulls(parts.iter().map(|part| (part.len(), part.nulls())));
-            Some(Column::dictionary(first.entries().clone(), codes.into(), nulls))
+            Some(Column::dictionary(first.entries().clone(), codes.into(), all_nulls()))
         }
         Column::Flat(_) | Column::Constant(_) => None,
     }

@@ -20,6 +20,7 @@ mod step;
 mod take;
 mod template;
 pub mod testing;
+mod uuids;
 mod vectors;
 
 pub use batch::{Batch, BatchStream, flattened, from_flat};
@@ -34,4 +35,5 @@ pub use size::{ARRAY_OVERHEAD_BYTES, column_bytes};
 pub use step::Step;
 pub use take::{take, take_flags, take_nulls, take_values, trimmed};
 pub use template::{Template, Templated};
+pub use uuids::Uuids;
 pub use vectors::{extend_mapped, map_pairs, map_values, update_values, vectorized};

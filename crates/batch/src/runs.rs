@@ -60,6 +60,7 @@ fn changes(key: &Column) -> Option<BooleanBuffer> {
     let changes = match key {
         Column::Narrow(narrow) => with_values!(narrow.integers(), |values| of_values(values)),
         Column::Templated(text) => with_values!(text.numbers(), |numbers| of_values(numbers)),
+        Column::Uuids(uuids) => of_values(uuids.values()),
         Column::Dictionary(dictionary) => of_values(dictionary.codes()),
         Column::Constant(_) => BooleanBuffer::new_unset(key.len() - 1),
         Column::Flat(array) => of_values(array.as_string_view_opt()?.views()),

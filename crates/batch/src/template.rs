@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, MAX_INLINE_VIEW_LEN, StringViewArray};
-use arrow::buffer::Buffer;
+use arrow::buffer::{Buffer, NullBuffer};
 
 use crate::integers::Integers;
 
@@ -170,23 +170,9 @@ impl Template {
     }
 
     pub fn spell(&self, numbers: &Integers) -> StringViewArray {
-        /// A view's offset has 31 bits.
-        const BUFFER_ROWS: usize = i32::MAX as usize / MAX_BYTES;
-        let mut views = Vec::with_capacity(numbers.len());
-        let wide = numbers.to_i64();
-        let spell = |(index, numbers): (usize, &[i64])| {
-            let bytes = self.spell_bytes(numbers);
-            let common = (index as u128) << 64 | self.length as u128;
-            views.extend(bytes.chunks_exact(self.length).enumerate().map(|(row, string)| {
-                let prefix = u32::from_le_bytes([string[0], string[1], string[2], string[3]]);
-                ((row * self.length) as u128) << 96 | u128::from(prefix) << 32 | common
-            }));
-            Buffer::from(bytes)
-        };
-        let buffers: Arc<[Buffer]> = wide.chunks(BUFFER_ROWS).enumerate().map(spell).collect();
-        // SAFETY: each view has the length, the first bytes and the place of a string in `buffers` that is too long to
-        // be inlined. The strings are UTF-8: `zero` is, and only ASCII replaces its ASCII digits.
-        unsafe { StringViewArray::new_unchecked(views.into(), buffers, numbers.nulls().cloned()) }
+        let spell = |numbers: &[i64]| self.spell_bytes(numbers);
+        // SAFETY: the strings are too long to be inlined. They are UTF-8: `zero` is, and only ASCII replaces its ASCII digits.
+        unsafe { strings_of_one_length(self.length, &numbers.to_i64(), spell, numbers.nulls().cloned()) }
     }
 
     /// The strings, one directly after another.
@@ -221,6 +207,32 @@ impl Template {
         let zero = std::array::from_fn(|at| self.zero[start + at]);
         Span { start, zero: u128::from_le_bytes(zero), digits: u128::from_le_bytes(mask) }
     }
+}
+
+/// # Safety
+/// `spell` must give one UTF-8 string of `length` bytes for each value, and that must be too long for a view to hold.
+/// `nulls` must have a bit for each value.
+pub(crate) unsafe fn strings_of_one_length<T>(
+    length: usize,
+    values: &[T],
+    spell: impl Fn(&[T]) -> Vec<u8>,
+    nulls: Option<NullBuffer>,
+) -> StringViewArray {
+    let mut views = Vec::with_capacity(values.len());
+    let buffer_of = |(index, values): (usize, &[T])| {
+        let bytes = spell(values);
+        let common = (index as u128) << 64 | length as u128;
+        views.extend(bytes.chunks_exact(length).enumerate().map(|(row, string)| {
+            let prefix = u32::from_le_bytes([string[0], string[1], string[2], string[3]]);
+            ((row * length) as u128) << 96 | u128::from(prefix) << 32 | common
+        }));
+        Buffer::from(bytes)
+    };
+    // A view's offset has 31 bits.
+    let buffers: Arc<[Buffer]> =
+        values.chunks(i32::MAX as usize / length).enumerate().map(buffer_of).collect();
+    // SAFETY: each view has the length, the first bytes and the place of a string in `buffers`.
+    unsafe { StringViewArray::new_unchecked(views.into(), buffers, nulls) }
 }
 
 fn digits_end(digits: u32) -> usize {

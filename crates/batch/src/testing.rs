@@ -15,10 +15,12 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
-use crate::{Batch, Bounds, Column, Entries, Integers, Templated, is_narrowable, take};
+use crate::{Batch, Bounds, Column, Entries, Integers, Templated, Uuids, is_narrowable, take};
 
 /// Each `#` is a decimal digit, and each `x` or `X` a hexadecimal one.
-const IDENTIFIERS: [&str; 6] = [
+const IDENTIFIERS: [&str; 8] = [
+    "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx",
+    "0000000X-0000-4000-8000-00000000000X",
     "Customer ##########",
     "ZZXXXXXXXXXXXXXXXX",
     "##-###-###-####",
@@ -93,6 +95,9 @@ impl Scrambler {
         }
         if let Some(integers) = Integers::of(array) {
             return Column::narrow(array.data_type().clone(), self.loosened(&integers));
+        }
+        if let Some(uuids) = array.as_string_view_opt().and_then(Uuids::of) {
+            return Column::Uuids(with_copies_under_nulls(&uuids));
         }
         match array.as_string_view_opt().and_then(Templated::of) {
             Some(strings) => Column::templated(strings.template().clone(), self.loosened(strings.numbers())),
@@ -217,6 +222,14 @@ impl Scrambler {
         };
         StringViewArray::from_iter_values((0..count).map(string))
     }
+}
+
+/// Puts a real row's value under each null, where it would match if it were compared.
+fn with_copies_under_nulls(uuids: &Uuids) -> Uuids {
+    let Some(nulls) = uuids.nulls() else { return uuids.clone() };
+    let decoy = nulls.valid_indices().next().unwrap_or(0);
+    let rows = (0..nulls.len()).map(|row| if nulls.is_valid(row) { row } else { decoy } as u32);
+    uuids.take_with_nulls(&rows.collect::<Vec<_>>(), Some(nulls.clone()))
 }
 
 /// The first row of each distinct value, and for each row which of those it equals, bit for bit.

@@ -131,7 +131,7 @@ impl Piece {
             Column::Flat(array) if column.flat_bytes() < column.memory_bytes() / 4 * 3 => {
                 return Ok(Self::Shared(own_strings(array.clone())?.into()));
             }
-            Column::Flat(_) | Column::Constant(_) => None,
+            Column::Flat(_) | Column::Constant(_) | Column::Uuids(_) => None,
         };
         Ok(packed.map_or(Self::Shared(column), Self::Packed))
     }

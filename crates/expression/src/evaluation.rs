@@ -383,7 +383,7 @@ impl<'a> Evaluation<'a> {
 }
 
 fn is_narrow(column: &Column) -> bool {
-    matches!(column, Column::Narrow(_) | Column::Templated(_))
+    matches!(column, Column::Narrow(_) | Column::Templated(_) | Column::Uuids(_))
 }
 
 /// `None` if the operands have to be flattened.

@@ -3,13 +3,15 @@
 use arrow::array::{Array, ArrayRef, AsArray, GenericByteViewArray, MAX_INLINE_VIEW_LEN};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{ArrowNativeType, ByteViewType, DataType, Decimal128Type, Float32Type, Float64Type};
-use crossdock_batch::{Column, vectorized, with_values};
+use crossdock_batch::{Column, Uuids, vectorized, with_values};
 use crossdock_protocol::Result;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{KeyEncoder, variants};
 
 const NULL: u64 = 0x6c62_272e_07bb_0142;
+/// The text of this many UUIDs stays in the nearest cache until it is hashed.
+const SPELLED_ROWS: usize = 384;
 
 /// Replaces `hashes` by one hash for each row of `columns`, of which there is at least one.
 ///
@@ -49,6 +51,14 @@ fn add_words(column: &Column, target: Target) -> Result<()> {
         Column::Templated(serials) => {
             let strings = serials.template().spell_bytes(&serials.numbers().to_i64());
             target.add(strings.chunks_exact(serials.template().length()).map(xxh3_64));
+        }
+        Column::Uuids(uuids) => {
+            let mut words = Vec::with_capacity(column.len());
+            for values in uuids.values().chunks(SPELLED_ROWS) {
+                let strings = Uuids::spell(values, uuids.ten());
+                words.extend(strings.as_chunks::<{ Uuids::LENGTH }>().0.iter().map(|string| xxh3_64(string)));
+            }
+            target.add(words.into_iter());
         }
         Column::Dictionary(dictionary) if dictionary.entries().column().len() <= column.len() => {
             let mut words = Vec::new();

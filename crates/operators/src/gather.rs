@@ -12,7 +12,7 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::compute::interleave;
 use arrow::datatypes::{BinaryViewType, ByteViewType, DataType, SchemaRef, StringViewType};
-use crossdock_batch::{Column, Integers, take_nulls, with_values};
+use crossdock_batch::{Column, Integers, Uuids, take_nulls, with_values};
 use crossdock_keys::prefetch;
 use crossdock_plan::batch_of;
 use crossdock_protocol::Result;
@@ -61,6 +61,11 @@ pub(crate) fn encoded(source: &Column, rows: &[u32]) -> Result<Column> {
         Column::Flat(array) => column(&[array], rows)?.into(),
         Column::Narrow(narrow) => Column::narrow(source.data_type().clone(), integers(narrow.integers())),
         Column::Templated(text) => Column::templated(text.template().clone(), integers(text.numbers())),
+        Column::Uuids(uuids) => Column::Uuids(Uuids::new(
+            uuids.ten(),
+            values(&[&uuids.values()[..]], rows),
+            take_nulls(uuids.nulls(), rows),
+        )),
         Column::Constant(_) | Column::Dictionary(_) => source.take(rows)?,
     })
 }

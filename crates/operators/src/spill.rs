@@ -252,7 +252,7 @@ impl Partitions {
 /// What each row will take if its reader flattens it.
 fn flat_bytes_of_each_row(columns: &[Column], rows: usize) -> Result<impl Iterator<Item = usize>> {
     let (uniform, varying): (Vec<_>, Vec<_>) = columns.iter().cloned().partition(|column| match column {
-        Column::Narrow(_) | Column::Templated(_) => true,
+        Column::Narrow(_) | Column::Templated(_) | Column::Uuids(_) => true,
         Column::Dictionary(_) => {
             *column.data_type() == DataType::Utf8View && column.largest_row_bytes() == size_of::<u128>()
         }

@@ -164,7 +164,9 @@ impl Decoder {
             Column::Narrow(narrow) => {
                 Column::narrow(entries.data_type().clone(), narrow.integers().clone().narrowest())
             }
-            Column::Templated(_) if entries.len() <= FEW_ENTRIES => Column::Flat(entries.flatten()?),
+            Column::Templated(_) | Column::Uuids(_) if entries.len() <= FEW_ENTRIES => {
+                Column::Flat(entries.flatten()?)
+            }
             _ => entries,
         }));
         Ok(())
@@ -229,7 +231,7 @@ impl Decoder {
     }
 
     fn read_plain(&mut self, count: usize, nulls: Option<NullBuffer>) -> Result<Column> {
-        match self.plain.read_templated(&mut self.pages, count, &nulls)? {
+        match self.plain.read_identifiers(&mut self.pages, count, &nulls)? {
             Some(column) => Ok(column),
             None => self.plain.read(&mut self.pages, count, nulls),
         }

@@ -6,13 +6,13 @@ use arrow::array::{ArrayData, ArrayRef, BinaryViewArray, StringViewArray, make_a
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 use bytemuck::Pod;
-use crossdock_batch::{Column, Integers, Width, expand, is_narrowable, set_rows, take_values};
+use crossdock_batch::{Column, Integers, Uuids, Width, expand, is_narrowable, set_rows, take_values};
 use crossdock_protocol::Result;
 use parquet::basic::Type as PhysicalType;
 use parquet::schema::types::ColumnDescriptor;
 
 use super::damaged;
-use super::identifiers::{Identifiers, LENGTH_BYTES};
+use super::identifiers::{Identifiers, LENGTH_BYTES, Parsed};
 use super::pages::{Pages, too_short};
 use crate::memory::Held;
 
@@ -159,8 +159,8 @@ impl Plain {
         Ok(column)
     }
 
-    /// Like [`Self::read`], but gives `None`, with nothing consumed, unless the rows are strings that fit a template.
-    pub fn read_templated(
+    /// Like [`Self::read`], but gives `None`, with nothing consumed, unless the rows are UUIDs or fit a template.
+    pub fn read_identifiers(
         &mut self,
         pages: &mut Pages,
         rows: usize,
@@ -175,11 +175,18 @@ impl Plain {
             pages.read_onto(&mut self.carried, missing)?;
         }
         let bytes = &pages.in_memory().unwrap_or(&self.carried)[..length];
-        let Some((template, numbers)) = self.identifiers.parse(bytes, stride) else { return Ok(None) };
+        let Some(parsed) = self.identifiers.parse(bytes, stride) else { return Ok(None) };
         pages.skip(self.drop_carried(length))?;
         self.carried.shrink_to_fit();
         self.left -= count;
-        Ok(Some(Column::templated(template, Integers::measured(spread(numbers, nulls), nulls.clone()))))
+        Ok(Some(match parsed {
+            Parsed::Templated(template, numbers) => {
+                Column::templated(template, Integers::measured(spread(numbers, nulls), nulls.clone()))
+            }
+            Parsed::Uuids { ten, values } => {
+                Column::Uuids(Uuids::new(ten, spread(values, nulls), nulls.clone()))
+            }
+        }))
     }
 
     /// Passes as many values as `wanted` has flags, and copies out only those that are set. `None`, with

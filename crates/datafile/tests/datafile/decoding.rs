@@ -106,6 +106,41 @@ fn columns_keep_an_encoding_for_as_long_as_their_values_allow() {
 }
 
 #[test]
+fn uuids_are_parsed_and_strings_that_only_resemble_them_come_back_unchanged() {
+    let uuid = |row: u32| format!("{:08x}-00ab-4000-8000-{row:012x}", row.wrapping_mul(0x9e37_79b1));
+    let spoilers: [fn(String) -> String; 4] = [
+        |text| text,
+        |text| text.to_uppercase(),
+        |text| text.replace('-', "_"),
+        |text| text.replace("ab", "é"),
+    ];
+    let columns = spoilers.iter().zip(["whole", "case", "dashes", "letters"]).map(|(spoil, name)| {
+        let string = |row| (row % 7 != 0).then(|| if row == 30_000 { spoil(uuid(row)) } else { uuid(row) });
+        (name, Arc::new(StringArray::from_iter((0..60_000).map(string))) as ArrayRef)
+    });
+    let rows = RecordBatch::try_from_iter(columns).unwrap();
+    for (codec, dictionary_bytes) in
+        [(Compression::SNAPPY, 1 << 30), (Compression::ZSTD(Default::default()), 400_000)]
+    {
+        let properties = WriterProperties::builder()
+            .set_compression(codec)
+            .set_dictionary_page_size_limit(dictionary_bytes)
+            .set_data_page_row_count_limit(1 << 20)
+            .set_data_page_size_limit(1 << 30);
+        let file = File::new(&rows, encode(&rows, properties));
+        let scan = file.scan(None);
+        file.check(&scan);
+        for wanted in [uuid(30_000), uuid(30_000).to_uppercase(), uuid(5).to_uppercase()] {
+            file.check(&file.scan(Some(compare(file.column("case"), Equal, Some(wanted.as_str())))));
+        }
+        let batches =
+            file.reader.scan(&scan, vec![file.whole.clone()], Vec::new(), Resources::standalone(ROOMY));
+        let last = batches.unwrap().last().unwrap().unwrap();
+        assert!(matches!(last.stored_columns()[0], Column::Uuids(_)));
+    }
+}
+
+#[test]
 fn delta_encodings_are_read_too() {
     let rows = random_rows(2, 20_000);
     let properties = WriterProperties::builder()

@@ -9,7 +9,8 @@ use arrow::array::{AsArray, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
 use crossdock_batch::{
-    Bounds, Column, Integers, Values, Width, flags_of, flags_of_pairs, map_pairs, map_values, with_values,
+    Bounds, Column, Integers, Uuids, Values, Width, flags_of, flags_of_pairs, map_pairs, map_values,
+    with_values,
 };
 use crossdock_plan::BinaryOperator::{self, *};
 
@@ -216,9 +217,24 @@ fn equal(left: &Column, right: &Column) -> Option<BooleanBuffer> {
             };
             (Operand::Column(strings.numbers().clone()), other)
         }
+        (Column::Uuids(uuids), other) | (other, Column::Uuids(uuids)) => return equal_uuids(uuids, other),
         _ => (Operand::of(left)?, Operand::of(right)?),
     };
     test(left, right, |left, right| left == right)
+}
+
+fn equal_uuids(uuids: &Uuids, other: &Column) -> Option<BooleanBuffer> {
+    match other {
+        Column::Uuids(other) if other.ten() == uuids.ten() => {
+            Some(flags_of_pairs(uuids.values(), other.values(), |left, right| left == right))
+        }
+        Column::Constant(text) => {
+            let wanted =
+                Uuids::under(uuids.ten(), text.value().as_string_view()).map(|wanted| wanted.values()[0]);
+            Some(flags_of(uuids.values(), move |value| Some(value) == wanted))
+        }
+        _ => None,
+    }
 }
 
 fn less(left: &Column, right: &Column) -> Option<BooleanBuffer> {
@@ -269,6 +285,9 @@ pub fn choose(
         values.into()
     }
     let data_type = chosen.data_type().clone();
+    if matches!(chosen, Column::Constant(constant) if constant.value().is_null(0)) {
+        return Some(Column::narrow(data_type, other.integers()?.with_nulls(nulls)));
+    }
     let chosen = chosen.integers()?;
     if matches!(other, Column::Constant(constant) if constant.value().is_null(0)) {
         return Some(Column::narrow(data_type, chosen.with_nulls(nulls)));

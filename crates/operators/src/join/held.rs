@@ -1,7 +1,7 @@
 //! One column of the build side while it is being collected.
 //!
 //! A column is held as integers for as long as one [`Encoding`] suits all its batches, however each of them was
-//! encoded. After a batch that does not suit, it is held flat.
+//! encoded. After a batch that does not suit, it is held flat. UUIDs stay as they are, but count as flat.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -10,7 +10,8 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, StringViewArray, new_empty_a
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Float64Type};
 use crossdock_batch::{
-    ARRAY_OVERHEAD_BYTES, Bounds, Column, Entries, Integers, Template, Templated, is_narrowable, take_values,
+    ARRAY_OVERHEAD_BYTES, Bounds, Column, Entries, Integers, Template, Templated, Uuids, is_narrowable,
+    take_values,
 };
 use crossdock_protocol::Result;
 
@@ -137,7 +138,12 @@ impl HeldColumn {
                 self.flat.push(encoding.column(part).flatten()?.into());
             }
         }
-        self.flat.push(detach_column(&addition.column.flatten()?)?.into());
+        self.flat.push(match &addition.column {
+            Column::Uuids(uuids) => {
+                Column::Uuids(Uuids::new(uuids.ten(), uuids.values().to_vec(), uuids.nulls().cloned()))
+            }
+            other => detach_column(&other.flatten()?)?.into(),
+        });
         Ok(())
     }
 

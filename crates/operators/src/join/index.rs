@@ -10,7 +10,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, DynComparator, MAX_INLINE_VIEW_LEN, StringViewArray, make_comparator,
 };
 use arrow::compute::SortOptions;
-use crossdock_batch::{Column, Runs, flags_of, flatten_all, set_rows, take_values};
+use crossdock_batch::{Column, Runs, Uuids, flags_of, flatten_all, set_rows, take_values};
 use crossdock_keys::{hash_columns, normalize, prefetch, same_bytes};
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
@@ -49,6 +49,8 @@ enum Table {
     Direct { packing: Packing, rows: Vec<u32> },
     /// Integer keys in a wide range.
     Words { packing: Packing, words: Vec<u64>, buckets: Buckets },
+    /// One key of UUIDs, under which nulls match nothing.
+    Uuids { held: Uuids, buckets: Buckets },
     /// Any keys. They are held normalised.
     Columns { keys: Vec<ArrayRef>, buckets: Buckets },
 }
@@ -90,6 +92,7 @@ impl Index {
         let table = match &*self.table {
             Table::Direct { rows, .. } => size_of_val(rows.as_slice()),
             Table::Words { words, buckets, .. } => size_of_val(words.as_slice()) + buckets.memory_bytes(),
+            Table::Uuids { buckets, .. } => buckets.memory_bytes(),
             Table::Columns { keys, buckets } => keys[0].len() * size_of::<f64>() + buckets.memory_bytes(),
         };
         let groups =
@@ -127,6 +130,14 @@ impl Index {
                 packing.pack(keys, rows, &mut self.words)?;
                 find_words(buckets, words, &self.words, fallback)
             }
+            Table::Uuids { held, buckets } => {
+                let wanted = as_uuids(&keys[0], held.ten())?;
+                let mut found = find_words(buckets, held.values(), wanted.values(), fallback);
+                if let Some(nulls) = wanted.nulls() {
+                    (!nulls.inner()).set_indices().for_each(|row| found[row] = NO_ROW);
+                }
+                found
+            }
             Table::Columns { keys: held, buckets } => {
                 let keys = flatten_all(keys)?;
                 hash_columns(&keys, SEED, &mut self.hashes)?;
@@ -136,14 +147,41 @@ impl Index {
     }
 }
 
+/// A string that is no UUID with this letter for ten, and so is not on the build side, becomes a null.
+fn as_uuids(key: &Column, ten: u8) -> Result<Uuids> {
+    let strings = match key.without_dictionary()? {
+        Column::Uuids(uuids) if uuids.ten() == ten => return Ok(uuids),
+        other => other.flatten()?,
+    };
+    let strings = strings.as_string_view();
+    Ok(Uuids::under(ten, strings).unwrap_or_else(|| {
+        let parse = |string: Option<&str>| Uuids::parse([Some(string?.as_bytes())].into_iter(), ten)?.pop();
+        let parsed: Vec<_> = strings.iter().map(parse).collect();
+        let values: Vec<_> = parsed.iter().map(|value| value.unwrap_or(0)).collect();
+        Uuids::new(ten, values, Some(parsed.iter().map(Option::is_some).collect()))
+    }))
+}
+
+/// A key is one or two words.
+#[inline(always)]
+fn hash_key<Key: Copy + Into<u128>>(key: Key) -> u64 {
+    let words = [key.into() as u64, (key.into() >> u64::BITS) as u64];
+    hash_words(&words[..size_of::<Key>() / size_of::<u64>()])
+}
+
 #[inline(never)]
-fn find_words(buckets: &Buckets, held: &[u64], wanted: &[u64], fallback: u32) -> Vec<u32> {
+fn find_words<Key: Copy + Eq + Into<u128>>(
+    buckets: &Buckets,
+    held: &[Key],
+    wanted: &[Key],
+    fallback: u32,
+) -> Vec<u32> {
     let mut found = vec![0; wanted.len()];
     let mut hashes = [0; PASS_ROWS];
     let last = held.len() - 1;
     for (wanted, found) in wanted.chunks(PASS_ROWS).zip(found.chunks_mut(PASS_ROWS)) {
         for (hash, &word) in hashes.iter_mut().zip(wanted) {
-            *hash = hash_words(&[word]);
+            *hash = hash_key(word);
             buckets.prefetch(*hash);
         }
         buckets.guess(&hashes, found, NO_ROW, fallback, |row| prefetch(held, (row as usize).min(last)));
@@ -192,6 +230,9 @@ impl Table {
             Some(packing) => {
                 Self::Words { packing, words: Vec::with_capacity(rows), buckets: Buckets::new(rows) }
             }
+            None if let ([Column::Uuids(held)], [false]) = (keys, nulls_match) => {
+                Self::Uuids { held: held.clone(), buckets: Buckets::new(rows) }
+            }
             None => Self::Columns {
                 keys: flatten_all(keys)?.iter().map(normalize).collect(),
                 buckets: Buckets::new(rows),
@@ -226,7 +267,7 @@ impl Table {
             Self::Words { packing, words, buckets } => {
                 packing.pack(keys, rows.len(), &mut packed)?;
                 words.extend_from_slice(&packed);
-                hashes.extend(packed.iter().map(|&word| hash_words(&[word])));
+                hashes.extend(packed.iter().map(|&word| hash_key(word)));
                 let has_key = |position: usize, row: u32| packed[position] == words[row as usize];
                 insert_hashed(
                     buckets,
@@ -236,6 +277,14 @@ impl Table {
                     |position| packed[position] != NO_WORD,
                     has_key,
                 );
+            }
+            Self::Uuids { held, buckets } => {
+                let added = as_uuids(&keys[0], held.ten())?;
+                hashes.extend(added.values().iter().map(|&value| hash_key(value)));
+                let may_match = |position| added.nulls().is_none_or(|nulls| nulls.is_valid(position));
+                let has_key =
+                    |position: usize, row: u32| added.values()[position] == held.values()[row as usize];
+                insert_hashed(buckets, &hashes, rows, firsts, may_match, has_key);
             }
             Self::Columns { keys: held, buckets } => {
                 let nulls = matchable(keys, nulls_match);

@@ -11,7 +11,7 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowNativeType, BinaryViewType, ByteViewType, DataType, StringViewType};
-use crossdock_batch::{Batch, Column, Integers, Values, flags_of, take};
+use crossdock_batch::{Batch, Column, Integers, Uuids, Values, flags_of, take};
 use crossdock_protocol::Result;
 
 use super::index::{Hits, NO_ROW};
@@ -61,6 +61,13 @@ fn swapped(column: Column, swaps: &Swaps) -> Result<Column> {
             let numbers = text.numbers().clone();
             drop(text);
             Column::templated(template, swapped_integers(numbers, swaps))
+        }
+        Column::Uuids(uuids) => {
+            let ten = uuids.ten();
+            let nulls = swapped_nulls(uuids.nulls().cloned(), swaps);
+            let values = uuids.values().clone();
+            drop(uuids);
+            Column::Uuids(Uuids::new(ten, swapped_values(values, swaps), nulls))
         }
         Column::Dictionary(dictionary) => {
             let entries = dictionary.entries().clone();

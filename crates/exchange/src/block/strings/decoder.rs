@@ -1,12 +1,12 @@
-//! Joins the strings of several blocks into one column. Codes and serial numbers stay as they are, unless the blocks
-//! of one batch differ in their form.
+//! Joins the strings of several blocks into one column. Codes, serial numbers and UUIDs stay as they are, unless the
+//! blocks of one batch differ in their form.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryViewArray, BooleanArray};
-use arrow::buffer::NullBuffer;
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, BooleanArray};
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::nullif;
-use crossdock_batch::{Column, Entries, Integers, Template};
+use crossdock_batch::{Column, Entries, Integers, Template, Uuids};
 use crossdock_protocol::Result;
 use hashbrown::HashMap;
 
@@ -29,6 +29,7 @@ pub struct StringDecoder {
     stretches: Vec<(Encoding, usize)>,
     codes: Growing<u32>,
     numbers: Growing<i64>,
+    uuids: Growing<u128>,
     views: Growing<u128>,
     dictionary: SharedDictionary,
     /// The last template that a block had, and its bytes there.
@@ -41,6 +42,8 @@ pub struct StringDecoder {
 enum Encoding {
     Dictionary,
     Templated(Arc<Template>),
+    /// With the letter that stands for ten.
+    Uuids(u8),
     Flat,
 }
 
@@ -49,7 +52,7 @@ impl StringDecoder {
         Self { is_text, ..Self::default() }
     }
 
-    /// Like the other two readers, this returns what the rows would take as a flat array.
+    /// Like the other readers, this returns what the rows would take as a flat array.
     fn read_codes(&mut self, input: &mut Input, validity: Validity) -> Result<usize> {
         self.dictionary.read_entries(input, &mut self.list)?;
         let codes = self.codes.get();
@@ -85,15 +88,21 @@ impl StringDecoder {
         Ok(bytes)
     }
 
-    fn read_views(&mut self, form: Form, input: &mut Input, validity: Validity) -> Result<usize> {
+    fn read_uuids(&mut self, input: &mut Input, validity: Validity) -> Result<usize> {
+        let values = self.uuids.get();
+        check_size((values.len() + validity.rows) * Uuids::LENGTH)?;
+        let ten = uuids::read(input, validity.valid_rows, values)?;
+        validity.spread(values);
+        self.add_stretch(Encoding::Uuids(ten), validity.rows);
+        Ok(validity.rows * size_of::<u128>() + validity.valid_rows * Uuids::LENGTH)
+    }
+
+    fn read_views(&mut self, input: &mut Input, validity: Validity) -> Result<usize> {
         let Self { list, text, .. } = self;
         let views = self.views.get();
         let start = views.len();
         let rows = validity.valid_rows;
-        match form {
-            Form::Uuids => uuids::read(input, rows, views, text)?,
-            _ => runs::expand(input, rows, views, |input, rows, views| list.read(input, rows, views, text))?,
-        }
+        runs::expand(input, rows, views, |input, rows, views| list.read(input, rows, views, text))?;
         validity.spread(views);
         let bytes = views[start..].iter().map(|&view| flat_bytes(view)).sum();
         self.add_stretch(Encoding::Flat, validity.rows);
@@ -117,17 +126,21 @@ impl StringDecoder {
             )),
             Encoding::Templated(template) => {
                 let numbers = measure(self.numbers.finish(), nulls);
-                Ok(self.serials(template, numbers))
+                self.retyped(Column::templated(template.clone(), numbers))
+            }
+            &Encoding::Uuids(ten) => {
+                let uuids = Uuids::new(ten, self.uuids.finish(), nulls);
+                self.retyped(Column::Uuids(uuids))
             }
             Encoding::Flat => Ok(self.text.finish(self.views.finish(), nulls, self.is_text)?.into()),
         }
     }
 
-    /// Only text can be templated.
-    fn serials(&self, template: &Arc<Template>, numbers: Integers) -> Column {
+    /// Only text can stay encoded as identifiers.
+    fn retyped(&self, text: Column) -> Result<Column> {
         match self.is_text {
-            true => Column::templated(template.clone(), numbers),
-            false => Column::Flat(Arc::new(template.spell(&numbers).to_binary_view())),
+            true => Ok(text),
+            false => Ok(Column::Flat(Arc::new(text.flatten()?.as_string_view().clone().to_binary_view()))),
         }
     }
 
@@ -135,16 +148,24 @@ impl StringDecoder {
         let coded = self.take_column(&Encoding::Dictionary, None)?;
         let flat = self.take_column(&Encoding::Flat, None)?;
         let numbers = Integers::measured(self.numbers.finish(), None);
-        let [mut next_coded, mut next_number, mut next_flat] = [0; 3];
+        let uuids = ScalarBuffer::from(self.uuids.finish());
+        let [mut next_coded, mut next_number, mut next_uuid, mut next_flat] = [0; 4];
         let advance = |next: &mut usize, rows: usize| std::mem::replace(next, *next + rows);
         let mut parts = vec![flat.slice(0, 0)];
-        parts.extend(stretches.iter().map(|&(ref encoding, rows)| match encoding {
-            Encoding::Dictionary => coded.slice(advance(&mut next_coded, rows), rows),
-            Encoding::Templated(template) => {
-                self.serials(template, numbers.slice(advance(&mut next_number, rows), rows))
-            }
-            Encoding::Flat => flat.slice(advance(&mut next_flat, rows), rows),
-        }));
+        for &(ref encoding, rows) in stretches {
+            parts.push(match encoding {
+                Encoding::Dictionary => coded.slice(advance(&mut next_coded, rows), rows),
+                Encoding::Templated(template) => {
+                    let numbers = numbers.slice(advance(&mut next_number, rows), rows);
+                    self.retyped(Column::templated(template.clone(), numbers))?
+                }
+                &Encoding::Uuids(ten) => {
+                    let values = uuids.slice(advance(&mut next_uuid, rows), rows);
+                    self.retyped(Column::Uuids(Uuids::new(ten, values, None)))?
+                }
+                Encoding::Flat => flat.slice(advance(&mut next_flat, rows), rows),
+            });
+        }
         let mut all = Column::concat(&parts)?.flatten()?;
         if let Some(nulls) = nulls {
             all = nullif(&all, &BooleanArray::new(!nulls.inner(), None))?;
@@ -159,7 +180,8 @@ impl ValueDecoder for StringDecoder {
         match Form::ALL.get(usize::from(input.byte()?)) {
             Some(Form::Dictionary) => self.read_codes(input, validity),
             Some(Form::Serials) => self.read_serials(input, validity),
-            Some(&form) => self.read_views(form, input, validity),
+            Some(Form::Uuids) => self.read_uuids(input, validity),
+            Some(Form::List) => self.read_views(input, validity),
             None => Err(damaged("strings have an unknown encoding")),
         }
     }

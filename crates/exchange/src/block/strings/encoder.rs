@@ -4,7 +4,7 @@
 //! their form, so only a block that has rows of several must spell them out.
 
 use arrow::buffer::NullBuffer;
-use crossdock_batch::{Column, Template, Values};
+use crossdock_batch::{Column, Template, Uuids, Values};
 use crossdock_protocol::Result;
 
 use super::dictionary::Dictionary;
@@ -51,11 +51,7 @@ impl StringEncoder {
             Form::Dictionary => self.dictionary.add(column, nulls)?.map(|codes| (codes.into(), None)),
             Form::Serials => self.parse_serials(column, nulls)?.map(|numbers| (numbers, None)),
             Form::Uuids => {
-                let ten = match self.ten {
-                    Some(ten) => ten,
-                    None => *self.ten.insert(judge_sample(column, nulls, uuids::ten_of)?),
-                };
-                let halves = uuids::parse(Views::of(column, nulls)?.iter(), ten);
+                let halves = self.parse_uuids(column, nulls)?;
                 halves.map(|[first, second]| (first.into(), Some(second.into())))
             }
             Form::List => {
@@ -84,6 +80,17 @@ impl StringEncoder {
         Ok(all_fit.then(|| numbers.into()))
     }
 
+    fn parse_uuids(&mut self, column: &Column, nulls: Option<&NullBuffer>) -> Result<Option<[Vec<i64>; 2]>> {
+        let ten = match self.ten {
+            Some(ten) => ten,
+            None => *self.ten.insert(judge_sample(column, nulls, Uuids::ten_of)?),
+        };
+        Ok(match column.without_dictionary()? {
+            Column::Uuids(parsed) if parsed.ten() == ten => Some(uuids::split(parsed.values())),
+            text => Uuids::parse(Views::of(&text, nulls)?.iter(), ten).map(|values| uuids::split(&values)),
+        })
+    }
+
     /// Copies strings of any form into a list of their own.
     fn spell_out(&self, fields: &mut BlockFields) -> Result<(List, Vec<Span>)> {
         let numbers = fields.pairs(FIRST_FIELD);
@@ -94,9 +101,9 @@ impl StringEncoder {
         let serials = Vec::from_iter(of_form(Form::Serials).map(|[number, _]| number));
         let serials = self.template.as_ref().map_or_else(Vec::new, |template| template.spell_bytes(&serials));
         let mut serials = serials.chunks(self.template.as_ref().map_or(1, Template::length));
-        let mut uuids = Vec::new();
-        uuids::spell(&Vec::from_iter(of_form(Form::Uuids)), self.ten.unwrap_or_default(), &mut uuids);
-        let mut uuids = uuids.chunks(uuids::LENGTH);
+        let uuids = Vec::from_iter(of_form(Form::Uuids).map(bytemuck::cast));
+        let uuids = self.ten.map_or_else(Vec::new, |ten| Uuids::spell(&uuids, ten));
+        let mut uuids = uuids.chunks(Uuids::LENGTH);
 
         let mut list = List::default();
         let spans = rows.map(|(form, numbers)| {
@@ -133,14 +140,16 @@ impl StringEncoder {
     fn parse_one(&self, string: &[u8]) -> Option<[i64; 2]> {
         match self.form {
             Form::Serials => Some([self.template.as_ref()?.parse(string)?, 0]),
-            Form::Uuids => Some(uuids::parse([Some(string)].into_iter(), self.ten?)?.map(|half| half[0])),
+            Form::Uuids => Some(bytemuck::cast(Uuids::parse([Some(string)].into_iter(), self.ten?)?[0])),
             Form::Dictionary | Form::List => None,
         }
     }
 
     fn write_mixed(&mut self, mut fields: BlockFields, output: &mut Vec<u8>) -> Result<()> {
         match self.as_identifiers(&mut fields) {
-            Some(numbers) if self.form == Form::Uuids => self.write_uuids(numbers, output),
+            Some(numbers) if self.form == Form::Uuids => {
+                self.write_uuids(numbers.into_iter().map(bytemuck::cast).collect(), output)
+            }
             Some(numbers) => {
                 self.write_serials(&mut numbers.iter().map(|&[number, _]| number).collect(), output)
             }
@@ -159,9 +168,9 @@ impl StringEncoder {
         integers::write(numbers, output);
     }
 
-    fn write_uuids(&self, numbers: Vec<[i64; 2]>, output: &mut Vec<u8>) {
+    fn write_uuids(&self, values: Vec<u128>, output: &mut Vec<u8>) {
         output.push(Form::Uuids as u8);
-        uuids::write(numbers, self.ten.expect("UUIDs have a letter for ten"), output);
+        uuids::write(values, self.ten.expect("UUIDs have a letter for ten"), output);
     }
 }
 
@@ -197,7 +206,10 @@ impl ValueEncoder for StringEncoder {
                 self.dictionary.write(fields.get(FIRST_FIELD), &mut self.buffer, output);
             }
             Form::Serials => self.write_serials(fields.get(FIRST_FIELD), output),
-            Form::Uuids => self.write_uuids(fields.pairs(FIRST_FIELD), output),
+            Form::Uuids => {
+                let firsts = fields.get(FIRST_FIELD).clone();
+                self.write_uuids(uuids::join(&firsts, fields.get(FIRST_FIELD + 1)), output);
+            }
             Form::List => {
                 write_list(&self.list, fields.pairs(FIRST_FIELD), &self.symbols, &mut self.buffer, output)
             }

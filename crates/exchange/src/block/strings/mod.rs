@@ -51,9 +51,9 @@ pub fn decoded_bytes(column: &Column) -> Result<usize> {
     let nulls = column.nulls();
     let view_bytes = size_of::<u128>() * column.len();
     Ok(match column {
-        Column::Templated(serials) => {
+        Column::Templated(_) | Column::Uuids(_) => {
             let valid_rows = column.len() - nulls.map_or(0, |nulls| nulls.null_count());
-            view_bytes + valid_rows * serials.template().length()
+            view_bytes + valid_rows * (column.largest_row_bytes() - size_of::<u128>())
         }
         Column::Dictionary(_) | Column::Constant(_) if column.largest_row_bytes() <= size_of::<u128>() => {
             view_bytes

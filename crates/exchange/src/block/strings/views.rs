@@ -93,7 +93,7 @@ impl Text {
         }
         let needs_bytes = std::mem::take(&mut self.any_outside_view);
         let buffers = Vec::from_iter(needs_bytes.then(|| Buffer::from_vec(bytes)));
-        // SAFETY: lists and UUIDs are read into well-formed views of ranges within `bytes`, and there is one
+        // SAFETY: lists are read into well-formed views of ranges within `bytes`, and there is one
         // for each bit of `nulls`.
         let binary = unsafe { BinaryViewArray::new_unchecked(views.into(), buffers.into(), nulls) };
         if !is_text {
