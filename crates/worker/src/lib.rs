@@ -176,8 +176,12 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
 /// panics if such a thread then touches a timer.
 fn start_runtime(name: &str, cores: u32) -> Result<Handle> {
     let threads = cores.div_ceil(2) as usize;
-    let runtime =
-        Builder::new_multi_thread().worker_threads(threads).thread_name(name).enable_all().build()?;
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name(name)
+        .on_thread_start(memory::use_shared_arena)
+        .enable_all()
+        .build()?;
     Ok(ManuallyDrop::new(runtime).handle().clone())
 }
 

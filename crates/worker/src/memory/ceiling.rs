@@ -16,6 +16,9 @@ use crate::crashes;
 /// Close to a line, memory is measured again after no less than this has been allocated.
 const MIN_HEADROOM_BYTES: u64 = 2 << 20;
 
+/// A purge aims to leave one part in this many free below the stop line.
+const PURGE_DIVISOR: u64 = 24;
+
 /// A waiting allocation looks less and less often, since each look empties the cache of free pages.
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -124,9 +127,14 @@ impl Ceiling {
         let total =
             || self.pending_bytes.load(SeqCst).saturating_add(bytes).saturating_add(footprint_bytes());
         let mut total_bytes = total();
-        if total_bytes > self.stop_line_bytes {
-            jemalloc::purge();
-            total_bytes = total();
+        // Each page that goes back costs a fault when it is needed again, so at first only a few more go than must.
+        let wanted_bytes =
+            total_bytes.saturating_sub(self.stop_line_bytes - self.stop_line_bytes / PURGE_DIVISOR);
+        for purged_bytes in [wanted_bytes, u64::MAX] {
+            if total_bytes > self.stop_line_bytes {
+                jemalloc::purge(purged_bytes);
+                total_bytes = total();
+            }
         }
         state.is_short = total_bytes > self.stop_line_bytes;
         // Only half, since stacks and code become resident without passing the gate.

@@ -26,11 +26,28 @@ pub(super) fn balance_of_this_thread() -> i64 {
     count(b"thread.allocated\0").wrapping_sub(count(b"thread.deallocated\0")) as i64
 }
 
-/// Gives every arena's free pages back to the kernel.
-pub(super) fn purge() {
-    const ALL_ARENAS: &CStr = c"arena.4096.purge";
-    // SAFETY: this control takes and gives no value.
-    unsafe { tikv_jemalloc_sys::mallctl(ALL_ARENAS.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
+/// Gives about `bytes` of free pages back to the kernel, or all if there are fewer. Call [`resident_bytes`] first.
+/// The shared arena goes last, since the copies of a running query are about to need its pages.
+pub(super) fn purge(bytes: u64) {
+    // SAFETY: this control's value is an `unsigned`.
+    let count: c_uint = unsafe { raw::read(b"arenas.narenas\0") }.unwrap_or(0);
+    let mut purged_bytes = 0;
+    for arena in (0..count).rev().map(Arena) {
+        if purged_bytes >= bytes {
+            return;
+        }
+        purged_bytes += arena.bytes_of("pdirty");
+        let name = format!("arena.{}.purge\0", arena.0);
+        // SAFETY: the name ends with a zero, and this control takes and gives no value.
+        unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr().cast(), null_mut(), null_mut(), null_mut(), 0) };
+    }
+}
+
+/// One arena cannot use another's free pages. The I/O threads allocate all copies and downloads, in shares that differ
+/// from query to query, so they use the same arena.
+pub(crate) fn use_shared_arena() {
+    // A failure only wastes some memory.
+    Arena(0).bind_this_thread().ok();
 }
 
 pub(super) struct Arena(c_uint);
@@ -48,7 +65,11 @@ impl Arena {
 
     /// As of the last call to [`resident_bytes`].
     pub(super) fn active_bytes(&self) -> u64 {
-        let name = format!("stats.arenas.{}.pactive\0", self.0);
+        self.bytes_of("pactive")
+    }
+
+    fn bytes_of(&self, page_count: &str) -> u64 {
+        let name = format!("stats.arenas.{}.{page_count}\0", self.0);
         // SAFETY: this control's value is a `size_t`.
         let pages: usize = unsafe { raw::read(name.as_bytes()) }.unwrap_or(0);
         (pages * rustix::param::page_size()) as u64

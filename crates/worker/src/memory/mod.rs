@@ -25,6 +25,7 @@ pub use allocator::Allocator;
 pub(crate) use allocator::exempt_this_thread;
 pub(crate) use ceiling::{enforce, is_short, resident_bytes};
 use crossdock_protocol::{ErrorKind, Result};
+pub(crate) use jemalloc::use_shared_arena;
 
 const MIB: u64 = 1 << 20;
 
