@@ -1,5 +1,6 @@
 //! Who gets through a handshake, and what arrives afterwards.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -164,4 +165,31 @@ async fn a_callees_own_proof_does_not_let_a_caller_in() {
     let callee = BulkLinks::new(&secret(), false);
     let ((), accepted) = tokio::join!(reflect, callee.accept(listener.accept().await.unwrap().0, 7));
     assert_eq!(accepted.err().unwrap().kind, ErrorKind::Authentication);
+}
+
+#[tokio::test]
+async fn a_sentinels_thread_holds_its_socket_and_no_other() {
+    let mut listener = listener().await;
+    let (earlier, mut its_peer) = pair(&mut listener).await;
+    let secret = secret();
+    let greeting = Bytes::from("hello");
+    let posting = crossdock_link::sentinel::post(listener.address(), &secret, &greeting);
+    let (posted, mut watched) = tokio::join!(posting, listener.accept());
+    posted.unwrap();
+    assert_eq!(watched.receiver.receive().await.unwrap(), greeting);
+    drop(earlier);
+    assert!(its_peer.receiver.receive().await.is_err());
+
+    let list = |folder: PathBuf| std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let is_sentinel =
+        |thread: &PathBuf| std::fs::read(thread.join("comm")).is_ok_and(|name| name == b"sentinel\n");
+    let thread = list("/proc/self/task".into()).find(is_sentinel).unwrap();
+    let targets = |folder| list(folder).filter_map(|descriptor| descriptor.read_link().ok());
+    let shared: Vec<_> = targets("/proc/self/fd".into()).collect();
+    assert_eq!(targets(thread.join("fd")).filter(|target| !shared.contains(target)).count(), 1);
+
+    drop(watched);
+    while thread.exists() {
+        tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+    }
 }

@@ -6,5 +6,6 @@ mod cleanup;
 mod crowd;
 mod limits;
 mod rig;
+mod sentinels;
 mod takeover;
 mod winners;
