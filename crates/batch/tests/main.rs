@@ -82,7 +82,7 @@ fn columns_are_cut_picked_and_joined_as_flat_ones_are() {
             assert_holds(&joined, &concat(&[&array, &other]).unwrap());
         }
     }
-    assert_eq!(encodings.len(), 5);
+    assert_eq!(encodings.len(), 6);
 }
 
 #[test]

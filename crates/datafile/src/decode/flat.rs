@@ -164,9 +164,9 @@ impl Decoder {
             Column::Narrow(narrow) => {
                 Column::narrow(entries.data_type().clone(), narrow.integers().clone().narrowest())
             }
-            Column::Templated(_) | Column::Uuids(_) if entries.len() <= FEW_ENTRIES => {
-                Column::Flat(entries.flatten()?)
-            }
+            // A UUID takes four times as much as its code, so it is better left in its dictionary.
+            Column::Uuids(_) => Column::Flat(entries.flatten()?),
+            Column::Templated(_) if entries.len() <= FEW_ENTRIES => Column::Flat(entries.flatten()?),
             _ => entries,
         }));
         Ok(())

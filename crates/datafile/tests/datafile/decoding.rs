@@ -120,7 +120,7 @@ fn uuids_are_parsed_and_strings_that_only_resemble_them_come_back_unchanged() {
     });
     let rows = RecordBatch::try_from_iter(columns).unwrap();
     for (codec, dictionary_bytes) in
-        [(Compression::SNAPPY, 1 << 30), (Compression::ZSTD(Default::default()), 400_000)]
+        [(Compression::SNAPPY, 1), (Compression::ZSTD(Default::default()), 400_000)]
     {
         let properties = WriterProperties::builder()
             .set_compression(codec)

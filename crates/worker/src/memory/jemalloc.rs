@@ -1,6 +1,6 @@
 //! jemalloc's settings, and the few of its controls that we use.
 
-use std::ffi::{CStr, c_uint};
+use std::ffi::c_uint;
 use std::ptr::null_mut;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
