@@ -19,8 +19,8 @@ macro_rules! with_constant_width {
     };
 }
 
-/// Every value must fit in `width` bits. The result ends with padding.
-pub(crate) fn pack(width: usize, mut values: Vec<u32>) -> Box<[u8]> {
+/// Appends the values, and then some padding. Every value must fit in `width` bits.
+pub(crate) fn pack(width: usize, mut values: Vec<u32>, bytes: &mut Vec<u8>) {
     fn pack_fixed<const WIDTH: usize>(groups: &[[u32; GROUP]], bytes: &mut [u8]) {
         for (group, values) in groups.iter().enumerate() {
             let mut words = [0_u64; 5];
@@ -35,9 +35,9 @@ pub(crate) fn pack(width: usize, mut values: Vec<u32>) -> Box<[u8]> {
         }
     }
     values.resize(values.len().next_multiple_of(GROUP), 0);
-    let mut bytes = vec![0; values.len() / GROUP * width + PADDING_BYTES];
-    with_constant_width!(width, pack_fixed(values.as_chunks().0, &mut bytes));
-    bytes.into()
+    let start = bytes.len();
+    bytes.resize(start + values.len() / GROUP * width + PADDING_BYTES, 0);
+    with_constant_width!(width, pack_fixed(values.as_chunks().0, &mut bytes[start..]));
 }
 
 /// The values at `rows`, which count from `start`, of what [`pack`] gave.
@@ -118,7 +118,8 @@ mod tests {
                 assert_eq!(value, bits.rfold(0, |value, bit| value << 1 | u32::from(bit)), "{width} bits");
             }
             let values = output.as_flattened();
-            let packed = pack(width, values.to_vec());
+            let mut packed = Vec::new();
+            pack(width, values.to_vec(), &mut packed);
             assert_eq!(packed[..bytes.len()], bytes);
             assert_eq!(pick(width, &packed, 3, &[0, 9, 36]), [values[3], values[12], values[39]]);
         }

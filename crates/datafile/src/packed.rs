@@ -21,6 +21,7 @@ use crate::rows::Rows;
 
 /// What a chunk costs apart from its pieces, with its place in the cache's table.
 const CHUNK_OVERHEAD_BYTES: usize = 256;
+const MAX_ROUNDING_BYTES: usize = 6 << 10;
 const CACHE_LINE_BYTES: usize = 64;
 /// Values are picked out one by one if fewer than one in this many are wanted.
 const SPARSE: usize = 8;
@@ -31,7 +32,10 @@ const MAX_PACKED_BITS: u32 = 52;
 pub(crate) struct PackedChunk {
     /// Each but the last has [`BATCH_ROWS`] rows.
     pieces: Vec<Piece>,
+    /// The bits of all packed pieces. Allocated apart, they would take a fifth more.
+    bits: Vec<u8>,
     rows: usize,
+    /// What the pieces take besides.
     bytes: usize,
     /// The id of the latest dictionary. Pieces share it, so it is counted once.
     counted_entries: Option<u64>,
@@ -57,7 +61,8 @@ struct Packed {
 /// Numbers of `width` bits each.
 struct Words {
     width: usize,
-    bytes: Box<[u8]>,
+    /// Where they begin in the chunk's bits.
+    first_byte: usize,
 }
 
 /// What packed integers stand for.
@@ -73,11 +78,11 @@ impl PackedChunk {
     }
 
     pub fn bytes(&self) -> usize {
-        CHUNK_OVERHEAD_BYTES + self.pieces.capacity() * size_of::<Piece>() + self.bytes
+        CHUNK_OVERHEAD_BYTES + self.pieces.capacity() * size_of::<Piece>() + self.bits.capacity() + self.bytes
     }
 
-    /// Adds the next [`BATCH_ROWS`] rows, or the last ones.
-    pub fn push(&mut self, column: Column) -> Result<()> {
+    /// Adds the next [`BATCH_ROWS`] rows, or the last of `all_rows`.
+    pub fn push(&mut self, column: Column, all_rows: usize) -> Result<()> {
         assert!(self.rows.is_multiple_of(BATCH_ROWS) && column.len() <= BATCH_ROWS);
         if let Column::Dictionary(dictionary) = &column {
             let entries = dictionary.entries();
@@ -86,9 +91,15 @@ impl PackedChunk {
             }
         }
         self.rows += column.len();
-        let piece = Piece::of(column)?;
+        let piece = Piece::of(column, &mut self.bits)?;
         self.bytes += piece.bytes();
         self.pieces.push(piece);
+        if self.rows == all_rows {
+            self.bits.shrink_to_fit();
+        } else if self.pieces.len() == 1 {
+            // The other pieces are likely to be about as wide.
+            self.bits.reserve_exact(self.bits.len() * (all_rows / BATCH_ROWS) * 9 / 8);
+        }
         Ok(())
     }
 
@@ -96,36 +107,36 @@ impl PackedChunk {
         let end = rows.first + rows.count;
         let pieces = rows.first / BATCH_ROWS..end.div_ceil(BATCH_ROWS);
         if pieces.len() == 1 {
-            return self.pieces[pieces.start].read(rows);
+            return self.pieces[pieces.start].read(&self.bits, rows);
         }
         let part = |piece: usize| {
             let first = rows.first.max(piece * BATCH_ROWS);
             let count = end.min((piece + 1) * BATCH_ROWS) - first;
             let wanted = rows.wanted().map(|wanted| wanted.slice(first - rows.first, count));
-            self.pieces[piece].read(&Rows::new(first, count, wanted))
+            self.pieces[piece].read(&self.bits, &Rows::new(first, count, wanted))
         };
         Column::concat(&pieces.map(part).collect::<Result<Vec<_>>>()?)
     }
 }
 
 impl Piece {
-    fn of(column: Column) -> Result<Self> {
+    fn of(column: Column, bits: &mut Vec<u8>) -> Result<Self> {
         let column = match column {
             Column::Flat(array) => Column::narrow_if_possible(array),
             encoded => encoded,
         };
         let packed = match &column {
             Column::Narrow(narrow) => {
-                Packed::of_integers(narrow.integers(), Meaning::Values(column.data_type().clone()))
+                Packed::of_integers(narrow.integers(), Meaning::Values(column.data_type().clone()), bits)
             }
             Column::Templated(templated) => {
-                Packed::of_integers(templated.numbers(), Meaning::Digits(templated.template().clone()))
+                Packed::of_integers(templated.numbers(), Meaning::Digits(templated.template().clone()), bits)
             }
             Column::Dictionary(dictionary) => {
                 // A Parquet dictionary has fewer than 2^31 entries.
                 let codes: &[i32] = bytemuck::cast_slice(dictionary.codes());
                 let meaning = Meaning::Codes(dictionary.entries().clone());
-                Packed::of(codes, Bounds::of(codes), Step::ONE, dictionary.nulls(), meaning)
+                Packed::of(codes, Bounds::of(codes), Step::ONE, dictionary.nulls(), meaning, bits)
             }
             // Strings may keep a whole page or dictionary alive.
             Column::Flat(array) if column.flat_bytes() < column.memory_bytes() / 4 * 3 => {
@@ -140,17 +151,13 @@ impl Piece {
     fn bytes(&self) -> usize {
         let bytes = match self {
             Self::Shared(column) => column.memory_bytes(),
-            Self::Packed(Packed { low, high, nulls, .. }) => {
-                low.bytes.len()
-                    + high.as_ref().map_or(0, |high| high.bytes.len())
-                    + nulls.as_ref().map_or(0, |nulls| nulls.buffer().capacity())
-            }
+            Self::Packed(packed) => packed.nulls.as_ref().map_or(0, |nulls| nulls.buffer().capacity()),
         };
-        bytes + bytes / 8
+        bytes + (bytes / 8).min(MAX_ROUNDING_BYTES)
     }
 
     /// The rows lie within this piece.
-    fn read(&self, rows: &Rows) -> Result<Column> {
+    fn read(&self, bits: &[u8], rows: &Rows) -> Result<Column> {
         let start = rows.first % BATCH_ROWS;
         match (self, rows.wanted()) {
             (Self::Shared(column), None) => Ok(column.slice(start, rows.count)),
@@ -158,7 +165,7 @@ impl Piece {
                 column.slice(start, rows.count).take(rows.wanted_rows())
             }
             (Self::Shared(column), Some(wanted)) => column.slice(start, rows.count).filter(wanted),
-            (Self::Packed(packed), _) => Ok(packed.read(start, rows)),
+            (Self::Packed(packed), _) => Ok(packed.read(bits, start, rows)),
         }
     }
 }
@@ -168,12 +175,14 @@ fn is_sparse(rows: &Rows) -> bool {
 }
 
 impl Packed {
-    fn of_integers(integers: &Integers, meaning: Meaning) -> Option<Self> {
+    fn of_integers(integers: &Integers, meaning: Meaning, bits: &mut Vec<u8>) -> Option<Self> {
         match integers.values() {
-            Values::I32(values) => Self::of(values, Bounds::of(values), Step::ONE, integers.nulls(), meaning),
+            Values::I32(values) => {
+                Self::of(values, Bounds::of(values), Step::ONE, integers.nulls(), meaning, bits)
+            }
             Values::I64(values) => {
                 let bounds = Bounds::of(values);
-                Self::of(values, bounds, Step::of(values, bounds), integers.nulls(), meaning)
+                Self::of(values, bounds, Step::of(values, bounds), integers.nulls(), meaning, bits)
             }
         }
     }
@@ -185,20 +194,23 @@ impl Packed {
         step: Step,
         nulls: Option<&NullBuffer>,
         meaning: Meaning,
+        bits: &mut Vec<u8>,
     ) -> Option<Self> {
-        let bits = u64::BITS - step.divide(bounds.max.abs_diff(bounds.min)).leading_zeros();
-        let words_from = |first_bit: u32| {
+        let full_width = u64::BITS - step.divide(bounds.max.abs_diff(bounds.min)).leading_zeros();
+        let mut words_from = |first_bit: u32| {
             let offset = move |value: T| Width::widen(value).wrapping_sub(bounds.min) as u64;
             let words = match step.value {
                 1 => map_values(values, move |value| (offset(value) >> first_bit) as u32),
                 _ => map_values(values, move |value| (step.divide(offset(value)) >> first_bit) as u32),
             };
-            let width = (bits - first_bit).min(u32::BITS) as usize;
-            Words { width, bytes: bit_packing::pack(width, words) }
+            let width = (full_width - first_bit).min(u32::BITS) as usize;
+            let first_byte = bits.len();
+            bit_packing::pack(width, words, bits);
+            Words { width, first_byte }
         };
-        (bits <= MAX_PACKED_BITS).then(|| Self {
+        (full_width <= MAX_PACKED_BITS).then(|| Self {
             low: words_from(0),
-            high: (bits > u32::BITS).then(|| words_from(u32::BITS)),
+            high: (full_width > u32::BITS).then(|| words_from(u32::BITS)),
             bounds,
             step: step.value,
             nulls: nulls.cloned(),
@@ -206,14 +218,14 @@ impl Packed {
         })
     }
 
-    fn read(&self, start: usize, rows: &Rows) -> Column {
+    fn read(&self, bits: &[u8], start: usize, rows: &Rows) -> Column {
         let nulls = self.read_nulls(start, rows);
-        let integers = |nulls| Integers::new(self.read_values(start, rows), nulls, self.bounds);
+        let integers = |nulls| Integers::new(self.read_values(bits, start, rows), nulls, self.bounds);
         match &self.meaning {
             Meaning::Values(data_type) => Column::narrow(data_type.clone(), integers(nulls)),
             Meaning::Digits(template) => Column::templated(template.clone(), integers(nulls)),
             Meaning::Codes(entries) => {
-                Column::dictionary(entries.clone(), self.read_truncated(start, rows), nulls)
+                Column::dictionary(entries.clone(), self.read_truncated(bits, start, rows), nulls)
             }
         }
     }
@@ -229,27 +241,28 @@ impl Packed {
         }
     }
 
-    fn read_values(&self, start: usize, rows: &Rows) -> Values {
+    fn read_values(&self, bits: &[u8], start: usize, rows: &Rows) -> Values {
         if self.bounds.fits_i32() {
-            return ScalarBuffer::<i32>::from(self.read_truncated(start, rows).into_inner()).into();
+            return ScalarBuffer::<i32>::from(self.read_truncated(bits, start, rows).into_inner()).into();
         }
         let least = self.bounds.min;
         match self.step {
-            1 => self.read_wide(start, rows, move |distance| least.wrapping_add_unsigned(distance)),
-            step => self.read_wide(start, rows, move |distance| least.wrapping_add_unsigned(distance * step)),
+            1 => self.read_wide(bits, start, rows, move |distance| least.wrapping_add_unsigned(distance)),
+            step => self
+                .read_wide(bits, start, rows, move |distance| least.wrapping_add_unsigned(distance * step)),
         }
     }
 
-    fn read_wide(&self, start: usize, rows: &Rows, value_at: impl Fn(u64) -> i64) -> Values {
-        let low = self.low.read(start, rows);
+    fn read_wide(&self, bits: &[u8], start: usize, rows: &Rows, value_at: impl Fn(u64) -> i64) -> Values {
+        let low = self.low.read(bits, start, rows);
         let Some(high) = &self.high else { return map_values(&low, move |low| value_at(low.into())).into() };
         let join = move |low: u32, high: u32| value_at(u64::from(high) << u32::BITS | u64::from(low));
-        map_pairs(&low, &high.read(start, rows), join).into()
+        map_pairs(&low, &high.read(bits, start, rows), join).into()
     }
 
     /// The low 32 bits of each value.
-    fn read_truncated(&self, start: usize, rows: &Rows) -> ScalarBuffer<u32> {
-        let mut words = self.low.read(start, rows);
+    fn read_truncated(&self, bits: &[u8], start: usize, rows: &Rows) -> ScalarBuffer<u32> {
+        let mut words = self.low.read(bits, start, rows);
         let least = self.bounds.min as u32;
         let step = self.step as u32;
         if least != 0 || step != 1 {
@@ -261,14 +274,15 @@ impl Packed {
 
 impl Words {
     /// The wanted `rows`, the first of which would be number `start`.
-    fn read(&self, start: usize, rows: &Rows) -> Vec<u32> {
-        self.prefetch(start, rows);
+    fn read(&self, bits: &[u8], start: usize, rows: &Rows) -> Vec<u32> {
+        let bytes = &bits[self.first_byte..];
+        self.prefetch(bytes, start, rows);
         if is_sparse(rows) {
-            return bit_packing::pick(self.width, &self.bytes, start, rows.wanted_rows());
+            return bit_packing::pick(self.width, bytes, start, rows.wanted_rows());
         }
         let skipped = start % GROUP;
         let mut words = vec![0; (skipped + rows.count).next_multiple_of(GROUP)];
-        bit_packing::unpack(self.width, &self.bytes[start / GROUP * self.width..], words.as_chunks_mut().0);
+        bit_packing::unpack(self.width, &bytes[start / GROUP * self.width..], words.as_chunks_mut().0);
         words.drain(..skipped);
         words.truncate(rows.count);
         match rows.wanted() {
@@ -278,10 +292,10 @@ impl Words {
     }
 
     /// A piece is too short for the processor to fetch ahead by itself.
-    fn prefetch(&self, start: usize, rows: &Rows) {
+    fn prefetch(&self, bytes: &[u8], start: usize, rows: &Rows) {
         let lines = (start * self.width / 8..(start + rows.count) * self.width / 8).step_by(CACHE_LINE_BYTES);
         if rows.wanted_count() >= lines.len() {
-            lines.for_each(|line| crossdock_keys::prefetch(&self.bytes, line));
+            lines.for_each(|line| crossdock_keys::prefetch(bytes, line));
         }
     }
 }
@@ -304,11 +318,12 @@ mod tests {
             let mut random = StdRng::seed_from_u64(bits);
             let value = |_| least + step * random.random_range(0..1_i64 << bits);
             let values: ArrayRef = Arc::new(Int64Array::from_iter_values((0..BATCH_ROWS).map(value)));
-            let piece = Piece::of(values.clone().into()).unwrap();
-            assert!(piece.bytes() < BATCH_ROWS * bits as usize / 7, "{bits} bits");
+            let mut chunk = PackedChunk::default();
+            chunk.push(values.clone().into(), BATCH_ROWS).unwrap();
+            assert!(chunk.bytes() < BATCH_ROWS * bits as usize / 8 + 2000, "{bits} bits");
             for stride in [1, 2, 100] {
                 let wanted = BooleanBuffer::collect_bool(5000, |row| row % stride == 0);
-                let found = piece.read(&Rows::new(3, 5000, Some(wanted.clone()))).unwrap();
+                let found = chunk.read(&Rows::new(3, 5000, Some(wanted.clone()))).unwrap();
                 assert!(found.flatten().unwrap() == filter(&values.slice(3, 5000), &wanted.into()).unwrap());
             }
         }
@@ -324,7 +339,10 @@ mod tests {
             let mut chunk = PackedChunk::default();
             for first in (0..values.len()).step_by(BATCH_ROWS) {
                 chunk
-                    .push(scrambler.column(&values.slice(first, BATCH_ROWS.min(values.len() - first))))
+                    .push(
+                        scrambler.column(&values.slice(first, BATCH_ROWS.min(values.len() - first))),
+                        values.len(),
+                    )
                     .unwrap();
             }
             for share in [0.0, 0.01, 0.5, 1.0] {

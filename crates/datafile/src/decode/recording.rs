@@ -175,7 +175,8 @@ impl Recording {
 
     fn add_piece(&mut self, decoder: &mut ColumnDecoder, group_rows: usize) -> Result<()> {
         let first = self.chunk.rows();
-        self.chunk.push(decoder.read(&Rows::new(first, BATCH_ROWS.min(group_rows - first), None))?)?;
+        self.chunk
+            .push(decoder.read(&Rows::new(first, BATCH_ROWS.min(group_rows - first), None))?, group_rows)?;
         self.held.grow_to(self.chunk.bytes())
     }
 }
