@@ -18,6 +18,9 @@ use crate::worker::Worker;
 /// A task that would wait longer than this for its home runs on an idle core elsewhere.
 const LOCALITY_WAIT: Duration = Duration::from_millis(300);
 
+/// A scan task waits at least this long for a worker that has read its data before.
+const MIN_CACHE_WAIT: Duration = Duration::from_millis(100);
+
 /// A home that has had no slot come free for this long may have none for hours. Its tasks take any slot.
 const HOME_STANDSTILL: Duration = Duration::from_secs(3);
 
@@ -78,6 +81,9 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) ->
     if home.is_none_or(|home| now - home.last_bulk_start > HOME_STANDSTILL) {
         return Some(task);
     }
+    if home.is_some_and(|home| is_slow_cache(stage, home, waiting, now)) {
+        return Some(task);
+    }
     let cores = home.map_or(1, |worker| worker.spec.cores.max(1));
     // The last task in the line waits for about this many rounds of the tasks ahead of it.
     let rounds = (waiting as u32 - 1) / (2 * cores);
@@ -86,6 +92,13 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) ->
     let has_idle_core = pool.open(lane).next().is_some_and(|worker| worker.has_idle_core(lane));
     // A scan that misses the cache waits for the store, for which it needs no core.
     (is_overdue && (has_idle_core || stage.locality == Locality::WarmCaches)).then_some(task)
+}
+
+/// A home that has yet to cache its share of a table is several times slower than the others, and the stage's mean time
+/// hides that. So its line is also judged by its own pace (`journal/slow-homes.md`).
+fn is_slow_cache(stage: &Stage, home: &Worker, waiting: usize, now: Instant) -> bool {
+    let patience = MIN_CACHE_WAIT.max(2 * stage.mean_elapsed().unwrap_or(LOCALITY_WAIT));
+    stage.locality == Locality::WarmCaches && home.bulk_start_interval(now) * waiting as u32 > patience
 }
 
 /// The first task of the least crowded home. It goes through the homes or the open workers, whichever are fewer.

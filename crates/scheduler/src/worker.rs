@@ -234,6 +234,15 @@ impl Worker {
         self.lag += TROUBLE_LAG;
     }
 
+    /// About how often a bulk slot comes free here. On average, a running attempt is halfway through.
+    pub(crate) fn bulk_start_interval(&self, now: Instant) -> Duration {
+        let running =
+            self.attempts.iter().filter(|attempt| attempt.grant.lane == Lane::Bulk && !attempt.is_flushing);
+        let count = running.clone().count().max(1) as u32;
+        let mean_age = running.map(|attempt| now - attempt.started).sum::<Duration>() / count;
+        2 * mean_age / count
+    }
+
     /// A short silence does not count, since moving a shard is dear.
     pub(crate) fn can_be_home(&self) -> bool {
         self.reach == Reach::Full && self.health.reaches_stores && self.state != WorkerState::Hanging

@@ -367,6 +367,27 @@ fn a_heavy_scan_finds_its_files_where_the_last_one_left_them_and_a_cold_one_fill
 }
 
 #[test]
+fn warm_workers_take_over_the_scans_of_one_that_has_restarted_without_its_cache() {
+    let mut cluster = Cluster::new(8, 4, 1600);
+    cluster.miss_time = Duration::from_millis(110);
+    let files = || (0..400).map(Some).collect::<Vec<_>>();
+    cluster.submit(1, 400, 30, files());
+    cluster.tick_for(2000);
+    cluster.handle(Event::WorkerLeft(WorkerId(0)));
+    let successor =
+        WorkerSpec { id: WorkerId(8), home: 0, machine: 0, cores: 4, grantable_bytes: 1600 << 20 };
+    cluster.handle(Event::WorkerJoined(successor));
+    let began = cluster.now;
+    let query = cluster.submit(1, 400, 30, files());
+    while !cluster.finished.contains(&query) {
+        cluster.tick_for(50);
+    }
+    // Spread evenly, the work takes 440 ms. The restarted worker alone would need 1,400 for its share.
+    assert!(cluster.now - began <= Duration::from_millis(700), "{:?}", cluster.now - began);
+    assert!(cluster.cached.len() < 480, "{}", cluster.cached.len());
+}
+
+#[test]
 fn a_floor_holds_against_many_users_and_leaves_them_the_rest() {
     let mut cluster = Cluster::new(16, 4, 1600);
     let others: Vec<_> = (10..30).map(|user| cluster.submit(user, 100_000, 500, Vec::new())).collect();
