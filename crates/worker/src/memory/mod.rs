@@ -71,7 +71,7 @@ impl Budget {
             grantable_bytes: usable * 3 / 4,
             cache_bytes: usable / 12,
             column_cache_bytes: usable / 2,
-            lendable_bytes: usable * 13 / 16,
+            lendable_bytes: usable * 7 / 8,
             transfer_bytes: usable / 24,
             flush_bytes: usable / 12,
             index_bytes: bytes / 64,
