@@ -233,12 +233,8 @@ impl Host {
             Some(ToCoordinator::Inquire(worker)) => _ = timeout(LEASE, self.inform(connection, worker)).await,
             Some(ToCoordinator::Sentinel { worker, incarnation }) => {
                 let Some(expelled) = self.control.expulsion_of(worker, incarnation) else { return };
-                expelled
-                    .run_until_cancelled(crossdock_link::sentinel::watch(
-                        connection,
-                        &ToWorker::Peers(Vec::new()),
-                    ))
-                    .await;
+                let keepalive = ToWorker::Peers(Vec::new());
+                expelled.run_until_cancelled(crossdock_link::sentinel::watch(connection, &keepalive)).await;
                 expelled.cancel();
             }
             Some(ToCoordinator::Announce(theirs)) => {

@@ -19,7 +19,7 @@ use crate::{Connection, handshake, tls};
 
 /// The watcher sends something this often, so that no proxy closes the connection for being idle.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-/// The thread ends if its watcher has been silent for this long.
+/// The thread ends if its watcher has been silent for this long. No registration outlasts such a silence.
 const WATCHER_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Connects to `address` and sends `greeting`. The connection stays open until this process ends or the peer closes it.

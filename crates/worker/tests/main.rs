@@ -64,12 +64,22 @@ impl Rig {
         Self { listener, drain, worker, _folder: folder }
     }
 
+    /// The next connection that is no sentinel, and its first message.
+    async fn accept(&mut self) -> (Link, ToCoordinator) {
+        loop {
+            let mut link = Link(self.listener.accept().await);
+            match link.0.receiver.receive().await {
+                Ok(ToCoordinator::Sentinel { .. }) | Err(_) => {}
+                Ok(message) => return (link, message),
+            }
+        }
+    }
+
     /// The worker is told of a store that does not exist. Small outputs never need one.
     async fn welcome(&mut self) -> (Link, Registration) {
         // A worker whose lease has lapsed first asks to keep its registration.
         let (mut link, registration) = loop {
-            let mut link = Link(self.listener.accept().await);
-            if let Ok(ToCoordinator::Register(registration)) = link.0.receiver.receive().await {
+            if let (link, ToCoordinator::Register(registration)) = self.accept().await {
                 break (link, registration);
             }
         };
@@ -297,8 +307,7 @@ async fn a_reconnection_replays_just_the_messages_that_were_not_received() {
     cut_link.0.receiver.receive().await.unwrap();
     cut_link.start(1, endless()).await;
 
-    let mut link = Link(rig.listener.accept().await);
-    let request = link.0.receiver.receive().await.unwrap();
+    let (mut link, request) = rig.accept().await;
     assert!(
         matches!(request, ToCoordinator::Reconnect { worker: WorkerId(1), received: 3, .. }),
         "{request:?}"
