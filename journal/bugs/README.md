@@ -8,14 +8,13 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Security holes | 78 | 0 | 0 | 0 |
 | Wrong answers | 184 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
-| Hangs | 51 | 0 | 2 | 0 |
+| Hangs | 51 | 1 | 1 | 0 |
 | Other broken promises | 204 | 1 | 5 | 7 |
 
 ## Open, or only partly fixed
 
 - [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
-- [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
@@ -39,6 +38,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer
 - [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer
 - [A recomputed `LIMIT` lost rows](a-recomputed-limit-lost-rows.md): **what happened
+- [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang
 
 ## Fixed: lost data
 

@@ -3,7 +3,7 @@
 //! A task that needs more room than any worker has free, or that must avoid the workers that have
 //! room, claims a worker and starts when that one has drained enough. A claim keeps other bulk tasks
 //! away, so it has a deadline. It moves if another worker gets room first, and at the deadline it
-//! preempts what is in its way. If that is not allowed or does not help, it opens the worker again.
+//! asks for a turn, by the rule in `overdue`. If that is not allowed or does not help, it opens the worker again.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use crate::{Scheduler, WorkerState};
 const SAME_WORKER_PAUSE: Duration = Duration::from_secs(1);
 
 const CLAIM_MOVES_AFTER: Duration = Duration::from_secs(1);
-const CLAIM_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const CLAIM_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How long a worker stays open to others before a task whose claim has lapsed may make another.
 const LAPSED_CLAIM_PAUSE: Duration = Duration::from_secs(10);
@@ -140,10 +140,12 @@ impl Scheduler {
         if self.now - claim.since < CLAIM_PATIENCE {
             return;
         }
-        if !claim.has_preempted && self.preempt_for_claim(id, claim) {
-            let renewed = Claim { since: self.now, has_preempted: true, ..claim };
-            self.pool.change(id, |worker| worker.claim = Some(renewed));
-            return;
+        let task = self.queries[&claim.task.stage.query].unsettled(claim.task).expect("the task is wanted");
+        if !claim.has_preempted
+            && self.now - claim.waiting_since >= task.patience()
+            && let Some(room) = self.room_for(claim.task, &[worker])
+        {
+            return self.begin_turn(claim.task, room);
         }
         self.pool.change(id, |worker| worker.claim = None);
         self.note_setback(claim.task, id);

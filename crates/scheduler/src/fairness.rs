@@ -62,20 +62,6 @@ impl Turns {
         self.users.charge(user, Duration::ZERO, (served + Duration::from_nanos(1)).saturating_sub(least));
     }
 
-    pub(crate) fn waiting_queries(&self, user: UserId) -> impl Iterator<Item = QueryId> {
-        self.queries.get(&user).into_iter().flat_map(|own| own.waiting_by_age.keys().copied())
-    }
-
-    /// From now on the query is owed one more of its user's slots than it has, since room is being made for it.
-    pub(crate) fn favour(&mut self, user: UserId, query: QueryId) {
-        self.queries.entry(user).and_modify(|own| own.favoured = Some((query, own.running[&query] + 1)));
-        self.put_first(user);
-    }
-
-    pub(crate) fn is_favoured(&self, user: UserId, query: QueryId) -> bool {
-        self.queries.get(&user).and_then(|own| own.favoured).is_some_and(|(favoured, _)| favoured == query)
-    }
-
     pub(crate) fn set_floor(&mut self, user: UserId, percent: u32) {
         match percent {
             0 => self.floors.remove(&user),
@@ -137,21 +123,12 @@ struct UsersQueries {
     waiting_by_cost: BTreeSet<(Duration, QueryId)>,
     /// Whether the latest turn went to a query that passed others.
     was_passed: bool,
-    /// The latest that starved until room was made for it, and the slots that it is owed. Otherwise an older
-    /// one would take that room.
-    favoured: Option<(QueryId, u32)>,
     running: BTreeMap<QueryId, u32>,
     running_in_all: u32,
 }
 
 impl UsersQueries {
     fn next(&mut self, allows_passing: bool) -> Option<QueryId> {
-        if let Some((favoured, owed)) = self.favoured
-            && self.waiting_by_age.contains_key(&favoured)
-            && self.running[&favoured] < owed
-        {
-            return Some(favoured);
-        }
         let slots = self.running_in_all + 1;
         let mut seniors = self.waiting_by_age.keys().take(SENIORS).zip(1..);
         let owed = seniors.find(|&(query, rank)| self.running[query] < slots >> rank);

@@ -18,7 +18,7 @@
 //! `dispatch` places the tasks of the queries that `admission` lets run, in the order that
 //! `fairness` chooses, where `pool` has room and `locality` or `affinity` has their input. `claims` places
 //! those that have had trouble. `outcomes` decides what follows an attempt, and `timers`, `stragglers`,
-//! `preemption`, `starvation` and `overdue` what follows from time passing. `hangs` keeps tasks from machines that
+//! `preemption` and `overdue` what follows from time passing. `hangs` keeps tasks from machines that
 //! keep hanging.
 //!
 //! `homes` says where outputs are pushed, and each stage's `ledger` where they are. `durability` has what is left with
@@ -55,7 +55,6 @@ mod recovery;
 mod repair;
 mod risk;
 mod stage;
-mod starvation;
 mod stragglers;
 mod task;
 mod timers;
@@ -117,7 +116,6 @@ pub struct Scheduler {
     /// By lane.
     last_start: [Instant; 2],
     last_preemption: [Instant; 2],
-    last_relief: Instant,
     losses: Losses,
     save_speed: SaveSpeed,
     /// Whether any worker was short of room for copies at the last tick.
@@ -153,7 +151,6 @@ impl Scheduler {
             most_sound_bytes: 0,
             last_start: [now; 2],
             last_preemption: [now; 2],
-            last_relief: now,
             losses: Losses::default(),
             save_speed: SaveSpeed::default(),
             is_short_of_room: false,

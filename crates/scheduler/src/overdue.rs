@@ -1,16 +1,12 @@
-//! Gives a turn on a sound worker to a query that the other rules have left waiting for a minute.
+//! Gives a turn to a query that has waited long, where there is no surplus to take back.
 //!
-//! Those rules count slots as if all were worth the same, and hand them over for one task at a time. If endless tasks
-//! fill the sound workers, a query's share may then lie on one that is slow or fails every task, or the query may have
-//! to wait out the endless ones' turns for each task that it has.
+//! This is the only way in which an attempt within its owner's share is stopped. Its work is then lost, and nobody
+//! knows whether it would have ended. So there is one rule: the older half of the attempts runs on, and one in the
+//! younger half yields to a task once it has run several times as long as that task is known to need. Long tasks thus
+//! end however many queries arrive, and new ones get a try however many are endless. See journal/taking-turns.md.
 //!
-//! So a query's wait is measured directly, and time on a worker that is not sound counts as waiting. An overdue
-//! query takes the room of tasks that have run long, for a task that has not proved long itself. They are its own user's
-//! if that user has any there. It keeps that room from task to task until its turn is over.
-//!
-//! A long task that is finite must still end. So each time that it is stopped, it is owed a turn twice as long as before.
-//! Of the tasks that are in such a turn, the one that began first is spared, except by a query that has already waited
-//! through its previous turn. Only a fixed set of queries have, so it gets the whole turn in the end.
+//! Time on a worker that is not sound counts as waiting, and turns are given only on sound ones. A query keeps its room
+//! from task to task until its turn is over.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -19,51 +15,69 @@ use crossdock_protocol::{AttemptId, QueryId, TaskId, WorkerId};
 
 use crate::admission::Standing;
 use crate::fairness::Lane;
-use crate::preemption::{LONG_WAIT, Victim, candidates_on};
+use crate::preemption::{BILLING_PERIOD, LONG_WAIT, Victim, candidates_on, holds_bulk_slot};
 use crate::query::Query;
 use crate::task::Task;
-use crate::worker::{Claim, Need, Worker};
+use crate::worker::{Claim, Worker};
 use crate::{AttemptCause, Scheduler, TICK};
 
-const OVERDUE_AFTER: Duration = Duration::from_secs(60);
+/// An attempt yields to a long task once it has run this many times as long as either task has before.
+const TURN_GROWTH: u32 = 4;
 
-/// Between two searches for room for one query.
+/// A query looks for room at most this often.
 const SEARCH_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Wait {
-    /// Rises while the query has tasks to do and no attempt on a sound worker, and falls otherwise.
+    /// It rises while the query has tasks to do and no attempt on a sound worker, and falls otherwise.
     length: Duration,
     last_search: Option<Instant>,
-    /// Where its latest turn is, and when that ends.
-    turn: Option<(WorkerId, Instant)>,
+    /// The worker on which the query had its latest turn.
+    turn_on: Option<WorkerId>,
+    /// It runs down only while some query is overdue.
+    turn_left: Duration,
 }
+
+/// A worker, and the attempts that must stop to make room there.
+type Room = (WorkerId, Vec<Victim>);
 
 impl Scheduler {
     /// Due every tick. Looks for room for one query.
     pub(crate) fn serve_overdue(&mut self) {
         let sound = self.active_workers().filter(|host| host.is_sound(self.now));
         self.most_sound_bytes = sound.map(|host| host.spec.grantable_bytes).max().unwrap_or(0);
+        for id in self.update_waits() {
+            if let Some(task) = self.take_next_task(id).or_else(|| self.task_to_duplicate(id)) {
+                self.live_query(id).expect("it has a task").wait.last_search = Some(self.now);
+                return self.search_for(task);
+            }
+        }
+    }
+
+    /// Returns the queries that may look for room. The one that has not looked for longest comes first.
+    fn update_waits(&mut self) -> Vec<QueryId> {
         let served = self.served_queries();
-        let mut overdue = Vec::new();
+        let mut searching = Vec::new();
+        let mut is_any_overdue = false;
         for (&id, query) in &mut self.queries {
             if served.contains(&id) || !could_run(query) {
                 query.wait.length = query.wait.length.saturating_sub(TICK);
                 continue;
             }
             query.wait.length += TICK;
-            let has_just_searched = query.wait.last_search.is_some_and(|at| self.now - at < SEARCH_PAUSE);
-            if query.wait.length >= OVERDUE_AFTER && !has_just_searched {
-                overdue.push((query.wait.last_search, id));
+            let wait = &query.wait;
+            is_any_overdue |= wait.length >= LONG_WAIT.max(TURN_GROWTH * query.longest_preempted());
+            let has_just_searched = wait.last_search.is_some_and(|at| self.now - at < SEARCH_PAUSE);
+            // A query takes back the room that it has let go of in its turn, as between two stages.
+            if (wait.length >= LONG_WAIT || !wait.turn_left.is_zero()) && !has_just_searched {
+                searching.push(id);
             }
         }
-        overdue.sort_unstable();
-        for (_, id) in overdue {
-            if let Some(task) = self.take_short_task(id).or_else(|| self.task_to_duplicate(id)) {
-                self.live_query(id).expect("it has a task").wait.last_search = Some(self.now);
-                return self.begin_turn(task);
-            }
+        for query in self.queries.values_mut().filter(|_| is_any_overdue) {
+            query.wait.turn_left = query.wait.turn_left.saturating_sub(TICK);
         }
+        searching.sort_by_key(|id| self.queries[id].wait.last_search);
+        searching
     }
 
     fn served_queries(&self) -> BTreeSet<QueryId> {
@@ -84,34 +98,34 @@ impl Scheduler {
 
     /// `worker` has just done a task of the query. If the query has its turn there, its next task gets the room.
     pub(crate) fn continue_turn(&mut self, id: QueryId, worker: WorkerId) {
-        let is_on = |(host, end): (WorkerId, Instant)| host == worker && self.now < end;
-        if !self.queries.get(&id).is_some_and(|query| query.wait.turn.is_some_and(is_on)) {
+        let is_on = |wait: &Wait| wait.turn_on == Some(worker) && !wait.turn_left.is_zero();
+        if !self.queries.get(&id).is_some_and(|query| is_on(&query.wait)) {
             return;
         }
-        let Some(next) = self.take_short_task(id) else { return };
+        let Some(next) = self.take_next_task(id) else { return };
         let task = self.queries[&id].unsettled(next).expect("the task is wanted");
         let host = self.sound_workers_for(task).find(|host| host.spec.id == worker);
         let grant = host.map(|host| (host, host.grant_for(task.need(Lane::Bulk))));
-        match grant.filter(|&(host, grant)| host.has_room(grant)) {
+        match grant.filter(|&(host, grant)| host.claim.is_none() && host.has_room(grant)) {
             Some((_, grant)) => self.start(next, worker, grant),
             None => self.enqueue(next),
         }
         self.requeue(id);
     }
 
-    /// Whether the attempt began in its query's turn, and has not yet run long.
+    /// Whether the attempt has its room by a turn, and so is no surplus yet.
+    /// A large task is in the way of many, and might never end otherwise.
     pub(crate) fn is_in_its_turn(&self, victim: &Victim) -> bool {
-        let turn = self.queries[&victim.attempt.query()].wait.turn;
-        turn.is_some_and(|(host, end)| host == victim.worker && victim.started < end)
-            && self.now - victim.started < LONG_WAIT
+        let Some(task) = self.task_of(victim) else { return false };
+        let age = self.now - victim.started;
+        let has_room_by_turn = self.queries[&victim.attempt.query()].wait.turn_on == Some(victim.worker);
+        (has_room_by_turn && age < task.patience())
+            || (task.is_large() && age < TURN_GROWTH * task.longest_preempted)
     }
 
-    /// Takes the query's next task out of its line, unless that has proved long.
-    fn take_short_task(&mut self, id: QueryId) -> Option<TaskId> {
-        let query = self.live_query(id).filter(|query| query.has_work() && could_run(query))?;
-        if query.next_retry().is_some_and(Task::has_proved_long) {
-            return None;
-        }
+    /// Takes the query's next task out of its line.
+    fn take_next_task(&mut self, id: QueryId) -> Option<TaskId> {
+        self.live_query(id).filter(|query| query.has_work() && could_run(query))?;
         // As in the express lane, no task waits for its home.
         let task = self.take_work(id, Lane::Express).filter(|&task| self.may_start(task));
         if let Some(task) = task {
@@ -121,81 +135,114 @@ impl Scheduler {
         task
     }
 
-    /// A task of an overdue query that has an attempt, which is therefore on a worker that is not sound.
+    /// Returns a task of a waiting query that has an attempt, which is therefore on a worker that is not sound.
     fn task_to_duplicate(&self, id: QueryId) -> Option<TaskId> {
         let stages = self.queries[&id].stages.values().filter(|stage| stage.is_runnable());
         let mut tasks = stages.flat_map(|stage| {
             let suitable = stage.unsettled.iter().filter(|(_, task)| task.may_be_duplicated());
-            suitable
-                .filter(|(_, task)| !task.has_proved_long())
-                .map(|(&number, _)| stage.spec.id.task(number))
+            suitable.map(|(&number, _)| stage.spec.id.task(number))
         });
         tasks.next()
     }
 
-    fn begin_turn(&mut self, id: TaskId) {
-        let (now, query) = (self.now, id.stage.query);
-        let room = self.room_for(id);
+    fn search_for(&mut self, id: TaskId) {
+        let task = self.queries[&id.stage.query].unsettled(id).expect("the task is unsettled");
+        let hosts: Vec<_> = self.sound_workers_for(task).collect();
+        match self.room_for(id, &hosts) {
+            Some(room) => self.begin_turn(id, room),
+            None if task.wanted.is_some() => self.enqueue(id),
+            None => {}
+        }
+    }
+
+    /// Stops the attempts that are in the task's way, and keeps their room for it.
+    pub(crate) fn begin_turn(&mut self, id: TaskId, (worker, victims): Room) {
+        let now = self.now;
         let task = self.task(id).expect("the task is unsettled");
-        let Some((worker, victims)) = room else {
-            if task.wanted.is_some() {
-                self.enqueue(id);
-            }
-            return;
-        };
         if task.wanted.is_none() {
             task.wanted = Some(AttemptCause::Straggler);
             task.stalled.extend(task.running.iter().map(|&(attempt, _)| attempt));
         }
-        let (need, waiting_since) = (task.need(Lane::Bulk), task.waiting_since.unwrap_or(now));
-        self.live_query(query).expect("the task is unsettled").wait.turn = Some((worker, now + LONG_WAIT));
+        let need = task.need(Lane::Bulk);
+        let waiting_since = task.waiting_since.unwrap_or(now);
+        let wait = &mut self.live_query(id.stage.query).expect("the task is unsettled").wait;
+        wait.turn_on = Some(worker);
+        if wait.turn_left.is_zero() {
+            wait.turn_left = LONG_WAIT;
+        }
         self.make_claim(worker, Claim { task: id, need, waiting_since, since: now, has_preempted: true });
         victims.into_iter().for_each(|victim| self.stop_victim(victim));
         self.review_claim(worker);
     }
 
-    /// A sound worker, and the long attempts that are in the task's way there.
-    fn room_for(&self, id: TaskId) -> Option<(WorkerId, Vec<Victim>)> {
-        let query = &self.queries[&id.stage.query];
-        let task = query.unsettled(id)?;
-        let need = task.need(Lane::Bulk);
-        let hosts: Vec<_> = self.sound_workers_for(task).collect();
-        let is_own = |victim: &Victim| self.queries[&victim.attempt.query()].user == query.user;
-        // Or a user's crowd of waiting queries would take every other user's share.
-        let stays_within_user = matches!(need, Need::Usual(_))
-            && hosts.iter().flat_map(|host| candidates_on(host)).any(|victim| is_own(&victim));
-        let attempts = self.active_workers().flat_map(candidates_on);
-        let senior = attempts.filter(|victim| self.is_in_long_turn(victim)).min();
-        let must_stay = |victim: &Victim| {
-            let turn_ended = self.task_of(victim).and_then(|task| task.long_turn_ended);
-            let is_owed_its_turn = senior == Some(*victim) && turn_ended < Some(query.started);
-            is_owed_its_turn || victim.attempt.query() == id.stage.query || !self.has_run_longer(victim, task)
-        };
+    /// Finds the room on one of `hosts` that loses the least work.
+    pub(crate) fn room_for(&self, id: TaskId, hosts: &[&Worker]) -> Option<Room> {
+        let task = self.queries[&id.stage.query].unsettled(id)?;
+        let mut exposed = self.exposed_to(id, task, hosts);
+        exposed.retain(|victim| self.must_yield(victim, task));
+        let age = |victim: &Victim| self.now - victim.started;
         let open = hosts.iter().filter(|host| host.claim.is_none_or(|claim| !claim.has_preempted));
-        let choices = open.filter_map(|host| {
-            // An overflow has to go first, whoever's it is.
-            let spares_others = stays_within_user && !host.bulk_lane_overflows(|_| true);
-            let mut spared = candidates_on(host);
-            spared.retain(|victim| must_stay(victim) || (spares_others && !is_own(victim)));
-            Some((host.spec.id, self.obstacles(host, host.grant_for(need), &spared)?))
-        });
-        choices.min_by_key(|(_, victims)| self.lost_work(victims))
+        let rooms = open.filter_map(|host| self.room_on(host, task, &exposed));
+        let cheapest = rooms.min_by_key(|(_, victims)| victims.iter().map(age).sum::<Duration>());
+        // It is better to wait a moment for an attempt that has only just begun than to stop an older one.
+        cheapest.filter(|(_, victims)| victims.iter().all(|victim| age(victim) > BILLING_PERIOD))
     }
 
-    fn is_in_long_turn(&self, victim: &Victim) -> bool {
-        let task = self.task_of(victim).filter(|task| task.long_turn_ended.is_some());
-        task.is_some_and(|task| self.now - victim.started < task.long_turn())
+    /// Finds the youngest of the `exposed` attempts without which `host` has room for the task.
+    fn room_on(&self, host: &Worker, task: &Task, exposed: &BTreeSet<Victim>) -> Option<Room> {
+        // An overflow has to go first, whoever's it is.
+        let overflow = self.overflow(host);
+        let mut candidates = candidates_on(host);
+        candidates.retain(|victim| exposed.contains(victim) || overflow.contains(victim));
+        let grant = host.grant_for(task.need(Lane::Bulk));
+        let mut victims = Vec::new();
+        // Express attempts are no obstacle, since they end or are billed as bulk within seconds.
+        while !host.has_room_beside(grant, |attempt| holds_bulk_slot(attempt, &victims)) {
+            victims.push(candidates.pop()?);
+        }
+        Some((host.spec.id, victims))
     }
 
-    /// Whether the victim's task has run long, in one attempt or in many, and may make way for `task`.
-    fn has_run_longer(&self, victim: &Victim, task: &Task) -> bool {
+    /// Returns the attempts on `hosts` whose room the task may take once they have had their turns. They are its own
+    /// user's, or a crowd of waiting queries would take every other user's share. And they are only the younger half.
+    /// Either limit is dropped if the task could never fit within it.
+    fn exposed_to(&self, id: TaskId, task: &Task, hosts: &[&Worker]) -> BTreeSet<Victim> {
+        let query = &self.queries[&id.stage.query];
+        let has_room = |exposed: &_| hosts.iter().any(|host| self.room_on(host, task, exposed).is_some());
+        let mut all: BTreeSet<_> = hosts.iter().flat_map(|host| candidates_on(host)).collect();
+        all.retain(|victim| task.is_large() || victim.attempt.query() != id.stage.query);
+        let mut own = all.clone();
+        own.retain(|victim| self.queries[&victim.attempt.query()].user == query.user);
+        let mut exposed = if has_room(&own) { own } else { all };
+        let younger = exposed.iter().skip(exposed.len() / 2).copied().collect();
+        if exposed.len() > 1 && has_room(&younger) {
+            return younger;
+        }
+        if let Some(&senior) = exposed.iter().find(|victim| self.is_owed_long_turn(victim, query)) {
+            exposed.remove(&senior);
+        }
+        exposed
+    }
+
+    /// Each time that a task is stopped after a whole turn, it is owed one twice as long. A query waits through only
+    /// one of those. Since only a fixed set of queries have done so, the task gets its whole turn in the end.
+    fn is_owed_long_turn(&self, victim: &Victim, by: &Query) -> bool {
+        self.task_of(victim).is_some_and(|task| {
+            let is_new_to_query = task.long_turn_ended.is_some_and(|ended| ended < by.started);
+            is_new_to_query && self.now - victim.started < task.long_turn()
+        })
+    }
+
+    /// Whether the attempt has run for long enough to make way for `task`.
+    fn must_yield(&self, victim: &Victim, task: &Task) -> bool {
         let Some(other) = self.task_of(victim) else { return true };
-        // Equals must respect each other's turns, or they would take each other's room for ever.
-        let is_spared = match task.long_on.is_empty() {
-            true => other.long_on.is_empty() && self.is_in_its_turn(victim),
-            false => self.is_always_spared(victim),
-        };
-        !is_spared && other.preempted_in_all + (self.now - victim.started) >= LONG_WAIT
+        let age = self.now - victim.started;
+        if task.is_long_on(victim.worker) {
+            return age >= TURN_GROWTH * task.longest_preempted.max(other.longest_preempted);
+        }
+        // A task that keeps being stopped early gets longer tries, until it has ended or proved long.
+        let trial = (2 * other.longest_preempted).clamp(task.patience(), LONG_WAIT);
+        other.is_long_on(victim.worker) || age >= trial
     }
 
     fn sound_workers_for<'a>(&'a self, task: &'a Task) -> impl Iterator<Item = &'a Worker> {
@@ -205,8 +252,7 @@ impl Scheduler {
                 (has_untried && task.has_failed_on(host.spec.id)) || task.hangs_on(&host.spec, self.now);
             let is_too_small =
                 task.winning_bytes > Some(host.spec.grantable_bytes) && !task.has_had_setback();
-            let has_had_its_chance = task.runs_on(host.spec.id) || task.long_on.contains(&host.spec.id);
-            self.is_sound_for(host, task) && !has_failed && !is_too_small && !has_had_its_chance
+            self.is_sound_for(host, task) && !has_failed && !is_too_small && !task.runs_on(host.spec.id)
         })
     }
 }

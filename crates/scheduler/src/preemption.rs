@@ -1,13 +1,10 @@
-//! Keeps long attempts from holding the cluster against other queries.
+//! Takes back the slots that a user, a query or a lane holds beyond its share.
 //!
 //! Sharing normally happens as slots come free, many times a second. But some tasks cannot be cut
 //! small, such as those of a runaway cross join, and their slots may not come free for hours.
 //!
-//! A preempted attempt's work is lost, so the youngest go first. Evening out leaves each party its
-//! oldest attempt. Where even a user's oldest must go, its task is then safe for twice as long as it had run.
-//! So every finite task ends, however often it is asked to make room.
-//!
-//! Where there is nothing to even out, `starvation` has the queries take turns.
+//! A preempted attempt's work is lost, so the youngest go first. The older ones are their owner's share, and are
+//! never stopped here. A query that this leaves without a slot becomes `overdue`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -16,7 +13,7 @@ use crossdock_protocol::{AttemptId, QueryId, UserId, WorkerId};
 
 use crate::fairness::Lane;
 use crate::task::Task;
-use crate::worker::{Attempt, Claim, Grant, Need, Worker};
+use crate::worker::{Attempt, Worker};
 use crate::{Scheduler, WorkerState};
 
 /// An attempt that has run this long since it was last billed is billed again. If it is in the
@@ -25,10 +22,10 @@ pub(crate) const BILLING_PERIOD: Duration = Duration::from_secs(2);
 
 /// With no slot of a lane coming free for this long, some are taken back.
 const EXPRESS_STANDSTILL: Duration = Duration::from_millis(250);
-pub(crate) const BULK_STANDSTILL: Duration = Duration::from_secs(3);
+const BULK_STANDSTILL: Duration = Duration::from_secs(3);
 
-/// After this long, a user who has no slot takes even another's only one. And a query that is this
-/// old gets its share from attempts that are this old, even if a few other slots do come free.
+/// After this long, a query that has no slot is overdue. And a query that is this old gets its share from attempts
+/// that are this old, even if a few other slots do come free.
 pub(crate) const LONG_WAIT: Duration = Duration::from_secs(30);
 
 /// An attempt that could be stopped. The youngest sorts last.
@@ -41,8 +38,8 @@ pub(crate) struct Victim {
 
 /// The bulk attempts of one user or one query, oldest first.
 #[derive(Default)]
-pub(crate) struct Party {
-    pub(crate) attempts: Vec<Victim>,
+struct Party {
+    attempts: Vec<Victim>,
     /// How many of them its floor guarantees.
     floor: usize,
 }
@@ -120,25 +117,7 @@ impl Scheduler {
         } else if lane == Lane::Bulk {
             victims = self.unfair_attempts(starved, LONG_WAIT);
         }
-        let waited = standstill.min(self.now - self.queries[&starved].started);
-        if victims.is_empty() && lane == Lane::Express && waited >= LONG_WAIT {
-            victims = self.last_resort();
-        }
         victims
-    }
-
-    /// Stops what keeps the claim's task off the worker. Returns false, and stops nothing, if some of that must stay.
-    pub(crate) fn preempt_for_claim(&mut self, worker: WorkerId, claim: Claim) -> bool {
-        let Some(host) = self.pool.get(worker) else { return false };
-        let mut protected = self.protected_attempts();
-        // Or attempts that take turns, each protected, could keep the claim waiting for ever.
-        protected.retain(|victim| victim.started <= claim.waiting_since);
-        protected.extend(candidates_on(host).into_iter().filter(|victim| self.is_always_spared(victim)));
-        let Some(victims) = self.obstacles(host, host.grant_for(claim.need), &protected) else {
-            return false;
-        };
-        victims.into_iter().for_each(|victim| self.stop_victim(victim));
-        true
     }
 
     /// Evens out the starved query's user with other users, or failing that, the query with its user's others.
@@ -150,8 +129,7 @@ impl Scheduler {
         for victim in &own.attempts {
             siblings.entry(victim.attempt.query()).or_default().attempts.push(*victim);
         }
-        let is_old =
-            |victim: &Victim| self.now - victim.started > least_age && !self.is_always_spared(victim);
+        let is_old = |victim: &Victim| self.now - victim.started > least_age && !self.is_in_its_turn(victim);
         let wanted = query.waiting_tasks() as usize;
         let mut victims = even_out(&own, users.into_values().collect(), wanted, is_old);
         if victims.is_empty() {
@@ -162,7 +140,7 @@ impl Scheduler {
     }
 
     /// On a worker whose bulk lane overflows, a slot is free only once the overflow has gone too.
-    pub(crate) fn with_overflow(&self, mut victims: Vec<Victim>) -> Vec<Victim> {
+    fn with_overflow(&self, mut victims: Vec<Victim>) -> Vec<Victim> {
         let hosts: BTreeSet<_> = victims.iter().map(|victim| victim.worker).collect();
         for host in hosts.into_iter().filter_map(|id| self.pool.get(id)) {
             let mut others = self.long_attempts_on(host);
@@ -172,38 +150,9 @@ impl Scheduler {
         victims
     }
 
-    /// One slot for a short query, on the worker where that loses the least work.
-    fn last_resort(&self) -> Vec<Victim> {
-        let mut protected = self.protected_attempts();
-        protected.extend(self.active_workers().flat_map(candidates_on).filter(|it| self.is_in_its_turn(it)));
-        let unclaimed = self.active_workers().filter(|host| host.claim.is_none());
-        let need = Need::Usual(Lane::Express);
-        self.cheapest(unclaimed.filter_map(|host| self.obstacles(host, host.grant_for(need), &protected)))
-    }
-
-    pub(crate) fn cheapest(&self, choices: impl Iterator<Item = Vec<Victim>>) -> Vec<Victim> {
-        choices.min_by_key(|victims| self.lost_work(victims)).unwrap_or_default()
-    }
-
-    pub(crate) fn lost_work(&self, victims: &[Victim]) -> Duration {
-        victims.iter().map(|victim| self.now - victim.started).sum()
-    }
-
-    /// The youngest attempts without which `host` has room for `grant`. `None` if too few may be stopped.
-    pub(crate) fn obstacles(&self, host: &Worker, grant: Grant, protected: &[Victim]) -> Option<Vec<Victim>> {
-        let mut candidates = self.long_attempts_on(host);
-        candidates.retain(|victim| !protected.contains(victim));
-        let mut victims = Vec::new();
-        // Express attempts are no obstacle, since they end or are billed as bulk within seconds.
-        while !host.has_room_beside(grant, |attempt| holds_bulk_slot(attempt, &victims)) {
-            victims.push(candidates.pop()?);
-        }
-        Some(victims)
-    }
-
     /// Misjudged express attempts join the bulk lane whether or not it has room, and so may fill the express
     /// reserve. These are the youngest attempts without which the lane is within its limits again.
-    fn overflow(&self, host: &Worker) -> Vec<Victim> {
+    pub(crate) fn overflow(&self, host: &Worker) -> Vec<Victim> {
         let mut candidates = self.long_attempts_on(host);
         let mut victims = Vec::new();
         while host.bulk_lane_overflows(|attempt| holds_bulk_slot(attempt, &victims))
@@ -221,7 +170,7 @@ impl Scheduler {
     }
 
     /// One for each user who has a query. Stalled attempts serve nobody, and count for nobody.
-    pub(crate) fn parties(&self) -> BTreeMap<UserId, Party> {
+    fn parties(&self) -> BTreeMap<UserId, Party> {
         let is_useful = |victim: &Victim| self.is_useful(victim.attempt);
         let mut all: Vec<_> = self.active_workers().flat_map(candidates_on).filter(is_useful).collect();
         all.sort_unstable();
@@ -239,28 +188,6 @@ impl Scheduler {
     fn is_useful(&self, attempt: AttemptId) -> bool {
         let task = self.queries[&attempt.query()].unsettled(attempt.task);
         task.is_some_and(|task| !task.stalled.contains(&attempt))
-    }
-
-    /// Each user's oldest attempt, if its task has been preempted before and it has not yet run for twice as long.
-    pub(crate) fn protected_attempts(&self) -> Vec<Victim> {
-        let oldest = self.parties().into_values().filter_map(|party| party.attempts.first().copied());
-        oldest.filter(|victim| self.is_protected(victim)).collect()
-    }
-
-    pub(crate) fn is_protected(&self, victim: &Victim) -> bool {
-        self.now - victim.started <= 2 * self.longest_preempted(victim)
-    }
-
-    /// Even if it is not its user's oldest. A task that needs more than a slot is in the way of many, and might never end otherwise.
-    pub(crate) fn is_always_spared(&self, victim: &Victim) -> bool {
-        let is_large =
-            self.task_of(victim).is_some_and(|task| task.need(Lane::Bulk) != Need::Usual(Lane::Bulk));
-        (is_large && self.is_protected(victim)) || self.is_in_its_turn(victim)
-    }
-
-    /// Of the victim's task.
-    pub(crate) fn longest_preempted(&self, victim: &Victim) -> Duration {
-        self.task_of(victim).map_or(Duration::ZERO, |task| task.longest_preempted)
     }
 
     /// `None` if the attempt can no longer win.
@@ -324,7 +251,7 @@ pub(crate) fn candidates_on(host: &Worker) -> Vec<Victim> {
 }
 
 /// Whether it will still do so once `victims`, and those preempted before, have ended.
-fn holds_bulk_slot(attempt: &Attempt, victims: &[Victim]) -> bool {
+pub(crate) fn holds_bulk_slot(attempt: &Attempt, victims: &[Victim]) -> bool {
     attempt.grant.lane == Lane::Bulk
         && !attempt.preempted
         && !attempt.is_flushing

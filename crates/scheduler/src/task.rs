@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, WorkerId};
 
+use crate::claims::CLAIM_PATIENCE;
 use crate::fairness::Lane;
 use crate::preemption::LONG_WAIT;
 use crate::timers::STORE_PATIENCE;
@@ -67,9 +68,8 @@ pub(crate) struct Task {
     pub(crate) free_retries: u32,
     /// The longest that one of its attempts had run when it was preempted.
     pub(crate) longest_preempted: Duration,
-    pub(crate) preempted_in_all: Duration,
     /// The first sound workers on which it had run long when it was preempted.
-    pub(crate) long_on: Vec<WorkerId>,
+    long_on: Vec<WorkerId>,
     /// How often it had had its [`Self::long_turn`] by then, and when it last had.
     long_turns: u32,
     pub(crate) long_turn_ended: Option<Instant>,
@@ -91,7 +91,17 @@ impl Task {
 
     /// Whether any worker with room will do for it.
     pub(crate) fn is_plain(&self) -> bool {
-        matches!(self.need(Lane::Bulk), Need::Usual(_)) && !self.has_had_setback()
+        !self.is_large() && !self.has_had_setback()
+    }
+
+    /// Whether it needs more than a slot.
+    pub(crate) fn is_large(&self) -> bool {
+        !matches!(self.need(Lane::Bulk), Need::Usual(_))
+    }
+
+    /// How long the task waits for an attempt to end by itself.
+    pub(crate) fn patience(&self) -> Duration {
+        if self.is_large() { CLAIM_PATIENCE } else { LONG_WAIT }
     }
 
     /// Whether it may be what kills its workers.
@@ -104,9 +114,9 @@ impl Task {
         self.running.len() == 1 && self.wanted.is_none() && self.outage.is_none() && !self.is_suspect()
     }
 
-    /// One worker is no proof, since it may be slow and have finished nothing yet.
-    pub(crate) fn has_proved_long(&self) -> bool {
-        self.long_on.len() >= 2
+    /// A long run on one worker says nothing of the others, since that one may be slow and have finished nothing yet.
+    pub(crate) fn is_long_on(&self, worker: WorkerId) -> bool {
+        self.long_on.len() >= 2 || self.long_on.contains(&worker)
     }
 
     /// How long it may keep an overdue query waiting.
@@ -151,8 +161,8 @@ impl Task {
         if self.stalls.values().any(is_its_stall) {
             return self.note_setback(worker);
         }
-        if elapsed >= LONG_WAIT && is_sound {
-            if !self.has_proved_long() && !self.long_on.contains(&worker.id) {
+        if elapsed >= self.patience() && is_sound {
+            if !self.is_long_on(worker.id) {
                 self.long_on.push(worker.id);
             }
             if elapsed >= self.long_turn() {
@@ -163,7 +173,6 @@ impl Task {
             self.stalled.clear();
         }
         self.longest_preempted = self.longest_preempted.max(elapsed);
-        self.preempted_in_all += elapsed;
     }
 
     /// `attempt` has come to an end there by itself. If it had stalled first, it was a store that held it up, and

@@ -126,7 +126,6 @@ impl Scheduler {
         // Cores are idle only if they stay so after every waiting task has had its chance.
         self.dispatch();
         self.preempt();
-        self.relieve_starvation();
         self.duplicate_stragglers();
         self.fail_the_unserved();
     }

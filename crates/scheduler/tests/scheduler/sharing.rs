@@ -23,6 +23,8 @@ struct Cluster {
     miss_time: Duration,
     /// Otherwise a stopped attempt runs to its end.
     obeys_stops: bool,
+    /// How long each of a query's attempts had run when it was stopped.
+    discarded: BTreeMap<QueryId, Vec<Duration>>,
     finished: BTreeSet<QueryId>,
 }
 
@@ -41,6 +43,7 @@ impl Cluster {
             cached: BTreeSet::new(),
             miss_time: Duration::ZERO,
             obeys_stops: false,
+            discarded: BTreeMap::new(),
             finished: BTreeSet::new(),
         };
         for id in 0..workers {
@@ -76,7 +79,10 @@ impl Cluster {
                     served.1.push(worker);
                 }
                 Command::Stop { worker, attempt } if self.obeys_stops => {
-                    self.running.retain(|&(_, running, _)| running != attempt);
+                    for (end, ..) in self.running.extract_if(.., |&(_, running, _)| running == attempt) {
+                        let elapsed = self.task_time[&attempt.query()] - (end - self.now);
+                        self.discarded.entry(attempt.query()).or_default().push(elapsed);
+                    }
                     let failure =
                         Failure { error: ErrorKind::Cancelled.with("stopped"), unreadable_input: None };
                     self.handle(Event::Finished {
@@ -420,25 +426,57 @@ fn long_tasks_end_while_their_user_keeps_sending_heavy_queries() {
 
 #[test]
 fn one_users_crowd_of_overdue_queries_leaves_anothers_long_tasks_alone() {
-    let mut cluster = Cluster::new(2, 2, 1000);
-    cluster.obeys_stops = true;
-    cluster.guessed_task_ms = 2000;
+    let mut cluster = cluster_for_long_tasks();
     let long = cluster.submit(1, 3, 300_000, Vec::new());
     (0..200).for_each(|_| _ = cluster.submit(2, 1, 20_000, Vec::new()));
     cluster.tick_for(310_000);
     assert!(cluster.finished.contains(&long));
 }
 
-/// The limit is the simulation's: ten minutes besides the task's own time.
+/// Its two workers have six bulk slots in all, and obey stops.
+fn cluster_for_long_tasks() -> Cluster {
+    Cluster { obeys_stops: true, guessed_task_ms: 2000, ..Cluster::new(2, 2, 1000) }
+}
+
 #[test]
-#[ignore = "a known issue, run by tests/known_issues/test_scheduling.py"]
+fn long_tasks_in_half_of_the_slots_lose_nothing_to_their_users_overload() {
+    let mut cluster = cluster_for_long_tasks();
+    let long: Vec<_> = (0..3).map(|_| cluster.submit(1, 1, 300_000, Vec::new())).collect();
+    for _ in 0..101 {
+        cluster.submit(1, 1, 20_000, Vec::new());
+        cluster.tick_for(3000);
+    }
+    assert!(long.iter().all(|query| cluster.finished.contains(query)));
+    assert!((40..60).contains(&cluster.finished.len()), "the others had their half, and it was too little");
+}
+
+/// The limit is the simulation's: ten minutes besides the task's own time. No rule could keep it for every order of arrival.
+#[test]
 fn a_long_task_ends_in_time_beside_endless_ones() {
-    let mut cluster = Cluster::new(2, 2, 1000);
-    cluster.obeys_stops = true;
-    cluster.guessed_task_ms = 2000;
+    let mut cluster = cluster_for_long_tasks();
     (0..12).for_each(|_| _ = cluster.submit(1, 2, u32::MAX.into(), Vec::new()));
     cluster.tick_for(60_000);
     let long = cluster.submit(1, 1, 300_000, Vec::new());
     cluster.tick_for(900_000);
     assert!(cluster.finished.contains(&long), "the long task has not ended");
+}
+
+/// Any scheduler may have to try all 25 tasks for 300 s each before it finds the one that ends. Ours may take four times
+/// that, since it uses half of the slots and does not know the 300 s. See journal/taking-turns.md.
+#[test]
+fn a_long_task_ends_and_loses_little_among_endless_ones_that_look_the_same() {
+    for place in [0, 5, 13, 24] {
+        let mut cluster = cluster_for_long_tasks();
+        let task_ms = |number| if number == place { 300_000 } else { u32::MAX.into() };
+        let queries: Vec<_> =
+            (0..25).map(|number| cluster.submit(1, 1, task_ms(number), Vec::new())).collect();
+        let long = queries[place];
+        let deadline = cluster.now + Duration::from_secs(4 * 25 * 300 / 6);
+        while !cluster.finished.contains(&long) {
+            assert!(cluster.now < deadline, "{long} has not ended");
+            cluster.tick_for(1000);
+        }
+        let discarded = cluster.discarded.remove(&long).unwrap_or_default();
+        assert!(discarded.iter().sum::<Duration>() < cluster.task_time[&long], "{long} lost {discarded:?}");
+    }
 }
