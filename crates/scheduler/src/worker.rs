@@ -2,7 +2,8 @@
 //!
 //! Memory is divided so that neither lane can shut the other out: bulk attempts leave a reserve for
 //! express ones, and express attempts always leave one bulk share. While express attempts mostly wait for the store,
-//! they need more slots than cores. They then get smaller shares, and the slots that the bulk lane has beyond the cores.
+//! they need more slots than cores. They then get the slots that the bulk lane has beyond the cores, and beside bulk
+//! attempts they get smaller shares.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -158,9 +159,7 @@ impl Layout {
         }
     }
 
-    fn with_wide_express_lane(mut self, cores: u32) -> Self {
-        let share = &mut self.share_bytes[Lane::Express as usize];
-        *share = (*share / 2).max(MIN_SHARE_BYTES.min(*share));
+    fn with_wide_express_lane(self, cores: u32) -> Self {
         Self { slots: [4 * cores as usize, cores as usize], ..self }
     }
 }
@@ -198,6 +197,13 @@ impl Worker {
 
     pub(crate) fn bulk_share_bytes(&self) -> u64 {
         self.layout.share_bytes[Lane::Bulk as usize]
+    }
+
+    /// A wide express lane is short of memory only beside bulk attempts. Otherwise a smaller share would spill for nothing.
+    fn express_share_bytes(&self) -> u64 {
+        let share = self.layout.share_bytes[Lane::Express as usize];
+        let is_cramped = !self.widening_left.is_zero() && self.in_lane(Lane::Bulk, |_| true).0 > 0;
+        if is_cramped { (share / 2).max(MIN_SHARE_BYTES.min(share)) } else { share }
     }
 
     /// Since when a store has been down for everyone, if this worker knows of one.
@@ -306,7 +312,8 @@ impl Worker {
     pub(crate) fn grant_for(&self, need: Need) -> Grant {
         let shared = |lane, bytes| Grant { lane, bytes, alone: false };
         match need {
-            Need::Usual(lane) => shared(lane, self.layout.share_bytes[lane as usize]),
+            Need::Usual(Lane::Express) => shared(Lane::Express, self.express_share_bytes()),
+            Need::Usual(Lane::Bulk) => shared(Lane::Bulk, self.bulk_share_bytes()),
             Need::AtLeast(bytes) if bytes <= self.layout.limit_bytes[Lane::Bulk as usize] => {
                 shared(Lane::Bulk, bytes.max(self.bulk_share_bytes()))
             }

@@ -209,6 +209,17 @@ fn the_express_lane_is_wide_only_while_its_scans_wait_for_the_store() {
 }
 
 #[test]
+fn a_wide_express_lane_keeps_its_shares_on_a_worker_without_bulk_attempts() {
+    let mut cluster = Cluster::new(1, 4, 1600);
+    cluster.miss_time = Duration::from_millis(200);
+    cluster.submit(1, 1, 10, vec![Some(1)]);
+    cluster.tick_for(1000);
+    cluster.submit(1, 32, 10, Vec::new());
+    let load = cluster.scheduler.workers().next().unwrap();
+    assert_eq!((load.attempts, load.granted_bytes >> 20), (16, 16 * 80));
+}
+
+#[test]
 fn a_flood_of_short_queries_never_starves_a_heavy_one() {
     for (cores, grantable_mib) in [(4, 1600), (2, 150), (1, 100), (1, 60)] {
         let mut cluster = Cluster::new(2, cores, grantable_mib);
