@@ -26,7 +26,8 @@ The gate is in the session, and not at the rows, because the names of a result's
 a failed check could still tell a dropped user something through `system.queries`. So errors' messages are hidden there while the epoch is in doubt, and no query
 starts early once a check has taken a second. What is left is the state and the counts of the queries that began in that second.
 
-A statement whose parameters' types must be inferred still waits for its check first, since its description is an answer.
+Inferring the types of parameters tells the client nothing unless it fails. So a `Bind` leaves the check to the query that it starts, and waits for one itself only if it does not get that far.
+A client that asks for a statement's description still waits first, since that is an answer.
 
 ## The base
 

@@ -38,6 +38,7 @@ stood waiting for the store. Worse, attempts on warm workers waited for the same
 | Also four bulk slots for five, and express shares of 48 MiB for 71 | 42, 376 | 43, 358 | 40, 319 | 327 to 456 | 8.8 to 9.5 |
 
 The last row had that layout all the time. A job that runs alone needs its fifth slot, so a worker now takes the layout only for 10 s after an express scan has waited for the store.
+It halves the shares only beside bulk attempts. On an empty worker that had made short joins spill for nothing.
 That switch has not been timed. Nor has the effect of unpaced downloads on [a small job's first stage](receive-windows.md), which may begin as a short query.
 
 ## What is left

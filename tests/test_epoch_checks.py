@@ -67,6 +67,28 @@ def test_nothing_leaves_a_coordinator_whose_check_finds_a_successor(tapped):
         assert outcome.error_field(psycopg.pq.DiagnosticField.SQLSTATE) in (b"57P01", None)
 
 
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_query_with_inferred_parameters_gives_nothing_away_before_the_check(tapped, is_replaced):
+    cluster, tap = tapped
+    # The second fails as its parameter is decoded, and the third as its type is inferred.
+    requests = [("length(secret)", b"4"), ("length(secret)", b"four"), ("absent", b"4")]
+    sessions = [cluster.connect() for _ in requests]
+    is_released = hold_checks(tap)
+    for session, (column, value) in zip(sessions, requests, strict=True):
+        session.pgconn.send_query_params(f"SELECT secret FROM t WHERE {column} = $1".encode(), [value])
+    assert select.select(sessions, [], [], 1)[0] == []
+    if is_replaced:
+        run_at(start_successor(cluster), cluster, "DROP TABLE t")
+    is_released.set()
+    outcomes = list(map(outcome_of, sessions))
+    codes = [outcome.error_field(psycopg.pq.DiagnosticField.SQLSTATE) for outcome in outcomes]
+    if is_replaced:
+        assert {outcome.status for outcome in outcomes} == {psycopg.pq.ExecStatus.FATAL_ERROR}
+        assert set(codes) <= {b"57P01", None}
+    else:
+        assert (outcomes[0].get_value(0, 0), codes) == (b"hush", [None, b"22P02", b"42703"])
+
+
 @pytest.mark.parametrize("sql", QUERIES)
 def test_a_query_that_waits_for_its_check_can_be_cancelled_by_its_id(tapped, sql):
     cluster, tap = tapped

@@ -9,6 +9,7 @@ use datafusion_common::ScalarValue;
 use futures::future::{BoxFuture, Either, select};
 use futures::{FutureExt, StreamExt};
 
+use crate::canceller::unless;
 use crate::{Outcome, Rows, Session, Statement};
 
 /// A statement that waits for the catalog for longer than this is listed as a query, and can be cancelled.
@@ -16,20 +17,55 @@ const UNLISTED_WAIT: Duration = Duration::from_millis(250);
 
 type Check = BoxFuture<'static, Result<()>>;
 
+/// Whether a description may leave its check to the execution that follows in the same request.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Deferral {
+    #[default]
+    Forbidden,
+    Allowed,
+    /// A description has left its check out, and no execution has taken it over yet.
+    Owed,
+}
+
 impl Session {
     /// `count` rises whenever more of the client's requests arrive. A check of the epoch serves all that had arrived when
     /// it began, so a statement that is described and run in one round trip needs only one.
     pub fn note_arrivals(&mut self, count: u64) {
         self.arrivals = Some(count);
+        *self.deferral.get_mut() = Deferral::Forbidden;
+    }
+
+    /// The present request may describe a query and then run it, and both can go on beside one check.
+    /// Its client must be told nothing until [`Self::finish_deferred_check`] has succeeded.
+    pub fn defer_check(&mut self) {
+        *self.deferral.get_mut() = Deferral::Allowed;
+    }
+
+    pub async fn finish_deferred_check(&mut self) -> Result<()> {
+        if std::mem::take(self.deferral.get_mut()) != Deferral::Owed {
+            return Ok(());
+        }
+        unless(self.interruption(), self.database.coordinator().confirm_epoch()).await
     }
 
     pub(crate) async fn confirm_for_description(&self, statement: &Statement) -> Result<()> {
-        if statement.needs_the_catalog() && !self.is_batched(statement) {
-            let coordinator = self.database.coordinator();
-            if self.is_confirmed() { coordinator.settle() } else { coordinator.confirm_epoch() }.await?;
-            *self.confirmed_arrivals.lock() = self.arrivals;
+        if !statement.needs_the_catalog() || self.is_batched(statement) {
+            return Ok(());
         }
+        let coordinator = self.database.coordinator();
+        if *self.deferral.lock() != Deferral::Forbidden && self.may_run_beside_check(statement) {
+            *self.deferral.lock() = Deferral::Owed;
+            return coordinator.settle().await;
+        }
+        if self.is_confirmed() { coordinator.settle() } else { coordinator.confirm_epoch() }.await?;
+        *self.confirmed_arrivals.lock() = self.arrivals;
         Ok(())
+    }
+
+    fn may_run_beside_check(&self, statement: &Statement) -> bool {
+        let coordinator = self.database.coordinator();
+        let is_suspect = coordinator.is_challenged() || coordinator.is_check_overdue();
+        only_reads(statement) && !self.is_confirmed() && !is_suspect
     }
 
     /// Every statement passes here before it takes its snapshot. A check that is returned is for [`Self::dispatch_beside`].
@@ -37,8 +73,7 @@ impl Session {
         // The first statement of such a block takes the snapshot of them all.
         let fixes_a_snapshot = self.is_in_repeatable_block() && !self.catalog.has_snapshot();
         let coordinator = self.database.coordinator();
-        let is_challenged = coordinator.is_challenged();
-        if !statement.needs_the_catalog() && !fixes_a_snapshot && !is_challenged {
+        if !statement.needs_the_catalog() && !fixes_a_snapshot && !coordinator.is_challenged() {
             if statement.reads_a_table() {
                 coordinator.confirm_epoch_or_doubt().await?;
             }
@@ -47,8 +82,8 @@ impl Session {
         if self.is_batched(statement) {
             return Ok(None);
         }
-        let is_suspect = is_challenged || coordinator.is_check_overdue();
-        let runs_beside = only_reads(statement) && !self.is_confirmed() && !fixes_a_snapshot && !is_suspect;
+        *self.deferral.lock() = Deferral::Forbidden;
+        let runs_beside = self.may_run_beside_check(statement) && !fixes_a_snapshot;
         let epoch = if runs_beside || self.is_confirmed() {
             coordinator.settle()
         } else {

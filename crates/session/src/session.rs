@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use crate::audit::Details;
 use crate::canceller::unless;
 use crate::cursors::Cursors;
+use crate::epoch::Deferral;
 use crate::query::Deadline;
 use crate::resumption::Execution;
 use crate::settings::Settings;
@@ -65,6 +66,7 @@ pub struct Session {
     pub(crate) arrivals: Option<u64>,
     /// What `arrivals` was when a description last confirmed the epoch.
     pub(crate) confirmed_arrivals: Mutex<Option<u64>>,
+    pub(crate) deferral: Mutex<Deferral>,
     /// Of the latest statement, for its entry in the audit trail.
     pub(crate) details: Details,
     /// Whether the statement keeps what it reads, where others may read it.
@@ -106,6 +108,7 @@ impl Session {
             early_query: Mutex::default(),
             arrivals: None,
             confirmed_arrivals: Mutex::default(),
+            deferral: Mutex::default(),
             details: Details::default(),
             stores_rows: false,
             shows_exact_numbers: true,

@@ -138,6 +138,14 @@ impl Connection {
     }
 
     pub async fn bind(&mut self, bind: Bind) -> Result<()> {
+        self.session.defer_check();
+        let outcome = self.make_portal(bind).await;
+        self.session.finish_deferred_check().await?;
+        outcome?;
+        self.output.send(BindComplete::new())
+    }
+
+    async fn make_portal(&mut self, bind: Bind) -> Result<()> {
         let name = bind.statement_name.unwrap_or_default();
         if self.extended.statement(&name)?.parameter_types.contains(&UNSPECIFIED) {
             self.infer_types(&name).await?;
@@ -179,7 +187,7 @@ impl Connection {
         }
         let portal = Portal { state, bound: self.session.moment(), announced, is_described: false, _charge };
         self.extended.portals.insert(name, portal);
-        self.output.send(BindComplete::new())
+        Ok(())
     }
 
     pub async fn describe(&mut self, describe: Describe) -> Result<()> {
