@@ -458,9 +458,9 @@ impl Changes {
 
 fn entries_in<'a>(root: &'a mut Root, schema: &str) -> Result<&'a mut BTreeMap<String, Entry>> {
     if schema == ATTACHED_VIEWS {
-        return Ok(root.schemas.entry(schema.to_owned()).or_default());
+        return Ok(Arc::make_mut(root.schemas.entry(schema.to_owned()).or_default()));
     }
-    root.schemas.get_mut(schema).ok_or_else(|| schema_changed(schema))
+    root.schemas.get_mut(schema).map(Arc::make_mut).ok_or_else(|| schema_changed(schema))
 }
 
 fn schema_changed(schema: &str) -> Error {

@@ -63,7 +63,8 @@ pub(crate) struct Root {
     pub being_deleted: BTreeSet<String>,
 }
 
-pub(crate) type Schemas = BTreeMap<String, BTreeMap<String, Entry>>;
+/// Roots share the entries of a schema until one of them changes, since every commit clones the root several times.
+pub(crate) type Schemas = BTreeMap<String, Arc<BTreeMap<String, Entry>>>;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -142,7 +143,7 @@ impl Root {
             location: None,
             marked_revision: 0,
             base: None,
-            schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), BTreeMap::new())]),
+            schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), Arc::default())]),
             values: BTreeMap::new(),
             acls: Acls::default(),
             vacancies: Vacancies::default(),
@@ -176,6 +177,7 @@ impl Root {
         self.schemas
             .get_mut(schema)
             .filter(|_| schema != ATTACHED_VIEWS)
+            .map(Arc::make_mut)
             .ok_or_else(|| missing_schema(schema))
     }
 
@@ -255,7 +257,7 @@ impl Root {
     }
 
     pub fn pointers(&self) -> impl Iterator<Item = &Arc<Pointer>> {
-        self.schemas.values().flat_map(BTreeMap::values).filter_map(Entry::pointer)
+        self.schemas.values().flat_map(|entries| entries.values()).filter_map(Entry::pointer)
     }
 
     pub fn decode(path: &str, bytes: bytes::Bytes) -> Result<Self> {

@@ -42,10 +42,10 @@ impl Base {
     /// Returns the stored form of `root`.
     pub fn subtract_from(&self, root: &Root) -> Root {
         let (mut schemas, mut removed_entries) = (Schemas::new(), Vec::new());
-        let none = BTreeMap::new();
+        let none = Arc::default();
         for (schema, entries) in &root.schemas {
             let (changed, removed) = differences(self.schemas.get(schema).unwrap_or(&none), entries);
-            schemas.insert(schema.clone(), changed);
+            schemas.insert(schema.clone(), Arc::new(changed));
             removed_entries.extend(removed.into_iter().map(|name| (schema.clone(), name)));
         }
         let (acls, removed_acls) = differences(&self.acls.0, &root.acls.0);
@@ -61,10 +61,10 @@ impl Base {
         for (schema, entries) in &mut root.schemas {
             let mut changed =
                 std::mem::replace(entries, self.schemas.get(schema).cloned().unwrap_or_default());
-            entries.append(&mut changed);
+            Arc::make_mut(entries).append(Arc::make_mut(&mut changed));
         }
         for (schema, name) in reference.removed_entries {
-            root.schemas.entry(schema).or_default().remove(&name);
+            Arc::make_mut(root.schemas.entry(schema).or_default()).remove(&name);
         }
         let mut acls = BTreeMap::clone(&self.acls.0);
         acls.append(Arc::make_mut(&mut root.acls.0));
@@ -81,6 +81,9 @@ fn differences<K: Ord + Clone, V: PartialEq + Clone>(
     after: &BTreeMap<K, V>,
 ) -> (BTreeMap<K, V>, Vec<K>) {
     let (mut changed, mut removed) = (BTreeMap::new(), Vec::new());
+    if std::ptr::eq(before, after) {
+        return (changed, removed);
+    }
     for pair in before.iter().merge_join_by(after, |old, new| old.0.cmp(new.0)) {
         match pair {
             EitherOrBoth::Left((key, _)) => removed.push(key.clone()),

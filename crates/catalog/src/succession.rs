@@ -146,10 +146,11 @@ impl Root {
         vacancies.extend(emptied);
         let older = vacancies.len().saturating_sub(RECENT_VACANCIES);
         if older > 0 {
-            let views = self.schemas.values().flat_map(BTreeMap::values).filter_map(|entry| match entry {
-                Entry::View(view) => Some(view),
-                Entry::Table(_) => None,
-            });
+            let views =
+                self.schemas.values().flat_map(|entries| entries.values()).filter_map(|entry| match entry {
+                    Entry::View(view) => Some(view),
+                    Entry::Table(_) => None,
+                });
             let read: HashSet<_> = views.flat_map(|view| view.environment.placements.keys()).collect();
             let recent = vacancies.split_off(older);
             vacancies.retain(|(name, _)| read.contains(&name.to_string()));
