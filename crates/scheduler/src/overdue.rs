@@ -8,10 +8,11 @@
 //! Time on a worker that is not sound counts as waiting, and turns are given only on sound ones. A query keeps its room
 //! from task to task until its turn is over.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, QueryId, TaskId, WorkerId};
+use itertools::Itertools;
 
 use crate::admission::Standing;
 use crate::fairness::Lane;
@@ -34,7 +35,7 @@ pub(crate) struct Wait {
     last_search: Option<Instant>,
     /// The worker on which the query had its latest turn.
     turn_on: Option<WorkerId>,
-    /// It runs down only while some query is overdue.
+    /// It runs down only while some query is overdue, or this one has more than the one slot.
     turn_left: Duration,
 }
 
@@ -60,7 +61,7 @@ impl Scheduler {
         let mut searching = Vec::new();
         let mut is_any_overdue = false;
         for (&id, query) in &mut self.queries {
-            if served.contains(&id) || !could_run(query) {
+            if served.contains_key(&id) || !could_run(query) {
                 query.wait.length = query.wait.length.saturating_sub(TICK);
                 continue;
             }
@@ -73,21 +74,24 @@ impl Scheduler {
                 searching.push(id);
             }
         }
-        for query in self.queries.values_mut().filter(|_| is_any_overdue) {
-            query.wait.turn_left = query.wait.turn_left.saturating_sub(TICK);
+        for (id, query) in &mut self.queries {
+            if is_any_overdue || served.get(id).is_some_and(|&attempts| attempts > 1) {
+                query.wait.turn_left = query.wait.turn_left.saturating_sub(TICK);
+            }
         }
         searching.sort_by_key(|id| self.queries[id].wait.last_search);
         searching
     }
 
-    fn served_queries(&self) -> BTreeSet<QueryId> {
+    /// Counts each query's attempts on sound workers.
+    fn served_queries(&self) -> HashMap<QueryId, usize> {
         let hosts = self.pool.iter().filter(|host| host.is_responsive());
         let attempts = hosts.flat_map(|host| host.attempts.iter().map(move |attempt| (host, attempt.id)));
         let serves = |&(host, id): &(&Worker, AttemptId)| {
             let task = self.queries[&id.query()].unsettled(id.task);
             task.is_some_and(|task| !task.stalled.contains(&id) && self.is_sound_for(host, task))
         };
-        attempts.filter(serves).map(|(_, id)| id.query()).collect()
+        attempts.filter(serves).map(|(_, id)| id.query()).counts()
     }
 
     /// A worker that lags must do for a task that no sound one is large enough for.

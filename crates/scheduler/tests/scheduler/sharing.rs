@@ -461,6 +461,20 @@ fn long_tasks_in_half_of_the_slots_lose_nothing_to_their_users_overload() {
     assert!((40..60).contains(&cluster.finished.len()), "the others had their half, and it was too little");
 }
 
+#[test]
+fn a_query_that_once_had_a_turn_shares_its_slots_again() {
+    let mut cluster = Cluster { obeys_stops: true, guessed_task_ms: 2000, ..Cluster::new(1, 1, 1000) };
+    let endless = [(); 2].map(|()| cluster.submit(1, 1, u32::MAX.into(), Vec::new()));
+    let job = cluster.submit(1, 10_000, 500, Vec::new());
+    cluster.tick_for(35_000);
+    assert!(!cluster.hosts(job).is_empty());
+    endless.into_iter().for_each(|query| cluster.handle(Event::QueryEnded(query)));
+    cluster.tick_for(31_000);
+    let other = cluster.submit(2, 1, 500, Vec::new());
+    cluster.tick_for(2000);
+    assert!(cluster.finished.contains(&other));
+}
+
 /// The limit is the simulation's: ten minutes besides the task's own time. No rule could keep it for every order of arrival.
 #[test]
 fn a_long_task_ends_in_time_beside_endless_ones() {
