@@ -195,7 +195,10 @@ def test_another_build_runs_a_job_again_on_the_same_versions(start_cluster, tmp_
 
 
 @pytest.mark.parametrize("lands", ["at once", "late", "never"])
-def test_a_job_commits_once_to_another_catalog_though_its_coordinator_dies_in_the_commit(start_cluster, seaweedfs, monkeypatch, lands):
+@pytest.mark.parametrize("change", ["INSERT", "UPDATE"])
+def test_a_job_commits_once_to_another_catalog_though_its_coordinator_dies_in_the_commit(start_cluster, seaweedfs, monkeypatch, lands, change):
+    statement, tag, numbers = {"INSERT": ("INSERT INTO lake.sales.t VALUES (2)", "INSERT 0 1", [1, 2]),
+                               "UPDATE": ("UPDATE lake.sales.t SET n = n + 1", "UPDATE 1", [2])}[change]
     monkeypatch.setenv("no_proxy", "*")
     lake = Lake(start_cluster(workers=1), seaweedfs)
     has_died, has_ended, was_answered = threading.Event(), threading.Event(), threading.Event()
@@ -213,11 +216,11 @@ def test_a_job_commits_once_to_another_catalog_though_its_coordinator_dies_in_th
     try:
         lake.make([1])
         lake.catalog.once(is_commit, crash)
-        lake.cluster.query("SUBMIT JOB 'nightly' AS INSERT INTO lake.sales.t VALUES (2)")
+        lake.cluster.query(f"SUBMIT JOB 'nightly' AS {statement}")
         assert has_died.wait(120)
-        assert result_of(lake.cluster.restore(), "nightly") == "INSERT 0 1"
+        assert result_of(lake.cluster.restore(), "nightly") == tag
         has_ended.set()
         assert was_answered.wait(120)
-        assert lake.their_numbers() == [1, 2]
+        assert lake.their_numbers() == numbers
     finally:
         lake.stop()
