@@ -22,4 +22,8 @@ of 12. The last folder by name is month 9, so `INSERT INTO c SELECT * FROM e WHE
 A table must have one schema whatever the filter. So the listing is now shortened only where the columns are declared. For inferred ones, only a sample that is the same for every query would do,
 and the newest files, which half of the sample is, cannot be found without listing them all.
 
+Three more ways were weighed for inferred columns, and none was built. A sample of fixed partitions would hide a column that arrives in a backfill, which works today.
+Remembering the columns from a full listing does nothing for the first query, and makes an answer depend on which coordinator gives it. Shortening only queries that name no column of the files
+is nearly safe, but helps nothing except `count(*)`.
+
 In `tests/test_large_folders.py`, a query of one day lists 3 of 60 partitions. No times were measured.

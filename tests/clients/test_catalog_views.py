@@ -195,3 +195,30 @@ def test_only_a_declared_scale_is_reported(cluster):
                 WHERE attrelid = 'scaled.{name}'::regclass AND attnum > 0 ORDER BY attnum""") == [("numeric(12,2)",), ("numeric",), ("numeric",)]
     finally:
         cluster.query("DROP SCHEMA scaled CASCADE")
+
+
+def test_a_tool_can_ask_what_its_user_may_do(cluster):
+    login = new_user(cluster, "none")
+    cluster.query(f"""CREATE SCHEMA asked; CREATE TABLE asked."Open" (n int); CREATE TABLE asked.closed (n int); COMMENT ON COLUMN asked."Open".n IS 'x';
+                      GRANT SELECT ON asked."Open" TO {login[0]}; GRANT UPDATE ON asked."Open" TO admin; GRANT CREATE ON SCHEMA asked TO {login[0]}""")
+    grants = "SELECT grantee, privilege_type FROM information_schema.role_table_grants WHERE table_schema = 'asked' ORDER BY 2"
+    with cluster.connect(*login) as connection:
+        connection.execute("CREATE TABLE asked.own (n int)")
+        assert connection.execute("""
+            SELECT tablename, pg_catalog.has_any_column_privilege(current_user, '"' || schemaname || '"."' || tablename || '"', 'select'),
+                   has_table_privilege(format('%I.%I', schemaname, tablename), 'INSERT, UPDATE'), pg_has_role(tableowner, 'USAGE'),
+                   col_description(CAST(CAST(format('%I.%I', schemaname, tablename) AS regclass) AS oid), 1)
+            FROM pg_tables WHERE schemaname = 'asked' AND has_schema_privilege(current_user, schemaname, 'usage') ORDER BY 1
+        """).fetchall() == [("Open", True, False, False, "x"), ("own", True, True, True, None)]
+        assert connection.execute("""
+            SELECT has_column_privilege(c.oid, 1::smallint, 'UPDATE'), has_table_privilege(c.oid, 'SELECT WITH GRANT OPTION'),
+                   has_schema_privilege(relnamespace, 'CREATE'), pg_has_role(current_user, relowner, 'MEMBER')
+            FROM pg_class c WHERE relnamespace = 'asked'::regnamespace ORDER BY relname
+        """).fetchall() == [(False, False, True, False), (True, True, True, True)]
+        assert connection.execute("SELECT has_table_privilege('asked.closed', 'select'), has_schema_privilege('public', 'create'), "
+                                  "('asked.' || 'own')::regclass::text").fetchall() == [(None, False, "asked.own")]
+        assert connection.execute(grants).fetchall() == [(login[0], "SELECT")]
+        with pytest.raises(psycopg.Error, match="not supported"):
+            connection.execute("SELECT has_table_privilege('admin', 'asked.own', 'select')")
+    assert cluster.query(grants) == [(login[0], "SELECT"), ("admin", "UPDATE")]
+    cluster.query("DROP SCHEMA asked CASCADE")

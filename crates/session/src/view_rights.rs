@@ -296,7 +296,7 @@ impl Session {
         match (&name.origin, name.schema.as_str(), name.name.as_str()) {
             (Origin::Cluster, system::SCHEMA, table) => table != "workers" && !audit::TABLES.contains(&table),
             (Origin::Cluster, schema, table) if pg_catalog::SCHEMAS.contains(&schema) => {
-                matches!(table, "_sessions" | "_users" | "_memberships" | "_role_names")
+                matches!(table, "_grants" | "_sessions" | "_users" | "_memberships" | "_role_names")
                     || LISTINGS.contains(&table)
                         && !self.catalog.allows(
                             user,

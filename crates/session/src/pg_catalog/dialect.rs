@@ -89,7 +89,8 @@ fn uses_catalog_syntax(expression: &Expr) -> bool {
     match expression {
         Expr::Function(_) if signal_of(expression).is_some() => true,
         Expr::Function(call) => local_name(&call.name).is_some_and(|name| {
-            call.name.0.len() > 1 || functions::body(&name, arguments(&call.args).len()).is_some()
+            call.name.0.len() > 1
+                || functions::body(&name, needed_arguments(&name, &call.args).len()).is_some()
         }),
         // `"char"` holds one byte. Text can stand in for it only among the catalog's own values.
         Expr::Cast { data_type: DataType::Custom(name, _), .. }
@@ -246,7 +247,7 @@ impl Expander {
                 {
                     return self.substitute(&functions::expression("($1 - 1)"), &[expression]).map(Some);
                 }
-                return self.call(&name, &arguments(&call.args));
+                return self.call(&name, &needed_arguments(&name, &call.args));
             }
             _ => {}
         }
@@ -357,6 +358,15 @@ impl VisitorMut for Expander {
             compare_by_number(left, right);
             compare_by_number(right, left);
         }
+        // Only a number can be cast to `oid`. As text, a computed name and a number both lead to one.
+        if let Expr::Cast { expr: inner, data_type: DataType::Custom(name, _), .. } = expression
+            && local_name(name).as_deref() == Some("oid")
+            && let Expr::Cast { expr: relation, data_type: DataType::Regclass, .. } = &mut **inner
+            && !is_text(relation)
+        {
+            let kind = ast::CastKind::DoubleColon;
+            **relation = Expr::Cast { kind, expr: relation.clone(), data_type: DataType::Text, format: None };
+        }
         if let Expr::Cast { expr: inner, data_type: DataType::Text | DataType::Varchar(_), .. } = expression
             && let Expr::Cast { data_type, .. } = &**inner
             && reference_to(inner).is_some_and(is_text)
@@ -379,6 +389,27 @@ impl VisitorMut for Expander {
         }
         Continue(())
     }
+}
+
+/// Leaves out a first argument that only says whose rights are meant, if they are the session's own.
+fn needed_arguments<'a>(function: &str, given: &'a FunctionArguments) -> Vec<&'a Expr> {
+    let mut all = arguments(given);
+    let is_own_user = |first: &&Expr| {
+        matches!(first, Expr::Function(_) | Expr::Identifier(Ident { quote_style: None, .. }))
+            && column_name(first).is_some_and(|name| {
+                matches!(
+                    identifier(&name).as_str(),
+                    "current_user" | "session_user" | "current_role" | "user"
+                )
+            })
+    };
+    if functions::ABOUT_OWN_RIGHTS.contains(&function)
+        && all.first().is_some_and(is_own_user)
+        && functions::body(function, all.len() - 1).is_some()
+    {
+        all.remove(0);
+    }
+    all
 }
 
 pub(super) fn arguments(arguments: &FunctionArguments) -> Vec<&Expr> {

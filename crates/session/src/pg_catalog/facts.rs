@@ -92,6 +92,7 @@ impl Facts {
             }
             "_cursors" => TableBuilder::new(&session.cursors.names()).text("_name", |name| name).finish(),
             "_users" => roles::users(session),
+            "_grants" => roles::grants(self.relations(session).await?, session),
             "_memberships" => roles::memberships(session),
             "_role_names" => {
                 roles::names(&self.schemas(session).await?, self.relations(session).await?, session)
@@ -200,6 +201,7 @@ fn schemas(names: Vec<String>, session: &Session) -> Result<RecordBatch> {
         .text("_name", |(_, name)| name)
         .integer("_owner", |(_, name)| Owner::of_schema(name, session).oid)
         .text("_owner_name", |(_, name)| Owner::of_schema(name, session).name)
+        .text("_privileges", |(_, name)| roles::privileges_on_schema(name, session))
         .optional_text("_comment", |(_, name)| {
             comment(name).filter(|_| session.attached_database().is_none())
         })
@@ -239,6 +241,7 @@ fn relations(relations: &[(u64, Relation)], session: &Session) -> Result<RecordB
         .text("_kind", |(_, relation)| kind(relation))
         .integer("_owner", |(_, relation)| owner(relation).oid)
         .text("_owner_name", |(_, relation)| owner(relation).name)
+        .text("_privileges", |(_, relation)| roles::privileges_on_relation(relation, session))
         .boolean("_is_visible", |(_, relation)| is_visible(relation))
         .text("_shortest_name", |(_, relation)| shortest_name(relation))
         .boolean("_has_index", |(_, relation)| has_index(relation))

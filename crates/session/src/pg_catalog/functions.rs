@@ -21,6 +21,15 @@ const ALWAYS_NULL: &[&str] = &[
     "pg_advisory_unlock_all",
 ];
 
+/// These answer only for the session's own user. A call about another is not supported.
+pub(super) const ABOUT_OWN_RIGHTS: [&str; 5] = [
+    "has_table_privilege",
+    "has_any_column_privilege",
+    "has_column_privilege",
+    "has_schema_privilege",
+    "pg_has_role",
+];
+
 const SIZES: &[&str] = &["pg_relation_size", "pg_table_size", "pg_total_relation_size"];
 
 /// A relation may be given by its number or by any spelling of its name. What comes before or after its quotes is
@@ -33,6 +42,9 @@ const NAME: &str = r#"regexp_replace(btrim(CAST($1 AS text)), '^("[^"]*"|[^ ".]+
 
 const SCHEMA_OID: &str = r#"(SELECT _oid FROM pg_catalog._schemas
     WHERE _name = CASE WHEN $1 LIKE '"%"' THEN btrim($1, '"') ELSE lower($1) END)"#;
+const SCHEMA_RIGHTS: &str =
+    "(SELECT min(_privileges) FROM (SELECT unnest(ARRAY[_name, CAST(_oid AS text)]) AS _spelling,
+    _privileges FROM pg_catalog._schemas) AS _named WHERE _spelling = CAST($1 AS text))";
 /// Only the precision of a `float` decides which type it is.
 const TYPE_OID: &str = r"(SELECT min(_oid) FROM pg_catalog._type_spellings WHERE _spelling = regexp_replace(
     regexp_replace(lower(btrim($1)), '^float\((1?[0-9]|2[0-4])\)', 'real'), '^pg_catalog\.| *\([0-9, ]+\)', '', 'g'))";
@@ -75,6 +87,11 @@ const FUNCTIONS: &[(&str, &str)] = &[
     (
         "pg_get_userbyid",
         "coalesce((SELECT min(_name) FROM pg_catalog._role_names WHERE _oid = $1), 'unknown (OID=' || $1 || ')')",
+    ),
+    ("pg_client_encoding", "'UTF8'"),
+    (
+        "pg_has_role/2",
+        "CAST($1 AS text) IN (SELECT unnest(ARRAY[_name, CAST(_oid AS text)]) FROM pg_catalog._role_names WHERE _is_held)",
     ),
     ("pg_is_in_recovery", "false"),
     (
@@ -121,7 +138,16 @@ static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
     let format_type = format_type();
     let own_privilege = database_privilege("_name = current_user", "$2");
     let others_privilege = database_privilege("CAST($1 AS text) IN (_name, CAST(_oid AS text))", "$3");
+    let relation_rights = of_relation("_privileges");
+    let table_privilege = is_any_held("$2", &relation_rights);
+    let column_privilege = is_any_held("$3", &relation_rights);
+    let schema_privilege = is_any_held("$2", SCHEMA_RIGHTS);
     let composed = [
+        ("has_table_privilege/2", &table_privilege),
+        // Rights are never given on single columns.
+        ("has_any_column_privilege/2", &table_privilege),
+        ("has_column_privilege/3", &column_privilege),
+        ("has_schema_privilege/2", &schema_privilege),
         ("has_database_privilege/2", &own_privilege),
         ("has_database_privilege/3", &others_privilege),
         ("version", &version),
@@ -140,6 +166,11 @@ static BODIES: LazyLock<HashMap<&str, ast::Expr>> = LazyLock::new(|| {
 /// The number that `$1` spells, or that `lookup` finds for it. For any other name, `raise` gives the error.
 fn existing(lookup: &str, raise: &str) -> String {
     format!("coalesce({lookup}, CAST(coalesce(substring($1 FROM '^[0-9]+$'), {raise}($1)) AS bigint))")
+}
+
+/// Both are lists of privileges, with commas between them.
+fn is_any_held(wanted: &str, held: &str) -> String {
+    format!("string_to_array(replace(upper({wanted}), ' ', ''), ',') && string_to_array({held}, ',')")
 }
 
 /// Whether the user for whom `condition` holds has one of the `listed` privileges. Connecting needs none here.

@@ -6,12 +6,13 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Object, Privilege};
 use crossdock_plan::TableRef;
-use crossdock_protocol::Result;
+use crossdock_protocol::{Result, UserId};
 use crossdock_sql::DATABASE_NAME;
 
 use crate::groups::RoleRow;
+use crate::search_path::is_in_every_database;
 use crate::table_builder::TableBuilder;
-use crate::{Relation, Session};
+use crate::{Relation, RelationKind, Session};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Owner {
@@ -21,7 +22,7 @@ pub(super) struct Owner {
 
 impl Owner {
     pub fn of_schema(name: &str, session: &Session) -> Self {
-        Self::of(&Object::relation(&session.in_database(name, "")).parent(), session)
+        Self::of(&schema(name, session), session)
     }
 
     pub fn of_relation(name: &TableRef, session: &Session) -> Self {
@@ -37,6 +38,66 @@ impl Owner {
     fn database() -> Self {
         Self { oid: 0, name: DATABASE_NAME.into() }
     }
+}
+
+fn schema(name: &str, session: &Session) -> Object {
+    Object::relation(&session.in_database(name, "")).parent()
+}
+
+/// What the session's user may do in a schema, by PostgreSQL's names and with commas between them.
+pub(super) fn privileges_on_schema(name: &str, session: &Session) -> &'static str {
+    let may_create =
+        !is_in_every_database(name) && session.catalog.may(Privilege::Create, &schema(name, session));
+    if may_create { "USAGE,CREATE" } else { "USAGE" }
+}
+
+/// The same for a relation. A name has no spaces.
+pub(super) fn privileges_on_relation(relation: &Relation, session: &Session) -> String {
+    use Privilege::{Delete, Insert, Select, Update};
+    let name = relation.reference();
+    if matches!(relation.kind, RelationKind::System) {
+        let may_read = session.catalog.actor().is_none_or(|actor| session.may_read(&actor.principal, &name));
+        return if may_read { "SELECT" } else { "" }.to_owned();
+    }
+    let object = Object::relation(&name);
+    let is_owner = [object.parent().parent(), object.parent(), object.clone()]
+        .iter()
+        .any(|holder| is_in_role(session.catalog.acl(holder).owner, session));
+    let all = [
+        ("SELECT", Select),
+        ("INSERT", Insert),
+        ("UPDATE", Update),
+        ("DELETE", Delete),
+        ("TRUNCATE", Delete),
+    ];
+    let held = all.into_iter().filter(|(_, right)| session.catalog.may(*right, &object));
+    let words = held
+        .map(|(word, _)| if is_owner { format!("{word},{word}WITHGRANTOPTION") } else { word.to_owned() });
+    words.collect::<Vec<_>>().join(",")
+}
+
+/// As in PostgreSQL, an administrator counts as being in every role.
+fn is_in_role(role: Option<UserId>, session: &Session) -> bool {
+    let user = session.catalog.actor().map(|actor| &actor.principal);
+    user.is_none_or(|user| user.is_administrator || role.is_some_and(|role| user.roles.contains(&role)))
+}
+
+/// What was granted on the relations themselves, as far as `system.grants` shows it to this user.
+pub(super) fn grants(relations: &[(u64, Relation)], session: &Session) -> Result<RecordBatch> {
+    let mut rows = Vec::new();
+    for (oid, relation) in relations {
+        let acl = session.catalog.acl(&Object::relation(&relation.reference()));
+        for &(role, privilege) in &acl.grants {
+            if is_in_role(acl.owner, session) || is_in_role(Some(role), session) {
+                rows.extend(session.database.users().role_name(role).map(|name| (*oid, name, privilege)));
+            }
+        }
+    }
+    TableBuilder::new(&rows)
+        .integer("_relation", |row| row.0)
+        .text("_grantee", |row| &row.1)
+        .text("_privilege", |row| row.2.to_string())
+        .finish()
 }
 
 fn visible_roles(session: &Session) -> Vec<RoleRow> {
@@ -81,5 +142,8 @@ pub(super) fn names(
     TableBuilder::new(&Vec::from_iter(known))
         .integer("_oid", |role| role.oid)
         .text("_name", |role| &role.name)
+        .boolean("_is_held", |role| {
+            is_in_role((*role != Owner::database()).then_some(UserId(role.oid)), session)
+        })
         .finish()
 }

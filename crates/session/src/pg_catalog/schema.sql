@@ -31,13 +31,13 @@ FROM (
 CREATE VIEW pg_catalog._spellings AS
 SELECT unnest(ARRAY[CAST(_oid AS text), _schema || '.' || _name, current_catalog || '.' || _schema || '.' || _name,
         CASE WHEN _is_visible THEN _name END]) AS _spelling,
-    _oid, _shortest_name, _bytes, _definition
+    _oid, _shortest_name, _bytes, _definition, _privileges
 FROM (
-    SELECT _oid, _schema, _name, _is_visible, _shortest_name, _bytes, _definition FROM pg_catalog._relations
+    SELECT _oid, _schema, _name, _is_visible, _shortest_name, _bytes, _definition, _privileges FROM pg_catalog._relations
     UNION ALL
-    SELECT _index, _schema, _name, _schema = ANY(current_schemas(true)), _name, 0, NULL FROM pg_catalog._keys WHERE _kind <> 'f'
+    SELECT _index, _schema, _name, _schema = ANY(current_schemas(true)), _name, 0, NULL, NULL FROM pg_catalog._keys WHERE _kind <> 'f'
     UNION ALL
-    SELECT _oid, 'pg_catalog', _name, true, _name, 0, NULL FROM (VALUES (1247, 'pg_type'), (1255, 'pg_proc'),
+    SELECT _oid, 'pg_catalog', _name, true, _name, 0, NULL, 'SELECT' FROM (VALUES (1247, 'pg_type'), (1255, 'pg_proc'),
         (1259, 'pg_class'), (2606, 'pg_constraint'), (2615, 'pg_namespace'), (2618, 'pg_rewrite')) AS own (_oid, _name)
 ) AS named;
 
@@ -247,7 +247,9 @@ SELECT current_catalog AS table_catalog, r._schema AS table_schema, r._name AS t
         WHEN t._name LIKE 'int_' THEN 0 END AS numeric_scale,
     CASE WHEN t._name = 'date' THEN 0 WHEN t._category IN ('D', 'T') THEN coalesce(nullif(c._modifier, -1) % 65536, 6) END
         AS datetime_precision,
-    'pg_catalog' AS udt_schema, t._name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated
+    'pg_catalog' AS udt_schema, t._name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated,
+    CAST(NULL AS text) AS generation_expression, CAST(NULL AS text) AS identity_generation, CAST(NULL AS text) AS interval_type,
+    CAST(NULL AS text) AS character_set_name, CAST(NULL AS text) AS domain_schema
 FROM pg_catalog._columns c
 JOIN pg_catalog._relations r ON r._oid = c._relation
 JOIN pg_catalog._types t ON t._oid = c._type;
@@ -277,6 +279,15 @@ SELECT current_catalog AS constraint_catalog, _schema AS constraint_schema, _nam
     _other_key AS unique_constraint_name, 'NONE' AS match_option, 'NO ACTION' AS update_rule, 'NO ACTION' AS delete_rule
 FROM pg_catalog._keys WHERE _kind = 'f';
 
+-- A right on a schema or a catalog, or by ownership, is not listed. has_table_privilege counts those too.
+CREATE VIEW information_schema.table_privileges AS
+SELECT _owner_name AS grantor, CASE _grantee WHEN 'public' THEN 'PUBLIC' ELSE _grantee END AS grantee,
+    current_catalog AS table_catalog, _schema AS table_schema, _name AS table_name, _privilege AS privilege_type,
+    'NO' AS is_grantable, 'NO' AS with_hierarchy
+FROM pg_catalog._grants JOIN pg_catalog._relations ON _oid = _relation;
+
+CREATE VIEW information_schema.role_table_grants AS SELECT * FROM information_schema.table_privileges;
+
 CREATE VIEW information_schema.character_sets AS
 SELECT CAST(NULL AS text) AS character_set_catalog, CAST(NULL AS text) AS character_set_schema,
     'UTF8' AS character_set_name, 'UCS' AS character_repertoire, 'UTF8' AS form_of_use;
@@ -287,10 +298,13 @@ CREATE TABLE pg_catalog.pg_depend (
     classid bigint, objid bigint, objsubid bigint, refclassid bigint, refobjid bigint, refobjsubid bigint, deptype text);
 CREATE TABLE pg_catalog.pg_enum (oid bigint, enumtypid bigint, enumsortorder real, enumlabel text);
 CREATE TABLE pg_catalog.pg_extension (oid bigint, extname text, extnamespace bigint, extversion text);
+CREATE TABLE pg_catalog.pg_foreign_server (oid bigint, srvname text);
+CREATE TABLE pg_catalog.pg_foreign_table (ftrelid bigint, ftserver bigint, ftoptions text[]);
 CREATE TABLE pg_catalog.pg_inherits (inhrelid bigint, inhparent bigint, inhseqno bigint);
 CREATE TABLE pg_catalog.pg_locks (
     locktype text, database bigint, relation bigint, transactionid bigint, pid integer, mode text, granted boolean);
 CREATE TABLE pg_catalog.pg_opclass (oid bigint, opcname text);
+CREATE TABLE pg_catalog.pg_partitioned_table (partrelid bigint, partstrat text, partnatts smallint);
 CREATE TABLE pg_catalog.pg_policy (oid bigint, polname text, polrelid bigint);
 CREATE TABLE pg_catalog.pg_publication (oid bigint, pubname text);
 CREATE TABLE pg_catalog.pg_range (rngtypid bigint, rngsubtype bigint, rngmultitypid bigint);
@@ -299,8 +313,12 @@ CREATE TABLE pg_catalog.pg_sequence (seqrelid bigint);
 CREATE TABLE pg_catalog.pg_sequences (schemaname text, sequencename text);
 CREATE TABLE pg_catalog.pg_shdescription (objoid bigint, classoid bigint, description text);
 CREATE TABLE pg_catalog.pg_statistic_ext (oid bigint, stxrelid bigint, stxname text);
+CREATE TABLE pg_catalog.pg_stats (
+    schemaname text, tablename text, attname text, null_frac real, avg_width integer, n_distinct real);
 CREATE TABLE pg_catalog.pg_trigger (oid bigint, tgrelid bigint, tgname text);
 CREATE TABLE information_schema.routines (routine_schema text, routine_name text, routine_type text);
 CREATE TABLE information_schema.check_constraints (constraint_schema text, constraint_name text, check_clause text);
+CREATE TABLE information_schema.foreign_tables (foreign_table_schema text, foreign_table_name text);
+CREATE TABLE information_schema.parameters (specific_schema text, specific_name text, parameter_name text, data_type text);
 CREATE TABLE information_schema.sequences (sequence_schema text, sequence_name text);
 CREATE TABLE information_schema.triggers (trigger_schema text, trigger_name text, event_object_table text);
