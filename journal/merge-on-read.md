@@ -37,6 +37,15 @@ A transaction may have 2,000 uncommitted writes to a table. Copy-on-write replac
 A `DELETE` and `expire_versions` used to remove rows from the store. So `expire_versions` now first rewrites the files that hold deleted rows.
 With several versions kept, those still name the old files. The choices were to drop versions that the user asked to keep, to change snapshots that other tools have cached, or to warn. It warns.
 
+A removed file's entry has its bounds and its partition, so the version that deletes a row may still show it.
+
+| Option | Against |
+|---|---|
+| Write no entries for removed files | Spark would miss its conflicts with our changes, and could bring rows back |
+| Write them without bounds | The partition must stay true for the same reason, and may be the very value. Other tools' entries would stay whole |
+| Give the kept snapshot another manifest list | Tools cache a snapshot by its id |
+| **Commit one more version, which has no such entries** | The version that stays has a new number |
+
 Workers' caches were keyed by hashes alone. A key now carries a tag of its file, and the sweeper logs the tags of the files that it deletes. Workers are sent that log when they join, and then what is added.
 Having each worker ask the store whether its files still exist would need no log, but costs a request for each file and worker, again and again.
 

@@ -1,4 +1,5 @@
 """A change of a few rows commits delete files. No race brings a row back, and erasure still reaches every copy."""
+import contextlib
 import itertools
 import secrets
 
@@ -6,8 +7,9 @@ import psycopg
 import pyarrow.parquet
 import pytest
 from harness import wait_until
+from pyiceberg.manifest import DataFileContent
 from test_changes import latest
-from test_iceberg import catalog_of, no_proxy, rows_of  # noqa: F401
+from test_iceberg import catalog_of, commit_deletes, no_proxy, rows_of, write_parquet  # noqa: F401
 
 
 @pytest.fixture
@@ -195,3 +197,57 @@ def test_erasure_reaches_a_version_that_was_rolled_back(start_cluster):
     cluster.query("CALL expire_versions(t, 1)")
     assert cluster.query("SELECT version FROM system.table_versions") == [(kept,)]
     assert cluster.query("SELECT v FROM t") == [("kept",)]
+
+
+def holders(cluster, value):
+    """The stored files of any table that have `value` in their bytes or in their rows."""
+    found = set()
+    for path in cluster.table_files():
+        with contextlib.suppress(FileNotFoundError):
+            content = path.read_bytes()
+            rows = pyarrow.parquet.read_table(pyarrow.BufferReader(content)).to_pylist() if path.suffix == ".parquet" else []
+            if value.encode() in content or value in str(rows):
+                found.add(path)
+    return found
+
+
+def described_files(cluster, table):
+    """All that the current version's manifests and their list say, which may be compressed in the store."""
+    table = catalog_of(cluster).load_table(f"public.{table}")
+    manifests = table.current_snapshot().manifests(table.io)
+    return str([(manifest.partitions, manifest.fetch_manifest_entry(table.io, discard_deleted=False)) for manifest in manifests])
+
+
+def test_erasure_leaves_no_bound_partition_or_key_in_any_file(start_cluster):
+    cluster = start_cluster(workers=1)
+
+    def load():
+        return catalog_of(cluster).load_table("public.t")
+
+    def delete_by_equality():
+        keys = write_parquet(load(), "keys", {("v", 1): pyarrow.array(["personal"])})
+        commit_deletes(load(), content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **keys)
+
+    def delete_by_sql():
+        cluster.query("DELETE FROM t WHERE v > 'l'")
+
+    for layout, delete in [("", delete_by_sql), ("WITH (delete_mode = 'merge-on-read')", delete_by_sql), ("PARTITION BY (v)", delete_by_sql),
+                           ("PARTITION BY (v)", lambda: load().delete("v = 'personal'")), ("", delete_by_equality)]:
+        cluster.query(f"CREATE OR REPLACE TABLE t {layout} AS SELECT 'earlier' AS v")
+        cluster.query("INSERT INTO t VALUES ('kept'), ('personal')")
+        delete()
+        assert holders(cluster, "personal") and "personal" in described_files(cluster, "t")
+        cluster.query("CALL expire_versions(t, 1)")
+        assert "personal" not in described_files(cluster, "t")
+        wait_until(lambda: not holders(cluster, "personal"), "the value to leave the store")
+        assert cluster.query("SELECT v FROM t ORDER BY v") == rows_of(load()) == [("earlier",), ("kept",)]
+        versions = cluster.query("SELECT version FROM system.table_versions")
+        cluster.query("CALL expire_versions(t, 1)")
+        assert len(versions) == 1 and cluster.query("SELECT version FROM system.table_versions") == versions
+
+
+def test_only_the_version_that_removes_a_file_describes_it(cluster, t):
+    cluster.query(f"DELETE FROM {t} WHERE part = 'p1'")
+    assert "'p1'" in described_files(cluster, t)
+    cluster.query(f"INSERT INTO {t} VALUES (200, 'p0', 0)")
+    assert "'p1'" not in described_files(cluster, t)

@@ -9,7 +9,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Wrong answers | 184 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 1 | 1 | 0 |
-| Other broken promises | 204 | 1 | 5 | 7 |
+| Other broken promises | 205 | 1 | 5 | 6 |
 
 ## Open, or only partly fixed
 
@@ -19,7 +19,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [`DROP ... CASCADE` keeps the views that read what it drops](cascade-keeps-views.md): broken promise, open
 - [After a commit by a coordinator whose clock was ahead, other tools cannot write to that table](clock-that-was-ahead-locks-other-tools-out.md): broken promise, partly fixed
 - [A commit to another catalog that stays in doubt leaves its files](commit-in-doubt-leaves-its-files.md): broken promise, open
-- [Erasure leaves bounds in a manifest](erasure-leaves-bounds-in-a-manifest.md): broken promise, open
 - [A file that reaches the store very late is never deleted](late-file-outlasts-the-watch.md): broken promise, partly fixed
 - [While the second store is away, replacing most workers stops reads](new-workers-do-not-count-without-the-second-store.md): a broken promise, open
 - [A materialized view of an earlier version cannot be refreshed](old-materialized-view-has-too-few-places.md): broken promise, partly fixed
@@ -578,6 +577,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A difference of quotients cannot be stored or sent by Flight](difference-of-quotients-cannot-be-stored.md)
 - [`DISTINCT ON` refuses an element that it is sorted by](distinct-on-refuses-a-sorted-element.md)
 - [`DROP INDEX IF EXISTS` succeeds and keeps an index that is later on the search path](drop-index-looks-in-one-schema.md)
+- [Erasure leaves bounds in a manifest](erasure-leaves-bounds-in-a-manifest.md)
 - [An error under a savepoint closes the portals that were opened before it](error-under-a-savepoint-closes-earlier-portals.md)
 - [A failed `executemany` over Flight SQL leaves its first rows in another catalog](executemany-commits-a-part-to-another-catalog.md)
 - [A statement gets XX000 from a coordinator that is restarting](exiting-coordinator-reports-an-internal-error.md)

@@ -1,13 +1,15 @@
 # Erasure leaves bounds in a manifest
 
-Broken promise. Open.
+Broken promise. Fixed.
 
 **How it showed.** After `DELETE` and `expire_versions(t, 1)`, a deleted value was still in the store.
 
-**Cause.** The current snapshot's manifest lists each removed file as deleted. Its entry is copied whole, with the bounds of its columns.
+**Cause.** The current snapshot's manifest listed each removed file as deleted, with the bounds of its columns and its partition, which the manifest list summed up.
+Later snapshots inherited that manifest if it had live files too. Rows that an equality delete had removed were not erased at all, nor were the keys in that delete file.
 
-**Fix.** None was tried. Deleted entries would have to be encoded again without their metrics.
+**Fix.** Entries of removed files get manifests of their own, which no later snapshot inherits. An expiry down to one version applies equality deletes too.
+If the current version then has such entries, or only delete files that apply to nothing, it commits one without them. [Merge on read](../merge-on-read.md#erasure) has the other options.
 
-**Test.** `tests/known_issues/test_disks.py::test_erasure_leaves_no_bound_in_a_manifest`
+**Test.** `tests/test_merge_on_read.py::test_erasure_leaves_no_bound_partition_or_key_in_any_file`
 
 **Found by** a tester of writes.

@@ -2,7 +2,6 @@
 import pytest
 
 from harness import wait_until
-from lake.files import catalog_of
 
 
 @pytest.mark.xfail(strict=True, reason="a file that a stalled attempt finishes after 256 later commits and a change of coordinator is not looked for")
@@ -20,15 +19,3 @@ def test_a_late_file_of_a_committed_write_is_deleted_after_many_other_commits_an
     late = first.with_name("late.parquet")
     late.write_bytes(first.read_bytes())
     wait_until(lambda: not late.exists(), "the late file to go", timeout_s=10)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the entry of a removed file keeps its bounds")
-def test_erasure_leaves_no_bound_in_a_manifest(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t AS SELECT * FROM (VALUES ('kept'), ('personal')) AS s(v)")
-    cluster.query("DELETE FROM t WHERE v > 'l'")
-    cluster.query("CALL expire_versions(t, 1)")
-    table = catalog_of(cluster).load_table("public.t")
-    manifests = table.current_snapshot().manifests(table.io)
-    entries = [entry for manifest in manifests for entry in manifest.fetch_manifest_entry(table.io, discard_deleted=False)]
-    assert all(b"personal" not in entry.data_file.upper_bounds.values() for entry in entries)

@@ -62,6 +62,10 @@ pub(crate) struct Removals {
     /// See [`Rewrite::Exclusive`].
     pub is_exclusive: bool,
     pub is_maintenance: bool,
+    /// Whether the records of files that were removed earlier are left out. See [`crate::erasure`].
+    pub is_erasure: bool,
+    /// Whether all delete files go without a record. None of them may apply to a data file.
+    pub drops_delete_files: bool,
 }
 
 /// What a table was when its rows were read in order to change them.

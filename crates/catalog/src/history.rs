@@ -52,13 +52,17 @@ pub struct PastVersion {
 
 impl Transaction {
     /// Forgets all but the newest `keep` versions, and those that a branch or tag names. Returns how
-    /// many went. Files that only they had are deleted once no query can be reading them.
+    /// many went. Files that only they had are deleted once no query can be reading them. If only one is kept,
+    /// it may be a new one: see [`crate::erasure`].
     ///
     /// It commits by itself, and acts on the table that `name` means in this transaction.
     pub async fn expire_versions(&self, name: &TableRef, keep: usize) -> Result<Expired> {
         let folder = self.folder_to_expire(name).await?;
         let catalog = &self.catalog;
         let turn = catalog.shared.ledger.table_turn([folder.clone()].into()).await?;
+        if keep <= 1 {
+            catalog.drop_traces_of_deleted_rows(&turn, &folder).await?;
+        }
         let committed_name =
             catalog.shared.ledger.root().name_of(&folder).ok_or_else(|| changed_meanwhile(name))?;
         let pointer = catalog.pointer(&committed_name)?;

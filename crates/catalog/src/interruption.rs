@@ -53,6 +53,11 @@ pub async fn commit_unless<T>(
     }
 }
 
+/// Runs a `step` whose landing changes no row, so that the change around it can still be interrupted.
+pub(crate) async fn staying_interruptible<T>(step: impl Future<Output = T>) -> T {
+    PROGRESS.scope(Arc::default(), step).await
+}
+
 /// Every change that a client asks for calls this as it is applied to the root.
 pub(crate) fn note_sent() {
     PROGRESS.try_with(|progress| *progress.0.lock() = Some(Fate::Sent)).ok();

@@ -32,6 +32,7 @@ mod deleted_files;
 mod deletes;
 mod draft;
 mod entry;
+mod erasure;
 mod expiry;
 mod file_changes;
 mod files;

@@ -51,6 +51,9 @@ impl<'a> NewSnapshot<'a> {
             None => Vec::new(),
         };
         inherited.retain(|manifest| manifest.has_added_files() || manifest.has_existing_files());
+        if removals.drops_delete_files {
+            inherited.retain(|manifest| manifest.content == ManifestContentType::Data);
+        }
         if !removals.readings.iter().all(|reading| still_holds(reading, removals, base)) {
             return Err(concurrent_update(name));
         }
@@ -216,6 +219,7 @@ fn summary_of(
     let additional_properties =
         counts.into_iter().map(|(name, count)| (name.to_owned(), count.to_string())).collect();
     let operation = match (removals.touched.is_empty(), removals.changes_rows, added_files) {
+        _ if removals.is_erasure => Operation::Replace,
         (true, ..) => Operation::Append,
         (false, false, _) => Operation::Replace,
         (false, true, 0) => Operation::Delete,

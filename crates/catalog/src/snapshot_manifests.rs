@@ -1,7 +1,8 @@
 //! Writes the manifests of a new snapshot, and finds its conflicts with the snapshots that its author did not see.
 //!
 //! Manifests that lose a file are rewritten. Small ones are merged as they gather, eight of about one size at a time,
-//! so that the list stays short and each entry is rewritten only a few times.
+//! so that the list stays short and each entry is rewritten only a few times. The entries of removed files get manifests of their
+//! own, which the next snapshot leaves out, so that their bounds and partitions expire with this one.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -202,8 +203,9 @@ impl ManifestWriter<'_> {
         let mut small_by_size: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for manifest in inherited {
             let listed = &manifest.listed;
+            let has_traces = self.removals.is_erasure && listed.has_deleted_files();
             match live_files(listed) {
-                _ if !manifest.dropped.is_empty() => rewrites.push(self.rewrite(vec![manifest])),
+                _ if has_traces || !manifest.dropped.is_empty() => rewrites.push(self.rewrite(vec![manifest])),
                 count @ 1..LARGE_MANIFEST_FILES if merges => {
                     let kind =
                         (listed.content as i32, listed.partition_spec_id, count.ilog(MERGED_AT_ONCE as u64));
@@ -253,8 +255,12 @@ impl ManifestWriter<'_> {
             }
         }
         let mut writes = Vec::new();
-        for (header, entries) in &merged {
-            for entries in entries.chunks(FILES_IN_A_MANIFEST) {
+        let is_live = |entry: &Entry| entry.status != ManifestStatus::Deleted;
+        for (header, entries) in &mut merged {
+            let header = &*header;
+            entries.sort_by_key(|entry| !is_live(entry));
+            let (live, removed) = entries.split_at(entries.partition_point(is_live));
+            for entries in live.chunks(FILES_IN_A_MANIFEST).chain(removed.chunks(FILES_IN_A_MANIFEST)) {
                 writes.push(async move {
                     let url = (self.destination.url_for)(&format!("manifest-{}.avro", Uuid::new_v4()));
                     let entries = (header.clone(), entries.to_vec());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crossdock_catalog::{Object, Privilege};
+use crossdock_catalog::{DataFile, Object, Privilege, Table};
 use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
@@ -59,10 +59,15 @@ impl Session {
         let has_rewritten = self.rewrite_files_with_deleted_rows(statement, name).await?;
         // The new version has the same rows as the one before it, and must not push out another that was asked for.
         let keeps_deleted_rows = has_rewritten && keep > 1;
+        let is_incomplete = keep == 1 && self.has_deleted_rows(name).await?;
         let expired = self.catalog.expire_versions(name, keep + usize::from(keeps_deleted_rows)).await?;
         if keeps_deleted_rows || expired.keeps_deleted_rows {
             let warning = "deleted rows stay in the store until the versions that were kept have expired too; \
                 to erase them now, keep 1 version";
+            self.warnings.push(warning.into());
+        } else if is_incomplete {
+            let warning = "deleted rows stay in the store, as those of another tool's equality deletes do; \
+                to erase them, run OPTIMIZE and then call this again";
             self.warnings.push(warning.into());
         } else if expired.versions == 0 {
             self.warnings.push("there was no version to expire".into());
@@ -96,15 +101,24 @@ impl Session {
         self.changed("CALL")
     }
 
-    /// Returns whether there were any. Another session does the work, since this one may be in a transaction.
-    async fn rewrite_files_with_deleted_rows(&self, statement: &Statement, name: &TableRef) -> Result<bool> {
+    /// Returns the latest version of the table that `name` means in this transaction, and its committed name.
+    async fn latest_with_delete_files(&self, name: &TableRef) -> Result<Option<(TableRef, Arc<Table>)>> {
         let latest = self.catalog.outside().transaction();
         let Some(name) = self.catalog.folder_of(name).and_then(|folder| latest.table_in(&folder)) else {
-            return Ok(false);
+            return Ok(None);
         };
-        if !latest.pin(&name).await?.is_some_and(|table| table.has_delete_files()) {
-            return Ok(false);
-        }
+        let table = latest.pin(&name).await?.filter(|table| table.has_delete_files());
+        Ok(table.map(|table| (name, table)))
+    }
+
+    async fn has_deleted_rows(&self, name: &TableRef) -> Result<bool> {
+        let Some((_, table)) = self.latest_with_delete_files(name).await? else { return Ok(false) };
+        Ok(table.data_files(None).await?.iter().any(DataFile::has_deletes))
+    }
+
+    /// Returns whether there were any. Another session does the work, since this one may be in a transaction.
+    async fn rewrite_files_with_deleted_rows(&self, statement: &Statement, name: &TableRef) -> Result<bool> {
+        let Some((name, _)) = self.latest_with_delete_files(name).await? else { return Ok(false) };
         let mut rewrite = statement.clone();
         rewrite.parsed.kind = crossdock_sql::parse(&format!("OPTIMIZE {}", full_name(&name)))?.remove(0).kind;
         if let StatementKind::Optimize(optimize) = &mut rewrite.parsed.kind
