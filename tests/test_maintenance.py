@@ -3,8 +3,9 @@ import base64
 import json
 import random
 import secrets
+import threading
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
@@ -68,6 +69,38 @@ def test_maintenance_waits_for_a_transaction_that_it_would_fail(start_cluster, f
         connection.execute(last)
     wait_until(lambda: latest(cluster, "t") == ("replace", 89, 1), "a compaction")
     assert cluster.query("SELECT * FROM t ORDER BY id") == [(id,) for id in range(1, 90)]
+
+
+def test_transactions_that_always_overlap_neither_starve_maintenance_nor_fail(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (id int) WITH (maintenance = 'off')")
+    trickle(cluster, "t", range(70))
+    begin, is_over = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM t", threading.Event()
+
+    def relay(older, newer):
+        """Each transaction ends only once the next has its snapshot, or is seen to be held back."""
+        while not is_over.is_set():
+            beginning = pool.submit(newer.execute, begin)
+            while not wait([beginning], 0.05).done and not older.execute(is_held_back).fetchone()[0]:
+                pass
+            older.execute("COMMIT")
+            beginning.result()
+            older, newer = newer, older
+        older.execute("DELETE FROM t WHERE id = 0; COMMIT")
+
+    is_held_back = """SELECT count(*) FROM system.queries WHERE sql = 'SELECT count(*) FROM t' AND state = 'planning'
+                      AND submitted_at < statement_timestamp() - interval '200 milliseconds'"""
+    with cluster.connect() as first, cluster.connect() as second, ThreadPoolExecutor() as pool:
+        first.execute(begin)
+        relaying = pool.submit(relay, first, second)
+        try:
+            cluster.query("ALTER TABLE t SET (maintenance = 'on')")
+            wait_until(lambda: status(cluster, "t")["rewritten_files"] == 70, "a compaction", timeout_s=120)
+        finally:
+            is_over.set()
+        relaying.result()
+    assert "a step of maintenance will be tried again" in cluster.coordinator.log()
+    assert cluster.query("SELECT * FROM t ORDER BY id") == [(id,) for id in range(1, 70)]
 
 
 def test_a_version_that_maintenance_makes_pushes_out_none_of_the_users(cluster, t):

@@ -122,7 +122,7 @@ use ledger::Ledger;
 pub use ledger::explained_by;
 pub use lineage::Lineage;
 pub use locks::TableLock;
-pub use maintenance::{Claim, MAINTENANCE};
+pub use maintenance::{Claim, MAINTENANCE, Precedence};
 pub use outline::SUFFIX as OUTLINE_SUFFIX;
 use requester::Reliances;
 pub use requester::Requester;

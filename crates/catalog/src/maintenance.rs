@@ -3,8 +3,10 @@
 //! A transaction that may replace a table's files *claims* the table before it takes its snapshot, and maintenance
 //! does not commit to a claimed table. To all other transactions its commit is no write: the table's pointer goes on
 //! naming the last real one, which is what they compare.
+//!
+//! Claims that overlap would keep maintenance out for ever. So it may take *precedence*, which holds new ones back briefly.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,58 +22,93 @@ use crate::{Catalog, Transaction};
 /// The property that turns maintenance of a table `on` or `off`.
 pub const MAINTENANCE: &str = "crossdock.maintenance";
 
-/// How many claims there are, by a table's folder. `None` stands for all tables.
-type Counts = HashMap<Option<String>, usize>;
+/// How long a transaction waits for a [`Precedence`] at most, whatever becomes of its commit.
+const PRECEDENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct State {
+    /// The folder of each claim's table, by the claim's number. `None` stands for all tables.
+    held: BTreeMap<u64, Option<String>>,
+    next_number: u64,
+    /// The folders of the tables that have a [`Precedence`].
+    preceded: HashSet<String>,
+}
 
 #[derive(Clone, Default)]
-pub(crate) struct Claims(Arc<watch::Sender<Counts>>);
+pub(crate) struct Claims(Arc<watch::Sender<State>>);
 
 /// Maintenance leaves the table alone until this is dropped.
 pub struct Claim {
     claims: Claims,
+    number: u64,
     folder: Option<String>,
+}
+
+/// Transactions wait to claim the table until this is dropped.
+pub struct Precedence {
+    claims: Claims,
+    folder: String,
+}
+
+impl State {
+    fn oldest_claim(&self, folder: &str) -> Option<u64> {
+        self.held.iter().find(|(_, claimed)| covers(claimed, folder)).map(|(&number, _)| number)
+    }
+}
+
+fn covers(claimed: &Option<String>, folder: &str) -> bool {
+    claimed.as_deref().is_none_or(|claimed| claimed == folder)
 }
 
 impl Claims {
     pub fn check_unclaimed(&self, folder: &str) -> Result<()> {
-        match is_claimed(&self.0.borrow(), folder) {
-            true => Err(ErrorKind::Overloaded.with("an open transaction may change the table")),
-            false => Ok(()),
+        match self.0.borrow().oldest_claim(folder) {
+            Some(_) => Err(ErrorKind::Overloaded.with("an open transaction may change the table")),
+            None => Ok(()),
         }
     }
-}
 
-fn is_claimed(counts: &Counts, folder: &str) -> bool {
-    counts.contains_key(&None) || counts.contains_key(&Some(folder.to_owned()))
-}
-
-impl PartialEq for Claim {
-    fn eq(&self, other: &Self) -> bool {
-        self.folder == other.folder
+    async fn wait_for(&self, condition: impl FnMut(&State) -> bool) {
+        self.0.subscribe().wait_for(condition).await.ok();
     }
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.claims.0.send_modify(|counts| {
-            if let Some(count @ 2..) = counts.remove(&self.folder) {
-                counts.insert(self.folder.take(), count - 1);
-            }
-        });
+        self.claims.0.send_modify(|state| _ = state.held.remove(&self.number));
+    }
+}
+
+impl Drop for Precedence {
+    fn drop(&mut self) {
+        self.claims.0.send_modify(|state| _ = state.preceded.remove(&self.folder));
     }
 }
 
 impl Transaction {
+    /// Whether one of the `claims` covers the table `name`, or all tables.
+    pub fn is_claimed_by(&self, claims: &[Claim], name: Option<&TableRef>) -> bool {
+        let folder = name.and_then(|name| self.folder_of(name));
+        claims.iter().any(|claim| claim.folder.is_none() || claim.folder == folder)
+    }
+
     /// Claims the table `name`, or all tables. A commit of maintenance may be under way, so the caller must then
     /// [wait for dated commits](Catalog::wait_for_dated_commits). Returns `None` if there is no such table.
-    pub fn claim(&self, name: Option<&TableRef>) -> Option<Claim> {
+    pub async fn claim(&self, name: Option<&TableRef>) -> Option<Claim> {
         let folder = match name {
             Some(name) => Some(self.folder_of(name)?),
             None => None,
         };
         let claims = self.catalog.shared.claims.clone();
-        claims.0.send_modify(|counts| *counts.entry(folder.clone()).or_default() += 1);
-        Some(Claim { claims, folder })
+            let is_free = |state: &State| !state.preceded.iter().any(|preceded| covers(&folder, preceded));
+            tokio::time::timeout(PRECEDENCE_TIMEOUT, claims.wait_for(is_free)).await.ok();
+        let mut number = 0;
+        claims.0.send_modify(|state| {
+            number = state.next_number;
+            state.next_number += 1;
+            state.held.insert(number, folder.clone());
+        });
+        Some(Claim { claims, number, folder })
     }
 
     /// Commits a compaction. It fails with `Overloaded` if the table is claimed, and may then be called again.
@@ -95,7 +132,20 @@ impl Catalog {
     }
 
     pub async fn until_unclaimed(&self, folder: &str) {
-        self.shared.claims.0.subscribe().wait_for(|counts| !is_claimed(counts, folder)).await.ok();
+        self.shared.claims.wait_for(|state| state.oldest_claim(folder).is_none()).await
+    }
+
+    /// Waits for the table's present claims to end. It may have newer ones by then.
+    pub async fn until_present_claims_end(&self, folder: &str) {
+        let claims = &self.shared.claims;
+        let first_new = claims.0.borrow().next_number;
+        claims.wait_for(|state| state.oldest_claim(folder).is_none_or(|oldest| oldest >= first_new)).await
+    }
+
+    pub fn take_precedence(&self, folder: &str) -> Precedence {
+        let claims = self.shared.claims.clone();
+        claims.0.send_modify(|state| _ = state.preceded.insert(folder.to_owned()));
+        Precedence { claims, folder: folder.to_owned() }
     }
 
     /// Returns the folders of the tables that anyone but maintenance has changed after `revision`, and moves that on.

@@ -16,7 +16,7 @@ impl Session {
     /// Call it after the statement's clock has started, and before it takes its snapshot.
     pub(crate) async fn wait_for_dated_commits(&self, statement: &Statement) -> Result<()> {
         let catalog = self.database.coordinator().catalog();
-        let claimed = self.claim_tables(statement);
+        let claimed = self.claim_tables(statement).await;
         if !catalog.has_dated_commits() {
             return Ok(());
         }

@@ -242,7 +242,7 @@ impl Session {
 
     /// Claims the tables whose files `statement` may replace, and returns them. A repeatable block may go on to replace
     /// files of any table in its snapshot. A statement that stands alone takes turns with maintenance instead.
-    pub(crate) fn claim_tables(&self, statement: &Statement) -> Vec<TableRef> {
+    pub(crate) async fn claim_tables(&self, statement: &Statement) -> Vec<TableRef> {
         let Some(block) = &self.block else { return Vec::new() };
         let statement = self.qualify(statement);
         let names: Vec<_> = crate::tables::rewritten_by(&statement)
@@ -251,11 +251,11 @@ impl Session {
             .collect();
         // `READ ONLY` may end with the savepoint under which it was set.
         let may_write = !block.read_only || !block.savepoints.is_empty();
-        let wanted = names.iter().map(Some).chain((block.repeatable_read && may_write).then_some(None));
-        let mut claims = block.claims.lock();
-        for claim in wanted.filter_map(|name| self.catalog.claim(name)) {
-            if !claims.contains(&claim) {
-                claims.push(claim);
+        let wanted = if block.repeatable_read && may_write { vec![None] } else { names.iter().map(Some).collect() };
+        for name in wanted {
+            let is_claimed = self.catalog.is_claimed_by(&block.claims.lock(), name);
+            if !is_claimed && let Some(claim) = self.catalog.claim(name).await {
+                block.claims.lock().push(claim);
             }
         }
         names

@@ -28,11 +28,11 @@ pub(super) struct Step {
 }
 
 /// A compaction loses to any change of its files. So one that `has_lost` makes statements that stand alone wait, as
-/// `OPTIMIZE` does.
+/// `OPTIMIZE` does. It also takes precedence over new transactions, once it has seen that the open ones end soon.
 pub(super) async fn run(database: &Database, folder: &str, is_idle: bool, has_lost: bool) -> Result<Step> {
     let catalog = database.coordinator().catalog();
     timeout(IDLE_CORE_TIMEOUT, until_a_core_is_idle(database.coordinator())).await.ok();
-    timeout(CLAIM_TIMEOUT, catalog.until_unclaimed(folder)).await.map_err(busy)?;
+    timeout(CLAIM_TIMEOUT, catalog.until_present_claims_end(folder)).await.map_err(busy)?;
     let mut session = database.session(database.users().any_administrator()?);
     session.floor = Some(OWN_SHARE);
     let Some(name) = session.catalog.table_in(folder) else { return Ok(Step::default()) };
@@ -52,6 +52,7 @@ pub(super) async fn run(database: &Database, folder: &str, is_idle: bool, has_lo
     let new_files = timeout(REWRITE_TIMEOUT, rewrite).await.map_err(busy)??;
     session.catalog.release_snapshot();
 
+    let _precedence = has_lost.then(|| catalog.take_precedence(folder));
     let deadline = tokio::time::Instant::now() + CLAIM_TIMEOUT;
     loop {
         let wait = async {
