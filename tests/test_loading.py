@@ -140,7 +140,7 @@ def test_an_interrupted_load_leaves_nothing(start_cluster, tmp_path, victim):
     assert versions(cluster, "t") == 0
 
 
-@pytest.mark.parametrize("change", ["replaced", "cut_short", "rewritten"])
+@pytest.mark.parametrize("change", ["replaced", "cut_short", "rewritten", "backdated"])
 def test_a_file_that_changes_during_a_load_is_not_loaded(cluster, tmp_path, change):
     file, pipe = tmp_path / "a.csv", tmp_path / "b.csv"
     file.write_text("n\n100\n200\n300\n")
@@ -150,9 +150,12 @@ def test_a_file_that_changes_during_a_load_is_not_loaded(cluster, tmp_path, chan
     with subprocess.Popen(command, env=cluster.environment, stderr=subprocess.PIPE, text=True) as load:
         # The pipe opens once the load has found its files, and holds it up.
         with open(pipe, "w") as last:
+            before = file.stat()
             if change == "replaced":
                 file.unlink()
-            file.write_text({"replaced": "n\n111111\n222222\n", "cut_short": "n\n100\n2", "rewritten": "n\n101\n202\n303\n"}[change])
+            file.write_text({"replaced": "n\n111111\n222222\n", "cut_short": "n\n100\n2"}.get(change, "n\n101\n202\n303\n"))
+            if change == "backdated":
+                os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
             last.write("n\n0\n")
         assert load.wait(60) == 1 and "a.csv" in load.stderr.read()
     assert cluster.query(f"TABLE file_{change}") == []

@@ -7,7 +7,8 @@ Lost data. Fixed.
 **Cause.** A file is opened several times, and nothing compared them.
 
 **Fix.** Each file's inode, length and time of change are noted at the start, and compared before the commit. Keeping it open
-would not have been enough, since it can be rewritten in place.
+would not have been enough, since it can be rewritten in place. Nor would the time of modification, which `cp -p` and `rsync --inplace` set back.
+So a `chmod` or a new hard link fails the load too. That costs a second try, where the other mistake would save values that no file had.
 
 **Test.** `tests/test_loading.py::test_a_file_that_changes_during_a_load_is_not_loaded`
 

@@ -72,7 +72,11 @@ impl Input {
         // Opening it makes a network file system ask its server.
         let now = File::open(&self.path).and_then(|file| file.metadata());
         if !now.is_ok_and(|metadata| Version::of(&metadata) == version) {
-            bail!("{} changed while it was being loaded, so nothing was saved", self.path.display());
+            bail!(
+                "{} changed while it was being loaded, so nothing was saved. A new mode, owner or hard link \
+                 counts too, since it cannot be told from a write that has restored the file's date",
+                self.path.display()
+            );
         }
         Ok(())
     }
