@@ -107,7 +107,10 @@ def test_a_change_that_fails_changes_nothing(cluster, t, sql, expected):
     assert latest(cluster, t) == ("append", 10, 3)
 
 
-def test_no_update_is_lost_and_no_key_is_inserted_twice(cluster, t):
+@pytest.mark.parametrize("mode", [None, "copy-on-write", "merge-on-read"])
+def test_no_update_is_lost_and_no_key_is_inserted_twice(cluster, t, mode):
+    if mode:
+        cluster.query(f"ALTER TABLE {t} SET (update_mode = '{mode}', merge_mode = '{mode}')")
     statements = [f"UPDATE {t} SET n = n + 1 WHERE id = 5", f"OPTIMIZE {t} ORDER BY id", f"INSERT INTO {t} VALUES (-1, 1)",
                   f"""MERGE INTO {t} USING (SELECT 99 AS id) s ON s.id = {t}.id
                       WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (99, 1)"""]

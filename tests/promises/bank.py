@@ -14,6 +14,8 @@ ACCOUNTS, OPENING_BALANCE = 40, 1000
 TABLES = ["checking", "savings", "receipts"]
 SET_UP = [f"CREATE TABLE {table} (account bigint, balance bigint) {partitions} WITH (keep_versions = 3)"
           for table, partitions in zip(TABLES, ["PARTITION BY (bucket(4, account))", "", ""])]
+# So one transfer commits a delete file to one table, and rewrites a file of the other.
+SET_UP += ["ALTER TABLE savings SET (merge_mode = 'copy-on-write')"]
 SET_UP += [f"INSERT INTO checking SELECT n, {OPENING_BALANCE} FROM generate_series(0, {ACCOUNTS - 1}) AS s(n)"]
 # Only one client writes to this table, so a conflict there is always a false one.
 PRIVATE_TABLE = "counter"

@@ -378,7 +378,7 @@ def untested(history):
     needed = ["read: complete", "ledger: complete", "append: complete", "create: complete", "drop: complete", "endless: 57014",
               "transfer: complete", "compact: complete", "balances: complete", "unrivalled: complete",
               "entry: complete", "copy: complete", "rebuild: complete", "diary: complete", "batch: complete", "correction: complete", "stream: complete",
-              "complete in parts", *(f"cancelled by {way}" for way in CANCELS),
+              "shared commit", "delete file", "maintenance", "complete in parts", *(f"cancelled by {way}" for way in CANCELS),
               *(f"complete over {protocol}" for protocol in ("postgres", "flight", "http", "load")),
               "retried: worker lost", "retried: worker silent", "spilled", "threads seen", "spools seen", "audits"]
     for aim in history.events["aim"]:

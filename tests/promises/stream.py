@@ -12,9 +12,11 @@ BATCHES = SUMMARY.format(TABLE)
 TOTAL = SIZE * (SIZE - 1) // 2
 # Each correction, and the number and the sum of the rows that it leaves of a write.
 CORRECTIONS = [(f"DELETE FROM {TABLE}", SIZE - 1, TOTAL), (f"UPDATE {TABLE} SET n = {SIZE}", SIZE, TOTAL + SIZE)]
+# The oldest version does not count, since an earlier audit's expiry may have made it.
 KINDS_OF_VERSIONS = f"""SELECT CASE WHEN operation = 'replace' THEN 'maintenance' WHEN operation = 'append' AND added_rows > {SIZE} THEN 'shared commit'
                                     WHEN operation <> 'append' AND added_rows <= 1 THEN 'delete file' ELSE 'other version' END, count(*)
-                        FROM system.table_versions WHERE table_name = '{TABLE}' GROUP BY 1"""
+                        FROM system.table_versions WHERE table_name = '{TABLE}'
+                        AND version > (SELECT min(version) FROM system.table_versions WHERE table_name = '{TABLE}') GROUP BY 1"""
 
 
 class Streamer(Workload):
