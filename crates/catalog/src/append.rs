@@ -20,7 +20,7 @@ use crate::layout::{NewColumn, TableDefinition, columns_of};
 use crate::names::{check_name, missing_schema, not_a_table};
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::rest::OpenTable;
-use crate::sweep::Writer;
+use crate::writer::Writer;
 use crate::transaction::Change;
 use crate::{Catalog, Object, Privilege, TableChange, TableLock, Transaction, fit};
 
@@ -84,7 +84,11 @@ impl Catalog {
                 Ok((rival.map_or_else(new_table_folder, str::to_owned), Some(name.clone())))
             }
         };
-        let writer = Writer::open_where(&self.shared, choose).await?;
+        let existing = self.pointer(name).ok().map(|pointer| pointer.folder.clone());
+        let writer = match existing.and_then(|folder| Writer::of_spare_folder(&self.shared, &folder)) {
+            Some(writer) => writer,
+            None => Writer::open_where(&self.shared, choose).await?,
+        };
         let pointer = self.shared.ledger.root().pointer_in(writer.table_folder()).cloned();
         let mut append = Append::new(self, name, Folder::Own(writer));
         if let Some(pointer) = pointer {

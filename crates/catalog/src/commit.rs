@@ -21,7 +21,8 @@ use crate::interruption::{commit_unless, note_sent};
 use crate::ledger::TableTurn;
 use crate::names::{already_exists, changed_meanwhile};
 use crate::root::{Entry, LastWrite, Pointer, Root};
-use crate::sweep::{Chore, Writer};
+use crate::sweep::Chore;
+use crate::writer::Writer;
 use crate::transaction::Changes;
 use crate::{Catalog, Object, TEMPORARY_SCHEMA, Transaction, may_have_landed};
 
@@ -140,7 +141,7 @@ impl Catalog {
         changes: &Changes,
         reads: &BTreeMap<String, String>,
     ) -> Result<()> {
-        let admit = |root: &Root| {
+        let admit = |root: &mut Root| {
             note_sent();
             if changes.is_maintenance {
                 changes.drafts.keys().try_for_each(|folder| self.shared.claims.check_unclaimed(folder))?;
@@ -150,10 +151,10 @@ impl Catalog {
         Box::pin(self.commit_if(admit, turn, changes, reads)).await
     }
 
-    /// `admit` is asked with the root that is about to change, and may refuse the commit.
+    /// `admit` is asked with the root that is about to change, and may refuse the commit or open folders.
     pub(crate) async fn commit_if(
         &self,
-        admit: impl Fn(&Root) -> Result<()> + Sync,
+        admit: impl Fn(&mut Root) -> Result<()> + Sync,
         turn: &TableTurn<'_>,
         changes: &Changes,
         reads: &BTreeMap<String, String>,
@@ -170,7 +171,7 @@ impl Catalog {
     async fn commit_at(
         &self,
         date: CommitDate,
-        admit: &(dyn Fn(&Root) -> Result<()> + Sync),
+        admit: &(dyn Fn(&mut Root) -> Result<()> + Sync),
         turn: &TableTurn<'_>,
         changes: &Changes,
         reads: &BTreeMap<String, String>,

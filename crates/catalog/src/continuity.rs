@@ -19,7 +19,8 @@ use uuid::Uuid;
 
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::staging::Staging;
-use crate::sweep::{Chore, Writer};
+use crate::sweep::Chore;
+use crate::writer::Writer;
 use crate::{Catalog, Transaction};
 
 tokio::task_local! {

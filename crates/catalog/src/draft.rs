@@ -22,7 +22,7 @@ use crate::retention::Retention;
 use crate::root::Pointer;
 use crate::snapshot::{NewSnapshot, new_snapshot_id};
 use crate::snapshot_manifests::Destination;
-use crate::sweep::Writer;
+use crate::writer::Writer;
 use crate::version::Version;
 use crate::{Catalog, ColumnChange, Rewrite, Table, TableChange, Transaction, column_types};
 

@@ -77,6 +77,7 @@ mod snapshot;
 mod snapshot_manifests;
 mod sort_order;
 mod sources;
+mod spare_folders;
 mod stores;
 mod subset;
 mod succession;
@@ -90,6 +91,7 @@ mod upgrade;
 mod uploads;
 mod version;
 mod view;
+mod writer;
 
 use std::sync::Arc;
 
@@ -173,7 +175,7 @@ struct Shared {
     live_files: Cache<String, Arc<FileSet>>,
     /// By the metadata file from before an expiry: the files that it will delete.
     expired_files: Cache<String, Arc<FileSet>>,
-    writers: sweep::Writers,
+    writers: writer::Writers,
     claims: maintenance::Claims,
     appends: shared_commits::AppendQueues,
     deleted_files: deleted_files::DeletedFiles,
@@ -211,7 +213,7 @@ impl Catalog {
             versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
             live_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
             expired_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
-            writers: sweep::Writers::default(),
+            writers: writer::Writers::default(),
             may_clean,
             crowded_out: late_files::CrowdedOut::default(),
             deleted_files: Default::default(),

@@ -120,9 +120,12 @@ impl Catalog {
     }
 
     async fn commit_together(&self, turn: TableTurn<'_>, mut members: Vec<Arc<Member>>) {
+        let folder = members[0].draft.folder.clone();
+        let spares = self.shared.writers.add_spares(&folder, members.len());
         while let Some(changes) = merged(&members) {
             let refused = Mutex::new(Vec::new());
-            let admit = |root: &Root| {
+            let admit = |root: &mut Root| {
+                spares.iter().for_each(|&id| _ = root.open_folder(folder.clone(), None, id));
                 let mut refused = refused.lock();
                 *refused = members.iter().filter(|member| !member.is_admitted(root)).cloned().collect();
                 match refused.is_empty() {

@@ -8,16 +8,14 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{FileTag, Result};
 use crossdock_storage::clock;
 use futures::{FutureExt, StreamExt, stream};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
 use tokio::time::Instant;
 use uuid::Uuid;
 
@@ -37,7 +35,6 @@ pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(10 * 60);
 /// Keeps the root small when writes are frequent: the oldest are then left to [`crate::late_files`]. Committed folders are
 /// counted apart from the others, which are far fewer and far more likely to get a late file.
 const MAX_WATCHED: usize = 256;
-const MAX_UNLISTED: usize = 10_000;
 /// One at a time, the sweeper would fall behind some 15 commits a second on S3, and their folders would fill the root.
 const CONCURRENT_SWEEPS: usize = 16;
 
@@ -130,159 +127,6 @@ impl Root {
             not_before: if grace.is_zero() { 0 } else { milliseconds_of(clock::latest() + grace) },
         };
         self.chores.insert(before.metadata.clone(), chore);
-    }
-}
-
-/// The appends of this process.
-#[derive(Default)]
-pub(crate) struct Writers {
-    live: Mutex<HashSet<Uuid>>,
-    /// Their folders, each with the revision after which it may have been committed, if it may. A cursor over a transaction's own rows holds
-    /// its writers, and reads their files, even after the transaction has ended.
-    folders: Mutex<HashMap<String, Option<u64>>>,
-    /// Folders of appends that never tried to commit. These are deleted without a word to the root,
-    /// which a full store could not save.
-    discarded: Mutex<Vec<String>>,
-    /// Tables' folders, and the URLs of metadata files that those tables no longer list.
-    unlisted: Mutex<Vec<(String, String)>>,
-    ended: Notify,
-    /// Whether one has ended since the sweeper last looked for uploads.
-    has_any_ended: AtomicBool,
-}
-
-impl Writers {
-    /// Whether `folder`, or one inside it, has a writer.
-    pub fn is_using(&self, folder: &str) -> bool {
-        self.folders.lock().keys().any(|held| held == folder || is_in(held, folder))
-    }
-
-    fn has_committed_before(&self, table_folder: &str, revision: u64) -> bool {
-        let is_earlier = |after: &Option<u64>| after.is_some_and(|after| after < revision);
-        self.folders.lock().iter().any(|(held, after)| is_earlier(after) && is_in(held, table_folder))
-    }
-
-    /// Each metadata file repeats the table's whole history, so keeping them all would take space that
-    /// grows with the square of it. One that is missed here goes when its version expires.
-    pub fn forget_metadata(&self, table_folder: &str, urls: Vec<String>) {
-        let mut unlisted = self.unlisted.lock();
-        let room = MAX_UNLISTED.saturating_sub(unlisted.len());
-        unlisted.extend(urls.into_iter().take(room).map(|url| (table_folder.to_owned(), url)));
-    }
-}
-
-impl Shared {
-    fn is_orphan(&self, chore: &Chore) -> bool {
-        self.may_clean.initialized()
-            && matches!(chore, Chore::Open { writer, .. } if !self.writers.live.lock().contains(writer))
-    }
-
-    /// Every commit of a transaction does this too. Otherwise a statement could commit at its second try, while the
-    /// open folder of its first seemed to prove that it had not.
-    pub(crate) fn abandon_orphans_in(&self, root: &mut Root) {
-        root.chores.values_mut().filter(|chore| self.is_orphan(chore)).for_each(Chore::abandon_if_open);
-    }
-}
-
-/// Keeps the sweeper away from an open folder.
-pub(crate) struct Writer {
-    shared: Arc<Shared>,
-    pub id: Uuid,
-    folder: String,
-    discards_on_drop: AtomicBool,
-    /// Whether an earlier coordinator opened the folder.
-    pub is_inherited: bool,
-}
-
-impl Writer {
-    /// Notes a new folder of a table in the root, so that nothing that is written there can be forgotten.
-    pub async fn open(shared: &Arc<Shared>, table_folder: &str) -> Result<Arc<Self>> {
-        Self::open_where(shared, |_| Ok((table_folder.to_owned(), None))).await
-    }
-
-    /// `choose` returns the table's folder, and its name if the writer may create it.
-    pub async fn open_where(
-        shared: &Arc<Shared>,
-        choose: impl Fn(&Root) -> Result<(String, Option<TableRef>)>,
-    ) -> Result<Arc<Self>> {
-        let id = Uuid::new_v4();
-        shared.writers.live.lock().insert(id);
-        let mut writer = Self {
-            shared: shared.clone(),
-            id,
-            folder: String::new(),
-            discards_on_drop: false.into(),
-            is_inherited: false,
-        };
-        let commit = shared.ledger.commit(|root| {
-            let (table_folder, table) = choose(root)?;
-            let folder = format!("{table_folder}/{}", id.simple());
-            root.chores.insert(folder.clone(), Chore::Open { table, table_folder, writer: id });
-            Ok(folder)
-        });
-        writer.folder = commit.await?;
-        shared.writers.folders.lock().insert(writer.folder.clone(), None);
-        writer.discards_on_drop = true.into();
-        Ok(Arc::new(writer))
-    }
-
-    /// Takes over the folder that an earlier coordinator's writer has left, if it is still open.
-    pub fn inherit(shared: &Arc<Shared>, id: Uuid) -> Option<Arc<Self>> {
-        let root = shared.ledger.root();
-        let is_its = |chore: &Chore| matches!(chore, Chore::Open { writer, .. } if *writer == id);
-        let folder = root.chores.iter().find(|(_, chore)| is_its(chore))?.0.clone();
-        if !shared.writers.live.lock().insert(id) {
-            return None;
-        }
-        shared.writers.folders.lock().insert(folder.clone(), None);
-        Some(Arc::new(Self {
-            shared: shared.clone(),
-            id,
-            folder,
-            discards_on_drop: false.into(),
-            is_inherited: true,
-        }))
-    }
-
-    /// Returns the id by which a successor may inherit the folder. From now on only the root can say that it is waste.
-    pub fn share(&self) -> Uuid {
-        self.discards_on_drop.store(false, Ordering::Relaxed);
-        self.id
-    }
-
-    pub fn is_open(&self) -> bool {
-        matches!(self.shared.ledger.root().chores.get(&self.folder), Some(Chore::Open { .. }))
-    }
-
-    pub fn folder(&self) -> &str {
-        &self.folder
-    }
-
-    pub fn table_folder(&self) -> &str {
-        self.folder.rsplit_once('/').map_or("", |(table_folder, _)| table_folder)
-    }
-
-    pub fn is_open_in(&self, root: &Root) -> bool {
-        matches!(root.chores.get(&self.folder), Some(Chore::Open { .. }))
-    }
-
-    /// Call it before trying to commit the folder.
-    pub fn leave_to_root(&self) {
-        self.discards_on_drop.store(false, Ordering::Relaxed);
-        let revision = self.shared.ledger.root().revision;
-        self.shared.writers.folders.lock().insert(self.folder.clone(), Some(revision));
-    }
-}
-
-impl Drop for Writer {
-    fn drop(&mut self) {
-        let writers = &self.shared.writers;
-        writers.live.lock().remove(&self.id);
-        writers.folders.lock().remove(&self.folder);
-        if *self.discards_on_drop.get_mut() {
-            writers.discarded.lock().push(std::mem::take(&mut self.folder));
-        }
-        writers.has_any_ended.store(true, Ordering::Relaxed);
-        writers.ended.notify_one();
     }
 }
 
@@ -392,11 +236,14 @@ impl Sweeper {
 
     /// Settles appends whose writer has gone. Once this commit has landed, theirs cannot.
     async fn abandon_orphans(&self) -> Result<()> {
+        let unused = self.shared.writers.give_up_spares();
         let is_orphan = |chore: &Chore| self.shared.is_orphan(chore);
         if !self.shared.ledger.root().chores.values().any(is_orphan) {
             return Ok(());
         }
         let commit = self.shared.ledger.commit(|root| {
+            // Nothing was written to these, so they need no watching.
+            unused.iter().for_each(|folder| _ = root.chores.remove(folder));
             self.shared.abandon_orphans_in(root);
             Ok(())
         });

@@ -4,7 +4,7 @@ use std::iter::once;
 
 use crossdock_plan::{AsOf, TableRef};
 use crossdock_storage::Storage;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use crate::fixture::*;
 
@@ -24,6 +24,31 @@ async fn appends_that_wait_together_make_one_version() {
         (rows(&open(&storage).await, "t").await, files(&storage, ".parquet").await.len()),
         (Some(101), 21)
     );
+}
+
+#[tokio::test]
+async fn after_a_shared_commit_appends_begin_without_writing_the_root_and_still_leave_no_waste() {
+    let storage = Storage::in_memory();
+    let catalog = open(&storage).await;
+    load(&catalog, &storage, "t", 0..1).await;
+    let appends = join_all((0..20).map(|_| stage(&catalog, &storage, "t", once(0..5)))).await;
+    try_join_all(appends.into_iter().map(|append| append.commit())).await.unwrap();
+    let stored_root = async || String::from_utf8(storage.get("catalog/root.json").await.unwrap().into()).unwrap();
+    let root = stored_root().await;
+
+    let mut appends = join_all((0..3).map(|_| stage(&catalog, &storage, "t", once(0..5)))).await;
+    assert!(appends.iter().all(|append| root.contains(&append.folder())));
+    appends.remove(0).commit().await.unwrap();
+    drop(appends.remove(0));
+    while stored_root().await.matches(r#""open""#).count() > 1 {
+        catalog.sweep().await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    assert_eq!(files(&storage, ".parquet").await.len(), 23);
+
+    let successor = open(&storage).await;
+    successor.sweep().await.unwrap();
+    assert_eq!((rows(&successor, "t").await, files(&storage, ".parquet").await.len()), (Some(106), 22));
 }
 
 /// The append that leaves has 1,000 rows. It would lead the shared commit, or else follow.
