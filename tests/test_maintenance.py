@@ -50,9 +50,10 @@ def test_small_files_are_merged_in_order_beside_readers_unless_that_is_turned_of
         locker.execute(f"BEGIN; SELECT * FROM {t} FOR UPDATE")
         wait_until(lambda: status(cluster, t)["rewritten_files"] == 70, "a compaction")
         locker.execute(f"INSERT INTO {t}_other VALUES (70); COMMIT")
+        assert latest(cluster, t) == ("replace", 70, 1)
         cluster.query(f"CALL expire_versions({t}, 1)")
         assert reader.execute(f"SELECT sum(id) FROM {t}").fetchall() == [(sum(range(70)),)]
-    assert latest(cluster, t) == ("replace", 70, 1)
+    assert latest(cluster, t) == ("replace", 0, 1)
     assert cluster.query(f"SELECT * FROM {t}") == [(id,) for id in reversed(range(70))]
     assert (status(cluster, f"{t}_other")["state"], latest(cluster, f"{t}_other")[2]) == ("off", 71)
 

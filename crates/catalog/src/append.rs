@@ -92,7 +92,7 @@ impl Catalog {
         let pointer = self.shared.ledger.root().pointer_in(writer.table_folder()).cloned();
         let mut append = Append::new(self, name, Folder::Own(writer));
         if let Some(pointer) = pointer {
-            let (metadata, _) = self.shared.files.using_recent().stored_metadata(&pointer.metadata).await?;
+            let metadata = self.shared.files.current_metadata(&pointer.metadata).await?;
             append.layout = Some(Layout::of(Draft::new(pointer.folder.clone(), &metadata), metadata)?);
         }
         Ok(append)

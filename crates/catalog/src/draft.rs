@@ -88,8 +88,8 @@ impl Transaction {
             let (base, _) = draft.base(files, pointer.as_deref(), name).await?;
             return Ok((Draft { base_last_column_id: base.last_column_id(), ..Draft::clone(draft) }, base));
         }
-        let (base, _) =
-            files.stored_metadata(&pointer.ok_or_else(|| changed_meanwhile(name))?.metadata).await?;
+        let base =
+            files.current_metadata(&pointer.ok_or_else(|| changed_meanwhile(name))?.metadata).await?;
         Ok((Draft::new(folder, &base), base))
     }
 

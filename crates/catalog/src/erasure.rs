@@ -23,7 +23,7 @@ impl Catalog {
         let root = self.shared.ledger.root();
         let Some((name, pointer)) = root.name_of(folder).zip(root.pointer_in(folder)) else { return Ok(()) };
         let files = self.shared.files.using_recent();
-        let (metadata, _) = files.stored_metadata(&pointer.metadata).await?;
+        let metadata = files.current_metadata(&pointer.metadata).await?;
         // No statement can delete from a table of the first format version.
         let snapshot = metadata.current_snapshot().filter(|_| metadata.format_version() != FormatVersion::V1);
         let Some(snapshot) = snapshot else { return Ok(()) };

@@ -34,6 +34,7 @@ pub(crate) const LARGEST_METADATA_BYTES: u64 = 256 << 20;
 const CONCURRENT_DELETIONS: usize = 16;
 const MANIFEST_CACHE_BYTES: usize = 1 << 30;
 const RECENT_CACHE_BYTES: usize = 32 << 20;
+const PARSED_CACHE_BYTES: usize = 16 << 20;
 const COMMIT_BUFFER_BYTES: usize = 2 << 20;
 
 /// A manifest's version and URL, and the fingerprint of the schema that it was decoded by.
@@ -50,9 +51,16 @@ pub(crate) struct Files {
     pub connections: Arc<Mutex<Arc<Connections>>>,
     /// By path, the small files that commits have written lately. A busy table's next commit and reads need them at once.
     recent: Arc<Cache<String, Bytes>>,
+    /// By path. Every append to a busy table begins from the same metadata as many others.
+    parsed: Arc<Cache<String, Arc<ParsedMetadata>>>,
     /// Only a view for a table's current files uses `recent`. The others must find out which files are gone.
     uses_recent: bool,
     buffer: Option<Arc<Mutex<WriteBuffer>>>,
+}
+
+struct ParsedMetadata {
+    metadata: TableMetadata,
+    memory_bytes: usize,
 }
 
 /// The writes of one commit, or those by which a transaction reads its own changes.
@@ -77,6 +85,7 @@ impl Files {
             manifests: Arc::new(manifests),
             connections: Arc::default(),
             recent: Arc::new(Cache::new(RECENT_CACHE_BYTES, Bytes::len)),
+            parsed: Arc::new(Cache::new(PARSED_CACHE_BYTES, |parsed| parsed.memory_bytes)),
             uses_recent: false,
             buffer: None,
         }
@@ -259,6 +268,17 @@ impl Files {
             Some(bytes) => decode(bytes).await,
             None => self.storage.get_decoded(path, u64::MAX, decode).await,
         }
+    }
+
+    /// As [`Self::stored_metadata`], for the metadata that a table's pointer names.
+    pub async fn current_metadata(&self, path: &str) -> Result<TableMetadata> {
+        /// A snapshot's summary is a map of short strings.
+        const MEMORY_PER_JSON_BYTE: usize = 4;
+        let load = async {
+            let (metadata, json) = self.using_recent().stored_metadata(path).await?;
+            Ok(Arc::new(ParsedMetadata { metadata, memory_bytes: MEMORY_PER_JSON_BYTE * json.to_string().len() }))
+        };
+        Ok(self.parsed.get_or_load(path.to_owned(), load).await?.metadata.clone())
     }
 
     pub async fn write_json(&self, path: &str, json: &Value) -> Result<()> {

@@ -355,7 +355,7 @@ impl Catalog {
         let load = async {
             let metadata = match name.version {
                 Some(_) => files.metadata(&pointer.metadata).await?,
-                None => files.stored_metadata(&pointer.metadata).await?.0,
+                None => files.current_metadata(&pointer.metadata).await?,
             };
             Version::load(&files, &metadata, name.version.as_ref()).await.map(Arc::new)
         };

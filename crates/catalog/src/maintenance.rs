@@ -127,7 +127,7 @@ impl Catalog {
     /// Unlike pinning the table, this reads none of its manifests.
     pub async fn is_maintained(&self, name: &TableRef) -> Result<bool> {
         let pointer = self.pointer(name)?;
-        let (metadata, _) = self.shared.files.using_recent().stored_metadata(&pointer.metadata).await?;
+        let metadata = self.shared.files.current_metadata(&pointer.metadata).await?;
         Ok(is_maintained(&metadata))
     }
 
