@@ -27,6 +27,14 @@ def deleted_rows(cluster, table):
     return sorted(catalog_of(cluster).load_table(f"public.{table}").inspect.delete_files()["record_count"].to_pylist())
 
 
+def warning_of(cluster, sql):
+    notices = []
+    with cluster.connect() as connection:
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        connection.execute(sql)
+    return notices[0]
+
+
 def test_a_file_has_one_delete_file_until_much_of_it_has_changed(cluster, t):
     totals = f"SELECT count(*), sum(n) FROM {t}"
     for change, expected_totals, expected_deletes in [
@@ -180,11 +188,7 @@ def test_erased_rows_leave_the_store_the_caches_and_the_audit_trail(start_cluste
 def test_an_expiry_that_keeps_several_versions_says_that_it_has_not_erased(cluster, t):
     cluster.query(f"DELETE FROM {t} WHERE id = 0")
     cluster.query(f"INSERT INTO {t} VALUES (200, 'p2', 0)")
-    notices = []
-    with cluster.connect() as connection:
-        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
-        connection.execute(f"CALL expire_versions({t}, 2)")
-    assert "deleted rows stay in the store" in notices[0]
+    assert "deleted rows stay in the store" in warning_of(cluster, f"CALL expire_versions({t}, 2)")
     assert (cluster.value(f"SELECT count(*) FROM {t} FOR VERSION AS OF 3"), deleted_rows(cluster, t)) == (199, [])
 
 
@@ -227,6 +231,8 @@ def test_erasure_leaves_no_bound_partition_or_key_in_any_file(start_cluster):
     def delete_by_equality():
         keys = write_parquet(load(), "keys", {("v", 1): pyarrow.array(["personal"])})
         commit_deletes(load(), content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **keys)
+        assert "run OPTIMIZE" in warning_of(cluster, "CALL expire_versions(t, 1)")
+        cluster.query("OPTIMIZE t WHERE v > 'l'")
 
     def delete_by_sql():
         cluster.query("DELETE FROM t WHERE v > 'l'")

@@ -20,8 +20,8 @@ use crate::layout::{NewColumn, TableDefinition, columns_of};
 use crate::names::{check_name, missing_schema, not_a_table};
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::rest::OpenTable;
-use crate::writer::Writer;
 use crate::transaction::Change;
+use crate::writer::Writer;
 use crate::{Catalog, Object, Privilege, TableChange, TableLock, Transaction, fit};
 
 /// Any of these lets files be added and removed. Which one a statement needs is for the session to check.

@@ -22,8 +22,8 @@ use crate::ledger::TableTurn;
 use crate::names::{already_exists, changed_meanwhile};
 use crate::root::{Entry, LastWrite, Pointer, Root};
 use crate::sweep::Chore;
-use crate::writer::Writer;
 use crate::transaction::Changes;
+use crate::writer::Writer;
 use crate::{Catalog, Object, TEMPORARY_SCHEMA, Transaction, may_have_landed};
 
 const CONCURRENT_TABLES: usize = 16;

@@ -22,8 +22,8 @@ use crate::retention::Retention;
 use crate::root::Pointer;
 use crate::snapshot::{NewSnapshot, new_snapshot_id};
 use crate::snapshot_manifests::Destination;
-use crate::writer::Writer;
 use crate::version::Version;
+use crate::writer::Writer;
 use crate::{Catalog, ColumnChange, Rewrite, Table, TableChange, Transaction, column_types};
 
 /// Each has a folder, which is noted in the root.
@@ -88,8 +88,7 @@ impl Transaction {
             let (base, _) = draft.base(files, pointer.as_deref(), name).await?;
             return Ok((Draft { base_last_column_id: base.last_column_id(), ..Draft::clone(draft) }, base));
         }
-        let base =
-            files.current_metadata(&pointer.ok_or_else(|| changed_meanwhile(name))?.metadata).await?;
+        let base = files.current_metadata(&pointer.ok_or_else(|| changed_meanwhile(name))?.metadata).await?;
         Ok((Draft::new(folder, &base), base))
     }
 

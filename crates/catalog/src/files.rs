@@ -276,7 +276,10 @@ impl Files {
         const MEMORY_PER_JSON_BYTE: usize = 4;
         let load = async {
             let (metadata, json) = self.using_recent().stored_metadata(path).await?;
-            Ok(Arc::new(ParsedMetadata { metadata, memory_bytes: MEMORY_PER_JSON_BYTE * json.to_string().len() }))
+            Ok(Arc::new(ParsedMetadata {
+                metadata,
+                memory_bytes: MEMORY_PER_JSON_BYTE * json.to_string().len(),
+            }))
         };
         Ok(self.parsed.get_or_load(path.to_owned(), load).await?.metadata.clone())
     }

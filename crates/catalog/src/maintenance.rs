@@ -100,8 +100,8 @@ impl Transaction {
             None => None,
         };
         let claims = self.catalog.shared.claims.clone();
-            let is_free = |state: &State| !state.preceded.iter().any(|preceded| covers(&folder, preceded));
-            tokio::time::timeout(PRECEDENCE_TIMEOUT, claims.wait_for(is_free)).await.ok();
+        let is_free = |state: &State| !state.preceded.iter().any(|preceded| covers(&folder, preceded));
+        tokio::time::timeout(PRECEDENCE_TIMEOUT, claims.wait_for(is_free)).await.ok();
         let mut number = 0;
         claims.0.send_modify(|state| {
             number = state.next_number;

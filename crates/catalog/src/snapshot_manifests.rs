@@ -205,7 +205,9 @@ impl ManifestWriter<'_> {
             let listed = &manifest.listed;
             let has_traces = self.removals.is_erasure && listed.has_deleted_files();
             match live_files(listed) {
-                _ if has_traces || !manifest.dropped.is_empty() => rewrites.push(self.rewrite(vec![manifest])),
+                _ if has_traces || !manifest.dropped.is_empty() => {
+                    rewrites.push(self.rewrite(vec![manifest]))
+                }
                 count @ 1..LARGE_MANIFEST_FILES if merges => {
                     let kind =
                         (listed.content as i32, listed.partition_spec_id, count.ilog(MERGED_AT_ONCE as u64));

@@ -126,7 +126,13 @@ impl Writer {
 
     fn new(shared: &Arc<Shared>, id: Uuid) -> Self {
         shared.writers.live.lock().insert(id);
-        Self { shared: shared.clone(), id, folder: String::new(), discards_on_drop: false.into(), is_inherited: false }
+        Self {
+            shared: shared.clone(),
+            id,
+            folder: String::new(),
+            discards_on_drop: false.into(),
+            is_inherited: false,
+        }
     }
 
     /// The root has the `folder` as open.

@@ -251,7 +251,8 @@ impl Session {
             .collect();
         // `READ ONLY` may end with the savepoint under which it was set.
         let may_write = !block.read_only || !block.savepoints.is_empty();
-        let wanted = if block.repeatable_read && may_write { vec![None] } else { names.iter().map(Some).collect() };
+        let wanted =
+            if block.repeatable_read && may_write { vec![None] } else { names.iter().map(Some).collect() };
         for name in wanted {
             let is_claimed = self.catalog.is_claimed_by(&block.claims.lock(), name);
             if !is_claimed && let Some(claim) = self.catalog.claim(name).await {

@@ -33,7 +33,8 @@ async fn after_a_shared_commit_appends_begin_without_writing_the_root_and_still_
     load(&catalog, &storage, "t", 0..1).await;
     let appends = join_all((0..20).map(|_| stage(&catalog, &storage, "t", once(0..5)))).await;
     try_join_all(appends.into_iter().map(|append| append.commit())).await.unwrap();
-    let stored_root = async || String::from_utf8(storage.get("catalog/root.json").await.unwrap().into()).unwrap();
+    let stored_root =
+        async || String::from_utf8(storage.get("catalog/root.json").await.unwrap().into()).unwrap();
     let root = stored_root().await;
 
     let mut appends = join_all((0..3).map(|_| stage(&catalog, &storage, "t", once(0..5)))).await;
