@@ -8,6 +8,7 @@ import pyarrow.parquet
 import pytest
 from harness import wait_until
 from pyiceberg.manifest import DataFileContent
+from pyiceberg.table.update import UpgradeFormatVersionUpdate
 from test_changes import latest
 from test_iceberg import catalog_of, commit_deletes, no_proxy, rows_of, write_parquet  # noqa: F401
 
@@ -113,6 +114,17 @@ def test_the_files_that_a_version_adds_hold_no_row_that_was_never_committed(clus
                       MERGE INTO {t} USING (VALUES (205)) s (k) ON k = id WHEN MATCHED THEN DELETE; COMMIT""")
     assert (latest(cluster, t)[:2], deleted_rows(cluster, t)) == (("append", 98), [])
     assert cluster.query(f"SELECT count(*), sum(n) FROM {t}") == [(298, 1)]
+
+
+def test_delete_files_conflict_with_an_upgrade_to_deletion_vectors(cluster, t):
+    with cluster.connect() as connection:
+        connection.execute(f"BEGIN; DELETE FROM {t} WHERE id = 1")
+        table = catalog_of(cluster).load_table(f"public.{t}")
+        table.catalog.commit_table(table, (), (UpgradeFormatVersionUpdate(format_version=3),))
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("COMMIT")
+        assert connection.execute(f"DELETE FROM {t} WHERE id = 1").rowcount == 1
+    assert cluster.value(f"SELECT count(DISTINCT id) FROM {t}") == 199
 
 
 def test_one_statement_gives_deletes_to_many_files_and_to_large_ones(cluster):

@@ -178,6 +178,11 @@ impl ManifestWriter<'_> {
     /// A delete file is in the partition of its data file, which is in the `inherited` manifests.
     async fn entries_of_deletes(&self, inherited: &[Inherited]) -> Result<Vec<(Header, Vec<Entry>)>> {
         let all = || self.added.iter().flat_map(|added| &added.deletes);
+        // Another tool may have upgraded the table since they were written.
+        let takes_vectors = self.base.format_version() >= FormatVersion::V3;
+        if all().any(|deletes| deletes.vector.is_some() != takes_vectors) {
+            return Err(concurrent_update(self.name));
+        }
         let by_data_file: HashMap<&str, &PositionDeletes> =
             all().map(|deletes| (&*deletes.data_file, deletes)).collect();
         let beside =
