@@ -161,6 +161,25 @@ def test_a_file_that_changes_during_a_load_is_not_loaded(cluster, tmp_path, chan
     assert cluster.query(f"TABLE file_{change}") == []
 
 
+def test_a_file_that_keeps_getting_links_and_modes_is_loaded_once(cluster, tmp_path):
+    file, link = tmp_path / "a.csv", tmp_path / "link"
+    file.write_text("n\n100\n200\n")
+    loads = []
+
+    def has_started_again():
+        command = [BINARY, "load", "--server", cluster.http_url, "linked", file]
+        with subprocess.Popen(command, env=cluster.environment, stderr=subprocess.PIPE, text=True) as load:
+            while load.poll() is None:
+                link.hardlink_to(file)
+                link.chmod(0o600)
+                link.unlink()
+            loads.append(load.returncode)
+            return "Starting again" in load.stderr.read()
+
+    wait_until(has_started_again, "a load to notice")
+    assert not any(loads) and cluster.query("SELECT n, count(*) FROM linked GROUP BY n ORDER BY n") == [(100, len(loads)), (200, len(loads))]
+
+
 def test_a_load_that_was_saved_succeeds_even_if_it_cannot_say_so(cluster, tmp_path):
     command = [BINARY, "load", "--server", cluster.http_url, "unannounced", parquet(tmp_path / "a.parquet", "SELECT 1 AS n")]
     with open("/dev/full", "w") as full:

@@ -8,7 +8,8 @@ Lost data. Fixed.
 
 **Fix.** Each file's inode, length and time of change are noted at the start, and compared before the commit. Keeping it open
 would not have been enough, since it can be rewritten in place. Nor would the time of modification, which `cp -p` and `rsync --inplace` set back.
-So a `chmod` or a new hard link fails the load too. That costs a second try, where the other mistake would save values that no file had.
+But a `chmod` or a new hard link moves the time of change too, and at first failed the load. If nothing else differs, the load now starts again, with a checksum of each file before and after.
+Taking those checksums always would read every file once more. Only a load with a pipe does so, since it cannot start again.
 
 **Test.** `tests/test_loading.py::test_a_file_that_changes_during_a_load_is_not_loaded`
 

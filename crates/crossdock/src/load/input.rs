@@ -1,6 +1,7 @@
 //! A file that a load reads more than once, and that must be the same file each time.
 
 use std::fs::{File, Metadata};
+use std::io::Read;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -10,8 +11,10 @@ use crossdock_datafile::as_stored;
 use crossdock_datafile::text::Conversion;
 use crossdock_plan::{Literal, TableColumn};
 use datafusion_common::ScalarValue;
+use xxhash_rust::xxh3::Xxh3;
 
 pub const STANDARD_INPUT: &str = "-";
+const READ_BYTES: usize = 256 << 10;
 
 /// A file as it was when the load began.
 #[derive(Clone)]
@@ -22,15 +25,29 @@ pub struct Input {
     pub keys: Vec<Key>,
     /// `None` for a pipe, which is read only once.
     version: Option<Version>,
+    checksum: Option<u128>,
 }
 
-/// A file's device, inode, length and time of last change. No program can set that time back.
-#[derive(Clone, Copy, PartialEq)]
-struct Version(u64, u64, u64, i64, i64);
+#[derive(Clone, Copy)]
+struct Version {
+    /// The device, inode, length and time of modification. A program can set that time back after it has written.
+    contents: (u64, u64, u64, i64, i64),
+    /// No program can set this time back, but a new mode, owner or link moves it too.
+    status_changed: (i64, i64),
+}
 
 impl Version {
     fn of(metadata: &Metadata) -> Self {
-        Self(metadata.dev(), metadata.ino(), metadata.len(), metadata.ctime(), metadata.ctime_nsec())
+        Self {
+            contents: (
+                metadata.dev(),
+                metadata.ino(),
+                metadata.len(),
+                metadata.mtime(),
+                metadata.mtime_nsec(),
+            ),
+            status_changed: (metadata.ctime(), metadata.ctime_nsec()),
+        }
     }
 }
 
@@ -42,6 +59,7 @@ impl Input {
             bytes: metadata.map_or(0, Metadata::len),
             keys: Vec::new(),
             version: metadata.map(Version::of),
+            checksum: None,
         }
     }
 
@@ -66,18 +84,38 @@ impl Input {
         Ok(Some(Literal(ScalarValue::try_from_array(&stored, 0)?)))
     }
 
-    /// If this succeeds after the last read, every read saw the same contents.
-    pub fn check_unchanged(&self) -> Result<()> {
-        let Some(version) = self.version else { return Ok(()) };
+    /// Reads the whole file, so that [`Self::check_unchanged`] can always tell.
+    pub fn with_checksum(&self) -> Result<Self> {
+        let checksum = (!self.is_pipe()).then(|| self.read_checksum()).transpose()?;
+        Ok(Self { checksum, ..self.clone() })
+    }
+
+    fn read_checksum(&self) -> Result<u128> {
+        let read = || -> std::io::Result<u128> {
+            let mut file = File::open(&self.path)?;
+            let mut hasher = Xxh3::new();
+            let mut buffer = vec![0; READ_BYTES];
+            loop {
+                match file.read(&mut buffer)? {
+                    0 => return Ok(hasher.digest128()),
+                    count => hasher.update(&buffer[..count]),
+                }
+            }
+        };
+        read().with_context(|| self.blame())
+    }
+
+    /// If this returns true after the last read, every read saw the same contents. False means that only a checksum could tell.
+    pub fn check_unchanged(&self) -> Result<bool> {
+        let Some(before) = self.version else { return Ok(true) };
         // Opening it makes a network file system ask its server.
-        let now = File::open(&self.path).and_then(|file| file.metadata());
-        if !now.is_ok_and(|metadata| Version::of(&metadata) == version) {
-            bail!(
-                "{} changed while it was being loaded, so nothing was saved. A new mode, owner or hard link \
-                 counts too, since it cannot be told from a write that has restored the file's date",
-                self.path.display()
-            );
+        let now =
+            File::open(&self.path).and_then(|file| file.metadata()).map(|metadata| Version::of(&metadata));
+        match now.ok().filter(|now| now.contents == before.contents) {
+            Some(now) if now.status_changed == before.status_changed => Ok(true),
+            Some(_) if self.checksum.is_none() => Ok(false),
+            Some(_) if self.checksum == Some(self.read_checksum()?) => Ok(true),
+            _ => bail!("{} changed while it was being loaded, so nothing was saved", self.path.display()),
         }
-        Ok(())
     }
 }

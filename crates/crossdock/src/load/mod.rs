@@ -10,6 +10,7 @@ mod text_file;
 mod widen;
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -112,6 +113,29 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
         }
     }
     refuse_table_formats(files.iter().map(|file| file.path.as_path()))?;
+    // Checksums take one more pass over the files, and are seldom needed. A pipe allows no second try.
+    if !files.iter().any(Input::is_pipe) {
+        if let Some(report) = try_to_load(login, table, paths, reading, files.clone()).await? {
+            return Ok(report);
+        }
+        writeln!(
+            std::io::stderr(),
+            "A file's status has changed, as by chmod or a new link. Starting again with checksums."
+        )
+        .ok();
+    }
+    let files = spawn_blocking(move || in_parallel(&files, Input::with_checksum)).await??;
+    try_to_load(login, table, paths, reading, files).await?.context("a file has no checksum")
+}
+
+/// Returns `None`, and saves nothing, if only checksums could tell whether the `files` have changed meanwhile.
+async fn try_to_load(
+    login: &Login,
+    table: &str,
+    paths: &[PathBuf],
+    reading: &Reading,
+    mut files: Vec<Input>,
+) -> Result<Option<String>> {
     let load = Load::begin(login, table).await?;
     let from_folders = read_folder_names(paths, &mut files);
     let (text_files, parquet_files): (Vec<_>, Vec<_>) =
@@ -148,15 +172,18 @@ pub async fn load(login: &Login, table: &str, paths: &[PathBuf], reading: &Readi
     }
     let at_once = (process::cores() as usize).clamp(2, MAX_FILES_AT_ONCE);
     stream::iter(sends).buffer_unordered(at_once).try_collect::<()>().await?;
-    files.iter().try_for_each(Input::check_unchanged)?;
+    let file_count = files.len();
+    if spawn_blocking(move || in_parallel(&files, Input::check_unchanged)).await??.contains(&false) {
+        return Ok(None);
+    }
     let rows = load.commit(uploads.len()).await?;
-    let plural = if files.len() == 1 { "" } else { "s" };
-    Ok(format!(
+    let plural = if file_count == 1 { "" } else { "s" };
+    Ok(Some(format!(
         "Loaded {} rows into {table} from {} file{plural}, {}",
         HumanCount(rows),
-        files.len(),
+        file_count,
         HumanBytes(bytes)
-    ))
+    )))
 }
 
 /// Gives each of `files` its keys, and returns the columns that those make. `named` are the paths that the user gave.
