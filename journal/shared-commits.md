@@ -20,8 +20,19 @@ A commit held its table's turn through a chain of reads and writes, each of whic
 | Into 16 tables, which share nothing, so this is the last four changes by themselves | 19 | 28 | 21 |
 | Into one table | 3.2 | 27 | 20 |
 
-Those four were not measured apart. 64 writers that each inserted once a second for ten minutes had a median of 0.9 s, a 99th percentile of 3.1 s and a worst of 27 s. The goal was 2 s.
-The machine had five to ten runnable threads for each core, and the cause of that tail is not known. All 38,400 rows were there once. Each change still copies the root in memory.
+Those four were not measured apart.
+
+An insert then still waited for about nine requests in a row: one to check the epoch, one and a half to open its folder in the root, one each to write its file and to read the footer,
+and a commit and a half. Each commit took a round of writes, the wait for a root that opened other folders, and its own root.
+A shared commit now opens a spare folder for each that it closes, and the next appends take those. That leaves six requests, and no other writes of the root to wait for. Spares are closed after 5 s.
+Writing the file while its folder is being opened would save less, and a crash could leave a file that no root knows of. Appends also share one parse of their table's metadata.
+
+| 64 writers, each once a second for ten minutes | Median | 99% | Worst | Writes to S3 | Coordinator's CPU |
+|---|--:|--:|--:|--:|--:|
+| Shared commits | 0.71 s | 1.29 s | 1.8 s | 57,400 | 301 s |
+| With spare folders and the shared parse, which were not measured apart | 0.54 s | 1.09 s | 1.6 s | 52,300 | 231 s |
+
+All 38,400 rows were there once. The machine had two to five runnable threads for each core. With five to ten, the first row's code had given 3.1 s for 99%, and 27 s at worst.
 
 A task of its own runs a shared commit. Had the first append run it, its client's leaving would have left all the others in doubt.
 A cancel and the root's change race for one flag of each append. If the cancel wins, the others try again without it. If it loses and the client leaves, reads wait for the outcome.

@@ -242,7 +242,9 @@ def test_erasure_leaves_no_bound_partition_or_key_in_any_file(start_cluster):
 
     def delete_by_equality():
         keys = write_parquet(load(), "keys", {("v", 1): pyarrow.array(["personal"])})
-        commit_deletes(load(), content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **keys)
+        # By these bounds it does not apply to the earlier file, which therefore stays.
+        bounds = {"lower_bounds": {1: b"personal"}, "upper_bounds": {1: b"personal"}, "null_value_counts": {1: 0}}
+        commit_deletes(load(), content=DataFileContent.EQUALITY_DELETES, equality_ids=[1], **keys, **bounds)
         assert "run OPTIMIZE" in warning_of(cluster, "CALL expire_versions(t, 1)")
         cluster.query("OPTIMIZE t WHERE v > 'l'")
 
