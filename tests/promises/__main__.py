@@ -57,6 +57,7 @@ def harm_and_judge(options, chooser, play, needed=None, has_standby=False, has_h
         with Crowd(client, options.clients, options.seed, chooser, side_clients).sending() as crowd:
             play(testbed, crowd, options.seed, options.rounds, options.longest_outage_s)
             for _ in range(MAX_EXTRA_ROUNDS):
+                client.count_versions()
                 if set(untested(History(read_record(client.folder)))) - {"audits"}:  # Those come last.
                     play(testbed, crowd, options.seed, 1, options.longest_outage_s)
         # First with nothing restarted, since a restart cleans up too. Then with only the stores' disks left.

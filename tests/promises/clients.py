@@ -72,6 +72,9 @@ class Client:
                 answer = self.send(statement)
                 assert answer.complete, answer.error
 
+    def count_versions(self):
+        self.send(Statement("versions", stream.KINDS_OF_VERSIONS))
+
     def audit(self):
         """Reads everything that was written, and notes how many files the catalog has a use for."""
         self.send(Statement("ledger", LEDGER, facts={"is_audit": True}))
@@ -80,7 +83,7 @@ class Client:
         self.send(Statement("balances", bank.BALANCES))
         self.send(Statement("diary", diary.ENTRIES))
         self.send(Statement("stream", stream.BATCHES))
-        self.send(Statement("versions", stream.KINDS_OF_VERSIONS))
+        self.count_versions()
         for table in [*bank.TABLES, bank.PRIVATE_TABLE, diary.TABLE, stream.TABLE, "ledger"]:
             self.send(Statement("expire", f"ALTER TABLE {table} SET (maintenance = 'off')"))
             self.send(Statement("expire", f"CALL expire_versions({table}, 1)"))

@@ -367,7 +367,7 @@ def tally(history):
     counts.update("complete after a handover began" for statement, _ in running_at_a_handover(history) if statement.complete)
     counts.update("loaded in a handover" for load, _ in loads_in_a_handover(history) if load.complete)
     for versions in history.completed("versions"):
-        counts.update({kind: int(count) for kind, count in versions.rows})
+        counts |= Counter({kind: int(count) for kind, count in versions.rows})
     counts["audits"] = sum(bool(read.is_audit) for read in history.completed("ledger"))
     return counts
 
