@@ -10,6 +10,8 @@ use crossdock_plan::{
     JoinKind, SortKey,
 };
 
+use crate::limits::MAX_EXPRESSION_HEIGHT;
+use crate::tree::safety::{cannot_fail, tells_variants_apart};
 use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Scalar, ascending, scalar};
 use crate::typing::arrays::series_arguments;
 
@@ -127,7 +129,9 @@ impl Elements {
                 elements.steps.push(ElementStep::Distinct(keys));
             }
             &Operator::Limit { skip, fetch } => {
-                elements.add_early(ElementStep::Limit { skip, fetch }, &ColumnSet::default())
+                // An element past the limit must not fail in the select list.
+                let last = elements.steps.iter().rposition(|step| !matches!(step, ElementStep::Compute(_)));
+                elements.steps.insert(last.map_or(0, |last| last + 1), ElementStep::Limit { skip, fetch });
             }
             _ => return None,
         }
@@ -154,17 +158,36 @@ impl Elements {
             conditions.iter().cloned().partition(|condition| condition.reads().is_subset(outer));
         self.guards.extend(guards);
         for condition in others {
-            self.add_early(ElementStep::Filter(self.placed(&condition)?), &condition.reads());
+            self.push_down(self.placed(&condition)?);
         }
         Some(())
     }
 
-    /// An element that `step` drops must not fail in a select list. So it goes before the last values that it does not read.
-    fn add_early(&mut self, step: ElementStep, reads: &ColumnSet) {
-        let latest = self.steps.iter().rev().zip(self.layout.iter().rev());
-        let passed = latest
-            .take_while(|(step, column)| matches!(step, ElementStep::Compute(_)) && !reads.contains(column));
-        self.steps.insert(self.steps.len() - passed.count(), step);
+    /// An element that `condition` drops must not fail in a select list. So the condition moves below the values that
+    /// can fail, through sorts and `DISTINCT`, as it would in a query over a table.
+    fn push_down(&mut self, mut condition: Expression) {
+        let mut place = (self.steps.len(), condition.clone());
+        let mut width = self.layout.len();
+        for (index, step) in self.steps.iter().enumerate().rev() {
+            match step {
+                ElementStep::Compute(value) => {
+                    width -= 1;
+                    let inlined = condition.substituted(&|column| (column.0 == width).then(|| value.clone()));
+                    if inlined.size() > MAX_SIZE || inlined.height() > MAX_EXPRESSION_HEIGHT {
+                        break;
+                    }
+                    if inlined == condition && !cannot_fail(value) {
+                        place = (index, condition);
+                    }
+                    condition = inlined;
+                }
+                ElementStep::Sort(_) => {}
+                ElementStep::Distinct(_) if !tells_variants_apart(&condition) => {}
+                // Earlier conditions guard later ones, so this one follows them.
+                _ => break,
+            }
+        }
+        self.steps.insert(place.0, ElementStep::Filter(place.1));
     }
 
     fn position(&self, column: Column) -> Option<usize> {
