@@ -72,7 +72,7 @@ impl Totals {
     #[inline(always)]
     fn add(&mut self, group: usize, small: Option<Small>, general: impl FnOnce() -> Number) {
         let total = &mut self.groups[group];
-        match small.and_then(|term| total.small().plus(term)) {
+        match small.and_then(|term| total.small().plus_term(term)) {
             Some(sum) => (total.units, total.scale) = (sum.units, sum.scale),
             None => self.set_aside(group, general()),
         }
@@ -135,7 +135,7 @@ fn small_sum(
     let mut sum = Small::default();
     for row in 0..rows {
         if wanted.is_none_or(|wanted| wanted.value(row)) {
-            sum = sum.plus(term(row)?)?;
+            sum = sum.plus_term(term(row)?)?;
         }
     }
     Some(sum)

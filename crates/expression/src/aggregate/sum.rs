@@ -14,7 +14,7 @@ use arrow::datatypes::{
     DataType, Decimal128Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, i256,
 };
 use crossdock_batch::{Bounds, Column, Integers, flags_of};
-use crossdock_plan::number::Number;
+use crossdock_plan::number::{Number, Small};
 use crossdock_plan::{Expression, Interval, Numeric};
 use crossdock_protocol::{ErrorKind, Result};
 use num_bigint::BigInt;
@@ -26,7 +26,7 @@ use super::words::Words;
 use super::{CallInput, Function, capacity_bytes, for_each_row, moments, wanted_rows};
 use crate::cast::cast;
 use crate::kernels::decimal::Shape;
-use crate::kernels::numeric::collect;
+use crate::kernels::numeric::map_rows;
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{interval_of_fractions, packed};
 
@@ -325,15 +325,20 @@ impl Function for Average {
     }
 
     fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
-        let average = |group: usize| match *words.first(group) {
-            0 => Ok(None),
-            count => {
-                let units =
-                    BigInt::from_signed_bytes_le(&self.sum.total(words.starting_at(1), group).to_le_bytes());
-                Number { units, scale: self.sum.scale as u32 }.quotient(&Number::whole(count)).map(Some)
-            }
+        let scale = self.sum.scale as u32;
+        let counts: Vec<_> = groups.clone().map(|group| *words.first(group)).collect();
+        let totals: Vec<_> = groups.map(|group| self.sum.total(words.starting_at(1), group)).collect();
+        let quick = |row: usize| {
+            Small { units: totals[row].to_i128()?, scale }
+                .quotient(Small { units: counts[row].into(), scale: 0 })
         };
-        collect(groups.map(average), Numeric::INEXACT)
+        let general = |row: usize| {
+            let units = BigInt::from_signed_bytes_le(&totals[row].to_le_bytes());
+            Number { units, scale }.quotient(&Number::whole(counts[row]))
+        };
+        let nulls = NullBuffer::new(flags_of(&counts, |count| count != 0));
+        let nulls = Some(nulls).filter(|nulls| nulls.null_count() > 0);
+        map_rows(counts.len(), nulls, &Numeric::INEXACT.data_type(), quick, general)
     }
 
     fn clear(&mut self) {

@@ -30,7 +30,14 @@ pub(super) fn from_numeric(array: &ArrayRef, target: &DataType, on_failure: OnFa
             let shape = Shape::of(target)?;
             let decimal =
                 |row| units_at(numbers, row, shape.scale.into()).filter(|&units| shape.holds(units));
-            let decimals: Decimal128Array = rows.map(|row| decimal(row?)).collect();
+            let mut units = vec![0; array.len()];
+            let nulls = array.nulls();
+            let fits = BooleanBuffer::collect_bool(array.len(), |row| {
+                nulls.is_none_or(|nulls| nulls.is_valid(row))
+                    && decimal(row).map(|found| units[row] = found).is_some()
+            });
+            let nulls = Some(NullBuffer::new(fits)).filter(|nulls| nulls.null_count() > 0);
+            let decimals = Decimal128Array::new(units.into(), nulls);
             Arc::new(decimals.with_data_type(target.clone()))
         }
         DataType::Float64 => {
@@ -58,7 +65,15 @@ pub(crate) fn nearest_double(numbers: Numbers, row: usize) -> f64 {
 }
 
 /// The units of a number that is rounded to `scale`, if they fit 128 bits.
+#[inline(always)]
 fn units_at(numbers: Numbers, row: usize, scale: i64) -> Option<i128> {
+    match numbers.small(row) {
+        Some(small) if i64::from(small.scale) == scale => Some(small.units),
+        _ => rounded_units(numbers, row, scale),
+    }
+}
+
+fn rounded_units(numbers: Numbers, row: usize, scale: i64) -> Option<i128> {
     let quick = numbers.small(row).and_then(|small| small.rounded(scale, Rounding::Nearest));
     Some(quick.or_else(|| numbers.get(row).rounded(scale, Rounding::Nearest).small())?.units)
 }

@@ -4,6 +4,7 @@ mod arithmetic;
 pub mod choose;
 mod compare;
 pub mod decimal;
+mod division;
 pub mod membership;
 pub mod narrow;
 pub mod numeric;

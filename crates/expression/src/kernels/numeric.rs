@@ -11,6 +11,7 @@ use crossdock_plan::Numeric;
 use crossdock_plan::number::{Number, Numbers, NumbersBuilder, Small};
 use crossdock_protocol::Result;
 
+use super::division::Divided;
 use crate::value::Pair;
 
 /// Builds an array of type `result`. A row that is not null has what `quick` gives, or else what `general` does.
@@ -68,6 +69,9 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
         Add => combine(pair, result, Small::plus, |left, right| Ok(left.plus(right))),
         Subtract => combine(pair, result, Small::minus, |left, right| Ok(left.minus(right))),
         Multiply => combine(pair, result, Small::times, |left, right| Ok(left.times(right))),
+        Divide if let Some(divided) = Divided::of(pair.left, pair.right, pair.rows()) => {
+            combine_rest(pair, result, |row| divided.get(row), Small::quotient, Number::quotient)
+        }
         Divide => combine(pair, result, Small::quotient, Number::quotient),
         _ => combine(pair, result, Small::remainder, Number::remainder),
     }
@@ -79,13 +83,27 @@ fn combine(
     quick: impl Fn(Small, Small) -> Option<Small>,
     general: fn(&Number, &Number) -> Result<Number>,
 ) -> Result<ArrayRef> {
+    combine_rest(pair, result, |_| None, quick, general)
+}
+
+/// Combines only the rows whose result is not `known`.
+#[inline(always)]
+fn combine_rest(
+    pair: Pair,
+    result: &DataType,
+    known: impl Fn(usize) -> Option<Small>,
+    quick: impl Fn(Small, Small) -> Option<Small>,
+    general: fn(&Number, &Number) -> Result<Number>,
+) -> Result<ArrayRef> {
     let left = Numbers::of(&pair.left.array)?;
     let right = Numbers::of(&pair.right.array)?;
+    let quick = |row| quick(left.small(pair.left.index(row))?, right.small(pair.right.index(row))?);
     map_rows(
         pair.rows(),
         pair.nulls(),
         result,
-        |row| quick(left.small(pair.left.index(row))?, right.small(pair.right.index(row))?),
+        #[inline(always)]
+        |row| known(row).or_else(|| quick(row)),
         |row| general(&left.get(pair.left.index(row)), &right.get(pair.right.index(row))),
     )
 }

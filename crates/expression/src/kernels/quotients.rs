@@ -8,16 +8,17 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::datatypes::DataType;
-use crossdock_batch::flags_of;
+use crossdock_batch::{flags_of, map_pairs, map_values, update_values};
 use crossdock_plan::BinaryOperator::{self, *};
 use crossdock_plan::number::{Number, Numbers, Rounding, Small};
 use crossdock_protocol::Result;
 
+use super::division::units_as_doubles;
 use super::numeric::map_rows;
 use crate::cast::{cast, nearest_double};
 use crate::value::{Pair, Value};
 
-/// Over ten times the relative error of five operations on doubles and of the quotient's own rounding together.
+/// Over five times the relative error of ten operations on doubles and of the quotient's own rounding together.
 const TOLERANCE: f64 = 1e-14;
 
 /// Those that a double holds exactly.
@@ -68,6 +69,15 @@ impl QuotientUse {
     }
 }
 
+/// Leaves NaN where numbers near the estimate round differently. They agree only under 10¹⁴, where every whole number
+/// is a double.
+fn round_estimates(estimates: &mut [f64], whole: impl Fn(f64) -> f64) {
+    update_values(estimates, move |estimate| {
+        let rounded = whole(estimate * (1.0 - TOLERANCE));
+        if rounded == whole(estimate * (1.0 + TOLERANCE)) { rounded } else { f64::NAN }
+    });
+}
+
 struct Quotients<'a> {
     pair: Pair<'a>,
     dividends: Numbers<'a>,
@@ -83,16 +93,22 @@ impl Quotients<'_> {
         ))
     }
 
-    /// Two doubles between which the quotient lies, once its point is moved right by `places`.
-    #[inline(always)]
-    fn estimate(&self, row: usize, places: u8) -> Option<[f64; 2]> {
-        let (dividend, divisor) = self.operands(row)?;
-        let shifted = |units: i128, digits: u32| {
-            Some(i64::try_from(units).ok()? as f64 * POWERS_OF_TEN.get(digits as usize)?)
+    /// About each row's quotient, once its point is moved right by `places`. It is not finite where that is not known.
+    fn estimates(&self, places: u8) -> Vec<f64> {
+        let rows = self.pair.rows();
+        let power = |digits: u32| POWERS_OF_TEN.get(digits as usize).copied().unwrap_or(f64::NAN);
+        let doubles = |value: &Value, numbers: Numbers| {
+            units_as_doubles(value, rows).unwrap_or_else(|| {
+                let double =
+                    |small: Small| Some(i64::try_from(small.units).ok()? as f64 / power(small.scale));
+                let double = |row| numbers.small(value.index(row)).and_then(double).unwrap_or(f64::NAN);
+                ((0..rows).map(double).collect(), 0)
+            })
         };
-        let ratio = shifted(dividend.units, divisor.scale + u32::from(places))?
-            / shifted(divisor.units, dividend.scale)?;
-        ratio.is_finite().then_some([ratio * (1.0 - TOLERANCE), ratio * (1.0 + TOLERANCE)])
+        let (dividends, dividend_scale) = doubles(self.pair.left, self.dividends);
+        let (divisors, divisor_scale) = doubles(self.pair.right, self.divisors);
+        let factor = power(divisor_scale + u32::from(places)) / power(dividend_scale);
+        map_pairs(&dividends, &divisors, move |dividend, divisor| dividend * factor / divisor)
     }
 
     #[inline(never)]
@@ -107,17 +123,15 @@ impl Quotients<'_> {
     }
 
     fn round(&self, places: u8, rounding: Rounding, result: &DataType) -> Result<ArrayRef> {
-        let whole = |value: f64| match rounding {
-            Rounding::Nearest => value.round(),
-            Rounding::TowardZero => value.trunc(),
-            Rounding::Down => value.floor(),
-            Rounding::Up => value.ceil(),
-        };
-        let quick = |row| match self.estimate(row, places) {
-            // The two agree only if they are under 10¹⁴, where every whole number is a double.
-            Some([near, far]) if whole(near) == whole(far) => {
-                Some(Small { units: (whole(near) as i64).into(), scale: places.into() })
-            }
+        let mut settled = self.estimates(places);
+        match rounding {
+            Rounding::Nearest => round_estimates(&mut settled, f64::round),
+            Rounding::TowardZero => round_estimates(&mut settled, f64::trunc),
+            Rounding::Down => round_estimates(&mut settled, f64::floor),
+            Rounding::Up => round_estimates(&mut settled, f64::ceil),
+        }
+        let quick = |row: usize| match settled[row] {
+            whole if whole.is_finite() => Some(Small { units: (whole as i64).into(), scale: places.into() }),
             _ => self.small(row)?.rounded(places.into(), rounding),
         };
         let general = |row| Ok(self.number(row)?.rounded(places.into(), rounding));
@@ -127,18 +141,19 @@ impl Quotients<'_> {
     fn compare(&self, operator: BinaryOperator, constant: Numbers) -> Result<ArrayRef> {
         let double = nearest_double(constant, 0);
         let nulls = self.pair.nulls();
-        let mut orders = vec![Ordering::Equal; self.pair.rows()];
-        for (row, order) in orders.iter_mut().enumerate() {
-            *order = match self.estimate(row, 0) {
-                // Both lie on one side of the constant. Which side cannot be predicted, so that takes no branch.
-                Some([near, far]) if (near - double) * (far - double) > 0.0 => {
-                    (near > double).cmp(&(near < double))
-                }
-                _ if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) => continue,
-                _ => match self.small(row).and_then(|quotient| quotient.compare(constant.small(0)?)) {
-                    Some(order) => order,
-                    None => self.number(row)?.compare(&constant.get(0)),
-                },
+        // Here `Equal` means that the estimate is too near the constant, or is not known.
+        let mut orders = map_values(&self.estimates(0), move |estimate| {
+            let margin = estimate.abs() * TOLERANCE;
+            (estimate - margin > double).cmp(&(estimate + margin < double))
+        });
+        let mut unsettled = flags_of(&orders, Ordering::is_eq);
+        if let Some(nulls) = &nulls {
+            unsettled &= nulls.inner();
+        }
+        for row in unsettled.set_indices() {
+            orders[row] = match self.small(row).and_then(|quotient| quotient.compare(constant.small(0)?)) {
+                Some(order) => order,
+                None => self.number(row)?.compare(&constant.get(0)),
             };
         }
         let holds = match operator {

@@ -23,6 +23,8 @@ const UNITS_SHIFT: u32 = 48;
 /// A sum of squares is the longest value. Another program's bytes are cut to this, which bounds the work on them.
 const MAX_LENGTH: u32 = 2 * MAX_DIGITS;
 
+const RECENT_KEYS: usize = 1024;
+
 const NEGATIVE: u8 = 0xfd;
 const ZERO: u8 = 0xfe;
 const POSITIVE: u8 = 0xff;
@@ -93,15 +95,28 @@ impl<'a> Numbers<'a> {
 
     /// An array of the same type, with each value's key. The type must be a [`Numeric`].
     pub fn keys(array: &dyn Array, numeric: Numeric) -> ArrayRef {
-        let numbers = Numbers::Varying(array.as_struct().column(0).as_binary_view());
+        let values = array.as_struct().column(0).as_binary_view();
+        let numbers = Numbers::Varying(values);
         let mut builder = NumbersBuilder::with_capacity(array.len());
         let mut key = Vec::new();
-        for row in 0..array.len() {
-            key.clear();
-            if array.is_valid(row) {
+        // Values that are grouped by tend to repeat. These are the views of some, each with the view of its key.
+        let mut recent = vec![(0, 0); (array.len() / 8).next_power_of_two().min(RECENT_KEYS)];
+        let mask = recent.len() - 1;
+        for (row, &view) in values.views().iter().enumerate() {
+            let is_inline = view as u32 == INLINE_BYTES;
+            let hash = ((view >> UNITS_SHIFT) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+                >> (64 - RECENT_KEYS.ilog2());
+            let known = &mut recent[hash as usize & mask];
+            if array.is_null(row) {
+                builder.push_bytes(&[]);
+            } else if is_inline && known.0 == view {
+                builder.views.push(known.1);
+            } else {
+                key.clear();
                 numbers.with_digits(row, |units, scale| write_key(units, scale, &mut key));
+                builder.push_bytes(&key);
+                *known = (view, builder.views[row]);
             }
-            builder.push_bytes(&key);
         }
         builder.finish(numeric, array.nulls().cloned())
     }

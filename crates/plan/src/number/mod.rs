@@ -68,7 +68,7 @@ pub fn scale_for(size: i64, operand_scale: u32) -> u32 {
 
 /// PostgreSQL estimates a quotient's size from each operand's [first digit](Number::first_digit).
 #[inline]
-fn quotient_scale(dividend: (i64, u32), divisor: (i64, u32), operand_scale: u32) -> u32 {
+pub fn quotient_scale(dividend: (i64, u32), divisor: (i64, u32), operand_scale: u32) -> u32 {
     scale_for(4 * (dividend.0 - divisor.0 - i64::from(dividend.1 <= divisor.1)), operand_scale)
 }
 

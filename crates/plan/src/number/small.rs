@@ -48,6 +48,16 @@ pub fn checked_product(left: i128, right: i128) -> Option<i128> {
     }
 }
 
+/// `u128::isqrt`, but several times as fast. A double gives half of the bits, and a step of Newton's method the rest.
+fn whole_root(square: u128) -> u128 {
+    let approximate = |value: i128| (value >> 32) as i64 as f64 * 2_f64.powi(32) + f64::from(value as u32);
+    let estimate = ((square >> 64) as u64 as f64 * 2_f64.powi(64) + square as u64 as f64).sqrt();
+    let excess = square.wrapping_sub(u128::from(estimate as u64).pow(2)) as i128;
+    let step = (approximate(excess) / (2.0 * estimate)).floor() as i64;
+    let root = u128::from((estimate as u64).saturating_add_signed(step));
+    if square.checked_sub(root * root).is_some_and(|rest| rest <= 2 * root) { root } else { square.isqrt() }
+}
+
 /// `units` divided by ten to the power of `scale`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Small {
@@ -82,6 +92,20 @@ impl Small {
     pub fn plus(self, other: Self) -> Option<Self> {
         let (left, right, scale) = self.aligned(other)?;
         Some(Self { units: left.checked_add(right)?, scale })
+    }
+
+    /// A faster [`Self::plus`] for a running total. Terms have its scale or a slightly smaller one at random, so no
+    /// branch tells those apart.
+    #[inline(always)]
+    pub fn plus_term(self, term: Self) -> Option<Self> {
+        // These factors have under 30 bits.
+        match POWERS_OF_TEN[..10].get(self.scale.wrapping_sub(term.scale) as usize) {
+            Some(&factor) if i32::try_from(term.units >> 64).is_ok() => {
+                let units = self.units.checked_add(term.units.wrapping_mul((factor as u64).into()))?;
+                Some(Self { units, scale: self.scale })
+            }
+            _ => self.plus(term),
+        }
     }
 
     #[inline(always)]
@@ -121,7 +145,7 @@ impl Small {
     /// See [`Number::root`].
     pub fn root(self, scale: u32) -> Option<Self> {
         let square = self.rounded(2 * (i64::from(scale) + 1), Rounding::Nearest)?;
-        Some(Self { units: (square.units.checked_isqrt()? + 5) / 10, scale })
+        Some(Self { units: (whole_root(square.units.try_into().ok()?) as i128 + 5) / 10, scale })
     }
 
     /// See [`Number::first_digit`].
