@@ -17,6 +17,7 @@ use hashbrown::HashMap;
 use itertools::Itertools;
 
 use crate::cast::{cast, cast_bytes, try_cast};
+use crate::day_tables::DayTables;
 use crate::dictionaries::{self, Verdicts};
 use crate::functions::measured_bytes;
 use crate::kernels::{self, Room, choose::choose, narrow, text::variable_bytes};
@@ -31,9 +32,19 @@ const SPARSE: usize = 16;
 /// The class of SQLSTATEs for values that do not suit an expression.
 const DATA_EXCEPTION: &str = "22";
 
+/// Fewer rows than this are not worth a table of days.
+const MIN_TABULATED_ROWS: usize = 64;
+
+/// What a program keeps from one batch for the next.
+#[derive(Default)]
+pub(crate) struct Memory {
+    verdicts: Verdicts,
+    day_tables: DayTables,
+}
+
 pub(crate) struct Evaluation<'a> {
     program: &'a Program,
-    verdicts: &'a Verdicts,
+    memory: &'a Memory,
     source: Source<'a>,
     rows: usize,
     /// The values of nodes that are read more than once.
@@ -79,10 +90,10 @@ impl Source<'_> {
 }
 
 impl<'a> Evaluation<'a> {
-    pub fn new(program: &'a Program, verdicts: &'a Verdicts, batch: &'a Batch, room: &'a Room) -> Self {
+    pub fn new(program: &'a Program, memory: &'a Memory, batch: &'a Batch, room: &'a Room) -> Self {
         Self {
             program,
-            verdicts,
+            memory,
             source: Source::Batch(batch),
             rows: batch.rows(),
             computed: HashMap::new(),
@@ -106,7 +117,7 @@ impl<'a> Evaluation<'a> {
         let value = match (self.known(id)?, self.only_dictionary(node)) {
             (Some(value), _) => Ok(value),
             (None, Some(input)) => self.compute_on_entries(id, input),
-            (None, None) => self.compute(node),
+            (None, None) => self.compute(id),
         };
         self.remember(id, value?)
     }
@@ -145,12 +156,13 @@ impl<'a> Evaluation<'a> {
         let Column::Dictionary(input) = self.source.column(input)? else { return Err(misfit()) };
         let compute = |entries: Column| self.over(Source::Entries(&entries), entries.len()).value(id);
         match self.program.nodes[id.0].data_type {
-            DataType::Boolean => self.verdicts.test(id, &input, compute),
+            DataType::Boolean => self.memory.verdicts.test(id, &input, compute),
             _ => dictionaries::evaluate(&input, self.room, compute),
         }
     }
 
-    fn compute(&mut self, node: &Node) -> Result<Column> {
+    fn compute(&mut self, id: NodeId) -> Result<Column> {
+        let node = &self.program.nodes[id.0];
         match &node.operation {
             Operation::Column(index) => self.source.column(*index),
             Operation::Literal(value) => Ok(value.clone().into_column(self.rows)),
@@ -167,14 +179,15 @@ impl<'a> Evaluation<'a> {
                 for &id in &node.operands {
                     operands.push(self.value(id)?);
                 }
-                self.apply_in_any_encoding(node, operands)
+                self.apply_in_any_encoding(id, operands)
             }
         }
     }
 
     /// This is kept out of line, so that its locals take no stack at each level of a deep expression.
     #[inline(never)]
-    fn apply_in_any_encoding(&mut self, node: &Node, mut operands: Vec<Column>) -> Result<Column> {
+    fn apply_in_any_encoding(&mut self, id: NodeId, mut operands: Vec<Column>) -> Result<Column> {
+        let node = &self.program.nodes[id.0];
         stop::check()?;
         if let Operation::OverElements(query) = &node.operation {
             return query.run(&operands, self.rows, self.room);
@@ -187,6 +200,14 @@ impl<'a> Evaluation<'a> {
         if let Some(result) = apply_encoded(node, &operands) {
             return Ok(result);
         }
+        if let Some(result) = self.apply_to_each_day(id, &operands) {
+            if !node.data_type.is_string() {
+                return result.without_dictionary();
+            }
+            // Rows share their strings here, but whoever stores them will make copies.
+            self.room.take(result.flat_bytes(), "an expression")?;
+            return Ok(result);
+        }
         let operands = node.operands.iter().zip(&operands).map(|(&id, operand)| self.flat(id, operand));
         let operands = operands.collect::<Result<Vec<_>>>()?;
         let result = match self.apply_to_distinct_values(node, &operands)? {
@@ -194,6 +215,24 @@ impl<'a> Evaluation<'a> {
             None => self.apply(node, &operands, self.rows)?,
         };
         Ok(result.into_column(self.rows))
+    }
+
+    /// `None` unless the results can be looked up in a table of days.
+    fn apply_to_each_day(&self, id: NodeId, operands: &[Column]) -> Option<Column> {
+        let node = &self.program.nodes[id.0];
+        let (varying, grain) = node.grain.filter(|_| self.rows >= MIN_TABULATED_ROWS)?;
+        if !operands.iter().positions(|operand| !matches!(operand, Column::Constant(_))).eq([varying]) {
+            return None;
+        }
+        self.memory.day_tables.look_up(id, grain, &operands[varying], |moments, room| {
+            let rows = moments.len();
+            let mut operands = operands.to_vec();
+            operands[varying] = moments.clone();
+            let operands = operands.iter().map(Value::of).collect::<Result<Vec<_>>>()?;
+            let evaluation = Evaluation { room, ..self.over(Source::Entries(&moments), rows) };
+            let results = evaluation.apply(node, &operands, rows)?.into_array(rows)?;
+            Ok(Column::narrow_if_possible(cast(&results, &node.data_type)?))
+        })
     }
 
     fn flat(&mut self, id: NodeId, column: &Column) -> Result<Value> {
@@ -213,6 +252,13 @@ impl<'a> Evaluation<'a> {
             return Ok(None);
         };
         let is_costly = match &node.operation {
+            // Arithmetic on a timestamp costs less than finding its repeats.
+            Operation::Call(_)
+                if node.data_type.is_primitive()
+                    && matches!(operands[varying].data_type(), DataType::Timestamp(..)) =>
+            {
+                false
+            }
             Operation::Call(call) => !call.is_volatile(),
             Operation::Like { .. } => true,
             Operation::Cast { .. } => operands[0].data_type().is_string() != node.data_type.is_string(),

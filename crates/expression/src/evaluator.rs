@@ -10,8 +10,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{Reservation, Resources};
 use datafusion_common::ScalarValue;
 
-use crate::dictionaries::Verdicts;
-use crate::evaluation::Evaluation;
+use crate::evaluation::{Evaluation, Memory};
 use crate::kernels::text::variable_bytes;
 use crate::kernels::{Room, UNRESERVED_BYTES};
 use crate::program::{NodeId, Operation, Program};
@@ -29,12 +28,12 @@ const FOLDED_BYTES: usize = 64 << 10;
 /// Several expressions over the same rows. What they have in common is computed once.
 pub struct Projection {
     program: Program,
-    verdicts: Verdicts,
+    memory: Memory,
 }
 
 impl Projection {
     pub fn new(expressions: &[Expression]) -> Result<Self> {
-        Ok(Self { program: Program::compile(expressions)?, verdicts: Verdicts::default() })
+        Ok(Self { program: Program::compile(expressions)?, memory: Memory::default() })
     }
 
     /// Functions whose results can far outgrow their arguments, such as `repeat`, share
@@ -51,7 +50,7 @@ impl Projection {
         }
         let room = Room::new(room_bytes);
 
-        let mut evaluation = Evaluation::new(program, &self.verdicts, batch, &room);
+        let mut evaluation = Evaluation::new(program, &self.memory, batch, &room);
         let mut is_given = vec![false; program.nodes.len()];
         // Results may share their bytes, as when many a `CASE` picks one long text, but whoever stores them copies each.
         // So all but the largest must fit here. An input column is free the first time.

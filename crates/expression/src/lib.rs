@@ -11,6 +11,7 @@
 
 pub mod aggregate;
 mod cast;
+mod day_tables;
 mod dictionaries;
 mod elements;
 mod evaluation;

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use arrow::array::Array;
+use arrow::array::{Array, AsArray};
 use arrow::datatypes::DataType;
 use crossdock_plan::number::Rounding;
 use crossdock_plan::{
@@ -10,8 +10,10 @@ use crossdock_plan::{
 };
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
+use itertools::Itertools;
 
 use crate::cast::cast;
+use crate::day_tables::Grain;
 use crate::elements::CompiledQuery;
 use crate::functions::{Call, JSON_MEMBERS, JSON_MEMBERS_OF_TEXT, JSONB_MEMBERS_OF_TEXT, members_type};
 use crate::kernels::membership::{ValueSet, constants_of_list};
@@ -39,6 +41,9 @@ pub(crate) struct Node {
     /// Computing it for rows that do not need it costs less than picking out those that do.
     pub cheap: bool,
     pub inputs: Inputs,
+    /// Set if the only operand that varies is a date or a timestamp, of which only this part matters. It comes with
+    /// that operand's position.
+    pub grain: Option<(usize, Grain)>,
 }
 
 /// What a node's value depends on.
@@ -279,8 +284,34 @@ impl<'a> Compiler<'a> {
             self.nodes[operand.0].uses += 1;
             cheap &= self.nodes[operand.0].cheap;
         }
-        self.nodes.push(Node { operation, operands, data_type, uses: 0, cheap, inputs });
+        let grain = self.grain(&operation, &operands, &data_type);
+        self.nodes.push(Node { operation, operands, data_type, uses: 0, cheap, inputs, grain });
         NodeId(self.nodes.len() - 1)
+    }
+
+    fn grain(&self, operation: &Operation, operands: &[NodeId], result: &DataType) -> Option<(usize, Grain)> {
+        let nodes = operands.iter().map(|id| &self.nodes[id.0]);
+        let varying = nodes.clone().positions(|node| node.inputs != Inputs::None).exactly_one().ok()?;
+        // A second text would name another zone.
+        let text = nodes.filter(|node| node.data_type.is_string()).exactly_one().ok();
+        let text = text.and_then(|node| match &node.operation {
+            Operation::Literal(value) => value.array.as_string_view_opt()?.iter().next()?,
+            _ => None,
+        });
+        let grain = match (operation, &self.nodes[operands[varying].0].data_type, result) {
+            _ if !result.is_primitive() && !result.is_string() => return None,
+            (Operation::Call(call), ..) if call.is_volatile() => return None,
+            (Operation::Call(call), DataType::Timestamp(..), _) => call.grain(text?)?,
+            (Operation::Call(_), DataType::Date32, _)
+            | (
+                Operation::Cast { .. },
+                DataType::Date32,
+                DataType::Utf8View | DataType::Timestamp(_, Some(_)),
+            )
+            | (Operation::Cast { .. }, DataType::Timestamp(_, Some(_)), DataType::Date32) => Grain::Day,
+            _ => return None,
+        };
+        Some((varying, grain))
     }
 }
 

@@ -2,9 +2,11 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::DataType;
 use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
 use chrono_tz::{TZ_VARIANTS, Tz};
+use crossdock_batch::{Bounds, map_values};
 
 use crate::kernels::temporal::DAY_MICROSECONDS;
 
@@ -126,6 +128,27 @@ impl Zone {
     #[inline]
     pub fn local(self, instant: i64) -> i64 {
         instant.saturating_add(self.offset(instant, Clock::Universal) * 1_000_000)
+    }
+
+    /// [`Self::local`] for many instants, which mostly share one offset.
+    pub fn all_local(self, instants: ScalarBuffer<i64>) -> ScalarBuffer<i64> {
+        if self == Self::UTC {
+            return instants;
+        }
+        match self.only_offset(Bounds::of(&instants), instants.len()) {
+            Some(seconds) => map_values(&instants, move |instant| instant + seconds * 1_000_000).into(),
+            None => instants.iter().map(|&instant| self.local(instant)).collect(),
+        }
+    }
+
+    /// The offset of all instants within `bounds`. `None` if it changes, or if `count` instants are too few to ask.
+    fn only_offset(self, bounds: Bounds, count: usize) -> Option<i64> {
+        if bounds.magnitude() >= 1 << 62 || (bounds.max - bounds.min) / DAY_MICROSECONDS > count as i64 / 4 {
+            return None;
+        }
+        let offset = self.offset(bounds.max, Clock::Universal);
+        let mut daily = (bounds.min..bounds.max).step_by(DAY_MICROSECONDS as usize);
+        daily.all(|instant| self.offset(instant, Clock::Universal) == offset).then_some(offset)
     }
 
     /// The instant at which clocks here show a time.

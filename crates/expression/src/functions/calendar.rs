@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, TimestampMicrosecondArray};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Float64Type, Int64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
@@ -277,6 +277,14 @@ fn timezone(arguments: &Arguments) -> Result<ArrayRef> {
     let value = arguments.read::<TimestampMicrosecondType>(1);
     let mut zones = zones_in(arguments);
     let is_to_local = arguments.result == TIMESTAMP;
+    if is_to_local
+        && arguments.values[0].constant
+        && let Ok(zone) = zones(0)
+    {
+        let instants = arguments.values[1].array.as_primitive::<TimestampMicrosecondType>();
+        let local = zone.all_local(instants.values().clone());
+        return Ok(Arc::new(TimestampMicrosecondArray::new(local, arguments.nulls.clone())));
+    }
     arguments.map::<TimestampMicrosecondType>(|row| {
         let zone = zones(row)?;
         Ok(if is_to_local { zone.local(value(row)) } else { zone.instant(value(row)) })

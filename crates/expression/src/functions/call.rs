@@ -13,7 +13,8 @@ use datafusion_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, Scalar
 
 use super::arguments::Arguments;
 use super::signature::{Function, Kernel, Overload, Parameter};
-use super::{effort, functions, growth};
+use super::{effort, fields, functions, growth};
+use crate::day_tables::Grain;
 use crate::kernels::Room;
 use crate::value::Value;
 use crate::{cast, stop, trimmed};
@@ -55,6 +56,19 @@ impl Call {
 
     pub fn is_volatile(&self) -> bool {
         self.function.is_volatile
+    }
+
+    /// What the function needs to know of a timestamp, given its constant `text` argument. `None` if it needs all.
+    pub fn grain(&self, text: &str) -> Option<Grain> {
+        // Every code of a format that shows the time or the zone has some other letter.
+        let shows_only_dates = || {
+            let numeric = text.replace("Mon", "");
+            numeric.chars().all(|letter| !letter.is_alphabetic() || "YMDQymd".contains(letter))
+        };
+        match self.name() {
+            "to_char" => shows_only_dates().then_some(Grain::Day),
+            name => fields::grain(name, text),
+        }
     }
 
     pub fn invoke(&self, arguments: &[Value], rows: usize, room: &Room) -> Result<Value> {

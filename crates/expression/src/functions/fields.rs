@@ -1,8 +1,6 @@
 //! The fields of dates, times and intervals: `extract`, `date_part` and `date_trunc`.
 
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::ArrayRef;
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Int64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
     TimestampMicrosecondType,
@@ -17,9 +15,8 @@ use super::calendar::{date_of, midnight, named_zone, overflow};
 use super::signature::Parameter::{self, Date, Text, Time, Timestamp};
 use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::{Zone, cast, is_infinite_date};
+use crate::day_tables::Grain;
 use crate::kernels::temporal::{DAY_MICROSECONDS, infinite_moment, packed};
-use crate::repeats::Repeats;
-use crate::value::Value;
 
 const SECOND: i64 = 1_000_000;
 const HOUR: i64 = 3600 * SECOND;
@@ -196,29 +193,14 @@ fn exact_type(types: &[DataType], constants: &[Option<&ScalarValue>]) -> DataTyp
     }
 }
 
-/// A field of the calendar is the same all day, so `kernel` need only see each day of a batch once.
-fn once_for_each_day(arguments: &Arguments, kernel: fn(&Arguments) -> Result<ArrayRef>) -> Result<ArrayRef> {
-    let (name, source) = (&arguments.values[0], &arguments.values[1]);
-    let is_in_utc = arguments.values.len() == 2 && Zone::of(source.data_type()) == Zone::UTC;
-    let is_daily = is_in_utc
-        && name.constant
-        && !name.is_null_constant()
-        && Field::parse(arguments.text(0)(0))
-            .is_ok_and(|field| !matches!(field, Field::Clock(_) | Field::Epoch));
-    let Some(timestamps) = source.array.as_primitive_opt::<TimestampMicrosecondType>().filter(|_| is_daily)
-    else {
-        return kernel(arguments);
-    };
-    let midnight = |timestamp: i64| timestamp.saturating_sub(timestamp.rem_euclid(DAY_MICROSECONDS));
-    let midnights =
-        timestamps.unary::<_, TimestampMicrosecondType>(midnight).with_data_type(source.data_type().clone());
-    let Some(days) = Repeats::of(&(Arc::new(midnights) as ArrayRef))? else { return kernel(arguments) };
-    days.spread(&kernel(&Arguments {
-        values: vec![name.clone(), Value::column(days.values.clone())],
-        rows: days.values.len(),
-        nulls: days.values.logical_nulls(),
-        result: arguments.result.clone(),
-    })?)
+/// What `function` needs to know of a timestamp, if it is one of these and is given the name of this field.
+pub(super) fn grain(function: &str, field: &str) -> Option<Grain> {
+    match (function, Field::parse(field).ok()?) {
+        ("extract" | "date_part", Field::Clock(unit)) if unit > SECOND => Some(Grain::MinuteOfDay),
+        (_, Field::Clock(_) | Field::Epoch | Field::Zone(_)) => None,
+        ("extract" | "date_part" | "date_trunc" | "date_diff", _) => Some(Grain::Day),
+        _ => None,
+    }
 }
 
 fn extract(arguments: &Arguments) -> Result<ArrayRef> {
@@ -298,12 +280,8 @@ fn extract_with(
     cast(&values, &arguments.result)
 }
 
-fn truncate_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
-    once_for_each_day(arguments, truncate_each_timestamp)
-}
-
 /// A third argument names the zone, in place of the type's.
-fn truncate_each_timestamp(arguments: &Arguments) -> Result<ArrayRef> {
+fn truncate_timestamps(arguments: &Arguments) -> Result<ArrayRef> {
     let [name, zone_name] = [0, 2].map(|index| arguments.text(index));
     let value = arguments.read::<TimestampMicrosecondType>(1);
     let own_zone = (arguments.values.len() == 2).then(|| Zone::of(&arguments.result));
@@ -343,16 +321,18 @@ fn difference(arguments: &Arguments) -> Result<ArrayRef> {
         let field = fields(row)?;
         let count = |side: usize| {
             let local = zones[side].local(instants[side](row));
-            let date = date_of(local)?;
-            let months = i64::from(date.year()) * 12 + i64::from(date.month0());
+            let months = || date_of(local).map(|date| i64::from(date.year()) * 12 + i64::from(date.month0()));
+            if local.unsigned_abs() >= SURELY_IN_CALENDAR {
+                months()?;
+            }
             Ok(match field {
                 Field::Clock(unit) => (instants[side](row) - local.rem_euclid(unit)).div_euclid(unit),
                 Field::Day => local.div_euclid(DAY_MICROSECONDS),
                 // A week begins on a Monday, and 1970 began on a Thursday.
                 Field::Week => (local.div_euclid(DAY_MICROSECONDS) + 3).div_euclid(7),
-                Field::Month => months,
-                Field::Quarter => months.div_euclid(3),
-                Field::Years(years) => months.div_euclid(12 * i64::from(years)),
+                Field::Month => months()?,
+                Field::Quarter => months()?.div_euclid(3),
+                Field::Years(years) => months()?.div_euclid(12 * i64::from(years)),
                 _ => return Err(unsupported(name(row), arguments.values[1].data_type())),
             })
         };
