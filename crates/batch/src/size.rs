@@ -46,6 +46,9 @@ pub(crate) fn rows_bytes(array: &dyn Array, rows: &[u32]) -> usize {
     match (fixed_width(array), views_of(array)) {
         (Some(width), _) => width * rows.len(),
         (_, Some(views)) => rows.iter().map(|&row| string_bytes(views[row as usize])).sum(),
+        _ if let Some(members) = array.as_struct_opt() => {
+            members.columns().iter().map(|member| rows_bytes(member, rows)).sum()
+        }
         _ if array.len() < rows.len() => {
             let sizes: Vec<_> = (0..array.len()).map(|row| nested_bytes(array, row)).collect();
             rows.iter().map(|&row| sizes[row as usize]).sum()

@@ -148,9 +148,14 @@ impl Function for ExtremeBytes {
             #[inline(always)]
             |row, group| {
                 self.best.prefetch(groups, row);
-                let value = values.value(row);
-                if self.best.get(group).is_none_or(|best| value.cmp(best) == self.better) {
-                    self.best.set(group, value);
+                // A view has its value's first four bytes, which mostly decide.
+                let prefix = ((values.views()[row] >> 32) as u32).swap_bytes();
+                let order = |best: &[u8]| {
+                    let of_prefixes = best.first_chunk().map(|best| prefix.cmp(&u32::from_be_bytes(*best)));
+                    of_prefixes.unwrap_or(Ordering::Equal).then_with(|| values.value(row).cmp(best))
+                };
+                if self.best.get(group).is_none_or(|best| order(best) == self.better) {
+                    self.best.set(group, values.value(row));
                 }
             },
         );

@@ -71,6 +71,14 @@ fn calendar_date(days: i64, out: &mut Vec<u8>) -> &'static [u8] {
 
 /// The last two digits.
 fn pair(value: u64) -> [u8; 2] {
-    let digits = (value % 100) as u8;
-    [b'0' + digits / 10, b'0' + digits % 10]
+    const PAIRS: [[u8; 2]; 100] = {
+        let mut pairs = [[0; 2]; 100];
+        let mut value = 0;
+        while value < 100 {
+            pairs[value as usize] = [b'0' + value / 10, b'0' + value % 10];
+            value += 1;
+        }
+        pairs
+    };
+    PAIRS[(value % 100) as usize]
 }

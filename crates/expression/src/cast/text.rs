@@ -6,13 +6,15 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use arrow::datatypes::{
-    DataType, Date32Type, Float32Type, Float64Type, IntervalMonthDayNanoType, Time64MicrosecondType,
-    TimestampMicrosecondType,
+    DataType, Date32Type, Float32Type, Float64Type, Int32Type, Int64Type, IntervalMonthDayNanoType,
+    Time64MicrosecondType, TimestampMicrosecondType,
 };
 use crossdock_plan::Interval;
+use crossdock_plan::number::Numbers;
 use crossdock_protocol::Result;
 
 use super::{OnFailure, by_arrow, cast, check_escapes, with_padding, write_date, write_timestamp};
+use crate::kernels::joined_text::JoinedText;
 use crate::stop;
 
 /// Values as a client is shown them, which for a boolean is shorter than its cast to text.
@@ -45,6 +47,22 @@ pub(super) fn to_text(array: &ArrayRef) -> Result<ArrayRef> {
     stop::check()?;
     check_escapes(std::slice::from_ref(array))?;
     match array.data_type() {
+        DataType::Int32 => {
+            let integers = array.as_primitive::<Int32Type>();
+            each_in_ascii(array, |row, text| {
+                text.extend(itoa::Buffer::new().format(integers.value(row)).as_bytes())
+            })
+        }
+        DataType::Int64 => {
+            let integers = array.as_primitive::<Int64Type>();
+            each_in_ascii(array, |row, text| {
+                text.extend(itoa::Buffer::new().format(integers.value(row)).as_bytes())
+            })
+        }
+        DataType::Decimal128(_, 0..) => {
+            let numbers = Numbers::of(array)?;
+            each(array, |row, text| numbers.write_text(row, text))
+        }
         DataType::Float32 => each(array, |row, text| {
             write_float(
                 array.as_primitive::<Float32Type>().value(row),
@@ -144,12 +162,8 @@ pub(super) fn each(
 }
 
 fn each_in_ascii(array: &ArrayRef, write: impl Fn(usize, &mut Vec<u8>)) -> Result<ArrayRef> {
-    let mut bytes = Vec::new();
-    each(array, |row, text| {
-        bytes.clear();
-        write(row, &mut bytes);
-        text.write_str(str::from_utf8(&bytes).map_err(|_| std::fmt::Error)?)
-    })
+    const USUAL_BYTES: usize = 20;
+    JoinedText::write(array, USUAL_BYTES * array.len(), write).finish()
 }
 
 /// The shortest text that reads back exactly, with an exponent if the number is far from one.

@@ -51,7 +51,7 @@ pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET
 pub(crate) use json_members::{JSON_MEMBERS, JSON_MEMBERS_OF_TEXT, JSONB_MEMBERS_OF_TEXT, members_type};
 pub(crate) use pattern::Pattern;
 pub use series::{SERIES_PART, SERIES_PART_VALUES};
-pub(crate) use strings::{in_case, write_in_case};
+pub(crate) use strings::{in_case, to_lowercase};
 
 pub use signature::{Function, Resolved};
 

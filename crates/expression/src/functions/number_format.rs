@@ -214,9 +214,9 @@ impl Template {
     }
 
     /// The number in `text`, plainly written. As in PostgreSQL, each piece takes one character, whatever that is.
-    fn read(&self, text: &str) -> Result<String> {
-        let mut reader =
-            Reader { template: self, rest: text, sign: None, number: String::with_capacity(MAX_DIGITS + 2) };
+    /// `number` is an empty string to write to.
+    fn read(&self, text: &str, number: String) -> Result<String> {
+        let mut reader = Reader { template: self, rest: text, sign: None, number };
         self.whole.iter().for_each(|&piece| reader.take(piece));
         if let Some(pieces) = &self.fraction {
             reader.take_digit(false);
@@ -327,7 +327,7 @@ pub(super) fn parsed_type(_: &[DataType], constants: &[Option<&ScalarValue>]) ->
 pub(super) fn parse(arguments: &Arguments) -> Result<ArrayRef> {
     let ([text, source], mut templates) = ([0, 1].map(|index| arguments.text(index)), Compiled::new());
     let plain = arguments.map_text(|row, plain| {
-        *plain = templates.get(source(row), Template::parse)?.read(text(row))?;
+        *plain = templates.get(source(row), Template::parse)?.read(text(row), std::mem::take(plain))?;
         Ok(true)
     })?;
     cast(&plain, &arguments.result)

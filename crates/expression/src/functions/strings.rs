@@ -11,6 +11,7 @@ use super::signature::Parameter::{Bytes, Integer, Rest, SizedInteger, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use super::words::is_alphanumeric;
 use crate::cast::{cast, shown};
+use crate::kernels::joined_text::JoinedText;
 use crate::kernels::out_of_range;
 use crate::value::Value;
 
@@ -20,18 +21,8 @@ const COUNT: Returns = Returns::Always(DataType::Int32);
 pub(super) fn all() -> Vec<Function> {
     vec![
         builtin("substr", [overload(&[Text, Integer, Integer], TEXT, substring).optional(1)]),
-        builtin(
-            "upper",
-            [overload(&[Text], TEXT, |arguments| {
-                change_case(arguments, str::make_ascii_uppercase, char::to_uppercase)
-            })],
-        ),
-        builtin(
-            "lower",
-            [overload(&[Text], TEXT, |arguments| {
-                change_case(arguments, str::make_ascii_lowercase, char::to_lowercase)
-            })],
-        ),
+        builtin("upper", [overload(&[Text], TEXT, |arguments| to_uppercase(&arguments.first()?))]),
+        builtin("lower", [overload(&[Text], TEXT, |arguments| to_lowercase(&arguments.first()?))]),
         builtin("initcap", [overload(&[Text], TEXT, capitalize_words)]),
         builtin("split_part", [overload(&[Text, Text, Integer], TEXT, split_part)]),
         builtin(
@@ -134,6 +125,11 @@ fn split_part(arguments: &Arguments) -> Result<ArrayRef> {
     let ([text, separator], number) =
         ([0, 1].map(|index| arguments.text(index)), arguments.read::<Int64Type>(2));
     arguments.map_text(|row, result| {
+        // Searching for a string first prepares a searcher, which costs more than most searches.
+        if let (&[byte], number @ 1..) = (separator(row).as_bytes(), number(row)) {
+            result.extend(text(row).split(char::from(byte)).nth(number as usize - 1));
+            return Ok(true);
+        }
         let most = if separator(row).is_empty() { 1 } else { usize::MAX };
         let mut fields = text(row).splitn(most, separator(row));
         let skipped = match number(row) {
@@ -146,36 +142,49 @@ fn split_part(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
-fn change_case<Letters: ExactSizeIterator<Item = char>>(
-    arguments: &Arguments,
-    change_ascii: impl Fn(&mut str),
-    change: impl Fn(char) -> Letters,
-) -> Result<ArrayRef> {
-    let text = arguments.text(0);
-    arguments.map_text(|row, result| {
-        write_in_case(text(row), &change_ascii, &change, result);
-        Ok(true)
-    })
+pub(crate) fn to_lowercase(texts: &ArrayRef) -> Result<ArrayRef> {
+    change_case(texts, <[u8]>::make_ascii_lowercase, |letter| in_case(letter, char::to_lowercase))
 }
 
-/// Writes to an empty `result`. Runs of ASCII are copied whole, and changed together at the end.
-#[inline]
-pub(crate) fn write_in_case<Letters: ExactSizeIterator<Item = char>>(
+fn to_uppercase(texts: &ArrayRef) -> Result<ArrayRef> {
+    change_case(texts, <[u8]>::make_ascii_uppercase, |letter| in_case(letter, char::to_uppercase))
+}
+
+fn change_case(
+    texts: &ArrayRef,
+    of_ascii: impl Fn(&mut [u8]),
+    of_other: impl Fn(char) -> char,
+) -> Result<ArrayRef> {
+    let texts = texts.as_string_view();
+    let bytes = texts.iter().flatten().map(str::len).sum();
+    let copied = JoinedText::write(texts, bytes, |row, joined| joined.extend(texts.value(row).as_bytes()));
+    // A few letters, such as the Turkish dotless i, have another length in the other case.
+    let row_by_row = || {
+        JoinedText::write(texts, bytes + bytes / 2, |row, joined| {
+            write_in_case(texts.value(row), &of_ascii, &of_other, joined)
+        })
+    };
+    copied.map_characters(&of_ascii, &of_other).unwrap_or_else(row_by_row).finish()
+}
+
+/// Runs of ASCII are copied whole, and changed together at the end.
+fn write_in_case(
     mut text: &str,
-    change_ascii: impl Fn(&mut str),
-    change: impl Fn(char) -> Letters,
-    result: &mut String,
+    of_ascii: impl Fn(&mut [u8]),
+    of_other: impl Fn(char) -> char,
+    result: &mut Vec<u8>,
 ) {
-    if !text.is_ascii() {
-        while let Some(start) = text.bytes().position(|byte| !byte.is_ascii()) {
-            result.push_str(&text[..start]);
-            let mut rest = text[start..].chars();
-            result.extend(rest.next().map(|letter| in_case(letter, &change)));
-            text = rest.as_str();
+    let first = result.len();
+    while let Some(start) = text.bytes().position(|byte| !byte.is_ascii()) {
+        result.extend(&text.as_bytes()[..start]);
+        let mut rest = text[start..].chars();
+        if let Some(letter) = rest.next() {
+            result.extend(of_other(letter).encode_utf8(&mut [0; 4]).as_bytes());
         }
+        text = rest.as_str();
     }
-    result.push_str(text);
-    change_ascii(result);
+    result.extend(text.as_bytes());
+    of_ascii(&mut result[first..]);
 }
 
 fn count_bytes(arguments: &Arguments, each: i32) -> Result<ArrayRef> {

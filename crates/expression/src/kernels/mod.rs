@@ -5,11 +5,13 @@ pub mod choose;
 mod compare;
 pub mod decimal;
 mod division;
+pub mod joined_text;
 pub mod membership;
 pub mod narrow;
 pub mod numeric;
 pub mod places;
 pub mod quotients;
+mod substrings;
 pub mod temporal;
 pub mod text;
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, GenericByteViewArray, GenericByteViewBuilder, StringViewBuilder,
+    Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, GenericByteViewArray,
+    GenericByteViewBuilder, StringViewArray,
 };
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::comparison;
@@ -11,13 +12,17 @@ use arrow::datatypes::{ByteViewType, DataType};
 use crossdock_protocol::Result;
 
 use super::Room;
+use super::substrings::rows_containing;
 use crate::cast::cast;
-use crate::functions::{Pattern, write_in_case};
+use crate::functions::{Pattern, to_lowercase};
 use crate::stop::{self, MAX_UNCHECKED_STEPS};
 use crate::value::{Pair, Value};
 
 /// Compiling a byte of a `LIKE` pattern takes as long as matching it against this much text.
 const COMPILING_STEPS: usize = 200;
+
+/// A lowered copy is not reserved, so more text than this is lowered only where that is needed.
+const MAX_LOWERED_BYTES: usize = 1 << 20;
 
 /// What `rows` rows of a value take beyond their fixed width, once no two share their bytes.
 pub fn variable_bytes(value: &Value, rows: usize) -> usize {
@@ -103,8 +108,12 @@ pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
     let text = text.map(|array| cast(array, &DataType::Utf8View))?;
     let pattern = pattern.map(|array| cast(array, &DataType::Utf8View))?;
     // Libraries fold case, which makes more letters equal than PostgreSQL does by lowering it. In ASCII the two agree.
-    if ignore_case && [&text, &pattern].iter().any(|side| !side.array.as_string_view().is_ascii()) {
-        return like(&text.map(lowered)?, &pattern.map(lowered)?, false);
+    let is_ascii = || [&text, &pattern].iter().all(|side| side.array.as_string_view().is_ascii());
+    let is_quicker_lowered = || {
+        only_string(&pattern).and_then(needle_of).is_some() && variable_bytes(&text, 1) <= MAX_LOWERED_BYTES
+    };
+    if ignore_case && (is_quicker_lowered() || !is_ascii()) {
+        return like(&text.map(to_lowercase)?, &pattern.map(to_lowercase)?, false);
     }
     let rows = Pair { left: &text, right: &pattern }.rows();
     let steps = |both: &[Value], rows| like_steps(&both[0], &both[1], ignore_case, rows);
@@ -120,22 +129,47 @@ pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
             // Arrow would compile a regular expression for each row.
             _ if rows > 1 && !pattern.constant => like_row_by_row(text, pattern, ignore_case, rows),
             _ if ignore_case => comparison::ilike(text, pattern)?,
+            (None, Some(written))
+                if !text.constant
+                    && let Some(needle) = needle_of(written) =>
+            {
+                let is_decisive = written.trim_matches('%') == needle && written.ends_with('%');
+                like_with_needle(text.array.as_string_view(), pattern, needle, is_decisive)?
+            }
             _ => comparison::like(text, pattern)?,
         };
         Ok(Value { array: Arc::new(matches), constant: text.constant && pattern.constant })
     })
 }
 
-fn lowered(texts: &ArrayRef) -> Result<ArrayRef> {
-    let mut builder = StringViewBuilder::with_capacity(texts.len());
-    let mut lower = String::new();
-    for text in texts.as_string_view() {
-        stop::check()?;
-        lower.clear();
-        write_in_case(text.unwrap_or_default(), str::make_ascii_lowercase, char::to_lowercase, &mut lower);
-        builder.append_option(text.and(Some(&lower)));
+/// The longest text that every match contains, if the pattern could start anywhere and does more than test the end.
+fn needle_of(pattern: &str) -> Option<&str> {
+    let (inner, _) = pattern.strip_prefix('%').filter(|rest| !rest.contains('\\'))?.rsplit_once('%')?;
+    inner.split(['%', '_']).max_by_key(|piece| piece.len()).filter(|piece| piece.len() > 1)
+}
+
+/// Matches only the rows that contain `needle`, and not even those if that `is_decisive`.
+fn like_with_needle(
+    texts: &StringViewArray,
+    pattern: &Value,
+    needle: &str,
+    is_decisive: bool,
+) -> Result<BooleanArray> {
+    const SAMPLE_ROWS: usize = 64;
+    let sample = texts.slice(0, texts.len().min(SAMPLE_ROWS));
+    if !is_decisive && rows_containing(&sample, needle).count_set_bits() > sample.len() / 4 {
+        return Ok(comparison::like(texts, pattern)?);
     }
-    Ok(Arc::new(builder.finish()))
+    let candidates = BooleanArray::new(rows_containing(texts, needle), texts.nulls().cloned());
+    if is_decisive {
+        return Ok(candidates);
+    }
+    let verdicts = comparison::like(&arrow::compute::filter(texts, &candidates)?, pattern)?;
+    let mut matches = BooleanBufferBuilder::new(texts.len());
+    matches.append_n(texts.len(), false);
+    let rows = candidates.values().set_indices().filter(|&row| texts.is_valid(row));
+    rows.zip(verdicts.values()).for_each(|(row, verdict)| matches.set_bit(row, verdict));
+    Ok(BooleanArray::new(matches.finish(), texts.nulls().cloned()))
 }
 
 fn like_row_by_row(text: &Value, pattern: &Value, ignore_case: bool, rows: usize) -> BooleanArray {
