@@ -7,9 +7,12 @@
 
 use std::ops::Range;
 
+use crossdock_keys::prefetch;
 use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
+
+use crate::gather::PREFETCH_DISTANCE;
 
 /// A row's id in the low 32 bits. The rest is this module's to use.
 pub(super) type Entry = u128;
@@ -28,7 +31,7 @@ const MAX_RADIX_BITS: u32 = 11;
 
 pub(super) fn sort<'a>(
     entries: &mut [Entry],
-    key: impl Fn(u32) -> &'a [u8],
+    key: impl Fn(u32) -> Key<'a>,
     resources: &Resources,
 ) -> Result<()> {
     let mut scratch = vec![0; entries.len()];
@@ -40,7 +43,7 @@ pub(super) fn sort<'a>(
         for chunk in entries.chunks_mut(BATCH_ROWS) {
             resources.check()?;
             chunk.iter_mut().for_each(|entry| {
-                *entry = window.prefix(key(*entry as u32)) << 32 | (*entry as u32 as Entry)
+                *entry = window.prefix(key(*entry as u32).words_at(offset)) << 32 | (*entry as u32 as Entry)
             });
         }
         radix_sort(entries, &mut scratch[..range.len()], resources)?;
@@ -53,7 +56,7 @@ pub(super) fn sort<'a>(
                 tied.push((start..start + tie.len(), window.end));
             } else if tie.len() > 1 {
                 resources.check()?;
-                tie.sort_unstable_by_key(|&entry| key(entry as u32));
+                tie.sort_unstable_by_key(|&entry| key(entry as u32).own_bytes());
             }
             start += tie.len();
         }
@@ -63,7 +66,7 @@ pub(super) fn sort<'a>(
 
 /// The bits of a stretch of the keys that go into the entries.
 struct Window {
-    /// The offset of each word that has any, and a mask of them.
+    /// The index of each word that has any, and a mask of them.
     words: Vec<(usize, u64)>,
     /// Keys with equal prefixes agree before this offset.
     end: usize,
@@ -74,60 +77,88 @@ impl Window {
     fn survey<'a>(
         entries: &[Entry],
         offset: usize,
-        key: impl Fn(u32) -> &'a [u8],
+        key: impl Fn(u32) -> Key<'a>,
         resources: &Resources,
     ) -> Result<(Self, usize)> {
-        let first_key = entries.first().map_or(&[][..], |&entry| key(entry as u32));
-        let first: [u64; WINDOW_WORDS] = std::array::from_fn(|index| word_at(first_key, offset + 8 * index));
-        let (mut differing, mut longest) = ([0; WINDOW_WORDS], 0);
+        let first = entries.first().map_or([0; WINDOW_WORDS], |&entry| key(entry as u32).words_at(offset));
+        let mut differing = [0; WINDOW_WORDS];
+        let mut longest = 0;
         for chunk in entries.chunks(BATCH_ROWS) {
             resources.check()?;
-            for key in chunk.iter().map(|&entry| key(entry as u32)) {
-                longest = key.len().max(longest);
-                for index in 0..key.len().saturating_sub(offset).div_ceil(8).min(WINDOW_WORDS) {
-                    differing[index] |= word_at(key, offset + 8 * index) ^ first[index];
+            for (position, &entry) in chunk.iter().enumerate() {
+                // After the first round, the keys of neighbouring entries lie anywhere.
+                if let Some(&ahead) = chunk.get(position + PREFETCH_DISTANCE).filter(|_| offset > 0) {
+                    let ahead = key(ahead as u32).bytes;
+                    prefetch(ahead, offset);
+                    prefetch(ahead, offset + 8 * WINDOW_WORDS - 1);
+                }
+                let key = key(entry as u32);
+                longest = key.length.max(longest);
+                let words = key.words_at(offset);
+                for index in 0..WINDOW_WORDS {
+                    differing[index] |= words[index] ^ first[index];
                 }
             }
         }
-        Ok((Self::choose(differing, offset), longest))
+        Ok((Self::choose(differing.map(u64::from_be), offset), longest))
     }
 
     fn choose(differing: [u64; WINDOW_WORDS], offset: usize) -> Self {
         let mut window = Self { words: Vec::new(), end: offset + 8 * WINDOW_WORDS };
         let mut room = PREFIX_BITS;
-        for (all, offset) in differing.into_iter().zip((offset..).step_by(8)).filter(|&(all, _)| all != 0) {
+        for (index, all) in differing.into_iter().enumerate().filter(|&(_, all)| all != 0) {
             let mut mask = all;
             while mask.count_ones() > room {
                 mask &= mask - 1;
             }
             room -= mask.count_ones();
-            window.words.push((offset, mask));
+            window.words.push((index, mask));
             if mask != all {
-                window.end = offset + (all ^ mask).leading_zeros() as usize / 8;
+                window.end = offset + 8 * index + (all ^ mask).leading_zeros() as usize / 8;
                 break;
             }
         }
         window
     }
 
-    fn prefix(&self, key: &[u8]) -> u128 {
-        self.words.iter().fold(0, |prefix, &(offset, mask)| {
-            prefix << mask.count_ones() | u128::from(extract_bits(word_at(key, offset), mask))
+    #[inline(always)]
+    fn prefix(&self, words: [u64; WINDOW_WORDS]) -> u128 {
+        self.words.iter().fold(0, |prefix, &(index, mask)| {
+            prefix << mask.count_ones() | u128::from(extract_bits(u64::from_be(words[index]), mask))
         })
     }
 }
 
-/// Big-endian, and padded with zeros past the key's end.
-#[inline]
-fn word_at(key: &[u8], offset: usize) -> u64 {
-    let rest = key.get(offset..).unwrap_or_default();
-    match (rest.first_chunk(), key.last_chunk()) {
-        (Some(word), _) => u64::from_be_bytes(*word),
-        (None, Some(last)) => u64::from_be_bytes(*last).unbounded_shl(8 * (8 - rest.len() as u32)),
-        (None, None) => rest
-            .iter()
-            .zip((0..8).rev())
-            .fold(0, |word, (&byte, place)| word | u64::from(byte) << (8 * place)),
+/// A row's key, which is the first `length` of these bytes. Those after it let it be read in one fixed-size piece.
+#[derive(Clone, Copy)]
+pub(super) struct Key<'a> {
+    pub bytes: &'a [u8],
+    pub length: usize,
+}
+
+impl<'a> Key<'a> {
+    fn own_bytes(self) -> &'a [u8] {
+        &self.bytes[..self.length]
+    }
+
+    /// The bytes from `offset` on, in their order in memory, and with zeros past the key's end.
+    #[inline(always)]
+    fn words_at(self, offset: usize) -> [u64; WINDOW_WORDS] {
+        const BYTES: usize = 8 * WINDOW_WORDS;
+        static MASKS: [[u8; BYTES]; 2] = [[u8::MAX; BYTES], [0; BYTES]];
+        let rest = self.bytes.get(offset..).unwrap_or_default();
+        let mut padded;
+        let bytes = match rest.first_chunk::<BYTES>() {
+            Some(bytes) => bytes,
+            None => {
+                padded = [0; BYTES];
+                padded[..rest.len()].copy_from_slice(rest);
+                &padded
+            }
+        };
+        let mask = &MASKS.as_flattened()[BYTES - self.length.saturating_sub(offset).min(BYTES)..][..BYTES];
+        let word = |bytes: &[u8], index: usize| u64::from_ne_bytes(bytes.as_chunks().0[index]);
+        std::array::from_fn(|index| word(bytes, index) & word(mask, index))
     }
 }
 

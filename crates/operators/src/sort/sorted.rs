@@ -9,7 +9,7 @@ use crossdock_plan::BATCH_ROWS;
 use crossdock_protocol::Result;
 
 use super::Sorting;
-use super::order::{self, Entry};
+use super::order::{self, Entry, Key};
 use crate::{batch, gather};
 
 /// A row's 32-bit id is made of its batch's number and its own.
@@ -32,6 +32,12 @@ impl Keyed {
     #[inline]
     pub fn key(&self, row: usize) -> &[u8] {
         self.keys.value(row)
+    }
+
+    #[inline]
+    fn key_to_sort(&self, row: usize) -> Key<'_> {
+        let start = self.keys.value_offsets()[row] as usize;
+        Key { bytes: &self.keys.values()[start..], length: self.keys.value_length(row) as usize }
     }
 
     /// What sorting the rows takes, beyond holding them.
@@ -66,7 +72,7 @@ impl Sorted {
             batches.push(keyed.rows.clone());
         }
         let row_bytes = bytes / entries.len().max(1);
-        let key = |id: u32| parts[id as usize / BATCH_ROWS].0.key(id as usize % BATCH_ROWS);
+        let key = |id: u32| parts[id as usize / BATCH_ROWS].0.key_to_sort(id as usize % BATCH_ROWS);
         order::sort(&mut entries, key, &sorting.resources)?;
         entries.truncate(sorting.limit);
         let (schema, ready) = (sorting.schema.clone(), Vec::new().into_iter());
