@@ -5,6 +5,8 @@
 //! left of each value is exact too. So each pass moves about 40 more bits of every value into the sum,
 //! and real data is used up in two. This is Rump, Ogita and Oishi's extraction.
 
+use crossdock_batch::vectorized;
+
 use super::exact_sum::ExactSum;
 
 const CHUNK_BITS: u64 = 9;
@@ -60,6 +62,14 @@ pub(super) fn add_products(sum: &mut ExactSum, left: &[f64], right: &[f64]) -> u
 }
 
 fn add_chunk(sum: &mut ExactSum, values: &mut Chunk) -> usize {
+    vectorized(
+        #[inline(always)]
+        || extract_all(sum, values),
+    )
+}
+
+#[inline(always)]
+fn extract_all(sum: &mut ExactSum, values: &mut Chunk) -> usize {
     let mut grown = 0;
     for _ in 0..MAX_PASSES {
         // The high halves are enough to find the largest exponent, and NaN's is the largest of all.
@@ -79,6 +89,7 @@ fn add_chunk(sum: &mut ExactSum, values: &mut Chunk) -> usize {
 }
 
 /// Takes from each value its nearest multiple of the last place of `constant`, and returns their sum.
+#[inline(always)]
 fn extract(values: &mut Chunk, constant: f64) -> f64 {
     let mut totals = [0.0; LANES];
     for values in values.as_chunks_mut::<LANES>().0 {

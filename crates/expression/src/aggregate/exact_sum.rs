@@ -55,6 +55,21 @@ fn shifted(value: i128, shift: i32) -> Option<i128> {
     ((shift as u32) < value.unsigned_abs().leading_zeros()).then(|| value << (shift & 127))
 }
 
+/// Reads 1 to 16 bytes, lowest first, by loads that overlap.
+#[inline]
+fn read_signed(bytes: &[u8]) -> i128 {
+    match bytes.first_chunk().zip(bytes.last_chunk()) {
+        Some((&low, &high)) => {
+            i128::from(i64::from_le_bytes(high)) << (8 * (bytes.len() - 8))
+                | i128::from(u64::from_le_bytes(low))
+        }
+        None => {
+            let sign = i64::from(bytes[bytes.len() - 1] as i8 >> 7);
+            bytes.iter().rev().fold(sign, |integer, &byte| integer << 8 | i64::from(byte)).into()
+        }
+    }
+}
+
 impl ExactSum {
     /// Like the other ways to add, this returns how much the sum's heap grew.
     #[inline]
@@ -141,9 +156,11 @@ impl ExactSum {
         }
         for (integer, exponent) in self.terms() {
             let length = (129 - integer.unsigned_abs().leading_zeros() as usize).div_ceil(8).min(16);
-            bytes.push(length as u8);
-            bytes.extend((exponent as i16).to_le_bytes());
-            bytes.extend(&integer.to_le_bytes()[..length]);
+            let [low, high] = (exponent as i16).to_le_bytes();
+            bytes.extend([length as u8, low, high]);
+            // Copying a varying number of bytes would be a call, and a branch that is mispredicted.
+            bytes.extend(integer.to_le_bytes());
+            bytes.truncate(bytes.len() - (16 - length));
         }
     }
 
@@ -156,13 +173,11 @@ impl ExactSum {
                 }
                 _ => return Err(ErrorKind::Corrupt.with("a partial sum is damaged")),
             };
-            match rest[..length].last() {
-                None => self.special |= low,
-                Some(&top) => {
-                    let mut integer = [if top >= 0x80 { 0xff } else { 0 }; 16];
-                    integer[..length].copy_from_slice(&rest[..length]);
+            match length {
+                0 => self.special |= low,
+                _ => {
                     grown +=
-                        self.add_term(i128::from_le_bytes(integer), i16::from_le_bytes([low, high]).into());
+                        self.add_term(read_signed(&rest[..length]), i16::from_le_bytes([low, high]).into())
                 }
             }
             bytes = &rest[length..];
@@ -226,14 +241,19 @@ pub(super) fn narrow_centred(
     right: &ExactSum,
     count: i64,
 ) -> Option<(i256, i32)> {
-    let [products, left, right] = [products.narrow()?, left.narrow()?, right.narrow()?];
-    let exponent = products.1.min(left.1 + right.1);
-    let aligned = |integer: i256, own_exponent: i32| {
+    narrow_determinant([products.narrow()?, (count.into(), 0)], [left.narrow()?, right.narrow()?])
+}
+
+/// The product of the `first` two numbers minus that of the `second` two. Each is 128 bits and a power of two.
+pub(super) fn narrow_determinant(first: [(i256, i32); 2], second: [(i256, i32); 2]) -> Option<(i256, i32)> {
+    let [first, second] =
+        [first, second].map(|[left, right]| (left.0.wrapping_mul(right.0), left.1 + right.1));
+    let exponent = first.1.min(second.1);
+    let aligned = |(integer, own_exponent): (i256, i32)| {
         let shift = u8::try_from(own_exponent - exponent).ok()?;
         (u32::from(shift) < integer.wrapping_abs().leading_zeros()).then(|| integer << shift)
     };
-    let scaled_products = aligned(products.0.wrapping_mul(count.into()), products.1)?;
-    Some((scaled_products.checked_sub(aligned(left.0.wrapping_mul(right.0), left.1 + right.1)?)?, exponent))
+    Some((aligned(first)?.checked_sub(aligned(second)?)?, exponent))
 }
 
 /// About the first 128 bits of a number that is not zero.

@@ -15,7 +15,7 @@ use num_bigint::Sign;
 
 use super::bulk_sum::{add_products, add_values};
 use super::count::Count;
-use super::exact_sum::{Exact, ExactSum, Leading, narrow_centred, narrow_variance};
+use super::exact_sum::{Exact, ExactSum, Leading, narrow_centred, narrow_determinant, narrow_variance};
 use super::few_groups::only_group;
 use super::numeric_sum::{self, exact_statistic};
 use super::words::{Words, for_each_state, prefetch_states};
@@ -193,8 +193,10 @@ fn narrow_paired(statistic: Paired, count: i64, [y, yy, x, xx, xy]: [&ExactSum; 
         Paired::SquaresY => centred(yy, y, y)?.over(whole(n)?),
         Paired::Products => centred(xy, x, y)?.over(whole(n)?),
         Paired::Slope => centred(xy, x, y)?.over(centred(xx, x, x)?),
-        // Its difference can cancel any number of leading bits.
-        Paired::Intercept => None,
+        Paired::Intercept => {
+            let dividend = narrow_determinant([y.narrow()?, xx.narrow()?], [x.narrow()?, xy.narrow()?])?;
+            Leading::of(dividend)?.over(centred(xx, x, x)?)
+        }
         Paired::Determination | Paired::Correlation => {
             let products = centred(xy, x, y)?;
             let determination = (products * products).over(centred(xx, x, x)? * centred(yy, y, y)?)?;
@@ -328,6 +330,7 @@ mod tests {
             Covariance { sample: true },
             Correlation,
             Slope,
+            Intercept,
             Determination,
             AverageX,
             AverageY,

@@ -5,14 +5,17 @@
 //! a node's state is its parent's, merged with the few rows on either side that the parent lacks.
 //! A level is computed for all its nodes at once, and a row is read about once for every two levels.
 //! A stretch of many whole blocks is not read at all, but merged from a state kept for each block.
+//!
+//! The commonest functions need no tree, since one total can follow the frame: see [`Sliding`].
 
 use std::collections::HashMap;
 use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::concat;
 use arrow::datatypes::DataType;
-use crossdock_expression::aggregate::{Accumulators, inputs, state_types};
+use crossdock_expression::aggregate::{Accumulators, Block, Sliding, inputs, sliding, state_types};
 use crossdock_expression::{Evaluator, take};
 use crossdock_plan::{AggregateCall, BATCH_ROWS, Exclusion, Expression, Frame, FrameBound};
 use crossdock_protocol::Result;
@@ -40,6 +43,8 @@ pub(super) struct Aggregate {
     /// What to leave out of each frame, and the frames of peers to find it by.
     exclusion: Option<(Exclusion, Frames)>,
     reader: Reader,
+    /// It is given up for good once it meets a value that it cannot take.
+    sliding: Option<Box<dyn Sliding>>,
     /// Whether a state is as large as its rows, so that sharing states would save nothing.
     keeps_rows: bool,
     data_type: DataType,
@@ -90,6 +95,7 @@ impl Aggregate {
                 .map(|exclusion| Frames::of_peers(derived).map(|peers| (exclusion, peers)))
                 .transpose()?,
             reader,
+            sliding: sliding(call, frame.start == FrameBound::Unbounded),
             keeps_rows: call.distinct || state_types(call).is_none(),
             data_type: call.data_type.clone(),
             summaries: None,
@@ -124,9 +130,10 @@ impl Aggregate {
             choices[position] = distinct as u32;
         }
         frames.truncate(distinct + 1);
-        let results = match &self.last {
-            Some((frame, result)) if distinct == 0 && *frame == frames[0] => result.clone(),
+        let results = match self.last.take() {
+            Some((frame, result)) if distinct == 0 && frame == frames[0] => result,
             _ if self.keeps_rows => self.results_separately(std::slice::from_ref(&frames), tape)?,
+            _ if let Some(results) = self.results_by_sliding(&frames, current, tape)? => results,
             _ => self.results_shared(&frames, current, tape)?,
         };
         self.last = Some((frames[distinct].clone(), results.slice(distinct, 1)));
@@ -156,6 +163,31 @@ impl Aggregate {
         }
         self.reader.release();
         Ok(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+    }
+
+    fn results_by_sliding(
+        &mut self,
+        frames: &[Range<usize>],
+        current: &Current,
+        tape: &mut Tape,
+    ) -> Result<Option<ArrayRef>> {
+        // The accumulators add long stretches faster, so they take frames that many rows share, unless those overlap.
+        let are_few = frames.len() * MIN_SHARED_ROWS < current.partitions.len();
+        if are_few && self.frames.are_whole_partitions() {
+            return Ok(None);
+        }
+        let Reader { columns, filter, deferred, .. } = &self.reader;
+        let Some(mut sliding) = self.sliding.take().filter(|_| deferred.is_empty()) else { return Ok(None) };
+        let results = sliding.results(frames, &mut |row| {
+            let (start, block) = tape.block(row)?;
+            Ok(Block {
+                rows: start..start + block.num_rows(),
+                arguments: columns.iter().map(|&column| block.column(column).clone()).collect(),
+                filter: filter.map(|filter| true_rows(block.column(filter))),
+            })
+        })?;
+        self.sliding = results.is_some().then_some(sliding);
+        Ok(results)
     }
 
     fn results_shared(
@@ -300,6 +332,13 @@ impl Aggregate {
     }
 }
 
+fn true_rows(filter: &ArrayRef) -> BooleanBuffer {
+    match filter.nulls() {
+        Some(nulls) => filter.as_boolean().values() & nulls.inner(),
+        None => filter.as_boolean().values().clone(),
+    }
+}
+
 /// The most that one of the tape's rows takes in a function that keeps it.
 pub(super) fn kept_row_bytes(tape: &Tape) -> usize {
     BYTES_PER_KEPT_ROW + tape.largest_value()
@@ -383,10 +422,7 @@ impl Reader {
                 (None, None) => Ok(block.column(*column).slice(first as usize, self.rows.len())),
             };
             let inputs: Vec<_> = self.columns.iter().map(read).collect::<Result<_, _>>()?;
-            let filter = self.filter.as_ref().map(read).transpose()?.map(|filter| match filter.nulls() {
-                Some(nulls) => filter.as_boolean().values() & nulls.inner(),
-                None => filter.as_boolean().values().clone(),
-            });
+            let filter = self.filter.as_ref().map(read).transpose()?.map(|filter| true_rows(&filter));
             self.accumulator.update(0, &inputs, &self.groups, filter.as_ref())?;
             self.rows.clear();
             self.groups.clear();

@@ -43,6 +43,10 @@ impl Frames {
         Self::new(&frame, derived)
     }
 
+    pub fn are_whole_partitions(&self) -> bool {
+        matches!((&self.start, &self.end), (Bound::PartitionStart, Bound::PartitionEnd))
+    }
+
     pub fn of(&mut self, current: &Current, tape: &mut Tape) -> Result<Vec<Range<usize>>> {
         let (starts, ends) = (self.start.rows(current, tape)?, self.end.rows(current, tape)?);
         Ok(starts.into_iter().zip(ends).map(|(start, end)| start..end.max(start)).collect())
@@ -127,6 +131,7 @@ impl Bound {
                     .collect())
             }
             Self::NumericRange(range) => range.rows(current, tape),
+            Self::Groups { distance: 1, search } => search.ends_of_runs(current, tape),
             Self::Groups { distance, search } => {
                 let targets = search.values_in(current).iter().map(|group| group + *distance);
                 search.find_each(targets, current, tape)
@@ -229,6 +234,22 @@ impl Search {
         (self.start, self.values) =
             (start, block.column(self.column).as_primitive::<Decimal128Type>().values().clone());
         Ok(self.values[row - start])
+    }
+
+    /// For each row, the first of its partition with a greater value. Only the batch's last row needs a search.
+    fn ends_of_runs(&mut self, current: &Current, tape: &mut Tape) -> Result<Vec<usize>> {
+        let values = self.values_in(current);
+        let last = values.len() - 1;
+        let mut end = self.find(values[last] + 1, current.partitions[last].clone(), tape)?;
+        let mut ends = vec![end; values.len()];
+        for row in (0..last).rev() {
+            let next = current.first_row + row + 1;
+            if values[row] != values[row + 1] || current.partitions[row].end == next {
+                end = next;
+            }
+            ends[row] = end;
+        }
+        Ok(ends)
     }
 
     fn find_each(
