@@ -20,6 +20,9 @@ The elements of a whole batch are one batch, usually a slice of the arrays' own 
 It covers aggregates, `ARRAY(..)`, `EXISTS`, `IN`, `ANY`, `ALL` and single rows, over filters, sorts, `DISTINCT` and limits. A series, a constant array, a join
 or a window inside is still decorrelated: a series may not fit in memory, and an array that many rows share is better hashed once.
 
+A condition moves below the select lists that can fail, through sorts and `DISTINCT`, as it would over a table. At first it stopped at both,
+so `SELECT DISTINCT x, 10 / (x - 1)` failed on an element that an outer `x <> 1` drops.
+
 ## Results
 
 | | Before | After | DuckDB's list functions |

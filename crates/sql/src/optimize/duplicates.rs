@@ -82,7 +82,7 @@ struct Pass<'a, 'b> {
     counted: HashSet<SharedId>,
 }
 
-fn ignores_duplicates(call: &AggregateCall) -> bool {
+pub fn ignores_duplicates(call: &AggregateCall) -> bool {
     (call.distinct && !depends_on_order(call))
         || ["min", "max", "bool_and", "bool_or"].contains(&call.function.as_str())
 }

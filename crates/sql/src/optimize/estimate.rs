@@ -64,7 +64,7 @@ pub fn estimated_rows(tree: &Tree, node: &Node) -> f64 {
 }
 
 /// Is told of each operator once, inputs first.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Estimator {
     pub columns: ColumnEstimates,
     /// The rows and columns of each shared definition.

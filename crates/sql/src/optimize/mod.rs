@@ -1,6 +1,7 @@
 //! Rewrites a tree into a cheaper one with the same meaning, in a fixed sequence of passes.
 
 mod alternatives;
+mod decimal_keys;
 mod decorrelate;
 mod deferred_errors;
 mod dependent_keys;
@@ -20,6 +21,7 @@ mod ordered_sets;
 mod outer_rows;
 mod prune;
 mod recursion_limits;
+mod scalar_filters;
 mod sharing;
 mod simplify;
 mod sorts;
@@ -61,6 +63,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     crossdock_expression::check_for_stop()?;
     each_output(tree, existence::keep_deciding_rows);
     each_output(tree, |node, _| dependent_keys::compute_after_grouping(node));
+    each_output(tree, decimal_keys::group_by_decimals);
     large_partitions::group_whole_partitions(tree);
     distinct::split_distinct_medians(tree);
     ordered_sets::find_deciding_rows(tree);
@@ -70,6 +73,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     prune::prune(tree);
     each_output(tree, |node, _| first_rows::limit_inputs(node));
     duplicates::make_semi_joins(tree);
+    each_output(tree, scalar_filters::copy_below_joins);
     join_order::order_joins(tree);
     alternatives::split_joins(tree);
     each_output(tree, sorts::drop_needless_sorts);

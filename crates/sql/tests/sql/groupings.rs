@@ -71,3 +71,36 @@ fn a_large_rollup_does_not_run_in_a_branch_that_is_not_taken() {
          (SELECT max(k) FROM (SELECT sum(1 / d) AS k FROM $t GROUP BY ROLLUP (a, b, c)) AS v))",
     );
 }
+
+fn aggregations(plan: &crossdock_plan::Query) -> usize {
+    plan.nodes().filter(|node| matches!(node, Relation::Aggregate(_))).count()
+}
+
+#[test]
+fn the_small_side_of_a_join_is_grouped_if_it_may_have_duplicates() {
+    let from =
+        "FROM sales a JOIN stores t ON t.id = a.store JOIN sales b ON b.item = a.item WHERE t.name = 'x'";
+    for (calls, expected) in
+        [("min(t.name), max(b.name), count(*)", 2), ("min(t.name), avg(b.price::float8)", 1)]
+    {
+        assert_eq!(aggregations(&plan(&format!("SELECT {calls} {from}"))), expected, "{calls}");
+    }
+    let star = "SELECT min(t.name), max(i.name) FROM sales s, stores t, items i WHERE t.id = s.store AND i.id = s.item";
+    assert_eq!(aggregations(&plan(star)), 1);
+}
+
+#[test]
+fn a_scalar_subquery_filters_below_large_joins_and_fails_only_if_a_row_asks() {
+    let query = |joined: &str, values: &str| {
+        format!(
+            "SELECT i, n FROM $t JOIN generate_series(1, 50) n ON n = c AND {joined} \
+             WHERE n > (SELECT m FROM generate_series(1, 99::bigint) m WHERE m IN ({values}))"
+        )
+    };
+    for (joined, values) in [("true", "40"), ("true", "100"), ("n + i < 0", "60, 70")] {
+        let plans = assert_same_answers(&query(joined, values));
+        assert_eq!(plans.each_ref().map(aggregations), [0, 1], "{}", plans[1].root);
+    }
+    let error = Engine::default().run(&query("true", "60, 70").replace("$t", &rows(3_000_000))).err();
+    assert_eq!(error.map(|error| error.kind), Some(crossdock_protocol::ErrorKind::Cardinality));
+}

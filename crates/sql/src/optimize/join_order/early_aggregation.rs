@@ -89,6 +89,6 @@ impl JoinOrderer<'_> {
     }
 }
 
-fn inputs(call: &AggregateCall) -> impl Iterator<Item = &Expression> {
+pub fn inputs(call: &AggregateCall) -> impl Iterator<Item = &Expression> {
     call.arguments.iter().chain(&call.filter)
 }

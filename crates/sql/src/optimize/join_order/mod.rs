@@ -8,6 +8,7 @@ mod early_aggregation;
 mod graph;
 mod reduction;
 mod search;
+mod small_sides;
 
 use crossdock_plan::{Expression, JoinKind, Side};
 
@@ -77,7 +78,8 @@ impl JoinOrderer<'_> {
             *build = smaller_side(rows[0], rows[1]);
         }
         let estimate = self.estimator.rows(&node, &rows);
-        (self.aggregate_early(node, rows.first().copied().unwrap_or_default()), estimate)
+        let node = self.aggregate_early(node, rows.first().copied().unwrap_or_default());
+        (small_sides::group_small_side(node, &self.estimator, self.columns), estimate)
     }
 
     /// Stops when `inputs` has `limit` of them. What is left becomes a region of its own.

@@ -194,10 +194,11 @@ impl<'a> Input<'a> {
         Self { input, keys, columns, ranked: Vec::new(), weight: None }
     }
 
-    /// Groups the input by the percentiles' value too, if they have just one and the other calls can be
+    /// Groups the input by the value of its percentiles and modes too, if they have just one and the other calls can be
     /// combined from parts. Returns how to compute the results of those others.
     fn merge_equal_values(&mut self, calls: &mut Calls) -> Option<Vec<(Column, Expression)>> {
-        let is_percentile = |call: &AggregateCall| !call.distinct && fraction(call).is_some();
+        let is_percentile =
+            |call: &AggregateCall| !call.distinct && (fraction(call).is_some() || call.function == "mode");
         let others = calls.iter().filter(|(_, call)| !can_combine(call));
         let values = others.map(|(_, call)| is_percentile(call).then(|| take_value(&mut call.clone()).0));
         let value = values.dedup().exactly_one().ok()??;
