@@ -25,6 +25,10 @@ conflicts with every `overwrite`, and is one itself. The snapshot that was read 
 Spark's default level is `serializable`, and it tests concurrent appends against the statement's filter. We have no such filter at the commit. Conflicting with
 every append would starve a long `DELETE` beside a stream, so that happens only where the table sets the property.
 
+**Wrong guesses.** Spark commits a `MERGE` that only inserts as an `append`, so two upserts both inserted a key. An exclusive change now conflicts with appends too, unless the table opts out.
+`TRUNCATE` after a copy was guarded, but `DROP` and `RENAME` were not, and lost a rival's rows. A rename took along only the committed rights, and did not tie them to the table's UUID.
+And SeaweedFS prunes dropped columns from the name mapping, which let a reused name read the dropped column of an imported file.
+
 ## A commit in doubt
 
 A change of rows is found by its snapshot's id, like an insert. An `ALTER` has no snapshot. Comparing schemas cannot tell our `ADD COLUMN` from another's, nor see one

@@ -240,3 +240,68 @@ def test_a_view_there_reads_with_its_makers_rights_and_no_others(lake):
                           "CREATE VIEW lake.sales.v AS SELECT 1", "DROP TABLE IF EXISTS lake.sales.t"]:
             with pytest.raises(psycopg.errors.InsufficientPrivilege):
                 connection.execute(statement)
+
+
+def test_a_table_that_was_copied_keeps_its_name_and_rows_once_another_has_written_to_it(lake):
+    for number, (before, after) in enumerate([
+        ("", "DROP TABLE {}"), ("", "ALTER TABLE {} RENAME TO gone"),
+        ("ALTER TABLE {} RENAME TO t2_old", "DROP TABLE {}_old"), ("ALTER TABLE {} RENAME TO t3_old", "TRUNCATE {}_old"),
+    ]):
+        name = f"sales.t{number}"
+        lake.make([1], name)
+        with lake.cluster.connect() as connection:
+            connection.execute(f"BEGIN; CREATE TABLE copied AS TABLE lake.{name}; " + before.format(f"lake.{name}"))
+            present = f"{name}_old" if before else name
+            lake.append([2], present)
+            with pytest.raises(psycopg.Error, match="meanwhile"):
+                connection.execute(after.format(f"lake.{name}"))
+            connection.close()
+        assert lake.their_numbers(present) == [1, 2]
+    with lake.cluster.connect() as connection:
+        connection.execute("BEGIN; TABLE lake.sales.t0; ALTER TABLE lake.sales.t0 RENAME TO gone; DROP TABLE lake.sales.gone; COMMIT")
+        connection.execute("TABLE lake.sales.t1")
+        lake.append([3], "sales.t1")
+        connection.execute("DROP TABLE lake.sales.t1")
+
+
+def test_a_rename_neither_undoes_a_revoke_nor_gives_rights_on_a_later_table(lake):
+    lake.make([1])
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query("CREATE VIEW lake.sales.v AS SELECT 1 AS n")
+    for name in "lake.sales.t", "lake.sales.v":
+        lake.cluster.query(f"GRANT ALL ON {name} TO {login[0]}")
+        assert error_of(lake.cluster, f"REVOKE ALL ON {name} FROM {login[0]}; ALTER TABLE {name} RENAME TO u").sqlstate == "25001"
+    lake.cluster.query("ALTER TABLE lake.sales.t RENAME TO payroll")
+    lake.theirs.drop_table("sales.payroll")
+    lake.make([7], "sales.payroll")
+    with lake.cluster.connect(*login) as connection, pytest.raises(psycopg.errors.InsufficientPrivilege):
+        connection.execute("TABLE lake.sales.payroll")
+
+
+def test_a_dropped_columns_name_is_not_reused_where_files_may_lack_field_ids(lake):
+    lake.make([1], properties={"schema.name-mapping.default": '[{"field-id": 1, "names": ["n"]}]'})
+    lake.cluster.query("CREATE TABLE lake.sales.ours AS SELECT 1 AS n")
+    for name in "t", "ours":
+        lake.cluster.query(f"ALTER TABLE lake.sales.{name} ADD m bigint, DROP n")
+    for change in "ADD n bigint", "RENAME m TO n":
+        assert error_of(lake.cluster, f"ALTER TABLE lake.sales.t {change}").sqlstate == "42701"
+    lake.cluster.query("ALTER TABLE lake.sales.ours RENAME m TO n")
+    assert lake.our_numbers("lake.sales.ours") == [None]
+
+
+def test_an_upsert_sees_a_key_that_was_appended_before_its_commit(lake):
+    lake.make([1])
+    statuses = before_the_commit(lake, lambda: lake.append([2]))
+    lake.cluster.query("MERGE INTO lake.sales.t t USING (VALUES (2)) s(n) ON t.n = s.n WHEN NOT MATCHED THEN INSERT VALUES (s.n)")
+    assert statuses == [409] and lake.their_numbers() == [1, 2]
+
+
+def test_a_change_there_fails_once_a_table_that_was_read_for_update_has_changed(lake):
+    lake.make([1])
+    lake.cluster.query("CREATE TABLE home AS SELECT 1 AS n")
+    with lake.cluster.connect() as connection:
+        connection.execute("BEGIN; SELECT * FROM home FOR UPDATE")
+        lake.cluster.query("UPDATE home SET n = 2")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("UPDATE lake.sales.t SET n = 5")
+    assert lake.their_numbers() == [1]

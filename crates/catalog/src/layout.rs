@@ -407,7 +407,7 @@ fn with_names(mut mapped: Vec<MappedField>, added: Vec<&MappedField>) -> Result<
     Ok(mapped)
 }
 
-fn name_is_taken(name: &str) -> Error {
+pub(crate) fn name_is_taken(name: &str) -> Error {
     let message = format!("the name \"{name}\" still means an earlier column in files that were loaded");
     ErrorKind::DuplicateColumn
         .with(message)

@@ -46,12 +46,24 @@ impl Transaction {
         .await
     }
 
+    /// Only committed rights follow an attached table or view to its new name, so a pending `REVOKE` would miss them.
+    pub fn check_rights_can_follow(&self, name: &TableRef) -> Result<()> {
+        if self.changes.acls.contains_key(&Object::relation(name)) {
+            let message = format!("{name} cannot be renamed in a transaction that has changed its rights");
+            return Err(ErrorKind::ActiveTransaction
+                .with(message)
+                .with_hint("Rename it first, or commit in between."));
+        }
+        Ok(())
+    }
+
     /// Renames an attached table, which commits by itself. Its rights follow it.
     pub async fn rename_attached(&self, from: &TableRef, to: &TableRef) -> Result<()> {
         check_name(&to.name)?;
         let old = Object::relation(from);
         let new = Object::relation(to);
         self.require_renaming(&old, &new)?;
+        self.check_rights_can_follow(from)?;
         let catalog = self.catalog.catalog_of(from)?;
         let uuid = catalog.uuid_of(from).await?.ok_or_else(|| missing(from))?;
         if self.contains(to) || catalog.uuid_of(to).await?.is_some() {
@@ -60,12 +72,16 @@ impl Transaction {
         self.forget_rights_if_replaced(from, uuid).await?;
         self.note_placer(&new).await?;
         self.check_rights_again()?;
+        self.check_attached_is_as_read(from).await?;
         catalog.rename_table(from, to, uuid).await?;
         self.move_pin(from, to);
         let follow = async {
             self.commit_apart(|apart| {
                 apart.set_vacancy(&new, None)?;
-                apart.set_acl(&new, Acl { placed_by: apart.acl(&new).placed_by, ..apart.acl(&old) })
+                // Nobody granted these rights on the new name, so they must not hold for a later table that has it.
+                let rights =
+                    if uuid.is_nil() { Acl::default() } else { Acl { uuid: Some(uuid), ..apart.acl(&old) } };
+                apart.set_acl(&new, Acl { placed_by: apart.acl(&new).placed_by, ..rights })
             })
             .await?;
             self.forget_rights_on(&old, Some(uuid)).await

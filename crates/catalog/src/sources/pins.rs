@@ -331,8 +331,10 @@ impl Transaction {
     /// Lets later statements see an attached table under the name that this transaction has given it.
     pub(crate) fn move_pin(&self, from: &TableRef, to: &TableRef) {
         let pin = self.pins.as_ref().and_then(|pins| pins.tables.lock().remove(from));
+        let read = self.reads.lock().attached.remove(from);
         self.unpin(from);
         self.unpin(to);
+        self.reads.lock().attached.extend(read.map(|snapshot| (to.clone(), snapshot)));
         if let Some((pins, pin)) = self.pins.as_ref().zip(pin) {
             pins.tables.lock().insert(to.clone(), pin.snapshot().map_or(Pin::Overtaken, Pin::Defined));
         }

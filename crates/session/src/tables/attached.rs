@@ -66,6 +66,10 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
         self.permit_change()?;
+        if self.block.is_none() {
+            self.catalog.forget_reads();
+        }
+        self.catalog.check_watched_tables()?;
         let table = Object::relation(name);
         self.catalog.forget_rights_if_schema_replaced(name).await?;
         if self.catalog.apart().contains(name) || is_for_a_view(statement) {
@@ -117,6 +121,7 @@ impl Session {
                 // A table that the catalog cannot load may still be dropped.
                 let found = catalog.uuid_of(name).await.ok().flatten();
                 self.keep_histories_of_attached(name).await?;
+                self.catalog.check_attached_is_as_read(name).await?;
                 match catalog.drop_table(name).await {
                     Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => {
                         return Err(error);

@@ -64,6 +64,7 @@ impl Session {
             }
         }
         if let Some(new_name) = new_name {
+            self.catalog.check_rights_can_follow(name)?;
             self.check_no_table_has(&TableRef { name: simple_name(new_name)?, ..name.clone() }).await?;
         }
         let mut session = self.session_apart();

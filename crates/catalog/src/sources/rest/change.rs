@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{NestedFieldRef, Operation, PartitionSpec, SnapshotRef, TableMetadata};
+use iceberg::spec::{NestedFieldRef, Operation, PartitionSpec, SchemaRef, SnapshotRef, TableMetadata};
 use parking_lot::Mutex;
 
 use super::AttachedWrite;
@@ -16,8 +16,9 @@ use crate::draft::Draft;
 use crate::file_changes::concurrent_update;
 use crate::files::Files;
 use crate::history::now_ms;
-use crate::layout::children_of;
+use crate::layout::{NAME_MAPPING, children_of, name_is_taken};
 use crate::names::{changed_meanwhile, quoted};
+use crate::provenance::Provenance;
 use crate::snapshot::new_snapshot_id;
 use crate::snapshot_manifests::Destination;
 use crate::types::from_iceberg;
@@ -26,7 +27,8 @@ use crate::{Table, Transaction, fit};
 
 /// Iceberg's properties by which a table asks that a change of rows conflict with concurrent appends too.
 const ISOLATION_LEVELS: [&str; 3] =
-    ["write.delete.isolation-level", "write.update.isolation-level", "write.merge.isolation-level"];
+    ["write.delete.isolation-level", "write.update.isolation-level", MERGE_ISOLATION];
+const MERGE_ISOLATION: &str = "write.merge.isolation-level";
 
 /// An attached table, and what one statement has done to it so far.
 pub(crate) struct OpenTable {
@@ -62,6 +64,16 @@ impl Transaction {
                 .with_hint("There, a statement can change only one table.")
         };
         self.open.upgrade().filter(|open| open.name == *name).ok_or_else(closed).map(Some)
+    }
+
+    /// Call it just before an attached table loses its name. The transaction may have copied it, and rows that were written
+    /// since would be lost. The protocol has no conditional drop or rename, so one round trip stays unguarded.
+    pub async fn check_attached_is_as_read(&self, name: &TableRef) -> Result<()> {
+        let Some(read) = self.reads.lock().attached.get(name).copied() else { return Ok(()) };
+        match self.catalog.catalog_of(name)?.current_metadata(name).await? {
+            Some(current) if current.current_snapshot_id() != read => Err(changed_meanwhile(name)),
+            _ => Ok(()),
+        }
     }
 
     /// Makes the commit of `write` conflict with any other, if it narrows a column and may rest on the rows that were read.
@@ -146,6 +158,38 @@ impl OpenTable {
             .with(format!("the columns of {} were changed meanwhile", quoted(&self.name))))
     }
 
+    /// Fails if `after` gives a column the name of an earlier one, which files without field ids would take for that one.
+    /// The name mapping should show this, but some catalogs prune it. So the earlier schemas are asked.
+    pub(super) async fn check_no_name_is_reused(
+        &self,
+        before: &TableMetadata,
+        after: &TableMetadata,
+    ) -> Result<()> {
+        let is_reused = |field: &&NestedFieldRef| {
+            let holder_in =
+                |schema: &SchemaRef| schema.as_struct().field_by_name(&field.name).map(|holder| holder.id);
+            holder_in(before.current_schema()) != Some(field.id)
+                && after.schemas_iter().filter_map(holder_in).any(|id| id != field.id)
+        };
+        let reused = after.current_schema().as_struct().fields().iter().find(is_reused);
+        let reused = reused.filter(|_| before.properties().contains_key(NAME_MAPPING));
+        let Some((field, snapshot)) = reused.zip(before.current_snapshot()) else { return Ok(()) };
+        for listed in self.files.manifest_list(snapshot).await? {
+            // Only the files that we wrote are known to have field ids.
+            if self
+                .files
+                .manifest(&listed)
+                .await?
+                .files
+                .iter()
+                .any(|file| file.provenance != Provenance::Checked)
+            {
+                return Err(name_is_taken(&field.name));
+            }
+        }
+        Ok(())
+    }
+
     /// Fails with `Conflict` if the history of `current` shows that a draft which does more than append has been
     /// overtaken. Writing its manifests finds the conflicts over single files, as it does at home.
     pub(super) fn validate(
@@ -164,10 +208,16 @@ impl OpenTable {
         let mut levels = ISOLATION_LEVELS.iter().filter_map(|key| current.properties().get(*key));
         let is_serializable =
             draft.removals.changes_rows && levels.any(|level| level.eq_ignore_ascii_case("serializable"));
+        // Other engines commit an upsert that only inserts as an append.
+        let ignores_appends = current
+            .properties()
+            .get(MERGE_ISOLATION)
+            .is_some_and(|level| level.eq_ignore_ascii_case("snapshot"));
+        let needs_no_new_rows = draft.removals.is_exclusive && !ignores_appends;
         let conflicts = |later: &&SnapshotRef| match later.summary().operation {
             Operation::Replace => false,
             Operation::Delete => needs_same_rows,
-            Operation::Append => needs_same_rows || is_serializable,
+            Operation::Append => needs_same_rows || is_serializable || needs_no_new_rows,
             Operation::Overwrite => needs_same_rows || is_serializable || draft.removals.is_exclusive,
         };
         match snapshots_since(&self.base, current) {

@@ -437,6 +437,7 @@ impl AttachedWrite {
             self.table.validate(&draft, base, self.needs_same_rows)?;
         }
         let layout = draft.layout_on(base.clone())?;
+        self.table.check_no_name_is_reused(base, &layout).await?;
         let (requirements, mut updates) = match self.creation {
             Creation::None => alteration(base, &layout)?,
             Creation::Staged => (vec![TableRequirement::NotExist], creation_of(base)),
