@@ -20,7 +20,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Bounded connections](bounded-connections.md): a worker's sockets do not grow with the cluster.
 - [Receive windows](receive-windows.md): one budget for pushes and downloads.
 - [Packing rows](packing-rows.md): records first, then partitions.
-- [Wide vectors](wide-vectors.md): AVX-512 at run time, and the main job's steps beside their floors.
+- [Wide vectors](wide-vectors.md): AVX-512 at run time.
+- [UUIDs between operators](uuids.md): 16 bytes from the scan to the join.
 - [Keeping the links full](keeping-the-links-full.md): the next task starts while the last one sends.
 - [Overflow](overflow.md): saves that keep up, and compaction where workers have no room or no peers.
 - [Probing during the scan](probing-during-the-scan.md): it tied or lost, so the barrier stays.
@@ -43,6 +44,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Fencing](fencing.md): one winner for each task, and nobody locked out.
 - [Computing lost outputs again](recomputation.md): exactly, even when a second run writes other rows.
 - [Leases and failure detection](leases-and-failure-detection.md): duplicate soon, and give up late.
+- [Noticing a dead worker](noticing-a-dead-worker.md): a connection that closes before the memory is freed.
 - [Stragglers and poison tasks](stragglers-and-poison-tasks.md): telling a bad task from bad luck.
 - [Clean-up](clean-up.md): a sweeper deletes whatever belongs to no live query.
 - [A standby coordinator](the-standby.md): a lease says when, and the epoch makes it safe.
@@ -62,6 +64,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Checking the epoch quickly](checking-the-epoch-quickly.md): beside the query, with a small root.
 - [The table cache, and affinity](the-table-cache.md): what a worker keeps on disk, and how tasks find it.
 - [The column cache](the-column-cache.md): warm scans decode no Parquet.
+- [A cache that stays](a-cache-that-stays.md): why it evicted itself, and the main job's steps beside their floors.
+- [Slow homes](slow-homes.md): warm workers help one that has lost its cache.
 - [Filters in the scan](filters-in-the-scan.md): their order, and how far the keys of a join reach.
 
 **From SQL to stages**

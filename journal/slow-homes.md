@@ -1,6 +1,6 @@
 # Slow homes
 
-**Decision.** An idle worker takes a scan task from a warm worker's line if that line, at its own worker's pace, would take longer than two of the stage's tasks and than 100 ms.
+**Decision.** A worker with an idle core takes a scan task from a warm worker's line if that line, at its own worker's pace, would take longer than three of the stage's tasks and than 100 ms.
 
 ## The problem
 
@@ -19,4 +19,5 @@ So the faster they got, the less they helped. Saving CPU on them could not have 
 | **Estimate the home's pace from the ages of its running attempts** | Chosen. It needs no new state, and also covers a home that is slow for another reason |
 
 The scheduler's test has eight workers, 400 tasks of 30 ms, and 110 ms more for a miss. The restarted worker would need 1,400 ms for its share, and an even spread 440. The scan now ends within 700.
+A first version took tasks after twice the mean time, and for any free slot. On two warm workers of a busy machine, that cost about 10% more CPU in needless misses.
 Stages that read an exchange keep the old rule, since a new worker is hardly slower at those.

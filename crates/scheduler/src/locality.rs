@@ -81,7 +81,8 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) ->
     if home.is_none_or(|home| now - home.last_bulk_start > HOME_STANDSTILL) {
         return Some(task);
     }
-    if home.is_some_and(|home| is_slow_cache(stage, home, waiting, now)) {
+    let has_idle_core = pool.open(lane).next().is_some_and(|worker| worker.has_idle_core(lane));
+    if has_idle_core && home.is_some_and(|home| is_slow_cache(stage, home, waiting, now)) {
         return Some(task);
     }
     let cores = home.map_or(1, |worker| worker.spec.cores.max(1));
@@ -89,7 +90,6 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) ->
     let rounds = (waiting as u32 - 1) / (2 * cores);
     let expected_wait = stage.mean_elapsed().unwrap_or_default() * rounds;
     let is_overdue = expected_wait.max(now - stage.last_begun) > LOCALITY_WAIT;
-    let has_idle_core = pool.open(lane).next().is_some_and(|worker| worker.has_idle_core(lane));
     // A scan that misses the cache waits for the store, for which it needs no core.
     (is_overdue && (has_idle_core || stage.locality == Locality::WarmCaches)).then_some(task)
 }
@@ -97,7 +97,7 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) ->
 /// A home that has yet to cache its share of a table is several times slower than the others, and the stage's mean time
 /// hides that. So its line is also judged by its own pace (`journal/slow-homes.md`).
 fn is_slow_cache(stage: &Stage, home: &Worker, waiting: usize, now: Instant) -> bool {
-    let patience = MIN_CACHE_WAIT.max(2 * stage.mean_elapsed().unwrap_or(LOCALITY_WAIT));
+    let patience = MIN_CACHE_WAIT.max(3 * stage.mean_elapsed().unwrap_or(LOCALITY_WAIT));
     stage.locality == Locality::WarmCaches && home.bulk_start_interval(now) * waiting as u32 > patience
 }
 
