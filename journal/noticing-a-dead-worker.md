@@ -24,7 +24,7 @@ now had 1.6 GB resident instead of 0.7. Meanwhile every push to it hung, and so 
 
 ## What it gains by itself
 
-From `SIGKILL` to the coordinator's log line, with about 1.5 GB resident, on a machine with four or five busy threads for each core: 1,570 ms before in one kill, and 2 and 19 ms after in two.
+From `SIGKILL` to the coordinator's log line, with about 1.5 GB resident, on a machine with four or five busy threads for each core: 1,570 ms before in one kill, and at most 19 ms after in four.
 On a quiet machine the first figure would be about 350 ms.
 
 If the sentinel's thread happens to exit last, or the kernel is older than 5.9, the worker is noticed as late as before. A machine that vanishes closes nothing, and is still noticed by its silence.

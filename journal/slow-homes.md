@@ -5,7 +5,7 @@
 ## The problem
 
 A worker that restarts on an empty disk is dealt its old share of each table. With the column cache, a cold task of the main job takes about four times the CPU of a warm one.
-A count of busy cores showed the scan ending with half a second in which only that worker's four were busy, even before that cache.
+Even before that cache, the scan after a restart ended with half a second in which only four or five cores were busy.
 
 A task left its home only if it expected to wait 300 ms, and it expected the stage's mean time for each round ahead of it. That mean was the warm workers'.
 So the faster they got, the less they helped. Saving CPU on them could not have shortened the job.

@@ -62,4 +62,4 @@ alternating warm runs. The first runs were level, at 64 and 63. Warm, the new bu
 
 The join's stage mostly waits for memory: a batch's columns take about as much as the second-level cache, and push out the build rows that the next batch needs.
 A chunk's records still go to memory and back, which is about 2 CPU s. Page faults and giving pages back took about 1 s in the first profile.
-Threads still do not share a task's row groups, for [the earlier reasons](encoded-batches.md#not-built). UUIDs are still spelled out between operators.
+Threads still do not share a task's row groups, for [the earlier reasons](encoded-batches.md#not-built). [A cache that stays](a-cache-that-stays.md) has later figures.
