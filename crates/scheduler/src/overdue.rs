@@ -117,14 +117,16 @@ impl Scheduler {
         self.requeue(id);
     }
 
-    /// Whether the attempt has its room by a turn, and so is no surplus yet.
-    /// A large task is in the way of many, and might never end otherwise.
+    /// Whether the attempt is no surplus yet. A large task is in the way of many, and might never end otherwise.
     pub(crate) fn is_in_its_turn(&self, victim: &Victim) -> bool {
         let Some(task) = self.task_of(victim) else { return false };
         let age = self.now - victim.started;
-        let has_room_by_turn = self.queries[&victim.attempt.query()].wait.turn_on == Some(victim.worker);
-        (has_room_by_turn && age < task.patience())
-            || (task.is_large() && age < TURN_GROWTH * task.longest_preempted)
+        self.has_just_begun_turn(victim) || (task.is_large() && age < TURN_GROWTH * task.longest_preempted)
+    }
+
+    fn has_just_begun_turn(&self, victim: &Victim) -> bool {
+        self.queries[&victim.attempt.query()].wait.turn_on == Some(victim.worker)
+            && self.now - victim.started < LONG_WAIT
     }
 
     /// Takes the query's next task out of its line.
@@ -246,7 +248,7 @@ impl Scheduler {
         }
         // A task that keeps being stopped early gets longer tries, until it has ended or proved long.
         let trial = (2 * other.longest_preempted).clamp(task.patience(), LONG_WAIT);
-        other.is_long_on(victim.worker) || age >= trial
+        other.is_long_on(victim.worker) || (age >= trial && !self.has_just_begun_turn(victim))
     }
 
     fn sound_workers_for<'a>(&'a self, task: &'a Task) -> impl Iterator<Item = &'a Worker> {
