@@ -26,7 +26,7 @@ The gate is in the session, and not at the rows, because the names of a result's
 a failed check could still tell a dropped user something through `system.queries`. So errors' messages are hidden there while the epoch is in doubt, and no query
 starts early once a check has taken a second. What is left is the state and the counts of the queries that began in that second.
 
-Inferring the types of parameters tells the client nothing unless it fails. So a `Bind` leaves the check to the query that it starts, and waits for one itself only if it does not get that far.
+Inferring the types of parameters tells the client nothing unless it fails. So a `Bind` leaves the check to the query that it starts, and waits for one itself only if it does not get that far. With a check of 200 ms, a query of 140 ms now takes 207 ms and not 351.
 A client that asks for a statement's description still waits first, since that is an answer.
 
 ## The base
@@ -36,6 +36,9 @@ A client that asks for a statement's description still waits first, since that i
 | A tree of immutable objects | Not built. Every commit would be two writes in a row |
 | Objects among the tables' files | Not built. They could lie on a store that is away, and catching up needs the root first |
 | One base beside each copy of the root, and the changes in the root | Chosen. A small catalog is stored as before, and a commit is still one write |
+
+In memory, roots share each schema's entries until it changes. With 6,000 tables in ten schemas, replacing a view took 18.5 ms of the coordinator's CPU at 272f9ed1, and 13.8 ms
+in a later build with this change.
 
 The commit that fills the root writes the whole base. Users, workers and the sweeper's list stay in the root. Creating 10,000 tables
 left 1 MB of that list there, because the sweeper looked at one folder at a time.

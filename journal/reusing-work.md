@@ -74,6 +74,23 @@ A kept plan is checked against the whole context of the binder, which is gathere
 
 I expected binding to be the largest part. By itself, keeping plans was lost in the noise. The three later changes were measured only together.
 
+## What is left of the interactive mix
+
+With reuse, a minute of the mix on 30 million orders still reads 2.0 GiB for the first time. Eight workers read only 6% more than one, so placement is not the cause.
+This is a profile of 272f9ed1 on a very busy machine, which inflates whatever wakes a thread:
+
+| | Share of all nodes' CPU |
+|---|---|
+| Tasks, of which about a third is zstd | 36% |
+| Statements on the coordinator, with no large part | 22% |
+| Control threads: heartbeats, ticks and starting tasks | 16% |
+| Sending, fetching and caching those bytes | 13% |
+| Filling the column cache | 8% |
+| The store's requests, such as checks of the epoch | 4% |
+
+So more reuse can win little here. Making Bloom filters for lookups was the largest named function, at 3%, and it waits for memory. Hashing a batch before inserting it gained nothing (12 ns a row either way).
+Making no filters at all gave 14.4 ms a query for 14.6, in one run each, so they stay.
+
 ## The fuzzer
 
 `tests/test_reuse_fuzz.py` caught all nine defects that `scripts/plant-defects reuse states page` plants: seven in the first sequence, one in the second, and a stale view in the sixth.

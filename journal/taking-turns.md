@@ -46,6 +46,7 @@ The rows with 12 endless queries are mostly luck: over all 25 places the mean we
   any attempt but one, whose turn doubles each time that it is stopped.
 - **Half of one attempt is that attempt.** It lost its protection, and only a script noticed. It now has the doubling turn too.
 - **Large tasks wait only 10 s,** since their claim keeps a worker idle. A stream of them could have stopped a task of 15 s for ever, so a try doubles until it reaches 30 s.
+- **A large task could cut another query's turn short** after those 10 s. A script noticed, and a turn lasts 30 s again.
 - Letting a new task stop at once one that has run long on another worker cut that longest wait from 1,112 to 611 s. The long tasks lost up to 43% more, and we dropped it.
 
 We then drew 150,000 seeds of each kind with lasting faults, and ran those with endless queries and up to four workers. All passed.
