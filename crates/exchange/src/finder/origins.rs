@@ -162,14 +162,16 @@ impl Origins {
         let is_preferred = move |object: &&Holding| {
             self.prefers_objects && object.shards.len() < source.layout.shards as usize
         };
-        let objects_then_row = self.objects.iter().filter(is_preferred).filter_map(held).chain(row.clone());
+        let homes = self.other_workers.iter().filter_map(held);
+        let spares_home = prefers_row && homes.clone().next().is_some();
         chain!(
             location.inline.is_some().then(|| (Origin::Inline(winner), all.clone())),
-            row.filter(move |(origin, _)| Some(*origin) == own),
+            row.clone().filter(move |(origin, _)| Some(*origin) == own),
             self.own_holdings.iter().filter_map(held),
-            prefers_row.then(|| objects_then_row.clone()).into_iter().flatten(),
-            self.other_workers.iter().filter_map(held),
-            objects_then_row,
+            row.clone().filter(move |_| spares_home),
+            homes,
+            self.objects.iter().filter(is_preferred).filter_map(held),
+            row,
             std::iter::once_with(|| Some((self.restorer(source, want)?, 0..source.layout.shards))).flatten(),
             self.objects.iter().filter_map(held),
             location.is_stored.then_some((Origin::Object(Object::Segment(segment)), all)),

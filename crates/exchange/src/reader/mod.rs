@@ -1,6 +1,7 @@
 //! Turns a source's blocks back into batches.
 
 mod blocks;
+mod objects;
 mod prefetch;
 
 use arrow::datatypes::DataType;

@@ -6,14 +6,16 @@
 //! starts soon.
 //!
 //! A fetch costs a request to each object that it touches, and the objects of a shard interleave in the order of
-//! reading. So a reader of objects makes a few very large fetches instead, and only one if its memory allows.
+//! reading. So a reader of objects fetches them one by one (`objects`). If they interleave too much for its memory,
+//! it makes a few very large fetches instead.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use crossdock_protocol::{Result, StageId};
-use crossdock_resources::{AbortOnDropHandle, Resources};
+use crossdock_resources::Resources;
 
+use super::objects::{Fetch, ObjectFetcher};
 use crate::Exchange;
 use crate::finder::{Origin, Piece};
 use crate::spool::Object;
@@ -39,8 +41,10 @@ pub(super) struct Prefetcher {
     started: VecDeque<Piece>,
     /// The pieces after those.
     waiting: VecDeque<Piece>,
-    under_way: VecDeque<AbortOnDropHandle<Result<Vec<Result<Bytes>>>>>,
+    under_way: VecDeque<Fetch>,
     arrived: std::vec::IntoIter<Result<Bytes>>,
+    /// If there is one, it fetches all the pieces that are in saved objects.
+    objects: Option<ObjectFetcher>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,8 +60,8 @@ impl Pace {
         (self.fetches_ahead + 1) * self.most_bytes
     }
 
-    fn for_objects(bytes: usize, buffer_bytes: usize) -> Self {
-        let most_bytes = if bytes <= buffer_bytes { bytes } else { buffer_bytes / 2 };
+    fn for_objects(buffer_bytes: usize) -> Self {
+        let most_bytes = buffer_bytes / 2;
         Self { next_bytes: most_bytes, most_bytes, most_pieces: 16 * MAX_FETCH_PIECES, fetches_ahead: 1 }
     }
 }
@@ -81,6 +85,7 @@ impl Prefetcher {
             waiting: VecDeque::new(),
             under_way: VecDeque::new(),
             arrived: Vec::new().into_iter(),
+            objects: None,
         }
     }
 
@@ -108,17 +113,35 @@ impl Prefetcher {
             }
         }
         self.pace = self.usual_pace;
-        let is_saved =
-            |piece: &Piece| matches!(piece.origin, Origin::Object(Object::Copy(_))) && !piece.is_here();
-        if self.exchange.fetch_bytes.is_none() && pieces.iter().any(is_saved) {
-            let wanted_bytes =
-                (self.resources.memory_bytes() / OBJECT_MEMORY_DIVISOR).min(MAX_OBJECT_BUFFER_BYTES);
-            let buffer_bytes = wanted_bytes.min(free_bytes / 2).max(self.usual_pace.buffer_bytes());
-            self.pace = Pace::for_objects(remote_bytes, buffer_bytes);
-        }
+        self.objects = None;
+        let saved_bytes = self.adapt_to_objects(&pieces, free_bytes);
+        let object_bytes = self.objects.as_ref().map_or(0, |objects| objects.limit_bytes);
         let list_bytes = size_of_val(&pieces[..]);
         self.waiting = pieces.into();
-        list_bytes + local_bytes + eager_bytes + remote_bytes.min(self.pace.buffer_bytes())
+        list_bytes
+            + local_bytes
+            + eager_bytes
+            + object_bytes
+            + (remote_bytes - saved_bytes).min(self.pace.buffer_bytes())
+    }
+
+    /// Returns how many bytes are to be fetched by object.
+    fn adapt_to_objects(&mut self, pieces: &[Piece], free_bytes: usize) -> usize {
+        let saved = || pieces.iter().filter(|piece| is_saved(piece));
+        let saved_bytes = saved().map(|piece| piece.bytes.len()).sum();
+        if self.exchange.fetch_bytes.is_some() || saved_bytes == 0 {
+            return 0;
+        }
+        let wanted_bytes =
+            (self.resources.memory_bytes() / OBJECT_MEMORY_DIVISOR).min(MAX_OBJECT_BUFFER_BYTES);
+        let buffer_bytes = wanted_bytes.min(free_bytes / 2).max(self.usual_pace.buffer_bytes());
+        let objects = ObjectFetcher::new(saved().cloned().collect(), buffer_bytes.min(saved_bytes));
+        if objects.limit_bytes <= wanted_bytes.min(free_bytes * 3 / 4).max(buffer_bytes) {
+            self.objects = Some(objects);
+            return saved_bytes;
+        }
+        self.pace = Pace::for_objects(buffer_bytes);
+        0
     }
 
     /// The next bytes, which are never empty and never reach into a second piece. The inner error says why their
@@ -134,6 +157,10 @@ impl Prefetcher {
         if let Some(bytes) = piece.read_here() {
             return Ok(bytes);
         }
+        if let Some(objects) = self.objects.as_mut().filter(|_| is_saved(&piece)) {
+            let fetch = |pieces| start_fetch(&self.exchange, self.stage, &self.resources, pieces);
+            return objects.next(piece.origin, &self.resources, fetch);
+        }
         if self.arrived.len() == 0 {
             self.start_fetches(self.pace.fetches_ahead + 1);
             let fetch = self.under_way.pop_front().expect("a piece that was started has a fetch");
@@ -146,10 +173,7 @@ impl Prefetcher {
         while self.under_way.len() < most && !self.waiting.is_empty() {
             let pieces = self.take_pieces_to_fetch();
             if !pieces.is_empty() {
-                let exchange = self.exchange.clone();
-                let stage = self.stage;
-                self.under_way
-                    .push_back(self.resources.spawn(async move { Ok(exchange.fetch(stage, &pieces).await) }));
+                self.under_way.push_back(start_fetch(&self.exchange, self.stage, &self.resources, pieces));
             }
         }
     }
@@ -160,7 +184,8 @@ impl Prefetcher {
         let mut pieces = Vec::new();
         while room > 0 && pieces.len() < self.pace.most_pieces {
             let Some(mut piece) = self.waiting.pop_front() else { break };
-            if !piece.is_here() {
+            let goes_by_object = self.objects.is_some() && is_saved(&piece);
+            if !piece.is_here() && !goes_by_object {
                 if let Some(rest) = piece.split_off(room) {
                     self.waiting.push_front(rest);
                 }
@@ -171,4 +196,13 @@ impl Prefetcher {
         }
         pieces
     }
+}
+
+fn is_saved(piece: &Piece) -> bool {
+    matches!(piece.origin, Origin::Object(Object::Copy(_))) && !piece.is_here()
+}
+
+fn start_fetch(exchange: &Exchange, stage: StageId, resources: &Resources, pieces: Vec<Piece>) -> Fetch {
+    let exchange = exchange.clone();
+    resources.spawn(async move { Ok(exchange.fetch(stage, &pieces).await) })
 }

@@ -1,9 +1,11 @@
 //! What workers keep, and where readers turn, once an output is in the store.
 
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use crossdock_exchange::{read, spool};
 use crossdock_protocol::CopyTarget::Store;
 use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
-use crossdock_protocol::{StageId, WorkerId};
+use crossdock_protocol::{Holder, StageId, WorkerId};
 use crossdock_resources::Resources;
 use crossdock_storage::Priority;
 
@@ -78,6 +80,7 @@ fn a_heavy_reader_whose_home_is_lost_asks_the_store_and_else_the_producers() {
     };
     let expected = read(&cluster, 1);
     cluster.kill(1);
+    cluster.holdings.retain(|holding| holding.holder != Holder::Worker(WorkerId(1)));
     let decoy = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     decoy.set_nonblocking(true).unwrap();
     let producer =
@@ -120,4 +123,27 @@ fn a_worker_without_room_downloads_each_index_once() {
         cluster.io.wait(cluster.storage.put(&path, object.into())).unwrap();
     }
     cluster.read(4);
+}
+
+#[test]
+fn a_reader_whose_partitions_outgrow_its_buffer_asks_each_object_once() {
+    let mut cluster = Cluster::new(&[USUAL; 5], false);
+    cluster.rows = random_rows(1_600_000);
+    for first in [0, 2] {
+        (0..2).for_each(|_| drop(cluster.write_next_of(4)));
+        assert_eq!(cluster.copy(0, 0..1, first, Store), Ok(vec![]));
+    }
+    let exchange = cluster.nodes[4].exchange.clone();
+    let expected =
+        read_from(&cluster.rows, cluster.source(0..2), &exchange, Resources::standalone(ROOMY)).unwrap();
+    (0..4).for_each(|worker| cluster.kill(worker));
+    let mut batches = Vec::<RecordBatch>::new();
+    // Each object has 1.4 MB, and the buffer has 2 MiB.
+    for batch in read(cluster.source(0..2), &types(&cluster.rows), exchange, Resources::standalone(6 << 20)) {
+        batches.push(batch.unwrap());
+        let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
+        let begun = if 2 * rows > expected.num_rows() * 101 / 100 { 2 } else { 1 };
+        cluster.io.wait(cluster.storage.put(&spool::copy_path(STAGE, begun), Vec::new().into())).unwrap();
+    }
+    assert!(concat_batches(expected.schema_ref(), &batches).unwrap() == expected);
 }
