@@ -136,6 +136,10 @@ impl Control {
         self.state.lock().scheduler.capacity()
     }
 
+    pub(crate) fn has_overflowed(&self, query: QueryId) -> bool {
+        self.state.lock().scheduler.has_overflowed(query)
+    }
+
     /// Lets a query in, or refuses it.
     pub(crate) fn admit(&self, run: Run) -> Result<()> {
         let (state, record) = (&mut *self.state.lock(), run.record.clone());

@@ -69,7 +69,9 @@ impl Driver {
     }
 
     pub(crate) fn shape(&self) -> ClusterShape {
-        current_shape(&self.coordinator, &self.tuning)
+        let shape = current_shape(&self.coordinator, &self.tuning);
+        let reads_the_store = self.tuning.task_bytes.is_none() && self.control().has_overflowed(self.query());
+        if reads_the_store { shape.for_overflow() } else { shape }
     }
 
     /// Runs a step of planning, which takes long if the plan is very wide.

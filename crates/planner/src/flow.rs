@@ -99,7 +99,8 @@ impl Flow {
             {
                 1
             }
-            Spread::Hashed(_) | Spread::Ranged(..) => wanted.max(shape.tasks_to_hold(self.held_bytes)),
+            Spread::Hashed(_) => wanted.max(shape.tasks_to_hold(self.held_bytes)),
+            Spread::Ranged(..) => wanted.max(shape.tasks_to_sort(self.held_bytes)),
             _ => wanted,
         }
     }

@@ -22,6 +22,11 @@ const TASKS_FOR_GROWTH: u64 = 2048;
 /// A task should have about this much for each worker, or pushing its output takes mostly requests.
 const LEAST_BYTES_PER_HOME: u64 = 128 << 10;
 
+const USUAL_HELD_DIVISOR: u64 = 3;
+
+/// A worker whose attempts get this much saves objects that are large enough for tasks of the usual size.
+const MEMORY_FOR_LARGE_OBJECTS_BYTES: u64 = 256 * MIB;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ClusterShape {
     pub workers: u32,
@@ -31,6 +36,8 @@ pub struct ClusterShape {
     pub attempt_memory_bytes: u64,
     /// The work in one task of a large stage. It is what a lost worker costs, for each of its cores.
     pub task_bytes: u64,
+    /// A task's hash tables should take this part of its memory, beside its other operators and its output.
+    pub held_divisor: u64,
     /// The most that one task holds of relations that every task reads.
     pub broadcast_bytes: u64,
 }
@@ -38,7 +45,25 @@ pub struct ClusterShape {
 impl ClusterShape {
     pub fn new(cores: u32, attempt_memory_bytes: u64) -> Self {
         let broadcast_bytes = (attempt_memory_bytes / 4).min(256 * MIB);
-        Self { workers: 1, cores: cores.max(1), attempt_memory_bytes, task_bytes: 96 * MIB, broadcast_bytes }
+        Self {
+            workers: 1,
+            cores: cores.max(1),
+            attempt_memory_bytes,
+            task_bytes: 96 * MIB,
+            held_divisor: USUAL_HELD_DIVISOR,
+            broadcast_bytes,
+        }
+    }
+
+    /// Returns the shape for a query whose exchange data is in the store. Each task then makes a request for every object
+    /// of its home, and small workers write small objects. So their tasks grow, as far as their memory allows.
+    pub fn for_overflow(self) -> Self {
+        let factor = (MEMORY_FOR_LARGE_OBJECTS_BYTES / self.attempt_memory_bytes.max(1)).clamp(1, 4);
+        Self {
+            task_bytes: self.task_bytes * factor,
+            held_divisor: if factor > 1 { 2 } else { self.held_divisor },
+            ..self
+        }
     }
 
     /// Below this, starting a task costs more than it saves.
@@ -72,9 +97,14 @@ impl ClusterShape {
         to_fill_the_cores.max(to_balance).max(usual).max(to_bound_a_retry).max(1)
     }
 
-    /// The fewest tasks that can hold `held_bytes` between them, beside their other operators and their output.
+    /// The fewest tasks that can hold `held_bytes` between them.
     pub(crate) fn tasks_to_hold(&self, held_bytes: u64) -> u64 {
-        held_bytes.div_ceil((self.attempt_memory_bytes / 3).max(1))
+        held_bytes.div_ceil((self.attempt_memory_bytes / self.held_divisor).max(1))
+    }
+
+    /// A sort needs more room beside its rows than a hash table does, so it never takes more than usual.
+    pub(crate) fn tasks_to_sort(&self, held_bytes: u64) -> u64 {
+        Self { held_divisor: USUAL_HELD_DIVISOR, ..*self }.tasks_to_hold(held_bytes)
     }
 
     /// Partitions for an exchange whose consumers do `work_bytes` and hold `held_bytes` in memory.
@@ -93,7 +123,7 @@ impl ClusterShape {
 
     /// Ranges for a sort that is worth `tasks`. Each heavy key may add two more.
     pub(crate) fn ranges_for(&self, tasks: u64, held_bytes: u64) -> u64 {
-        tasks.max(self.tasks_to_hold(held_bytes)).min(WIDEST_EXCHANGE / 4)
+        tasks.max(self.tasks_to_sort(held_bytes)).min(WIDEST_EXCHANGE / 4)
     }
 
     /// About that many partitions. If most workers will be home to some, all get the same number.
@@ -116,5 +146,19 @@ impl ClusterShape {
         let leaves_cores_idle = busy_cores > 2 * u64::from(partitions);
         let would_be_finer = self.partitions_for(work_bytes, held_bytes, work_bytes) > 2 * partitions;
         would_be_finer && (leaves_cores_idle || self.subdivisions(partitions, held_bytes) > MAX_SUBDIVISIONS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn overflow_gives_only_small_workers_fewer_tasks() {
+        let large = ClusterShape::new(8, 1024 * MIB);
+        assert_eq!(large.for_overflow(), large);
+        let small = ClusterShape::new(8, 72 * MIB);
+        let tasks = |shape: ClusterShape| [shape.tasks_for(28_800 * MIB), shape.tasks_to_hold(7200 * MIB)];
+        assert_eq!([small, small.for_overflow()].map(tasks), [[300, 300], [100, 200]]);
     }
 }

@@ -231,6 +231,13 @@ impl Scheduler {
         self.pool.iter().map(worker::Worker::load)
     }
 
+    /// Whether workers have lacked room for any output that the query still has.
+    pub fn has_overflowed(&self, query: QueryId) -> bool {
+        self.queries
+            .get(&query)
+            .is_some_and(|query| query.stages.values().any(|stage| stage.ledger.has_overflowed))
+    }
+
     /// How a stage's partitions are grouped into shards. That never changes.
     pub fn layout(&self, stage: StageId) -> Layout {
         self.find_stage(stage).map_or(Layout::WHOLE, |stage| stage.ledger.layout)
