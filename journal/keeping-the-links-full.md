@@ -61,10 +61,32 @@ The worker opened them all, with two requests each, and then read them for that 
 So in overflow, a hot shard now stays at its home unless it would add half to that home's bytes. Earlier stages are also evicted first: the final aggregate had taken 3 s instead of 0.5,
 partly reading from the store. Neither change has been measured.
 
-## What is left
+[Overflow has since been reworked](overflow.md).
 
-The deep run's join is bound by CPU: 31 CPU s on eight cores, which the store and the network's emulation share.
-In the small run a row group takes 2.3 s to cross a worker's link, and each worker has only six or seven of the larger table's. Those that have seven finish alone.
+## Pushes first, and tasks late
 
-On 96 workers the small run took 2.6 times the wire, against 3.5, and 2.7 against 3.8 with a kill. It has fewer row groups than workers, so that says little about a wide cluster.
-Its events took 18% more bytes than before, probably because that scan now starts first, with a short query's smaller grants.
+| Change | By itself, one run each |
+|---|---|
+| At least six pushes are under way. The window had shrunk to one, which got a third of a link that it shared with downloads, saves or gathers | The small run took 36.1 s, not 37.0. In the deep run with half killed, the store sent 65 MB/s during the repair, not 50 |
+| While downloads queue for over a second, a cold scan runs two tasks on a worker, and the scan with the smallest tasks goes last. Each worker had taken five tasks, up to 20 s before it could begin them | The small run took 35.5 s, not 36.8 |
+
+The order has a price. The small tasks here have the most output, so a reclaimed third took 41.2 s with them last, and 39.8 s with them earlier.
+With 6.2 s of wire and a worker killed, neither change shows: 1.35 to 1.37 times the wire, against 1.33 to 1.36. On 96 workers it was 2.6 to 2.7, against 2.7 to 2.8.
+
+## What the barrier allows
+
+A join starts when its scans have ended, and the client reads when the sort has. So these times add up, however full the links are.
+
+| Seconds | Small run | Deep run | 30 million orders in 5.5 s of wire |
+|---|--:|--:|--:|
+| Planning, before the first byte | 0.4 | 0.4 | 0.4 |
+| The columns, with packet headers and footers | 31.4 | 63.3 | 5.7 |
+| The last task's push | 0.6 | 0.4 | 0.1 |
+| The join: its CPU time over the cores, or its output over the links | 0.5 | 2.5 | 0.6 |
+| Later stages | 0.6 | 0.7 | 0.3 |
+| The client reads | 0.2 | 1.0 | 1.0 |
+| Over the wire | 1.12 | 1.14 | 1.47 |
+| The goal | 1.12 | 1.15 | 1.25, with a kill |
+
+The last column is calculated from the deep run's CPU times. **Its goal lies below its floor, and the other two leave no slack.**
+The small run loses another second because a row group cannot be split. On 96 workers it has fewer row groups than workers, and one of them needs 5.6 s of a worker's link, so it says little about a wide cluster.

@@ -46,6 +46,16 @@ the readers did, because the planner released a stage only once its readers had 
 The simulation found one flaw in sparing finished shards. A reader with outdated holdings made the scheduler save a whole output. That failed on a shard
 which had been let go, so the output was computed again. Such a reader now gets fresh holdings twice first.
 
+## A second look
+
+| What the links showed | Change | Effect, one run each |
+|---|---|---|
+| Survivors could not push while they served gathers, so they stopped downloading | [Six pushes at once](keeping-the-links-full.md) | Half killed: 118 to 107 s. The first run was short of CPU, and the second build also had the next change |
+| Readers took what they could from living producers, which filled those links and cut each object into many requests | A heavy reader takes a shard's objects first | Pairs killed: the store's link is full during the join. 15,000 GETs, against 20,000 |
+| With faster scans, checkpoints fell 170 winners behind, and one kill cost 67 tasks. A new home saved nothing while it gathered, and small saves ran one by one | Saves and gathers have separate queues. Small saves run side by side, a large one sends two parts at once, and later stages go first | Pairs killed: 139 to 118 s, and 461 scan tasks won, not 600. The victims are random, so some of that may be luck |
+| In the model of 2,000 workers, every reader was sent all of up to 11,000 objects of whole rows | It is sent those whose rows no worker has, and asks for the rest if it needs them | 21 to 42 MB, against 800 to 2,580. In those runs the faults came before that stage, and the model counts no later questions |
+| Every worker was sent an entry for each home | Runs of successive workers take one entry | A calm cluster's first homes take under 1 MB, not 47. After mass faults, ids have gaps and homes still take about 40 MB |
+
 ## Not built
 
 - **Readers that go on while an input is recomputed.** In these runs, rows were lost only before the join.
