@@ -265,6 +265,40 @@ def transfers_that_were_forgotten_whole(history):
     history.completed("balances")[-1].rows = [list(row) for row in rows_after([])]
 
 
+def fate_of(history, case):
+    return next(fate for fate in history.events["continued"] if fate.case == case)
+
+
+@caught_by("long_statements_go_on")
+def a_job_that_the_woken_coordinator_committed_too(history):
+    fate_of(history, "job").rows *= 2
+
+
+@caught_by("long_statements_go_on")
+def a_read_that_adopted_work_on_an_older_version(history):
+    fate_of(history, "read of a changed table").rows = fate_of(history, "job").rows
+
+
+@caught_by("long_statements_go_on")
+def a_resumed_write_that_lost_its_versions(history):
+    fate_of(history, "resumed write").rows = fate_of(history, "read of a changed table").rows
+
+
+@caught_by("long_statements_go_on")
+def a_write_that_was_resumed_without_its_right(history):
+    vars(fate_of(history, "write without its right")).update(sqlstate=None, error=None, rows=fate_of(history, "job").rows)
+
+
+@caught_by("long_statements_go_on")
+def a_cancelled_job_that_committed(history):
+    fate_of(history, "job cancelled in the failover").rows = fate_of(history, "job").rows
+
+
+@caught_by("long_statements_go_on")
+def a_job_that_started_over(history):
+    fate_of(history, "job").has_adopted = False
+
+
 @caught_by("no_node_exits_by_itself")
 def nodes_that_are_seen_no_more(history):
     history.faults.clear()

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from harness.network import enter_namespaces
 
-from . import exports, faults, losses, standby
+from . import exports, failovers, faults, losses, standby
 from .clients import SIDE_CLIENTS, Client, Crowd
 from .judge import DELETE_S, History, breaches, leftovers, tally, untested
 from .record import Recorder, read_record
@@ -56,6 +56,8 @@ def harm_and_judge(options, chooser, play, needed=None, has_standby=False, has_h
         side_clients = [*SIDE_CLIENTS, partial(exports.Exporter, testbed.exports)]
         with Crowd(client, options.clients, options.seed, chooser, side_clients).sending() as crowd:
             play(testbed, crowd, options.seed, options.rounds, options.longest_outage_s)
+            if play is not losses.play:
+                failovers.play(testbed, crowd)
             for _ in range(MAX_EXTRA_ROUNDS):
                 client.count_versions()
                 if set(untested(History(read_record(client.folder)))) - {"audits"}:  # Those come last.

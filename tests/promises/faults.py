@@ -159,7 +159,7 @@ class CoreFaults(Faults):
 
     @contextmanager
     def needing_most_workers(self):
-        """Tells the workers' lane that a successor must write while its predecessor is paused."""
+        """Tells the workers' lane that this one waits for a write which may need them, as while a predecessor is paused."""
         self.testbed.successor_waits_since = time.time()
         try:
             yield
@@ -261,8 +261,9 @@ class CoreFaults(Faults):
             self.wait_for_a_write("its neighbour to catch up")
 
     def wait_for_a_write(self, what):
-        """A commit that adds files needs every store to be up to date."""
-        wait_until(lambda: self.client.send(self.append()).complete, what, PATIENCE_S)
+        """A commit that adds files needs every store to be up to date. Stores that have all restarted may need every worker."""
+        with self.needing_most_workers():
+            wait_until(lambda: self.client.send(self.append()).complete, what, PATIENCE_S)
 
     def hide_the_only_disk(self, store, coordinator):
         """The coordinator must refuse the empty store, and so must one that remembers nothing."""

@@ -322,6 +322,25 @@ def transactions_are_whole(history):
             yield f"{read} and {larger} saw transfers in different orders: {sorted(held ^ more)[:5]}"
 
 
+# For each statement of a staged failover: its error, or else the version of its table that it must return or write once.
+FATES = {"job": "first", "resumed write": "first", "read sent again": "first", "read of a changed table": "latest",
+         "job without its right": "42501", "write without its right": "42501", "job cancelled in the failover": "57014",
+         "write cancelled in the failover": "42704", "write cancelled before the failover": "42704"}
+MUST_ADOPT = {"job", "resumed write", "read sent again"}
+
+
+def long_statements_go_on(history):
+    for fate in history.events["continued"]:
+        due = FATES[fate.case]
+        expected = (None, [fate.versions[due]]) if due in fate.versions else (due, [])
+        if (fate.sqlstate or fate.error, fate.rows) != expected:
+            yield f"the {fate.case} gave {fate.rows} and {fate.sqlstate} {fate.error!r}, and not {expected}"
+        if fate.case in MUST_ADOPT and not fate.has_adopted:
+            yield f"the {fate.case} started over"
+    if history.events["staging a failover"] and {fate.case for fate in history.events["continued"]} != set(FATES):
+        yield "the staged failover did not catch every statement"
+
+
 def no_node_exits_by_itself(history):
     end, last = history.events["seen"][-1].at, {(seen.node, seen.process): seen for seen in history.events["seen"]}
     # A node is seen a few times a second, or less often on a busy machine.
@@ -394,7 +413,7 @@ def the_run_proves_something(history):
 
 CHECKS = [one_version, exact_or_an_error, failures_have_a_cause, handovers_interrupt_nothing, cancel_means_stop, nothing_is_left,
           memory_is_a_ceiling, saved_is_saved, exports_are_whole, tables_come_and_go, transactions_are_whole,
-          no_node_exits_by_itself, the_run_proves_something]
+          long_statements_go_on, no_node_exits_by_itself, the_run_proves_something]
 
 
 def breaches(history):

@@ -57,8 +57,8 @@ def is_serving(host):
         return link.getresponse().status == 200
 
 
-def connect(host, password):
-    return psycopg.connect(host=host, port=POSTGRES_PORT, user="admin", password=password, dbname="crossdock",
+def connect(host, password, user="admin"):
+    return psycopg.connect(host=host, port=POSTGRES_PORT, user=user, password=password, dbname="crossdock",
                            autocommit=True, connect_timeout=PATIENCE_S, keepalives_idle=KEEPALIVE_S)
 
 
