@@ -18,8 +18,12 @@ use super::orphans::{Orphan, advice};
 use crate::control::Control;
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
-/// A large checkpoint is saved less often, so that one query's take no more than this.
-const BYTES_PER_SECOND: f64 = 2e6;
+/// A large checkpoint is saved less often, so that one query's take about this much.
+const USUAL_BYTES_PER_SECOND: f64 = 5e4;
+/// They may take this much, if a failover would otherwise cost more of the work so far than the next two allow.
+const MAX_BYTES_PER_SECOND: f64 = 2e6;
+const MAX_UNSAVED_FRACTION: f64 = 0.2;
+const MAX_UNSAVED_TIME: Duration = Duration::from_secs(30);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(20);
 const CONCURRENT_LOADS: usize = 16;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -86,6 +90,7 @@ async fn keep_saving(control: &Arc<Control>) {
 }
 
 async fn keep_saving_run(control: Arc<Control>, run: QueryId) {
+    let began = Instant::now();
     let mut saved_checksum = None;
     while let Some(snapshot) = control.snapshot(run) {
         let query = snapshot.record.id;
@@ -112,8 +117,15 @@ async fn keep_saving_run(control: Arc<Control>, run: QueryId) {
                 Err(error) => tracing::warn!(%query, %error, "cannot save a checkpoint"),
             }
         }
-        sleep(SAVE_INTERVAL.max(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND))).await;
+        sleep(save_interval(bytes, began.elapsed())).await;
     }
+}
+
+fn save_interval(bytes: usize, age: Duration) -> Duration {
+    let at_rate = |bytes_per_second| Duration::from_secs_f64(bytes as f64 / bytes_per_second);
+    let tolerable_loss = age.mul_f64(MAX_UNSAVED_FRACTION).min(MAX_UNSAVED_TIME);
+    let interval = at_rate(USUAL_BYTES_PER_SECOND).min(tolerable_loss);
+    interval.max(at_rate(MAX_BYTES_PER_SECOND)).max(SAVE_INTERVAL)
 }
 
 /// It makes no request while there have been no long queries.
@@ -140,5 +152,19 @@ async fn keep_sweeping(control: &Control, may_have_garbage: bool) {
             }
         }
         sleep(SWEEP_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_large_checkpoints_grow_rarer_as_their_query_ages() {
+        let seconds =
+            |bytes| [1, 50, 2400].map(|age| save_interval(bytes, Duration::from_secs(age)).as_secs_f32());
+        assert_eq!(seconds(20_000), [0.5, 0.5, 0.5]);
+        assert_eq!(seconds(2_000_000), [1.0, 10.0, 30.0]);
+        assert_eq!(seconds(100_000_000), [50.0, 50.0, 50.0]);
     }
 }
