@@ -2,6 +2,7 @@
 //!
 //! Each output remembers which version of every earlier stage went into it, and a result is right only if all of its
 //! tasks agree on those. The replaced coordinator goes on for a while, and must never use a name that its successor does.
+//! A stage's table may change in a failover, so that only the stages before it are adopted. The query may also be cancelled.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -41,11 +42,14 @@ struct Checkpoint {
     epoch: u64,
     progress: Progress,
     images: Vec<u8>,
+    table_versions: Vec<u32>,
 }
 
 struct World {
     random: StdRng,
     stages: Vec<StageSpec>,
+    /// Each stage reads a table of its own, besides its inputs.
+    table_versions: Vec<u32>,
     attempts: BTreeSet<AttemptId>,
     orders: BTreeSet<u64>,
 }
@@ -114,14 +118,24 @@ impl Coordinator {
         coordinator
     }
 
-    fn checkpoint(&mut self) -> Checkpoint {
+    fn checkpoint(&mut self, world: &World) -> Checkpoint {
         let images = postcard::to_stdvec(&self.scheduler.checkpoint(QUERY)).unwrap();
-        Checkpoint { epoch: self.epoch, progress: self.progress.clone(), images }
+        Checkpoint {
+            epoch: self.epoch,
+            progress: self.progress.clone(),
+            images,
+            table_versions: world.table_versions.clone(),
+        }
     }
 
     fn adopt(&mut self, checkpoint: &Checkpoint, world: &mut World) {
         self.tell(Event::QueryContinued { query: QUERY, epoch: Epoch(self.epoch) }, world);
         self.progress = checkpoint.progress.clone();
+        let versions = checkpoint.table_versions.iter().zip(&world.table_versions);
+        let unchanged = versions.take_while(|(then, now)| then == now).count();
+        self.progress.added = self.progress.added.min(unchanged);
+        self.progress.winners.retain(|&(stage, _), _| (stage as usize) < unchanged);
+        self.progress.lengths.retain(|&stage, _| (stage as usize) < unchanged);
         let survivors = (0..WORKERS).filter(|_| world.random.random_ratio(2, 3));
         let names: BTreeMap<_, _> = survivors
             .map(|machine| (worker_id(checkpoint.epoch, machine), worker_id(self.epoch, machine)))
@@ -132,7 +146,7 @@ impl Coordinator {
             let is_released = self.progress.added == world.stages.len() && spec.horizon.is_none();
             AdoptedStage { spec: spec.clone(), image, is_released }
         };
-        let stages = images.into_values().zip(&world.stages).map(adopt).collect();
+        let stages = images.into_values().zip(&world.stages).take(unchanged).map(adopt).collect();
         self.tell(Event::StagesAdopted(stages), world);
     }
 
@@ -210,7 +224,7 @@ impl Coordinator {
             lineage.insert((input, hash(Vec::from_iter(read.iter().map(|rows| rows.content)))));
         }
         let chance: u64 = if stage.is_reproducible { 0 } else { world.random.random() };
-        let content = hash((attempt.task, &lineage, chance));
+        let content = hash((attempt.task, &lineage, chance, world.table_versions[stage.id.number as usize]));
         self.outputs.insert(attempt, Rows { content, lineage });
 
         let holder = Some(worker_id(self.epoch, worker.0 + 1));
@@ -232,6 +246,14 @@ impl Coordinator {
         }
     }
 
+    fn cancel(&mut self, world: &mut World) {
+        self.tell(Event::QueryEnded(QUERY), world);
+        for report in std::mem::take(&mut self.pending) {
+            self.tell(report, world);
+        }
+        assert!(self.pending.is_empty() && self.scheduler.is_idle(), "a cancelled query goes on");
+    }
+
     fn result(&self, world: &World) -> Option<Lineage> {
         let stage = world.stages.last().filter(|_| self.is_delivering)?;
         let all: Option<Vec<_>> =
@@ -243,14 +265,16 @@ impl Coordinator {
 /// Returns how many winners were kept in adoptions, and how many were lost in them.
 fn run(seed: u64) -> (usize, usize) {
     let mut random = StdRng::seed_from_u64(seed);
+    let stages = random_stages(&mut random);
     let world = &mut World {
-        stages: random_stages(&mut random),
+        table_versions: vec![0; stages.len()],
+        stages,
         random,
         attempts: BTreeSet::new(),
         orders: BTreeSet::new(),
     };
     let mut coordinator = Coordinator::start(1, world);
-    let mut checkpoint = coordinator.checkpoint();
+    let mut checkpoint = coordinator.checkpoint(world);
     let mut kept = 0;
     let mut lost = 0;
     for _ in 0..100_000 {
@@ -261,15 +285,22 @@ fn run(seed: u64) -> (usize, usize) {
         }
         coordinator.step(world);
         if world.random.random_ratio(1, 5) {
-            checkpoint = coordinator.checkpoint();
+            checkpoint = coordinator.checkpoint(world);
         }
         if coordinator.epoch < 5 && world.random.random_ratio(1, 15) {
+            if world.random.random_ratio(1, 4) {
+                *world.table_versions.choose_mut(&mut world.random).unwrap() += 1;
+            }
             let successor = Coordinator::start(coordinator.epoch + 1, world);
             let mut replaced = std::mem::replace(&mut coordinator, successor);
             coordinator.adopt(&checkpoint, world);
             kept += coordinator.progress.winners.len();
             lost += checkpoint.progress.winners.len() - coordinator.progress.winners.len();
             (0..20).for_each(|_| replaced.step(world));
+            if world.random.random_ratio(1, 30) {
+                coordinator.cancel(world);
+                return (kept, lost);
+            }
         }
     }
     panic!("the query of seed {seed} never ends");
@@ -277,7 +308,7 @@ fn run(seed: u64) -> (usize, usize) {
 
 #[test]
 fn an_adopted_result_never_mixes_two_runs_of_a_task() {
-    let (kept, lost): (Vec<_>, Vec<_>) = (0..3000).map(run).unzip();
+    let (kept, lost): (Vec<_>, Vec<_>) = (0..4000).map(run).unzip();
     assert!(kept.iter().sum::<usize>() > 10_000, "too few winners were adopted to prove anything");
     assert!(lost.iter().sum::<usize>() > 1000, "too few winners were lost to prove anything");
 }
