@@ -31,7 +31,8 @@ Nothing above the link knows. The cost is that commits wait for a witness for 12
 
 **A checkpoint is one moment of the whole query.** A log of winners would be smaller, but its reader would have to work out again which outputs were made from which.
 A copy of the scheduler's state, fingerprints included, turns adoption into a loss of attempts and copies, which recovery already keeps exact.
-Each save replaces one object, so a lost or late write does no harm. Saves are paced to 2 MB a second.
+Each save replaces one object, so a lost or late write does no harm. Saves were paced to 2 MB a second, and a wide shuffle of 0.3 TB then sent 200 to 290 MB of them.
+They now slow down towards 50 kB a second, as far as that risks no more than a fifth of the work so far, or 30 s. Writing only what has changed would risk nothing, and has not been tried.
 
 **The adopting query keeps the dead one's ids.** Blocks are sealed with their names. An alias for each winner would have reached every part of the exchange.
 Instead, each epoch has its own range of numbers for attempts and objects.

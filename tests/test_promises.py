@@ -10,7 +10,7 @@ import pytest
 
 from harness import require
 from promises.bank import rows_after
-from promises.judge import CHECKS, Event, History, breaches, summary_of
+from promises.judge import CHECKS, Event, History, summary_of
 from promises.record import read_record
 
 
@@ -33,13 +33,14 @@ def test_no_fault_breaks_a_promise(tmp_path):
     check_promises("local", tmp_path / "record")
 
     record, caught = read_record(tmp_path / "record"), set()
+    checks = {check.__name__: check for check in CHECKS}
     for check, lie in LIES:
         history = History(copy.deepcopy(record))
         # A lie that adds a fault may make breaches of real failures too, so it returns the statement that must be named.
         name = f"#{statement.number} " if (statement := lie(history)) else ""
-        assert any(name in breach for breach in breaches(history).get(check, [])), f"{check} did not notice {lie.__name__}"
+        assert any(name in breach for breach in checks[check](history)), f"{check} did not notice {lie.__name__}"
         caught.add(check)
-    assert caught == {check.__name__ for check in CHECKS}
+    assert caught == set(checks)
 
 
 LIES = []
