@@ -239,8 +239,21 @@ def cancel_by_id(connection, write, query):
     connection.execute(f"CANCEL QUERY '{query}'")
 
 
+def cancel_by_signal(connection, write, query):
+    sql = "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE query LIKE 'INSERT%'"
+    assert connection.execute(sql).fetchall() == [(True,)]
+
+
+def cancel_twice(connection, write, query):
+    write.cancel()
+    state = "SELECT state FROM system.queries WHERE query_id = %s"
+    wait_until(lambda: connection.execute(state, [query]).fetchall() == [("cancelled",)], "the first cancel")
+    cancel_by_id(connection, write, query)
+
+
 @pytest.mark.parametrize(("cancel", "is_export", "circumstance"), [
     (cancel_by_request, False, "no store"), (cancel_by_id, True, "no store, and then new worker processes"),
+    (cancel_by_signal, False, "no store"), (cancel_twice, False, "no store"),
     (cancel_by_request, True, "calm"), (cancel_by_id, False, "after a failover")])
 def test_a_cancelled_write_cannot_be_resumed(start_cluster, tmp_path, cancel, is_export, circumstance):
     cluster = start_cluster(workers=1, stores=1)

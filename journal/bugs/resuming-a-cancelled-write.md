@@ -8,7 +8,7 @@ Broken promise. Fixed.
 `CANCEL QUERY` at the successor did nothing, since the query had "already ended".
 
 **Fix.** The write is closed in the root before the client gets 57014, and before `CANCEL QUERY` returns. That costs one commit, and only for a write that has a checkpoint.
-`CANCEL QUERY` also gives up an orphan.
+`CANCEL QUERY` also gives up an orphan. The first fix missed `pg_cancel_backend`, `pg_terminate_backend` and a second cancel that overtakes the first. All now wait in one function.
 
 Waiting for the root alone would have made a cancel hang while a store is away, which is when people cancel. So after a second the workers are told, and a majority of them will do.
 They keep it on their disks, and name it in every registration. A successor waits up to a lease for them before it resumes a write.

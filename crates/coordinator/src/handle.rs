@@ -111,7 +111,7 @@ impl QueryHandle {
 
     /// Lets a successor adopt the query's work. `statement` had begun `ordinal` queries before this one.
     pub fn allow_adoption(&mut self, statement: Arc<dyn Resumable>, ordinal: u32) {
-        self.record.statement.get_or_init(|| Arc::downgrade(&statement));
+        *self.record.resumable_write.lock() = statement.resumable_write();
         self.origin = Some(Origin { statement, ordinal });
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant, SystemTime};
 
 use crossdock_protocol::messages::Usage;
@@ -13,7 +13,6 @@ use crossdock_scheduler::{AttemptCause, AttemptState};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::adoption::checkpoint::Resumable;
 use crate::stage_run::spooled_bytes;
 use crate::{
     AttemptStatus, CannotFail, Floor, Limits, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus,
@@ -40,7 +39,8 @@ pub(crate) struct Record {
     pub(crate) id: QueryId,
     /// Set if it goes on with the stages of an earlier query. See [`Self::run_id`].
     pub(crate) adopted_run: OnceLock<QueryId>,
-    pub(crate) statement: OnceLock<Weak<dyn Resumable>>,
+    /// See [`crate::Resumable::resumable_write`]. It is kept, since the query can be cancelled again after its end.
+    pub(crate) resumable_write: Mutex<Option<uuid::Uuid>>,
     pub(crate) user_id: UserId,
     pub(crate) limits: OnceLock<Limits>,
     pub(crate) is_confidential: AtomicBool,
@@ -88,7 +88,7 @@ impl Record {
             user_id,
             limits: OnceLock::new(),
             adopted_run: OnceLock::new(),
-            statement: OnceLock::new(),
+            resumable_write: Mutex::default(),
             is_confidential: AtomicBool::new(false),
             withholds_error: AtomicBool::new(false),
             may_quote_hidden_rows: AtomicBool::new(false),

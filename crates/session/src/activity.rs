@@ -127,16 +127,18 @@ impl Backend {
         self.revocation.wait().await.clone()
     }
 
-    pub(crate) fn signal(&self, sender: &User, signal: Signal) {
+    /// Returns the session's latest query.
+    pub(crate) fn signal(&self, sender: &User, signal: Signal) -> Option<crossdock_protocol::QueryId> {
         let reason =
             ErrorKind::Cancelled.with(format!("canceling statement at the request of {}", sender.name));
         self.canceller.cancel_request(reason.clone());
         // Its rows may still be on their way, when the statement has done executing.
         let query = self.status.lock().query.clone();
-        query.inspect(|query| query.cancel(reason));
+        query.as_ref().inspect(|query| query.cancel(reason));
         if signal == Signal::Terminate {
             self.termination.notify_one();
         }
+        query.map(|query| query.id())
     }
 
     pub(crate) fn latest_login(&self) -> User {

@@ -210,7 +210,9 @@ impl Database {
         if backend.user.id != user.id {
             self.confirm_right_to_stop_others().await?;
         }
-        backend.signal(user, signal);
+        if let Some(query) = backend.signal(user, signal) {
+            Box::pin(self.coordinator.confirm_cancel(query)).await?;
+        }
         Ok(true)
     }
 

@@ -5,7 +5,6 @@
 //! cancel instead, and tell each later coordinator when they register.
 
 use std::collections::HashSet;
-use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use crossdock_commit::errors::is_fatal;
@@ -28,16 +27,22 @@ impl Coordinator {
         if let Some(orphan) = control.orphans.all().into_iter().find(|orphan| orphan.query == query) {
             return self.cancel_orphan(&orphan).await;
         }
-        let Some(record) = control.registry.find(query) else { return Ok(false) };
-        // The statement may be gone as soon as it is cancelled. Its write may be shared until then.
-        let statement = record.statement.get().and_then(Weak::upgrade);
-        if !control.end(&record, Err(reason)) {
-            return Ok(false);
+        let was_in_flight = self.cancel(query, reason);
+        self.confirm_cancel(query).await?;
+        Ok(was_in_flight)
+    }
+
+    /// Returns once the cancel of `query` is final, whoever has asked for it. Call it before acknowledging one.
+    pub async fn confirm_cancel(&self, query: QueryId) -> Result<()> {
+        let Some(record) = self.0.control.registry.find(query) else { return Ok(()) };
+        let write = *record.resumable_write.lock();
+        match (write, record.check()) {
+            (Some(write), Err(error)) if error.kind == ErrorKind::Cancelled => {
+                self.record_cancel(write).await
+            }
+            (Some(_), Err(error)) if error.kind == ErrorKind::Superseded => Err(error),
+            _ => Ok(()),
         }
-        if let Some(write) = statement.and_then(|statement| statement.resumable_write()) {
-            self.record_cancel(write).await?;
-        }
-        Ok(true)
     }
 
     async fn cancel_orphan(&self, orphan: &Orphan) -> Result<bool> {

@@ -94,6 +94,7 @@ impl Control {
         let progress = Progress { workers, trail: run.trail.clone(), stages };
         // The run cannot end meanwhile, so its statement has not begun to commit.
         let footprint = origin.statement.share_footprint();
+        *run.record.resumable_write.lock() = origin.statement.resumable_write();
         Some(Snapshot { record: run.record.clone(), origin, footprint, progress, plans })
     }
 
