@@ -13,8 +13,18 @@ These are single runs of the reconciliation on capped links, on a machine with a
 | Adoption | It is killed, and the job is sent to the standby; 60 s of wire | 90.7 s | 96.5 s | 57 s |
 | Jobs | A `CREATE TABLE AS` bound by CPU, with 3 failovers, 18 kills among 4 workers, and appends | 244 s | 284 s | It failed |
 
-The pause still costs twice its length. No finished task runs again, but the lapse stopped 15 attempts, whose 60 MB had to cross the narrow link again.
+Later runs had eight cores that little else used:
+
+| Fault | Calm | With the fault |
+|---|---|---|
+| A pause of 4 s; 30 s of wire; 272f9ed1 | 35.4 s | 40.9 and 38.8 s |
+| The same, with reconnection | 36.8 s | 38.4 and 39.0 s |
+| A kill, with a standby; 60 s of wire | 72.6 s | 78.9 s |
+| A pause of 2.5 s, with a standby | 72.6 s | 77.8 s |
+
+Nothing was changed to make the pause cheaper, so the first two rows differ by chance. No finished task runs again, but the lapse stops 13 or 14 attempts, and 25 to 50 MB cross the narrow link again.
 Suspending them would save that. We did not try it, because a cut-off worker must have stopped a cancelled query's tasks within 5 s.
+In another run of the last row, the old coordinator was quick enough to send 57P01. The benchmark sends a statement again only after a lost connection, so that run gave no figure.
 
 ## Choices
 
