@@ -58,7 +58,8 @@ pub(crate) fn evaluate(
         results => Entries::new(results.without_dictionary()?),
     };
     let column = Column::dictionary(results, codes.clone(), None);
-    if !column.data_type().is_primitive() {
+    let is_inline = column.data_type().is_string() && column.largest_row_bytes() <= size_of::<u128>();
+    if !column.data_type().is_primitive() && !is_inline {
         // Rows share their values here, but whoever stores them will make copies.
         let input_bytes = Column::dictionary(Entries::new(inputs), codes, None).flat_bytes();
         let counted_bytes = input_bytes.max(room.used_bytes() - used_bytes);

@@ -12,7 +12,7 @@ use crossdock_plan::number::{Number, Numbers, NumbersBuilder, Small};
 use crossdock_protocol::Result;
 
 use super::count::Count;
-use super::words::Words;
+use super::words::{Words, prefetch_states};
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 use crate::cast::cast;
 use crate::kernels::numeric::collect;
@@ -106,6 +106,7 @@ impl Totals {
         {
             return self.add(group as usize, Some(sum), || sum.into());
         }
+        prefetch_states(&self.groups, groups);
         for_each_row(
             groups,
             wanted,

@@ -96,18 +96,22 @@ pub(super) fn to_extension(array: &ArrayRef, target: Extension, on_failure: OnFa
         Extension::TimeTz => return convert(array, &target.data_type(), on_failure),
         Extension::Json => nullif(texts, &valid.map(|text| Some(text.is_none())).collect())?,
         Extension::Jsonb => {
-            let canonical = |text: &str| {
-                let mut out = String::with_capacity(text.len() + text.len().min(1024) * 2);
-                match json::write_canonical(text, &mut out) {
-                    Err(error)
-                        if on_failure == OnFailure::Null && error.kind.sqlstate().starts_with("22") =>
+            let mut builder = arrow::array::StringViewBuilder::with_capacity(texts.len());
+            let mut out = String::new();
+            for text in valid {
+                out.clear();
+                out.reserve_exact(text.map_or(0, |text| text.len() + text.len().min(1024) * 2));
+                match text.map(|text| json::write_canonical(text, &mut out)) {
+                    Some(Ok(())) => builder.try_append_value(&out)?,
+                    Some(Err(error))
+                        if on_failure == OnFailure::Error || !error.kind.sqlstate().starts_with("22") =>
                     {
-                        Ok(None)
+                        return Err(error);
                     }
-                    outcome => outcome.map(|()| Some(out)),
+                    _ => builder.append_null(),
                 }
-            };
-            Arc::new(valid.map(|text| text.map_or(Ok(None), canonical)).collect::<Result<StringViewArray>>()?)
+            }
+            Arc::new(builder.finish())
         }
     };
     let invalid = |row| {

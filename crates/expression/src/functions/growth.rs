@@ -45,6 +45,9 @@ pub(super) fn result_bytes(
             let width = |row| if fill.iter().all(|fill| string(fill, row).is_ascii()) { 1 } else { 4 };
             total(&|row| length(text, row) + count(row) * width(row))
         }
+        ("replace", [text, from, to]) if from.constant && to.constant && length(to, 0) <= length(from, 0) => {
+            variable_bytes(text, rows) as i128
+        }
         ("replace", [text, from, to]) => total(&|row| match length(to, row) - length(from, row) {
             growth @ 1.. => {
                 length(text, row) + growth * string(text, row).matches(string(from, row)).count() as i128
