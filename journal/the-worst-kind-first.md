@@ -41,3 +41,28 @@ The peers divide doubles and keep 16 digits, so this kind stays behind them.
 Ours are exact sums, so the bits are the same. An infinity, a value beyond 64 bits or an overflow hands the window back to the tree.
 
 **A wrong guess:** copying exact sums of varying length looked like the cost of `stddev` in millions of groups. Loads and stores of a fixed size gained nothing measurable (1,653 and 1,697).
+
+**Sort keys** are now read in pieces of one size, with prefetching. A rank within few partitions went from 1,524 to 1,041 in one series and from 1,200 to 1,154 in another, and a `lag` did not change.
+Counting equal values before a `mode`, the faster root, the intercept in 256 bits, prefixes for `min` of text and the savings in `replace`, `split_part` and casts to `jsonb` were not timed by themselves.
+
+## Where the suites stand
+
+These are geometric means of warm CPU time, with the other changes of the same day. The peers were timed earlier, under another load. That matters: the old build's ratio on TPC-DS
+was 0.40, 0.50 and 0.61 in three series. So compare the two builds with each other. Wall time on a quiet machine, scale 10 and cold caches were not measured.
+
+| Suite | 272f9ed1 over the best peer | Now | Now over DuckDB |
+|---|--:|--:|--:|
+| TPC-H | 0.34 | 0.32 | 0.24 |
+| TPC-DS | 0.61 | 0.59 | 0.34 |
+| The analyst's queries | 0.89 | 0.71 | 0.46 |
+| Everyday work | 0.80, at worst 2.15 | 0.56, at worst 1.33 | 0.37 |
+
+`benchmarks/functions.py --rows 300000` had 34 cases over twice DuckDB's time, and has 29. About a third of those differ from run to run.
+
+## Where the time goes
+
+- **TPC has no peak left.** No function takes over 6%, and the kernel takes 13%. Hash tables of groups, copying and unpacking cached columns come first.
+- **Large groupings** take up to 1.8 times ClickHouse's time. The final phase numbers long strings in one table, and then looks the number up in another.
+- **Windows** now mostly wait for their sort. A leading text key fills the 96 bits of the first round, and later rounds miss the cache.
+- **Exact statistics in many groups** encode, compress and merge a state for nearly every row. Sending the rows themselves would be cheaper, but only if the groups really are many, and no statistic says so.
+- **`string_agg`** encodes every value as a row, and **logarithms and powers of `numeric`** compute digits that DuckDB does not.
