@@ -100,7 +100,12 @@ impl World {
         match random.random_range(0..20) {
             0..7 => self.submit(job),
             7..10 => self.append(),
-            10..12 => self.revoke(job),
+            10 => self.revoke(job),
+            11 => {
+                self.submit(job);
+                self.revoke(job);
+                self.fail_over();
+            }
             12..14 => self.cancel(job),
             14..17 => self.fail_over(),
             17..19 => self.wake_up(job),
@@ -181,7 +186,8 @@ impl World {
                 Ok(_) if expected.pinned_rows < self.rows => (true, "a success on an earlier version"),
                 Ok(_) => (true, "a success"),
                 Err(ErrorKind::Cancelled) => (expected.is_cancelled, "a cancel"),
-                Err(ErrorKind::Forbidden) => (expected.is_revoked, "a refusal"),
+                Err(ErrorKind::Forbidden) if expected.must_be_refused => (true, "a refusal"),
+                Err(ErrorKind::Forbidden) => (expected.is_revoked, "a late refusal"),
                 Err(_) => (false, ""),
             };
             assert!(is_allowed, "job {job} ended with {outcome:?}, but is {expected:?}");
