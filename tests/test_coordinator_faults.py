@@ -162,3 +162,11 @@ def test_a_stale_coordinator_that_wakes_commits_nothing_and_deletes_nothing(star
     assert cluster.query("SELECT user_name FROM system.users") == [("admin",)]
     with pytest.raises(psycopg.OperationalError):
         cluster.connect("intruder", "written-too-late")
+
+
+def test_a_worker_that_is_still_starting_ends_well_on_sigterm(start_cluster):
+    [worker] = start_cluster(workers=1).workers
+    worker.restart(wipe_disk=True)
+    wait_until((worker.dir / ".crossdock").exists, "the worker to claim its folder", interval_s=0.001)
+    worker.terminate()
+    assert worker.wait() == 0

@@ -328,6 +328,8 @@ fn claim_folder(folder: &Path) -> Result<()> {
 
 impl Node {
     fn prepare(options: &NodeOptions, role: &str) -> Result<Self> {
+        // The rest can take seconds, and a SIGTERM meanwhile must end the node in good order too.
+        let shutdown = process::shutdown_signal()?;
         let secret = settings::secret()?;
         process::start_logging(&options.log, options.log_format)?;
         process::raise_open_file_limit()?;
@@ -338,7 +340,7 @@ impl Node {
         }
         let build = crossdock_link::build_fingerprint()?;
         tracing::info!(role, build, host = %options.host, %folder, "starting");
-        Ok(Self { secret, shutdown: process::shutdown_signal()? })
+        Ok(Self { secret, shutdown })
     }
 }
 
