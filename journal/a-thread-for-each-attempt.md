@@ -43,4 +43,4 @@ machine can wait seconds for a core while doing nothing wrong.
 
 Niceness counts against every process in the same scheduling group, not only against our own threads. On a development
 machine with a load average of 100, the main job at 30 million orders took between 12 and 39 s for the same 130 or so CPU
-seconds. A worker should have its machine, or a cgroup, to itself.
+seconds. A worker should have its machine, or a cgroup, to itself. One that does not [now stops yielding](busy-neighbours.md).

@@ -28,6 +28,8 @@ const STACK_BYTES: usize = 32 << 20;
 pub(crate) struct Attempts {
     running: Mutex<HashMap<AttemptId, Arc<Attempt>>>,
     any_abandoned: AtomicBool,
+    /// Whether other programs take the cores, so that no attempt should lower its priority.
+    is_contended: AtomicBool,
     scratch: Arc<Scratch>,
     flush_budget: FlushBudget,
     io: Handle,
@@ -48,6 +50,7 @@ impl Attempts {
         Arc::new(Self {
             running: Mutex::default(),
             any_abandoned: AtomicBool::new(false),
+            is_contended: AtomicBool::new(false),
             scratch,
             flush_budget,
             io,
@@ -74,6 +77,9 @@ impl Attempts {
         // With its query's name, `top -H` shows whose work is on each core.
         let builder = std::thread::Builder::new().name(assignment.query.to_string()).stack_size(STACK_BYTES);
         let spawned = builder.spawn(move || {
+            if work.assignment.priority == Priority::Yielding && !attempts.is_contended.load(SeqCst) {
+                KernelThread::current().yield_to_others();
+            }
             let (outcome, usage) = attempt.run(work, clients, &attempts.flush_budget);
             let profile = attempt.resources.profile();
             drop(attempt);
@@ -113,6 +119,10 @@ impl Attempts {
 
     pub(crate) fn any_abandoned(&self) -> bool {
         self.any_abandoned.load(SeqCst)
+    }
+
+    pub(crate) fn set_contended(&self, is_contended: bool) {
+        self.is_contended.store(is_contended, SeqCst);
     }
 
     pub(crate) fn snapshot(&self) -> Vec<Arc<Attempt>> {
@@ -169,11 +179,8 @@ impl Attempt {
         clients: Arc<Clients>,
         flush_budget: &FlushBudget,
     ) -> (Result<Manifest>, Usage) {
-        let thread = *self.thread.get_or_init(KernelThread::current);
+        self.thread.get_or_init(KernelThread::current);
         crashes::expect_on_this_thread();
-        if work.assignment.priority == Priority::Yielding {
-            thread.yield_to_others();
-        }
         let is_short = work.assignment.priority == Priority::Short;
         let run = || {
             let output = self.account.charge(|| task::run(work, clients, &self.resources))?;

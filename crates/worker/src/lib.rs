@@ -18,6 +18,7 @@
 mod attempts;
 mod cache_filler;
 mod cancelled_writes;
+mod contention;
 mod coordinators;
 mod copy_memory;
 mod crashes;

@@ -27,7 +27,7 @@ impl KernelThread {
 
     /// Without privileges this cannot be undone, which is one reason why threads are not reused.
     pub(crate) fn yield_to_others(self) {
-        let niceness = getpriority_process(Some(getpid())).unwrap_or(0) + BACKGROUND_NICENESS;
+        let niceness = process_niceness() + BACKGROUND_NICENESS;
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_BATCH as u32,
@@ -47,12 +47,34 @@ impl KernelThread {
         }
     }
 
-    /// As of the scheduler's last tick, and zero if the thread has ended.
+    /// The kernel allows this only with `CAP_SYS_NICE` or a high enough `RLIMIT_NICE`. Otherwise nothing changes.
+    pub(crate) fn try_to_stop_yielding(self) {
+        let _ = setpriority_process(Some(self.0), process_niceness());
+    }
+
     pub(crate) fn cpu_time(self) -> Duration {
+        self.schedstat(0)
+    }
+
+    /// How long the thread has been runnable without a core.
+    pub(crate) fn run_queue_time(self) -> Duration {
+        self.schedstat(1)
+    }
+
+    /// As of the scheduler's last tick, and zero if the thread has ended.
+    fn schedstat(self, index: usize) -> Duration {
         let path = format!("/proc/self/task/{}/schedstat", self.0.as_raw_pid());
         let text = std::fs::read_to_string(path).unwrap_or_default();
-        Duration::from_nanos(text.split(' ').next().and_then(|field| field.parse().ok()).unwrap_or(0))
+        Duration::from_nanos(text.split(' ').nth(index).and_then(|field| field.parse().ok()).unwrap_or(0))
     }
+}
+
+fn process_niceness() -> i32 {
+    getpriority_process(Some(getpid())).unwrap_or(0)
+}
+
+pub(crate) fn process_cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
 
 /// The calling thread's, exactly.

@@ -1,6 +1,6 @@
 //! Deals with attempts that do not keep to the rules by themselves.
 //!
-//! - One that has used much CPU yields cores to those that have not.
+//! - One that has used much CPU yields cores to those that have not, unless other programs would get them.
 //! - When the process nears its ceiling, and has given up its column cache and the copies in its memory, the one
 //!   furthest over its share is stopped.
 //! - One that is stopped but does not end is abandoned, and the worker drains and restarts: a thread
@@ -19,8 +19,9 @@ use crossdock_protocol::{AttemptId, ErrorKind, Result};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::attempts::{Attempt, Attempts};
+use crate::contention::Contention;
 use crate::copy_memory::CopyMemory;
-use crate::{Worker, crashes, memory};
+use crate::{Worker, crashes, memory, threads};
 
 const PATROL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,7 +41,8 @@ pub(crate) fn start(worker: &Worker) -> Result<DropGuard> {
     let ended = CancellationToken::new();
     let guard = ended.clone().drop_guard();
     let copies = CopyMemory::start(worker)?;
-    let mut watchdog = Watchdog { attempts, columns, copies, drain, stopped: HashMap::new() };
+    let contention = Contention::new(worker.config.cores, Instant::now(), threads::process_cpu_time());
+    let mut watchdog = Watchdog { attempts, columns, contention, copies, drain, stopped: HashMap::new() };
     let thread = std::thread::Builder::new().name("watchdog".into()).spawn(move || {
         memory::exempt_this_thread();
         while !ended.is_cancelled() {
@@ -55,6 +57,7 @@ pub(crate) fn start(worker: &Worker) -> Result<DropGuard> {
 struct Watchdog {
     attempts: Arc<Attempts>,
     columns: Arc<ColumnCache>,
+    contention: Contention,
     copies: CopyMemory,
     drain: CancellationToken,
     /// When each stopped attempt was first seen so, and its CPU time then.
@@ -74,6 +77,8 @@ impl Watchdog {
                 stop_the_greediest(&attempts);
             }
         }
+        let is_contended = self.sample_contention(&attempts);
+        self.attempts.set_contended(is_contended);
         for attempt in &attempts {
             let Some(thread) = attempt.thread.get() else { continue };
             if let Some(error) = crashes::of_thread(*thread) {
@@ -85,6 +90,7 @@ impl Watchdog {
             }
             let cpu = thread.cpu_time();
             match attempt.resources.check() {
+                Ok(()) if is_contended => thread.try_to_stop_yielding(),
                 Ok(()) if cpu >= FOREGROUND_CPU => thread.yield_to_others(),
                 Ok(()) => {}
                 Err(reason) if self.will_not_end(attempt, cpu) => {
@@ -95,6 +101,12 @@ impl Watchdog {
                 Err(_) => {}
             }
         }
+    }
+
+    fn sample_contention(&mut self, attempts: &[Arc<Attempt>]) -> bool {
+        let running = attempts.iter().filter_map(|attempt| attempt.thread.get());
+        let waits = running.map(|thread| (thread.id(), thread.run_queue_time())).collect();
+        self.contention.sample(Instant::now(), threads::process_cpu_time(), waits)
     }
 
     /// Whether memory is short even without the column cache and the copies.
