@@ -56,6 +56,26 @@ which had been let go, so the output was computed again. Such a reader now gets 
 | In the model of 2,000 workers, every reader was sent all of up to 11,000 objects of whole rows | It is sent those whose rows no worker has, and asks for the rest if it needs them | 21 to 42 MB, against 800 to 2,580. In those runs the faults came before that stage, and the model counts no later questions |
 | Every worker was sent an entry for each home | Runs of successive workers take one entry | A calm cluster's first homes take under 1 MB, not 47. After mass faults, ids have gaps and homes still take about 40 MB |
 
+### All runs, before and after
+
+Each figure is one run, and every answer was exact. The eight cores were shared with other work in most of the deep runs, which costs a tenth or more.
+That is worst in the first column: earlier builds had taken 2.39 with pairs killed, and 2.1 with the spill limit. The later build did not optimise its coordinator.
+
+| Over the wire | Before | After | Goal | Where the rest goes |
+|---|--:|--:|--:|---|
+| Small, calm | 1.28 | 1.17 | 1.12 | The scans end at 33.3 s, against a floor of 32.4 |
+| Small, a third reclaimed | 1.41 | 1.36 | 1.3 | The five remaining workers' inbound links are full, and those of the leavers are idle |
+| Small, a third killed | 1.78 | 1.60 | 1.5 | The store sends 1.41 times the columns. The join takes 3.5 s, as new homes fetch their cells |
+| Deep, calm | 1.35 | 1.29, 1.22 | 1.15 | In the first run the scans ended at 67.5 s, the join took 6.4 s and the client 2.5 s |
+| Deep, half killed | 1.97 | 2.26, 1.95 | 1.7 | The scans end at 99 s at best. The join then takes 15 s beside checkpoints that no longer pay |
+| Deep, pairs killed | 2.99 | 2.15 | 2.2 | The store's link, which carries 8.9 GB |
+| The same, with rows dealt at random | Not run | 73 s | 128 s | |
+| Deep, spill limit of 200 MiB | 2.60 | 1.82 | 1.9 | The store's link, which carries 8.0 GB |
+| Its GETs | 10,509 | 10,206 | 8,000 | 3,100 for the scans, and one for each task and object |
+
+**Half killed took 1.79 before saves were made faster.** They now upload 3.0 GB, not 2.1, and share the survivors' links and cores with the join.
+We did not tell that apart from the busy machine. An order to save cannot be called off once a worker has it, which is the next thing to try.
+
 ## Not built
 
 - **Readers that go on while an input is recomputed.** In these runs, rows were lost only before the join.
