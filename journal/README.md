@@ -119,6 +119,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Transactions](transactions.md): a value that is applied to the current version, and commits that share a write.
 - [Changing rows](changing-rows.md): `UPDATE`, `DELETE` and `MERGE` evaluate their query once.
 - [Merge on read](merge-on-read.md): delete files, and erasure that stays real.
+- [Shared commits](shared-commits.md): many writers to one table, and a history that does not slow them.
+- [Automatic maintenance](automatic-maintenance.md): compaction that fails no transaction.
 - [Table metadata](table-metadata.md): planning on 700,000 files.
 - [Data in place](data-in-place.md): folders, other parties' catalogs, and delete files.
 - [Browsing attached catalogs](browsing-attached-catalogs.md): a catalog as a database, and loading only the tables that a tool asks about.

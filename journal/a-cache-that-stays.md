@@ -17,7 +17,7 @@ We guessed at the ceiling's purges. Logging the allocator's counts every 50 ms s
 ## What each change gains
 
 A quarter of the job ran on two workers, so each held about what it would in the whole. Figures are the workers' CPU seconds in the third and fourth runs, under AVX2.
-Each line adds to the one before, since a build took five minutes. The machine's speed varied by up to a third between lines, so the faults are the steadier figure.
+Each line adds to the one before. The machine's speed varied by up to a third between lines, so the faults are the steadier figure.
 
 | Change | CPU s | Thousands of faults for each worker |
 |---|--:|--:|

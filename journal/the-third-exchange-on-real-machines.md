@@ -1,6 +1,6 @@
 # The third exchange on real machines
 
-## The questions, written before any machine was borrowed
+## The questions
 
 One machine of 32 cores holds at most 60 million orders, and its links are queues in one kernel. It leaves three questions.
 

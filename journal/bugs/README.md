@@ -6,7 +6,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 |---|---|---|---|---|
 | Lost data | 140 | 2 | 1 | 0 |
 | Security holes | 78 | 0 | 0 | 0 |
-| Wrong answers | 184 | 4 | 1 | 0 |
+| Wrong answers | 185 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 1 | 1 | 0 |
 | Other broken promises | 205 | 1 | 5 | 6 |
@@ -36,7 +36,6 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A few values have a neighbouring type, and so another text](some-types-of-postgresql-are-missing.md): wrong answer
 - [A product or a sum that is stored differs in its 16th place](stored-product-is-rounded.md): wrong answer
 - [A stored quotient minus the same quotient is not zero](stored-quotient-differs-from-the-same-quotient.md): wrong answer
-- [A recomputed `LIMIT` lost rows](a-recomputed-limit-lost-rows.md): **what happened
 - [A query waits out the ever longer turns of endless ones](finite-query-waits-out-ever-longer-turns.md): hang
 
 ## Fixed: lost data
@@ -266,6 +265,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 ## Fixed: wrong answers
 
 - [A prepared statement cast a changed result to its old types](a-prepared-statement-cast-a-changed-result.md)
+- [A recomputed `LIMIT` lost rows](a-recomputed-limit-lost-rows.md)
 - [A rollback left cursors, portals and modes behind](a-rollback-left-part-of-the-transaction-behind.md)
 - [`age` compares an instant with a local time](age-compares-an-instant-with-a-local-time.md)
 - [`age` takes the later instant for the earlier in an hour that clocks repeat](age-in-a-repeated-hour.md)

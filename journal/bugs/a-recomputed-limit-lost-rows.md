@@ -1,5 +1,7 @@
 # A recomputed `LIMIT` lost rows
 
+Wrong answer. Fixed.
+
 **What happened.** The check of the promises killed every worker during a query with `WHERE random() < 0.6 LIMIT 100000`, and the query
 ended normally with a wrong answer. The bug came in with [the new exchange](../indexing-at-the-homes.md), and no release has it.
 
