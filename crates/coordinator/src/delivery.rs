@@ -31,8 +31,11 @@ use crate::{Coordinator, Pinned};
 const READER_MEMORY_BYTES: usize = 48 << 20;
 const FETCH_BYTES: usize = 1 << 20;
 
-/// Result tasks that are read together, so that the reads overlap.
-const TASKS_AT_ONCE: u32 = 8;
+/// Result tasks are read in groups, so that the reads overlap. Each group begins with a few idle round trips, and a
+/// large cluster's tasks are small. So a group grows until its rows take `GROUP_BYTES`.
+const MIN_GROUP_TASKS: usize = 8;
+const MAX_GROUP_TASKS: u32 = 128;
+const GROUP_BYTES: u64 = 256 << 20;
 
 /// A query whose result stage is under way.
 pub(crate) struct Delivering {
@@ -126,7 +129,7 @@ impl Delivering {
                 }
             }
             let results =
-                |run: &mut Run| run.results(self.stage, self.restarts, self.next_task, TASKS_AT_ONCE);
+                |run: &mut Run| run.results(self.stage, self.restarts, self.next_task, MAX_GROUP_TASKS);
             match self.driver.until(results).await? {
                 Delivery::Outputs(outputs) => self.begin(outputs).await?,
                 Delivery::End => return Ok(None),
@@ -150,6 +153,7 @@ impl Delivering {
     /// Begins nothing if the first output turns out to be lost.
     async fn begin(&mut self, mut outputs: Vec<Committed>) -> Result<()> {
         self.turn = None;
+        outputs.truncate(group_length(outputs.iter().map(|output| output.manifest.decoded_bytes)));
         let mut repeated = Repeated::Leading(0);
         if self.sent.prefix.rows > 0 {
             outputs.truncate(1);
@@ -257,6 +261,16 @@ impl Delivering {
     }
 }
 
+/// Returns at most how many of the outputs with these sizes are read together.
+fn group_length(sizes: impl Iterator<Item = u64>) -> usize {
+    let mut total = 0;
+    let fitting = sizes.take_while(|bytes| {
+        total += bytes;
+        total <= GROUP_BYTES
+    });
+    fitting.count().max(MIN_GROUP_TASKS)
+}
+
 impl Repeated {
     /// Of equal rows the first are removed, so a sorted result stays sorted even by a key that it does not show.
     fn remove_from(&mut self, batch: &RecordBatch) -> Result<RecordBatch> {
@@ -316,4 +330,15 @@ pub(crate) fn read(
         resources.clone(),
     );
     Rows::new(resources, &driver.backlog, || Ok(batches))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_outputs_are_read_in_longer_groups() {
+        assert_eq!(group_length([4 << 20; 100].into_iter()), 64);
+        assert_eq!(group_length([100 << 20; 100].into_iter()), MIN_GROUP_TASKS);
+    }
 }
