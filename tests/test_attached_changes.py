@@ -2,6 +2,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+import pyarrow as pa
 import pytest
 from harness import wait_until
 from harness.clients import new_user
@@ -305,3 +306,24 @@ def test_a_change_there_fails_once_a_table_that_was_read_for_update_has_changed(
         with pytest.raises(psycopg.errors.SerializationFailure):
             connection.execute("UPDATE lake.sales.t SET n = 5")
     assert lake.their_numbers() == [1]
+
+
+def test_a_columns_properties_follow_its_rename_and_go_with_its_drop(lake):
+    def properties_for(*paths):
+        settings = {"write.metadata.metrics": "none", "write.parquet.bloom-filter-enabled": "true", "write.parquet.bloom-filter-fpp": "0.1"}
+        listed = {"write.orc.bloom.filter.columns": ",".join(paths)} if paths else {}
+        return listed | {f"{setting}.column.{path}": value for setting, value in settings.items() for path in paths}
+
+    unrelated = {"team.column.v": "sales"}
+    schema = pa.schema({"n": pa.int64(), "v": pa.int32(), "vat": pa.int64(), "s": pa.struct({"v": pa.int64()})})
+    lake.theirs.create_table("sales.t", schema, properties=properties_for("v", "vat", "s.v") | unrelated)
+    for change, paths in [
+        ("ALTER v TYPE bigint", ["v", "vat", "s.v"]),
+        ("RENAME v TO x", ["x", "vat", "s.v"]),
+        ("RENAME s TO r", ["x", "vat", "r.v"]),
+        ("DROP r", ["x", "vat"]),
+        ("DROP x, DROP vat", []),
+    ]:
+        lake.cluster.query(f"ALTER TABLE lake.sales.t {change}")
+        found = {key: value for key, value in lake.theirs.load_table("sales.t").properties.items() if key.startswith(("write.", "team."))}
+        assert {key: value for key, value in found.items() if ".column" in key} == properties_for(*paths) | unrelated, change

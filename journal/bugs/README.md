@@ -9,10 +9,14 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Wrong answers | 185 | 4 | 1 | 0 |
 | Crashes | 31 | 0 | 0 | 0 |
 | Hangs | 51 | 1 | 1 | 0 |
-| Other broken promises | 205 | 1 | 5 | 6 |
+| Other broken promises | 206 | 1 | 5 | 11 |
 
 ## Open, or only partly fixed
 
+- [`ON ALL TABLES IN SCHEMA` does not find an attached schema](all-tables-misses-an-attached-schema.md)
+- [A correlated `WITH` query whose rows can vary cannot be read twice](correlated-with-query-cannot-be-read-twice.md)
+- [A filter on partitions does not shorten the listing of a folder whose columns are inferred](filter-does-not-shorten-an-inferred-listing.md)
+- [A renamed column's old name is refused though no file needs it](name-mapping-keeps-a-name-that-no-file-needs.md)
 - [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
@@ -27,6 +31,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Overlapping outages of two stores wait for both](overlapping-outages-wait-for-both-stores.md): needless failure, open
 - [A row past a `LIMIT` fails](row-past-a-correlated-limit-fails.md): broken promise, partly fixed
 - [The upgrade fails a view whose table was replaced by one of the same shape](upgrade-takes-field-ids-for-positions.md): broken promise, open
+- [A table with a `void` partition field cannot be written](void-partition-field-cannot-be-written.md)
 
 ## Limits that the manual states
 
@@ -561,6 +566,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A cast to an array or to `jsonb` restarts a worker](casts-that-grow-restart-a-worker.md)
 - [A change that had waited for the catalog lands although `CANCEL QUERY` has stopped it](change-lands-after-cancel-query.md)
 - [The test of a worker's wrong clock may never give that worker a task](clock-test-depends-on-who-registers-first.md)
+- [A column's properties keep its old name after a rename or a drop](column-properties-outlast-their-column.md)
 - [A commit that another catalog keeps turning away cannot be cancelled](commit-to-another-catalog-cannot-be-cancelled.md)
 - [A commit to several tables through the Iceberg catalog is refused](commit-to-several-tables-is-refused.md)
 - [A condition has 8 MiB, however large the worker](condition-has-only-eight-mebibytes.md)

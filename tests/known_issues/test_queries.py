@@ -27,3 +27,11 @@ def test_any_limit_ends_an_endless_recursion(cluster, search):
     "SELECT x FROM (SELECT 10 / (n - 4) AS x FROM generate_series(1, 5000) n) quotients WHERE x < m LIMIT 1"])
 def test_a_row_past_a_correlated_limit_does_not_fail(cluster, first):
     assert cluster.value(f"SELECT sum(({first})) FROM generate_series(1, 2) m") == -6
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="each reader of a correlated WITH query gets a copy of it")
+@pytest.mark.parametrize("value", ["random()", "last_value(n) OVER (ORDER BY n % 2)"])
+def test_a_correlated_with_query_whose_rows_can_vary_is_read_twice(cluster, value):
+    varying = f"SELECT max(x) AS x FROM (SELECT {value} AS x FROM generate_series(1, 5) n WHERE n > m) computed"
+    both = f"WITH varying AS ({varying}) SELECT a.x = b.x FROM varying a, varying b"
+    assert cluster.query(f"SELECT ({both}) FROM generate_series(1, 2) m") == [(True,), (True,)]

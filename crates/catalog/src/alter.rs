@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crossdock_plan::{Extension, PartitionKey, SortKey, SqlType, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{
-    FormatVersion, Literal, NestedField, NestedFieldRef, PrimitiveLiteral, TableMetadata,
+    FormatVersion, Literal, NestedField, NestedFieldRef, PrimitiveLiteral, Schema, TableMetadata,
     UnboundPartitionSpec,
 };
 
@@ -20,6 +20,8 @@ use crate::{column_types, past_types};
 
 /// Properties are in the metadata, which is rewritten by each of the table's commits.
 const LONGEST_TEXT_BYTES: usize = 256 << 10;
+/// This property lists columns in its value. Iceberg's other per-column properties are `write.SETTING.column.NAME`.
+const ORC_BLOOM_FILTER_COLUMNS: &str = "write.orc.bloom.filter.columns";
 
 #[derive(Clone, Debug)]
 pub enum TableChange {
@@ -107,6 +109,15 @@ impl TableChange {
         }
         let known = name_mapping(&metadata)?;
         let schema = schema_of(fields, metadata.current_schema().identifier_field_ids().collect())?;
+        if let Self::Column { name, change } = self {
+            for (key, value) in metadata.properties() {
+                let kept = change.adapt_property(name, (key, value), metadata.current_schema(), &schema);
+                if kept.as_ref().is_none_or(|(new_key, new_value)| new_key != key || new_value != value) {
+                    removed.push(key.clone());
+                    properties.extend(kept);
+                }
+            }
+        }
         let builder = changing(metadata.clone(), None)?.add_current_schema(schema);
         let changed = built(
             builder.and_then(|builder| builder.remove_properties(&removed)?.set_properties(properties)),
@@ -153,6 +164,39 @@ impl ColumnChange {
         }
         fields[index] = Arc::new(field);
         Ok(())
+    }
+
+    /// Returns what a table property becomes by this change of the column `name`, or `None` if it goes with the
+    /// column. Other engines refuse to change a table whose properties name a column that it lacks.
+    fn adapt_property(
+        &self,
+        name: &str,
+        (key, value): (&str, &str),
+        before: &Schema,
+        after: &Schema,
+    ) -> Option<(String, String)> {
+        let column = before.as_struct().field_by_name(name);
+        let new_name = if let Self::Rename(new_name) = self { new_name } else { name };
+        let path_after = |path: &str| {
+            let is_affected =
+                column.zip(before.field_id_by_name(path)).is_some_and(|(column, id)| holds(column, id));
+            let Some(member) = path.strip_prefix(name).filter(|_| is_affected) else {
+                return Some(path.to_owned());
+            };
+            let moved = format!("{new_name}{member}");
+            after.field_id_by_name(&moved).map(|_| moved)
+        };
+        if key == ORC_BLOOM_FILTER_COLUMNS {
+            let paths: Vec<_> = value.split(',').map(str::trim).filter_map(path_after).collect();
+            return (!paths.is_empty()).then(|| (key.to_owned(), paths.join(",")));
+        }
+        let new_key = match key.split_once(".column.") {
+            Some((setting, path)) if setting.starts_with("write.") => {
+                format!("{setting}.column.{}", path_after(path)?)
+            }
+            _ => key.to_owned(),
+        };
+        Some((new_key, value.to_owned()))
     }
 }
 
