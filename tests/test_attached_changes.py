@@ -327,3 +327,15 @@ def test_a_columns_properties_follow_its_rename_and_go_with_its_drop(lake):
         lake.cluster.query(f"ALTER TABLE lake.sales.t {change}")
         found = {key: value for key, value in lake.theirs.load_table("sales.t").properties.items() if key.startswith(("write.", "team."))}
         assert {key: value for key, value in found.items() if ".column" in key} == properties_for(*paths) | unrelated, change
+
+
+def test_the_next_statement_does_not_see_a_change_whose_commit_was_refused(lake):
+    lake.make([1, 2])
+    lake.catalog.always(is_commit, lambda _: (403, {}, b'{"error": {"type": "ForbiddenException", "message": "frozen"}}'))
+    with lake.cluster.connect() as connection:
+        for change in "UPDATE {} SET n = 7", "DELETE FROM {} WHERE n = 1", "TRUNCATE {}", "ALTER TABLE {} ADD m int":
+            lake.catalog.seen.clear()
+            with pytest.raises(psycopg.Error):
+                connection.execute(change.format("lake.sales.t"))
+            assert connection.execute("SELECT * FROM lake.sales.t ORDER BY n").fetchall() == [(1,), (2,)], change
+            assert 403 in [status for *_, status in lake.catalog.seen], change

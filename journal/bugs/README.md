@@ -13,10 +13,10 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 ## Open, or only partly fixed
 
-- [`ON ALL TABLES IN SCHEMA` does not find an attached schema](all-tables-misses-an-attached-schema.md)
-- [A correlated `WITH` query whose rows can vary cannot be read twice](correlated-with-query-cannot-be-read-twice.md)
-- [A filter on partitions does not shorten the listing of a folder whose columns are inferred](filter-does-not-shorten-an-inferred-listing.md)
-- [A renamed column's old name is refused though no file needs it](name-mapping-keeps-a-name-that-no-file-needs.md)
+- [`ON ALL TABLES IN SCHEMA` does not find an attached schema](all-tables-misses-an-attached-schema.md): broken promise, open
+- [A correlated `WITH` query whose rows can vary cannot be read twice](correlated-with-query-cannot-be-read-twice.md): broken promise, open
+- [A filter on partitions does not shorten the listing of a folder whose columns are inferred](filter-does-not-shorten-an-inferred-listing.md): broken promise, open
+- [A renamed column's old name is refused though no file needs it](name-mapping-keeps-a-name-that-no-file-needs.md): broken promise, open
 - [A UUID in a Parquet file, or inside an Iceberg column, is read as `bytea`](uuid-in-parquet-is-read-as-bytes.md): lost data, partly fixed
 - [`pg_catalog` gives false owners, memberships and privileges](pg-catalog-gives-false-owners-and-memberships.md): wrong answer, partly fixed
 - [A `LIMIT` does not end an endless recursion that is correlated or numbered](limit-does-not-end-a-recursion.md): hang, partly fixed
@@ -31,7 +31,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [Overlapping outages of two stores wait for both](overlapping-outages-wait-for-both-stores.md): needless failure, open
 - [A row past a `LIMIT` fails](row-past-a-correlated-limit-fails.md): broken promise, partly fixed
 - [The upgrade fails a view whose table was replaced by one of the same shape](upgrade-takes-field-ids-for-positions.md): broken promise, open
-- [A table with a `void` partition field cannot be written](void-partition-field-cannot-be-written.md)
+- [A table with a `void` partition field cannot be written](void-partition-field-cannot-be-written.md): broken promise, open
 
 ## Limits that the manual states
 
@@ -370,6 +370,7 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 - [A file's name with brackets in it reads another file](name-with-brackets-reads-another-file.md)
 - [Files that spell a name in different cases give two columns, each half null](names-in-two-cases-give-two-columns.md)
 - [A cast to `numeric[]`, and `TRY_CAST` to `numeric`, round a tiny number to zero](nested-cast-to-numeric-rounds.md)
+- [The next statement reads a failed change of an attached table](next-statement-reads-a-failed-attached-change.md)
 - [A null inside an array or a row is not the greatest in descending aggregates](null-inside-a-value-moves-with-the-key.md)
 - [A number that cannot be held becomes another](numbers-too-small-to-hold-become-others.md)
 - [A tag whose name is a number is taken for a version's number](numeric-tag-taken-for-a-version.md)

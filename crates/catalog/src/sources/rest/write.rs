@@ -289,10 +289,13 @@ impl AttachedWrite {
     /// Has the files deleted, if it is certain that no table has them. Returns what the client is to be told.
     pub fn give_up(self, failure: Error) -> Error {
         if !self.may_have_landed() {
+            // The task must not hold the table. The session reads the failed draft for as long as that is alive.
+            let Self { staging, leftovers, table, .. } = self;
+            let folder = table.folder.clone();
             // The client need not wait for the store, which may be the reason for the failure.
             let note = async move {
-                if let Err(error) = self.staging.record(&self.leftovers).await {
-                    tracing::warn!(%error, folder = self.table.folder, "cannot note the files of a write that failed");
+                if let Err(error) = staging.record(&leftovers).await {
+                    tracing::warn!(%error, folder, "cannot note the files of a write that failed");
                 }
             };
             crossdock_resources::spawn(note).detach();
