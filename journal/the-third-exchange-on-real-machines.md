@@ -82,3 +82,27 @@ Where the time goes, in the first run:
 **A cliff that we did not mend.** One day of one depot took 0.2 s beside the job on 32 workers, and 3 to 10 s on 27, on the same build. We infer that its estimate of about 3 CPU s
 lies between the two clusters' limits for the express lane, which is 25 ms for each core. Beyond that limit a query's downloads and tasks wait in line with the job's.
 Moving the limit would only move the cliff. Priority should fall by degrees with the work that a query has done.
+
+## Six hundred workers
+
+600 million orders, caches off, build 0f06bf68. There were 150 machines with four workers of 2 cores and 7 GiB each, and 50 stores of 3 cores. Generating and loading took about a minute.
+
+| Seconds | In all | Its stages | The scans | The join | The final aggregate | The client |
+|---|---|---|---|---|---|---|
+| The second design, a machine destroyed | 18.5 | 15.6 | 7.2 | 2 to 3 | 4 | 3 |
+| The cluster's first query | 26.7 | 16.2 | 7.6 | 5.5 | 2.4 | 10.5 |
+| Calm | 22.9 | 14.8 | 7.8 | 4.8 | 1.8 | 8.1 |
+| A machine destroyed in the scans, with 15 attempts | 20.7 | 14.4 | 7.8 | 4.9 | 1.3 | 6.2 |
+| One destroyed in the join, with 12 | 21.3 | 16.1 | 8.1 | 6.2 | 1.6 | 5.3 |
+
+We aimed at 11 s, and are **slower than the second design**. The stages are counted up to the last, as above. No lease lapsed, and no task ran twice without a fault.
+
+- **The scans are the stores'.** A plain scan took 8.0 s, so the exchange adds nothing to them.
+- **The join takes 5 s for 0.4 s of CPU on each core.** For its first second the machines and their links are idle, while the coordinator sends about 50 MB and the workers relay the log of winners.
+  Its last second is a few stragglers. The final aggregate begins with a like pause.
+- **The client is the regression.** The sort by ranges left 445 small outputs on as many workers, and the coordinator read them at 36 MB/s, with under two cores busy.
+
+The coordinator read eight outputs at a time, so we guessed that it mostly waited for new connections. It now reads groups of up to 256 MiB. On one machine, with three workers that claim 200 cores each, that
+made no difference: both took 2.1 to 2.6 s. That machine has no delay between its nodes, and cannot be given one. So a fourth question needs real ones:
+
+4. **Do longer groups bring a result from hundreds of workers faster?** It needs only 600 small workers on eight machines, and a table of the result's size.
