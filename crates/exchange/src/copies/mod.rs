@@ -200,10 +200,9 @@ impl Copies {
     /// Reserves room for a run, by evicting if need be. It may block on the disk.
     pub(crate) fn begin(&self, stage: StageId, bytes: usize) -> Result<RegionWriter> {
         while self.make_room(bytes) {
-            match self.with_stage(stage, |copies| copies.bytes.clone()).begin(bytes) {
-                // Another run has taken the room first.
-                Err(_) if !self.has_room(bytes) => {}
-                outcome => return outcome,
+            // Another run may take the room first.
+            if let Some(writer) = self.with_stage(stage, |copies| copies.bytes.clone()).try_begin(bytes)? {
+                return Ok(writer);
             }
         }
         Err(ErrorKind::DiskFull.with("there is no room for a copy"))

@@ -124,14 +124,19 @@ impl StageBytes {
 
     /// Makes room for exactly `bytes`. The error is `DiskFull` if there is none.
     pub(crate) fn begin(&self, bytes: usize) -> Result<RegionWriter> {
+        self.try_begin(bytes)?.ok_or_else(|| ErrorKind::DiskFull.with("there is no room for a copy"))
+    }
+
+    /// The same, but it returns `None` if there is no room.
+    pub(crate) fn try_begin(&self, bytes: usize) -> Result<Option<RegionWriter>> {
         let store = self.store.clone();
         if !store.has_room(bytes) {
-            return Err(ErrorKind::DiskFull.with("there is no room for a copy"));
+            return Ok(None);
         }
         let slot = self.files.reserve(&store.scratch, bytes)?;
         let may_use_memory = bytes > 0 && !store.is_disk_failing.load(Relaxed);
         let buffer = if may_use_memory { store.memory.allocate(bytes) } else { None };
-        Ok(RegionWriter { store, slot, buffer, bytes_on_disk: 0 })
+        Ok(Some(RegionWriter { store, slot, buffer, bytes_on_disk: 0 }))
     }
 }
 
