@@ -106,3 +106,13 @@ The coordinator read eight outputs at a time, so we guessed that it mostly waite
 made no difference: both took 2.1 to 2.6 s. That machine has no delay between its nodes, and cannot be given one. So a fourth question needs real ones:
 
 4. **Do longer groups bring a result from hundreds of workers faster?** It needs only 600 small workers on eight machines, and a table of the result's size.
+
+| 480 workers, 465 outputs, builds in turn | Seconds to fetch 21.7 million rows |
+|---|---|
+| Eight outputs at a time (0f06bf68) | 4.90, 4.09; 4.43, 3.76; 4.53, 4.54 |
+| Groups of 256 MiB (ce2c6ea5) | 4.46, 5.32; 3.40, 3.12; 3.76, 5.39 |
+
+Only the rows were counted here. **On average it is a tie,** and this cluster did not reproduce the 6 to 8 s. The three slow runs of the longer groups are those in which the client spent
+4.6 to 11 s in its kernel, against 3 otherwise, so we kept the change. A first series was spoilt: it waited for 600 workers, and so ran each query while the next build's workers were starting.
+
+What we would try next, in order: send the log of winners while its stage still runs, so that nothing is relayed at the barrier; give a result fewer and larger ranges; and let a Flight client fetch from the workers.
