@@ -22,7 +22,9 @@ pub struct Options {
     pub exact_numeric: bool,
     /// Before its version 19, the JDBC driver cannot be told from any other client that is written in Java.
     pub may_be_jdbc: bool,
-    /// The client knows that each statement commits by itself.
+    /// Lets the JDBC driver write. It is off because that driver's `rollback()` silently does nothing. Turn it on if
+    /// the program knows that each statement commits by itself. See
+    /// journal/bugs/flight-jdbc-driver-stores-other-values.md.
     accepts_autocommit: bool,
 }
 
