@@ -36,6 +36,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Merging outputs](merging-outputs.md): nothing merges them; consumers ask for many ranges at once.
 - [The store](the-store.md): S3, a small protocol for bulk bytes, and reaching a hundred stores.
 - [Reading from the producer](reading-from-the-producer.md): the step between those two exchanges.
+- [Benchmarks of the first two exchanges](earlier-benchmarks.md): every run that the manual used to show.
 - [Six hundred workers](six-hundred-workers.md): the full job on real machines, and what limits it there.
 - [The third exchange on real machines](the-third-exchange-on-real-machines.md): a deep shuffle, 575 GB under faults, and 600 workers.
 

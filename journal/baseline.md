@@ -1,7 +1,7 @@
 # The baseline
 
 Commit **6e78d19** is the first whole version: every part of the design in its plainest form, with Arrow IPC and LZ4
-as the block format. Every later version is measured against it. [docs/benchmarks.md](../docs/benchmarks.md) has
+as the block format. Every later version is measured against it. [The earlier benchmarks page](earlier-benchmarks.md) has
 today's figures.
 
 ## Figures

@@ -113,7 +113,7 @@ The main job's seconds, on a busy machine where it took 3.1 to 5.1 s alone. Each
 The storm's short queries had a median of 0.12 to 0.13 s and a p99 of 1.1 to 1.2 s in every row. The middle rows are the last with one
 constant changed, so they have no commits.
 
-On a quiet machine and under ordinary traffic, we could [measure no cost](../docs/benchmarks.md#short-queries) beyond the noise.
+On a quiet machine and under ordinary traffic, we could [measure no cost](earlier-benchmarks.md#short-queries) beyond the noise.
 
 We weighed giving the oldest query of all a part of the cluster, whoever its user. That is one rule where we have two, but then one
 user's runaway join takes from everybody else for hours. Within a user, age costs no other user anything. It does cost that user: of

@@ -35,7 +35,7 @@ Both were built in 1a9a917, where `CROSSDOCK_WRITE_THROUGH` chooses between them
 
 We expected push to win everywhere, and at first it lost on the wide shape. Its join was faster, as planned, but its scan was slower:
 pushes and downloads shared each worker's incoming link, whose queue overflowed. That could be cured, and write-through's second crossing
-could not. These runs shared the machine with compilers, so trust their order more than their size. [The benchmarks](../docs/benchmarks.md) have quiet ones.
+could not. These runs shared the machine with compilers, so trust their order more than their size. [The benchmarks](earlier-benchmarks.md) have quiet ones.
 
 ## What goes to the store
 

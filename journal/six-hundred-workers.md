@@ -1,7 +1,7 @@
 # Six hundred workers
 
 **Outcome.** The full job, 4 billion events and 600 million orders, takes 35 to 45 s on 600 workers, with or without a
-machine destroyed under it. Half of that is one client reading 22 million rows. [The benchmarks](../docs/benchmarks.md)
+machine destroyed under it. Half of that is one client reading 22 million rows. [The benchmarks](earlier-benchmarks.md)
 have every run.
 
 ## Getting there

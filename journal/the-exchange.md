@@ -117,7 +117,7 @@ its time is the kernel's, much of that the 58,000 page faults for the rows that 
 So we cut a sort's first range into two quarters and a half. The first row of `sorted_export.sql` then came after 0.37 s and not 0.43,
 but its last no sooner: 1.53 s against 1.43, medians of six that range from 1.3 to 1.9. That was not kept either.
 
-Together, what was kept [took the job](../docs/benchmarks.md#on-one-machine) from 3.81 s to 3.40, of which up to half may be the machine's drift. Elsewhere, on a busy machine, old against new:
+Together, what was kept [took the job](earlier-benchmarks.md#on-one-machine) from 3.81 s to 3.40, of which up to half may be the machine's drift. Elsewhere, on a busy machine, old against new:
 
 | | Before | After |
 |---|---|---|
