@@ -34,6 +34,29 @@ a7173281 and bba7b86c took turns for three rounds, each on fresh seeds, on a qui
 
 A kill now costs 0.3 to 0.5 s, where it hardly showed. The [wider express lane](the-tail-on-s3.md) came after this commit.
 
+## With a cache that stays
+
+a7173281 and 9f779b36 took turns in the same way. The second round of the new build had a noisy host, which slowed DuckDB too.
+
+| | a7173281 | 9f779b36 |
+|---|---|---|
+| CPU s, all nodes | 124, 113, 109 | 51, 58, 49 |
+| No faults, s | 4.74, 4.32, 4.24 | 2.39, 2.78, 2.28 |
+| A worker killed, s | 4.81, 4.60, 4.54 | 2.67, 2.62, 2.38 |
+| … each run | 4.98, 4.81, 4.40; 4.72, 4.60, 4.55; 4.42, 4.56, 4.53 | 2.33, 2.66, 2.69; 2.47, 2.97, 2.62; 2.15, 2.57, 2.38 |
+| … over DuckDB's | 0.90, 0.84, 0.86 | 0.51, 0.42, 0.45 |
+| The first run, with empty caches, s | 4.63, 4.56, 4.27 | 3.11, 3.19, 3.11 |
+| A worker's peak, MiB of 2,048 | 740, 746, 736 | 1,833, 1,810, 1,823 |
+| Short queries beside it on S3: median, ms | 123, 129, 140 | 46, 45, 43 |
+| … p99 | 550, 622, 589 | 1,269; 403; 449 |
+| The job beside them, over its time alone | 0.95, 1.01, 1.01 | 1.04, 1.05, 0.99 |
+| Dashboards' first 10 s: CPU ms a query | 41, 33, 38 | 24, 22, 26 |
+
+Much of the gain is the warm column cache: the first run is 1.5 times as fast, and the later ones 1.8 times. We cannot explain the p99 of 1,269 ms.
+
+From empty caches on S3, 308ba6b3 took 7.67, 7.62 and 7.46 s on 8 workers, and 8.39, 7.97 and 7.96 with a kill. On 96 workers it took 10.38, 10.77 and 16.89 s on a noisy host, and 11.38, 11.56 and 11.28 with a kill.
+The suites of other queries ran once, on that commit too. The long jobs under faults ran once each on ce2c6ea5, beside the tests.
+
 ## The second exchange, at fb5709f
 
 | | 8 workers, 1.5 Gbit/s each | 96 workers of 1 core, 125 Mbit/s each | 8 workers, our own store, no caps |
