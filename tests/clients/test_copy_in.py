@@ -63,8 +63,8 @@ def test_what_copy_to_sends_is_read_back_wherever_its_messages_are_cut(connectio
 
 
 def test_the_details_of_postgresqls_formats(connection):
-    send(connection, "COPY t (n, t) FROM STDIN;", b"1\t\\101\\x42\\q\r\n2\ta\\\nb\n\\.\nignored")
-    send(connection, "COPY t (t, n) FROM STDIN CSV", b'a"b,c"d,3\r\n,4\n"",5')
+    send(connection, "COPY t (n, t) FROM STDIN;", b"1\t\\101\\x42\\q\r\n2\ta\\\nb\r\n\\.\r\nignored")
+    send(connection, "COPY t (t, n) FROM STDIN CSV", b'a"b,c"d,3\r\n,4\r\n"",5')
     send(connection, "COPY t (t, n) FROM STDIN (FORMAT csv, FORCE_NOT_NULL (t), FORCE_NULL (n))", b',""\n')
     assert connection.execute("SELECT n, t FROM t ORDER BY n").fetchall() == [
         (1, "ABq"), (2, "a\nb"), (3, "ab,cd"), (4, None), (5, ""), (None, "")]

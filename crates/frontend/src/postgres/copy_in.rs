@@ -45,8 +45,8 @@ pub struct CopyIn {
     awaits_header: bool,
     /// Whether the data has marked its own end.
     has_ended: bool,
-    /// Whether lines end in a carriage return alone, as the first one shows. If they differ, one is cut in two.
-    ends_lines_in_return: Option<bool>,
+    /// How the first line ends. A line that ends otherwise has a line break in its data, which would be lost.
+    line_ending: Option<Vec<u8>>,
     parsing: VecDeque<(Parsing, Charge)>,
     /// Those before the first run in `parsing`, with the header.
     lines: usize,
@@ -90,7 +90,7 @@ impl CopyIn {
             wanted_bytes: RUN_BYTES,
             awaits_header,
             has_ended: false,
-            ends_lines_in_return: None,
+            line_ending: None,
             parsing: VecDeque::new(),
             lines: 0,
         })
@@ -191,8 +191,11 @@ impl CopyIn {
         if line.has_open_quote && self.awaits_header {
             return Err(ErrorKind::BadFile.with("COPY, line 1: unterminated CSV quoted field"));
         }
-        let is_return = line.ending == b"\r";
-        if !line.ending.is_empty() && *self.ends_lines_in_return.get_or_insert(is_return) != is_return {
+        if !line.ending.is_empty()
+            && let expected = self.line_ending.get_or_insert_with(|| line.ending.to_vec()).as_slice()
+            && expected != line.ending
+        {
+            let is_return = expected == b"\n" || line.ending == b"\r";
             let found = if is_return { "carriage return" } else { "newline" };
             let text = String::from_utf8_lossy(line.text);
             let error = ErrorKind::BadFile
