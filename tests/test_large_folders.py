@@ -1,6 +1,7 @@
 """Folders whose listings take many pages, on services that throttle and with keys that may do little."""
 import io
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pyarrow as pa
@@ -138,3 +139,13 @@ def test_keys_that_may_read_only_one_folder_can_read_it(place):
     with pytest.raises(psycopg.Error, match="credentials were refused") as refusal:
         place.cluster.query(f"SELECT n FROM '{place.url}/other.parquet'")
     assert "policy" in refusal.value.diag.message_hint
+
+
+def test_a_filter_on_a_char_partition_finds_the_folder_with_a_padded_name(place):
+    # Only a folder of over 1,000 files is listed in part.
+    keys = [f"t/land={land}/{n}.json" for land in ("AUT", "DE ", "USA") for n in range(340)]
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda key: place.put(key, b'{"n": 1}'), keys))
+    place.cluster.query(f"CREATE EXTERNAL TABLE t (n int, land char(3)) LOCATION '{place.url}/t'")
+    for condition, count in ("= 'DE'", 340), ("IN ('DE', 'USA')", 680), ("<= 'DE'", 680):
+        assert place.cluster.value(f"SELECT count(*) FROM t WHERE land {condition}") == count, condition

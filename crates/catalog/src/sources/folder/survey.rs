@@ -146,7 +146,7 @@ impl Survey {
         let count = level.folders.len();
         let wanted = scans.iter().fold(BooleanBuffer::new_unset(count), |wanted, scan| {
             let bounds_of = |position: usize| match &scan.columns[position] {
-                read if read.field_id == column.field_id => bounds.clone(),
+                read if read.field_id == column.field_id => bounds.as_read(read),
                 other => Bounds::unknown(&other.data_type, count),
             };
             &wanted | &Outcomes::of_filter(scan.filter.as_ref(), count, &bounds_of).may_be_true
