@@ -39,11 +39,12 @@ impl Provenance {
     }
 
     /// A manifest does not say who wrote a file. Several writers of manifests have ordered decimals wrongly, and the
-    /// writers of imported files have been wrong about all but signed integers.
+    /// writers of imported files have been wrong about all but signed integers. An import also copies the bounds of
+    /// times and timestamps in the file's own unit, which need not be the table's.
     pub fn is_believed_for(self, data_type: &DataType, has_imported_files: bool) -> bool {
         match self {
             Self::Checked => true,
-            Self::Unchecked if has_imported_files => data_type.is_integer() || data_type.is_temporal(),
+            Self::Unchecked if has_imported_files => data_type.is_integer() || *data_type == DataType::Date32,
             Self::Unchecked => !data_type.is_decimal(),
             Self::EarlierLoad => false,
         }
