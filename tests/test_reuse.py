@@ -1,8 +1,11 @@
 """Queries use each other's results, runs and partial aggregates. test_reuse_fuzz.py looks for wrong answers."""
 import secrets
 import select
+import struct
 
 import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness import Cluster, Running, wait_until
 
@@ -340,3 +343,18 @@ def test_a_user_who_reads_no_rows_holds_up_nobody_who_asks_the_same(start_cluste
             break
     assert len(cluster.connect(options="-c statement_timeout=60s").execute(sql).fetchall()) == 500_000
     assert not select.select(sessions[-1:], [], [], 0)[0], "the last cursor should still be waiting for room"
+
+
+@pytest.mark.parametrize("step", [1, -1], ids=["filtered first", "unfiltered first"])
+def test_unchecked_statistics_prove_nothing_for_partial_aggregates(start_cluster, tmp_path, step):
+    cluster = start_cluster(workers=1, reuse=True)
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    for number in range(5):
+        path = tmp_path / f"{number}.parquet"
+        pq.write_table(pa.table({"x": [1, 2, 3, 777_777]}), path, use_dictionary=False)
+        data = path.read_bytes()
+        footer = len(data) - 8 - struct.unpack("<I", data[-8:-4])[0]
+        path.write_bytes(data[:footer] + data[footer:].replace(struct.pack("<q", 777_777), struct.pack("<q", 3)))
+        assert pq.read_metadata(path).row_group(0).column(0).statistics.max == 3
+    for condition, total in [("WHERE x < 10", 30), ("", 30 + 5 * 777_777)][::step]:
+        assert cluster.value(f"SELECT sum(x) FROM '{tmp_path}/' {condition}") == total
