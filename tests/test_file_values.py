@@ -11,8 +11,9 @@ import duckdb
 import psycopg
 import pyarrow as pa
 import pytest
+from harness import wait_until
 from lake.files import REFUSED, UUID, answer, is_loaded, lake, table, write  # noqa: F401
-from lake.parties import conflict_after_a_commit
+from lake.parties import conflict_after_a_commit, error_of
 
 USUAL_LINES = '{"id": 1, "items": [{"n": 1}]}\n' * 20_000  # More than is sampled.
 
@@ -466,6 +467,12 @@ def test_a_declared_column_is_filled_by_a_folder_at_any_height(lake, tmp_path):
         assert lake.query(f"SELECT * FROM {files} WHERE year = 2024") == [(1, 2024)]
 
 
+def wait_until_provably_old(cluster, path):
+    """A file that is dated within one tick of the kernel's clock before a snapshot may have been written after it."""
+    later_read = f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SELECT count(*) FROM '{path}'; COMMIT"
+    wait_until(lambda: error_of(cluster, later_read) is None, "the files' dates to prove them earlier than a new transaction")
+
+
 @pytest.mark.parametrize("pattern", ["", "/*/*.csv"])
 def test_repeatable_read_notices_local_files_that_were_deleted_or_came_with_old_dates(lake, tmp_path, pattern):
     for folder in "deleted", "moved", "overwritten", "unchanged":
@@ -473,6 +480,7 @@ def test_repeatable_read_notices_local_files_that_were_deleted_or_came_with_old_
             write(tmp_path / folder / name / "0.csv", "n\n1\n")
     (tmp_path / "unchanged/.hidden").mkdir()
     old = write(tmp_path / "old.csv", "n\n2\n")
+    wait_until_provably_old(lake, old)
     with lake.connect() as connection:
         total = lambda path: connection.execute(f"SELECT sum(n) FROM '{tmp_path}/{path}'").fetchall()
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT s")
@@ -492,6 +500,7 @@ def test_repeatable_read_notices_local_files_that_were_deleted_or_came_with_old_
 def test_repeatable_read_sees_a_folder_as_it_was_at_the_first_statement_or_fails(lake, tmp_path):
     for folder in "exported", "changed":
         write(tmp_path / folder / "a.parquet", {"n": [1]})
+        wait_until_provably_old(lake, tmp_path / folder)
     with lake.connect() as connection:
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
         lake.query(f"COPY (SELECT 2 AS n) TO '{tmp_path}/exported' (APPEND)")
@@ -572,3 +581,17 @@ def test_a_merge_from_a_text_file_keeps_the_cents_of_an_amount(lake, table, tmp_
 def test_a_duration_in_a_list_of_structs_does_not_fail_a_query_of_another_member(lake, tmp_path):
     file = write(tmp_path / "a.parquet", {"trips": [[{"stops": 2, "wait": timedelta(seconds=5)}]]})
     assert lake.value(f"SELECT trips[1].stops FROM '{file}'") == 2
+
+
+@pytest.mark.parametrize("sign", "|;\t")
+def test_an_export_of_one_column_whose_values_hold_other_delimiters_is_read_back_whole(lake, tmp_path, sign):
+    values = ["red", "blue", sign.join("SML"), sign.join(["38", "40", "42"])]
+    rows = ", ".join(f"('{value}')" for value in values)
+    lake.query(f"COPY (SELECT * FROM (VALUES {rows}) v(sizes)) TO '{tmp_path}/out.csv'")
+    assert lake.query(f"SELECT * FROM '{tmp_path}/out.csv'") == [(value,) for value in values]
+
+
+def test_an_export_keeps_leading_spaces(lake, tmp_path):
+    lake.query(f"COPY (VALUES (1, ' a'), (2, '  b'), (3, ' ')) TO '{tmp_path}/out.csv' (HEADER false)")
+    found = lake.query(f"SELECT * FROM read_csv('{tmp_path}/out.csv', header => false, columns => 'n int, s text')")
+    assert found == [(1, " a"), (2, "  b"), (3, " ")]

@@ -14,7 +14,7 @@ use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK, Text};
 use super::records::{Record, RecordReader, Syntax};
 use super::title::title_length;
 
-const USUAL_DELIMITERS: &[u8] = b",;\t|";
+pub(super) const USUAL_DELIMITERS: &[u8] = b",;\t|";
 const HEAD_RECORDS: usize = 32;
 const MAX_HEAD_BYTES: usize = 64 << 20;
 /// As many as a query may give.

@@ -10,6 +10,7 @@ use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 
+use super::layout::USUAL_DELIMITERS;
 use crate::WrittenFile;
 
 /// The upload, the compressor and the text of a batch.
@@ -79,7 +80,8 @@ fn write_record<'a>(values: impl Iterator<Item = Option<&'a str>>, dialect: &Csv
                 if value == dialect.null
                     || value.is_empty()
                     || value == "\\."
-                    || value.bytes().any(is_special) =>
+                    || value.bytes().any(is_special)
+                    || dialect.quote.is_some() && may_be_taken_for_syntax(value) =>
             {
                 text.push(quote);
                 for byte in value.bytes() {
@@ -92,6 +94,11 @@ fn write_record<'a>(values: impl Iterator<Item = Option<&'a str>>, dialect: &Csv
         }
     }
     text.push(b'\n');
+}
+
+/// A reader that detects the delimiter tries all the usual ones, each with and without spaces after it.
+fn may_be_taken_for_syntax(value: &str) -> bool {
+    value.starts_with(' ') || value.bytes().any(|byte| USUAL_DELIMITERS.contains(&byte))
 }
 
 fn write_json(batch: &RecordBatch, target: &WriteTarget, text: &mut Vec<u8>) -> Result<()> {
