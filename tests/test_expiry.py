@@ -106,3 +106,22 @@ def test_icebergs_table_properties_hold_back_the_automatic_expiry(cluster, t):
     assert versions(cluster, t) == [3, 4, 5]
     cluster.query(f"CALL expire_versions({t}, 1)")
     assert versions(cluster, t) == [5]
+
+
+@pytest.mark.parametrize("are_removed", [False, True], ids=["tags", "removed tags"])
+def test_tags_on_old_versions_do_not_push_out_the_newest(cluster, t, are_removed):
+    """The history is long enough to be archived. A version whose tag is removed is archived among far newer ones."""
+    catalog = catalog_of(cluster)
+    with cluster.connect() as connection:
+        connection.execute(f"ALTER TABLE {t} SET (keep_versions = 150, keep_seconds = 0, maintenance = 'off')")
+        for id in range(330):
+            connection.execute(f"INSERT INTO {t} VALUES ({id})")
+            if id < 30:
+                table = catalog.load_table(f"public.{t}")
+                table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, f"day{id}").commit()
+            if are_removed and 170 <= id < 200:
+                catalog.load_table(f"public.{t}").manage_snapshots().remove_tag(f"day{id - 170}").commit()
+            if id > 150 and id % 5 == 4:
+                kept = versions(cluster, t)
+                assert kept[-150:] == list(range(kept[-1] - 149, kept[-1] + 1))
+    assert 50 not in kept

@@ -42,6 +42,11 @@ struct Segment {
     /// How many of those maintenance has made.
     #[serde(default)]
     by_maintenance: usize,
+    /// How many of the others may be older than a snapshot of an earlier segment, because a tag held them back.
+    #[serde(default)]
+    held_back: usize,
+    /// The greatest sequence number of its snapshots. Earlier builds recorded none.
+    newest_version: Option<i64>,
     log_entries: usize,
     /// None of its snapshots was current after this.
     until_ms: i64,
@@ -78,6 +83,12 @@ impl Archive {
 
     pub fn paths(&self) -> impl Iterator<Item = &str> {
         self.0.iter().map(|segment| segment.path.as_str())
+    }
+
+    /// A snapshot with a lower sequence number than this may be older than an archived one.
+    pub fn newest_version(&self) -> i64 {
+        let unknown = if self.is_empty() { 0 } else { i64::MAX };
+        self.0.iter().filter_map(|segment| segment.newest_version).max().unwrap_or(unknown)
     }
 
     /// Whether it has segments, and each is another file in `table_folder`.
@@ -124,18 +135,23 @@ impl Archive {
             let ids: HashSet<_> = ids.iter().copied().collect();
             let is_moved = |item: &Value| id_of(item).is_some_and(|id| ids.contains(&id));
             let snapshots: Vec<_> = items(json, SNAPSHOTS)?.extract_if(.., |item| is_moved(item)).collect();
+            let newest = self.newest_version();
+            let held_back =
+                snapshots.iter().filter(|item| !is_by_maintenance(item) && version_of(item) < newest).count();
             // What is left of the log must name no snapshot that has moved.
             let log = items(json, LOG)?;
             let end = log.iter().rposition(is_moved).map_or(0, |last| last + 1);
             let contents = json!({SNAPSHOTS: snapshots, LOG: log.drain(..end).collect::<Vec<_>>()});
-            self.0.push(Segment::write(contents, files, folder, now_ms).await?);
+            self.0.push(Segment::write(contents, held_back, files, folder, now_ms).await?);
         }
         Ok(())
     }
 
-    /// Forgets the oldest segments that ended by `cutoff_ms`, as long as `wanted_snapshots` of users stay. Returns whether any went.
+    /// Forgets the oldest segments that ended by `cutoff_ms`, as long as `wanted_snapshots` newer ones of users stay. Returns whether any went.
     pub fn expire(&mut self, wanted_snapshots: usize, cutoff_ms: i64) -> bool {
-        let by_users = |segment: &Segment| segment.snapshots.saturating_sub(segment.by_maintenance);
+        let by_users = |segment: &Segment| {
+            segment.snapshots.saturating_sub(segment.by_maintenance).saturating_sub(segment.held_back)
+        };
         let mut left: usize = self.0.iter().map(by_users).sum();
         let expired = self.0.iter().take_while(|segment| {
             left -= by_users(segment);
@@ -156,7 +172,9 @@ impl Archive {
         let places = first..first + MERGED_AT_ONCE;
         let small = &self.0[places.clone()];
         let until_ms = small.iter().map(|segment| segment.until_ms).fold(0, i64::max);
-        let merged = Segment::write(read_all(files, small).await?, files, folder, until_ms).await?;
+        let held_back = small.iter().map(|segment| segment.held_back).sum();
+        let merged =
+            Segment::write(read_all(files, small).await?, held_back, files, folder, until_ms).await?;
         self.0.splice(places, [merged]);
         Ok(true)
     }
@@ -181,20 +199,44 @@ impl Archive {
 }
 
 impl Segment {
-    async fn write(mut contents: Value, files: &Files, folder: &str, until_ms: i64) -> Result<Self> {
+    async fn write(
+        mut contents: Value,
+        held_back: usize,
+        files: &Files,
+        folder: &str,
+        until_ms: i64,
+    ) -> Result<Self> {
         // Iceberg's removal of orphan files passes over names that begin with an underscore.
         let path = format!("{folder}/_versions-{}.json", Uuid::new_v4().simple());
         files.write_json(&path, &contents).await?;
         let snapshots = items(&mut contents, SNAPSHOTS)?.len();
-        let summaries = items(&mut contents, SNAPSHOTS)?.iter().map(|snapshot| &snapshot["summary"]);
-        let by_maintenance = summaries.filter(|summary| summary.get(BY_MAINTENANCE).is_some()).count();
-        Ok(Self { path, snapshots, by_maintenance, log_entries: items(&mut contents, LOG)?.len(), until_ms })
+        let by_maintenance =
+            items(&mut contents, SNAPSHOTS)?.iter().filter(|item| is_by_maintenance(item)).count();
+        let newest_version = items(&mut contents, SNAPSHOTS)?.iter().map(version_of).max();
+        Ok(Self {
+            path,
+            snapshots,
+            by_maintenance,
+            held_back,
+            newest_version,
+            log_entries: items(&mut contents, LOG)?.len(),
+            until_ms,
+        })
     }
 
     async fn read(&self, files: &Files) -> Result<Value> {
         let bytes = files.read(&files.storage.url_of(&self.path)).await?;
         checksum::parse_json(&bytes).map_err(|error| damaged(&self.path, error))
     }
+}
+
+fn is_by_maintenance(snapshot: &Value) -> bool {
+    snapshot["summary"].get(BY_MAINTENANCE).is_some()
+}
+
+/// Iceberg's format version 1 has no sequence numbers, and reads them as 0.
+fn version_of(snapshot: &Value) -> i64 {
+    snapshot["sequence-number"].as_i64().unwrap_or(0)
 }
 
 /// Returns the contents of the `segments`, as if they were one.

@@ -103,7 +103,12 @@ impl Retention {
                 metadata = built(Ok(changing(metadata, None)?.remove_snapshots(&expired)))?;
             }
         } else if may_expire && !needs_whole_history {
-            let recent = metadata.snapshots().filter(|snapshot| self.counts(snapshot)).count();
+            // A tagged snapshot stays out of the archive however old it is, and must not push out a newer one.
+            let archived = archive.newest_version().min(metadata.last_sequence_number());
+            let recent = metadata
+                .snapshots()
+                .filter(|snapshot| snapshot.sequence_number() >= archived && self.counts(snapshot))
+                .count();
             has_waste = archive.expire(self.versions.saturating_sub(recent), self.cutoff_ms());
             has_waste |= archive.merge(files, folder).await?;
         }
