@@ -67,11 +67,12 @@ impl Table {
         self.version.uuid
     }
 
-    /// Within this process, two tables with the same serial have the same files. A part of a table has none.
-    pub fn version_serial(&self) -> Option<u64> {
+    /// Within this process, two tables with the same serial have the same files, and the same locations decide whether
+    /// those may be read. A part of a table has none.
+    pub fn version_serial(&self) -> Option<(u64, u64)> {
         static SERIALS: AtomicU64 = AtomicU64::new(0);
         let serial = || *self.version.serial.get_or_init(|| SERIALS.fetch_add(1, Relaxed));
-        matches!(*self.subset, Subset::All).then(serial)
+        matches!(*self.subset, Subset::All).then(|| (serial(), self.files.connections.lock().serial))
     }
 
     /// Whether rows that are written for one are right for the other, which may be a later version.

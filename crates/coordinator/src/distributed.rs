@@ -39,9 +39,12 @@ pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> R
 pub(crate) async fn run_holding(
     permits: Option<Permits>,
     handle: &QueryHandle,
-    query: Query,
+    mut query: Query,
     tables: Pinned,
 ) -> Result<Delivering> {
+    for relation in query.shared.iter_mut().chain([&mut query.root]) {
+        crate::reuse::files::renew_access(relation, &tables);
+    }
     handle.coordinator.0.tenure.note_use();
     let turn = wait_for_turn(handle, &query, &tables).await?;
     let files = handle.files_of(&query, &tables).await?;

@@ -120,6 +120,10 @@ impl Access {
         folder(self).is_some_and(|own| Some(own) == folder(other))
     }
 
+    pub fn has_grants(&self) -> bool {
+        self.read(|current| !current.grants.is_empty()).unwrap_or(false)
+    }
+
     pub fn covers_history(&self) -> bool {
         self.read(|current| current.covers_history).unwrap_or(false)
     }

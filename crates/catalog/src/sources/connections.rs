@@ -73,6 +73,8 @@ type Stored = BTreeMap<ConnectionKind, BTreeMap<String, String>>;
 pub(crate) struct Connections {
     /// The value that they were read from.
     stored: Option<String>,
+    /// Grows with every change that this process sees.
+    pub serial: u64,
     all: Vec<Connection>,
     /// The names of the locations that were saved under another cluster secret. Any of them may have closed a part of another.
     void_locations: Vec<String>,
@@ -180,7 +182,8 @@ impl Shared {
         let mut current = self.files.connections.lock();
         let root = self.ledger.root();
         if current.stored.as_ref() != root.values.get(VALUE) {
-            *current = Arc::new(Connections::of(root.values.get(VALUE).cloned(), &self.files.storage));
+            let changed = Connections::of(root.values.get(VALUE).cloned(), &self.files.storage);
+            *current = Arc::new(Connections { serial: current.serial + 1, ..changed });
         }
         current.clone()
     }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use crossdock_plan::{Origin, Query};
+use crossdock_plan::{Origin, Query, Relation};
 use crossdock_protocol::Result;
 
 use super::key::{Key, KeyBuilder};
@@ -36,12 +36,27 @@ impl QueryHandle {
         }
         let is_small = self.plan_charge.get().is_some_and(|charge| charge.bytes() <= SMALL_PLAN_BYTES);
         self.record.has_small_plan.store(is_small && !files.is_empty(), Relaxed);
-        if let (Some(key), None) = (key, cached) {
+        // Listing a file in a location is what gives a query that location's grant, so every query must list it.
+        let needs_grants = query.scans().any(|scan| scan.files.access.has_grants());
+        if let (Some(key), None) = (key, cached)
+            && !needs_grants
+        {
             let parts = files.values().flatten().map(|split| 1 + split.deletes.len() + split.constants.len());
             cache.insert(key, Arc::new(files.clone()), parts.sum::<usize>() * BYTES_PER_PART);
         }
         Ok(files)
     }
+}
+
+/// A kept plan comes with the access of the query that it was made for. This gives it that of its present tables.
+pub(crate) fn renew_access(relation: &mut Relation, tables: &Pinned) {
+    if let Relation::Scan(scan) = relation
+        && let Some(present) = tables.get(&scan.table).map(|table| table.files().access)
+        && present.is_to_same_own_table(&scan.files.access)
+    {
+        scan.files.access = present;
+    }
+    relation.inputs_mut().into_iter().for_each(|input| renew_access(input, tables));
 }
 
 /// Begins the key of something that depends on a plan and on the versions of its tables.

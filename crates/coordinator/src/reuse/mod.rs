@@ -11,7 +11,7 @@
 //! - `partials` keeps an aggregate's states for each row group. The scout `partial_aggregates` computes the missing ones.
 
 mod cache;
-mod files;
+pub(crate) mod files;
 mod key;
 mod pages;
 pub(crate) mod partials;
