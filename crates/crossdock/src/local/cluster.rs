@@ -49,7 +49,8 @@ impl LocalCluster {
         let claim = home.claim(purpose)?;
         let access = Access::prepare(&claim)?;
         let unfinished = claim.folder.join(FIRST_START_FILE);
-        if !claim.folder.join("store").exists() {
+        // A cluster whose store is away, as during a restore, is not new: its coordinator's folder is still there.
+        if ["store", "coordinator"].iter().all(|node| !claim.folder.join(node).exists()) {
             File::create(&unfinished)?;
         }
         let Access { postgres_port, http_port, flight_port, worker_port, store_port, .. } = access;

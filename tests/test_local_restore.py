@@ -1,0 +1,38 @@
+"""`up` while the folder of its store is away, as in the middle of a restore."""
+import shutil
+import subprocess
+from contextlib import contextmanager
+
+from harness import BINARY, crossdock
+from harness.cluster import base_environment
+
+
+@contextmanager
+def up(home):
+    """Gives whether the local cluster has started."""
+    command = [BINARY, "up", "--home", home, "--workers", "1", "--cores", "1", "--memory", "256MiB"]
+    with subprocess.Popen(command, env=base_environment(), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+        try:
+            yield "is up" in process.stdout.readline()
+        finally:
+            process.terminate()
+
+
+def test_up_does_not_open_the_machines_files_again_after_its_store_was_missing(tmp_path):
+    home, store = tmp_path / "home", tmp_path / "home/local/store"
+    (tmp_path / "private.csv").write_text("a\n1\n")
+
+    def is_refused():
+        return "42501" in crossdock("sql", "--home", home, f"SELECT * FROM '{tmp_path}/private.csv'", timeout=30).stderr
+
+    with up(home):
+        assert crossdock("sql", "--home", home, "DROP LOCATION this_machine", timeout=30).returncode == 0
+    with up(home):
+        assert is_refused()
+    store.rename(tmp_path / "away")
+    with up(home) as has_started:
+        assert not has_started
+    shutil.rmtree(store, ignore_errors=True)
+    (tmp_path / "away").rename(store)
+    with up(home) as has_started:
+        assert has_started and is_refused()
