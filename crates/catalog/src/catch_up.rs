@@ -247,7 +247,7 @@ pub(crate) async fn delete_waste(
     unmatched: Vec<(usize, &str)>,
     confirm: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    let files = Files::new(storage.clone(), Reader::new(storage.clone(), 0));
+    let files = Files::new(storage.clone(), Reader::new(storage.clone(), 0), crate::CacheSizes::default());
     let mut by_table: HashMap<_, Vec<_>> = HashMap::new();
     for (position, path) in unmatched {
         by_table.entry(table_folder_of(path)).or_default().push((position, path));

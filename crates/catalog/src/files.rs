@@ -26,15 +26,12 @@ use crate::manifest_schema::ManifestSchema;
 use crate::manifest_writer::{self, Entry, Header};
 use crate::sources::connections::Connections;
 use crate::version::CONCURRENT_READS;
-use crate::{OUTLINE_SUFFIX, checksum, entry, manifest_list, metadata};
+use crate::{CacheSizes, OUTLINE_SUFFIX, checksum, entry, manifest_list, metadata};
 
 pub(crate) const METADATA_SUFFIX: &str = "metadata.json";
 /// Of a manifest, a list of them, or a table's metadata. Each is held whole, and a user chooses which file is taken for one.
 pub(crate) const LARGEST_METADATA_BYTES: u64 = 256 << 20;
 const CONCURRENT_DELETIONS: usize = 16;
-const MANIFEST_CACHE_BYTES: usize = 1 << 30;
-const RECENT_CACHE_BYTES: usize = 32 << 20;
-const PARSED_CACHE_BYTES: usize = 16 << 20;
 const COMMIT_BUFFER_BYTES: usize = 2 << 20;
 
 /// A manifest's version and URL, and the fingerprint of the schema that it was decoded by.
@@ -76,16 +73,16 @@ struct WriteBuffer {
 }
 
 impl Files {
-    pub fn new(storage: Storage, reader: Reader) -> Self {
-        let manifests = Cache::new(MANIFEST_CACHE_BYTES, |manifest: &Arc<Manifest>| manifest.memory_bytes());
+    pub fn new(storage: Storage, reader: Reader, sizes: CacheSizes) -> Self {
+        let manifests = Cache::new(sizes.manifests, |manifest: &Arc<Manifest>| manifest.memory_bytes());
         Self {
             storage,
             reader,
             version: FileVersion::Unique,
             manifests: Arc::new(manifests),
             connections: Arc::default(),
-            recent: Arc::new(Cache::new(RECENT_CACHE_BYTES, Bytes::len)),
-            parsed: Arc::new(Cache::new(PARSED_CACHE_BYTES, |parsed| parsed.memory_bytes)),
+            recent: Arc::new(Cache::new(sizes.recent_files, Bytes::len)),
+            parsed: Arc::new(Cache::new(sizes.parsed_metadata, |parsed| parsed.memory_bytes)),
             uses_recent: false,
             buffer: None,
         }

@@ -19,6 +19,7 @@ mod archive;
 mod attached_views;
 mod avro;
 mod bootstrap;
+mod cache_sizes;
 mod catch_up;
 mod checksum;
 mod column_types;
@@ -98,6 +99,7 @@ use std::sync::Arc;
 pub use alter::{ColumnChange, TableChange};
 pub use append::Append;
 pub use bootstrap::{bootstrap, recover};
+pub use cache_sizes::CacheSizes;
 pub use commit_order::CommittedFile;
 pub use continuity::{Footprint, Inheritance, Milestone, Receipt, StatementScope};
 pub use crossdock_commit::errors::may_have_landed;
@@ -152,11 +154,6 @@ pub use view::{
 
 pub const DEFAULT_SCHEMA: &str = "public";
 
-const VERSION_CACHE_BYTES: usize = 128 << 20;
-const LIVE_FILES_CACHE_BYTES: usize = 64 << 20;
-/// Only the part of a reader's cache that is for footers is used here.
-const READER_CACHE_BYTES: usize = 512 << 20;
-
 /// A cheap handle; clones share everything.
 #[derive(Clone)]
 pub struct Catalog {
@@ -202,6 +199,7 @@ impl Catalog {
 
     async fn take_over(storage: Storage, takeover: Takeover) -> Result<Self> {
         let file = takeover.file.clone();
+        let sizes = takeover.cache_sizes;
         let may_clean = tokio::sync::SetOnce::new_with((!takeover.defers_cleaning).then_some(()));
         let takeover::Taken { root, leader, roots, reached } =
             takeover::take_over(&storage, takeover).await?;
@@ -209,10 +207,10 @@ impl Catalog {
         leadership.remember(root.checkpoint()).await;
         let shared = Arc::new(Shared {
             ledger: Ledger::new(&storage, leadership, root, reached),
-            files: Files::new(storage.clone(), Reader::new(storage, READER_CACHE_BYTES)),
-            versions: Cache::new(VERSION_CACHE_BYTES, |version| version.memory_bytes()),
-            live_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
-            expired_files: Cache::new(LIVE_FILES_CACHE_BYTES, |files| files.memory_bytes()),
+            files: Files::new(storage.clone(), Reader::new(storage, sizes.reader), sizes),
+            versions: Cache::new(sizes.versions, |version| version.memory_bytes()),
+            live_files: Cache::new(sizes.file_sets, |files| files.memory_bytes()),
+            expired_files: Cache::new(sizes.file_sets, |files| files.memory_bytes()),
             writers: writer::Writers::default(),
             may_clean,
             crowded_out: late_files::CrowdedOut::default(),

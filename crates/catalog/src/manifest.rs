@@ -208,7 +208,10 @@ impl Manifest {
             size_of::<File>() + urls * (file.url.len() + 16) + file.partition.len()
         });
         let partitions = self.partitions.iter().map(|field| field.bounds.memory_bytes());
-        files.chain(partitions).chain(self.columns.values().map(|column| column.bounds.memory_bytes())).sum()
+        let bounds = self.columns.values().flat_map(|column| column.doubted.iter().chain([&column.bounds]));
+        size_of::<Self>()
+            + self.columns.capacity() * size_of::<(i32, ManifestColumn)>()
+            + files.chain(partitions).chain(bounds.map(Bounds::memory_bytes)).sum::<usize>()
     }
 }
 

@@ -38,6 +38,7 @@ const UNLISTED_WORKER_WAIT: Duration = Duration::from_secs(12);
 pub struct Takeover {
     /// Whether what predecessors have left stays until [`crate::Catalog::begin_cleaning`], so that some can be inherited.
     pub defers_cleaning: bool,
+    pub cache_sizes: crate::CacheSizes,
     /// What this node knows to have been saved.
     pub remembered: Option<Checkpoint>,
     /// Each commit is written here before it is acknowledged, unless the disk hangs.

@@ -191,6 +191,7 @@ pub(crate) fn decode_values<'a>(
                 .with_data_type(data_type.clone()),
         )
     }
+    let compact = |strings: ArrayRef| crossdock_datafile::with_compact_strings(&strings);
     let int = |bytes: &[u8]| bytes.try_into().ok().map(i32::from_le_bytes);
     let long = |bytes: &[u8]| bytes.try_into().ok().map(i64::from_le_bytes);
     let float = |bytes: &[u8]| bytes.try_into().ok().map(f32::from_le_bytes);
@@ -214,9 +215,9 @@ pub(crate) fn decode_values<'a>(
         DataType::Float64 => primitives::<Float64Type>(values, data_type, double),
         DataType::Decimal128(..) => primitives::<Decimal128Type>(values, data_type, decimal),
         DataType::Utf8View => {
-            Arc::new(values.map(|bytes| str::from_utf8(bytes?).ok()).collect::<StringViewArray>())
+            compact(Arc::new(values.map(|bytes| str::from_utf8(bytes?).ok()).collect::<StringViewArray>()))
         }
-        DataType::BinaryView => Arc::new(values.collect::<BinaryViewArray>()),
+        DataType::BinaryView => compact(Arc::new(values.collect::<BinaryViewArray>())),
         _ => new_null_array(data_type, values.len()),
     }
 }

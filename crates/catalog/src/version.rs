@@ -244,7 +244,10 @@ impl ManifestList {
 
     fn memory_bytes(&self) -> usize {
         let bounds = self.bounds.values().chain(self.partitions.iter().map(|field| &field.bounds));
-        bounds.map(Bounds::memory_bytes).chain(self.manifests.iter().map(|manifest| manifest.url.len())).sum()
+        bounds
+            .map(Bounds::memory_bytes)
+            .chain(self.manifests.iter().map(|manifest| size_of::<ListedManifest>() + manifest.url.len()))
+            .sum()
     }
 }
 

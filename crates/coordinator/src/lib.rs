@@ -199,6 +199,7 @@ impl Coordinator {
                     restore_revision,
                     workers: Some(workers),
                     defers_cleaning: true,
+                    cache_sizes: crossdock_catalog::CacheSizes::within(client_memory_bytes / 2),
                 };
                 Catalog::open_as(storage.clone(), takeover)
             };

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, MAX_INLINE_VIEW_LEN};
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use bytes::Bytes;
 use crossdock_plan::{FileSplit, TableColumn, marked_as_uuid};
@@ -161,7 +161,11 @@ impl Footer {
         check_names(arrow.schema().fields())?;
         let bounds = leaves.iter().map(|_| OnceLock::new()).collect();
         let checksum_bytes = checksums.as_ref().map_or(0, BlockChecksums::memory_bytes);
-        let bound_bytes = leaves.len() * (1024 + 64 * arrow.metadata().num_row_groups());
+        let chunks = arrow.metadata().row_groups().iter().flat_map(RowGroupMetaData::columns);
+        let stated = chunks.filter_map(ColumnChunkMetaData::statistics);
+        let stated = stated.flat_map(|stated| [stated.min_bytes_opt(), stated.max_bytes_opt()]).flatten();
+        let bound_bytes = leaves.len() * (1536 + 64 * arrow.metadata().num_row_groups())
+            + stated.map(<[u8]>::len).filter(|&bytes| bytes > MAX_INLINE_VIEW_LEN as usize).sum::<usize>();
         let memory_bytes = arrow.metadata().memory_size() + checksum_bytes + bound_bytes;
         Ok(Self { file, checksums, trust, arrow, leaves, bounds, durations: OnceLock::new(), memory_bytes })
     }

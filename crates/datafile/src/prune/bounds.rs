@@ -157,7 +157,12 @@ impl Bounds {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.min.get_array_memory_size() + self.max.get_array_memory_size() + self.min.len() / 4
+        /// Arrow does not count the header of each buffer, and no buffer of flags is smaller than 64 bytes.
+        const OVERHEAD_BYTES: usize = 768;
+        OVERHEAD_BYTES
+            + self.min.get_array_memory_size()
+            + self.max.get_array_memory_size()
+            + self.min.len() / 4
     }
 }
 

@@ -65,6 +65,7 @@ impl Stated {
             cast(bounds, &canonical_type(bounds.data_type()))
                 .ok()
                 .filter(|bounds| bounds.len() == counts.len())
+                .map(|bounds| crate::with_compact_strings(&bounds))
         };
         Some(Self { min: canonical(min)?, max: canonical(max)?, counts })
     }

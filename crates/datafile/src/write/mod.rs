@@ -310,10 +310,14 @@ impl File {
 
 /// Lets go of the buffers that the strings of a few rows share with their whole batch.
 fn compacted(rows: &RecordBatch) -> Result<RecordBatch> {
-    let columns = rows.columns().iter().map(|column| match column.data_type() {
-        DataType::Utf8View => Arc::new(column.as_string_view().gc()) as ArrayRef,
-        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
-        _ => column.clone(),
-    });
-    batch_of(&rows.schema(), columns.collect(), rows.num_rows())
+    batch_of(&rows.schema(), rows.columns().iter().map(with_compact_strings).collect(), rows.num_rows())
+}
+
+/// Copies strings into a buffer of exactly their size. Arrow's builders put even a single string into a block of 16 KiB.
+pub fn with_compact_strings(values: &ArrayRef) -> ArrayRef {
+    match values.data_type() {
+        DataType::Utf8View => Arc::new(values.as_string_view().gc()),
+        DataType::BinaryView => Arc::new(values.as_binary_view().gc()),
+        _ => values.clone(),
+    }
 }
