@@ -1,0 +1,246 @@
+"""Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
+import pytest
+import time
+from contextlib import suppress
+from decimal import Decimal
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+from harness import wait_until
+from lake.files import REFUSED, answer, catalog_of, write
+from lake.parties import Place
+from lake.proxy import s3_error
+from pyiceberg.types import StringType
+
+
+def set_version(cluster, number):
+    """Whether that was acknowledged. A view is read and written without any worker."""
+    with suppress(psycopg.OperationalError), cluster.connect(connect_timeout=10, options="-c statement_timeout=15s") as connection:
+        return bool(connection.execute(f"CREATE OR REPLACE VIEW v AS SELECT {number} AS version"))
+
+
+def version_served(cluster, within_s=20):
+    """`None` if the coordinator waits or exits."""
+    deadline = time.monotonic() + within_s
+    cluster.coordinator.should_run = False
+    while time.monotonic() < deadline and cluster.coordinator.is_running():
+        with suppress(psycopg.OperationalError), cluster.connect(connect_timeout=3, options="-c statement_timeout=3s") as connection:
+            return connection.execute("SELECT version FROM v").fetchone()[0]
+        time.sleep(0.2)
+
+
+def contents(bucket):
+    found = {}
+    for key in bucket.keys():
+        with suppress(bucket.client.exceptions.NoSuchKey):
+            found[key] = bucket.client.get_object(Bucket=bucket.name, Key=key)["Body"].read()
+    return found
+
+
+def put_back(bucket, backup):
+    for key in set(bucket.keys()) - set(backup):
+        bucket.client.delete_object(Bucket=bucket.name, Key=key)
+    for key, body in backup.items():
+        bucket.client.put_object(Bucket=bucket.name, Key=key, Body=body)
+
+
+@pytest.mark.xfail(strict=False, reason="kn1 in journal/open-bugs.md")
+def test_kn1_a_bucket_that_was_put_back_is_not_served_while_a_late_worker_remembers_more(start_cluster, bucket):
+    cluster = start_cluster(workers=1, **bucket.cluster_options)
+    coordinator, [worker] = cluster.coordinator, cluster.workers
+    assert set_version(cluster, 1)
+    backup = contents(bucket)
+    assert set_version(cluster, 2)
+    wait_until(lambda: (worker.dir / "cluster-id").read_text() == (coordinator.dir / "cluster-id").read_text(), "the worker to know")
+    coordinator.kill()
+    worker.kill()
+    put_back(bucket, backup)
+    coordinator.start()
+    assert version_served(cluster) is None, "the control: a coordinator that remembers refuses the bucket"
+    coordinator.restart(wipe_disk=True)
+    assert version_served(cluster) in (None, 2)
+
+
+@pytest.mark.xfail(strict=False, reason="kn2 in journal/open-bugs.md")
+def test_kn2_an_old_disk_is_not_served_though_its_only_witness_joined_later(start_cluster, tmp_path):
+    """One machine has the store and the coordinator. Both workers keep their latest disks, and the newer one is late."""
+    cluster = start_cluster(workers=1)
+    machine, [first] = [cluster.coordinator, *cluster.stores], cluster.workers
+    assert set_version(cluster, 1)
+    first.kill()
+    cluster.wait_for_workers(0)
+    snapshots = [node.copy_disk(tmp_path / node.name) for node in machine]
+    second = cluster.add_worker().start()
+    cluster.wait_for_workers(1)
+    is_acknowledged = set_version(cluster, 2)
+    for node in *machine, second:
+        node.kill()
+    for node, snapshot in zip(machine, snapshots):
+        node.restore_snapshot(snapshot).start()
+    first.start()
+    assert not is_acknowledged or version_served(cluster) in (None, 2)
+
+
+@pytest.mark.xfail(strict=False, reason="kn3 in journal/open-bugs.md")
+def test_kn3_a_commit_with_no_worker_connected_is_not_lost_unnoticed(start_cluster, tmp_path):
+    """One machine has the store and the coordinator. The worker comes back at once, with its latest disk."""
+    for is_worker_away in False, True:
+        cluster = start_cluster(workers=1)
+        machine, [worker] = [cluster.coordinator, *cluster.stores], cluster.workers
+        assert set_version(cluster, 1)
+        if is_worker_away:
+            worker.kill()
+            cluster.wait_for_workers(0)
+        snapshots = [node.copy_disk(tmp_path / f"{node.name}-{is_worker_away}") for node in machine]
+        is_acknowledged = set_version(cluster, 2)
+        for node in cluster.nodes:
+            node.kill()
+        worker.start()
+        for node, snapshot in zip(machine, snapshots):
+            node.restore_snapshot(snapshot).start()
+        assert not is_acknowledged or version_served(cluster) in (None, 2), f"{is_worker_away=}"
+
+
+@pytest.mark.xfail(strict=True, reason="kn4 in journal/open-bugs.md")
+def test_kn4_a_table_from_parquet_does_not_round_to_a_scale_that_nobody_declared(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.load("t", write(tmp_path / "a.parquet", {"id": [1], "v": [Decimal("10.5")]}))
+    for number, value in (2, "0.5"), (3, "0.25"):
+        if answer(cluster, f"INSERT INTO t VALUES ({number}, {value})") != REFUSED:
+            assert cluster.value(f"SELECT v FROM t WHERE id = {number}") == Decimal(value)
+
+
+@pytest.mark.xfail(strict=False, reason="kn7 in journal/open-bugs.md")
+def test_kn7_a_commit_is_refused_if_the_bucket_went_back_to_before_its_files(start_cluster, bucket):
+    cluster = start_cluster(workers=1, **bucket.cluster_options)
+    for table, goes_back in ("control", False), ("t", True):
+        cluster.query(f"CREATE TABLE {table} AS SELECT 1 AS id")
+        expected = [(1,)]
+        with cluster.connect() as connection:
+            connection.execute(f"BEGIN; INSERT INTO {table} VALUES (2)")
+            time.sleep(3)  # The catalog's own chores end, so that no commit follows the backup.
+            backup = contents(bucket)
+            connection.execute("SAVEPOINT the_row_is_written_out")
+            if goes_back:
+                put_back(bucket, backup)
+            with suppress(psycopg.Error):
+                connection.execute("COMMIT")
+                expected = [(1,), (2,)]
+        cluster.coordinator.restart()
+        cluster.workers[0].restart(wipe_disk=True)
+        assert cluster.restore().query(f"SELECT id FROM {table} ORDER BY id") == expected
+
+
+@pytest.mark.xfail(strict=True, reason="kn8 in journal/open-bugs.md")
+def test_kn8_a_given_number_is_not_rounded_because_a_quotient_stands_beside_it(start_cluster):
+    cluster = start_cluster(workers=1)
+    given = Decimal("1.000000000000000001")
+    cluster.query(f"CREATE TABLE source AS SELECT '{given}'::text AS x, 1::numeric AS a, 3::numeric AS b")
+    for value in "x::numeric", "coalesce(x::numeric, a / b)":
+        cluster.query("CREATE OR REPLACE TABLE t (v numeric)")
+        if answer(cluster, f"INSERT INTO t SELECT {value} FROM source") != REFUSED:
+            assert cluster.value("SELECT v FROM t") == given, value
+
+
+@pytest.mark.xfail(strict=False, reason="kn11 in journal/open-bugs.md")
+def test_kn11_a_column_that_another_engine_drops_and_adds_again_has_no_old_values(lake):
+    rows = pa.table({"n": [1], "note": ["dropped"]})
+    for name, has_field_ids in ("control", True), ("imported", False):
+        table = lake.theirs.create_table(f"sales.{name}", rows.schema)
+        if has_field_ids:
+            table.append(rows)
+        else:
+            with table.io.new_output(url := f"{table.location()}/data/imported.parquet").create() as file:
+                pq.write_table(rows, file)
+            table.add_files([url])
+        lake.theirs.load_table(f"sales.{name}").update_schema().delete_column("note").commit()
+        lake.theirs.load_table(f"sales.{name}").update_schema().add_column("note", StringType()).commit()
+        assert answer(lake.cluster, f"SELECT n, note FROM lake.sales.{name}") in ([(1, None)], REFUSED), name
+
+
+@pytest.mark.xfail(strict=False, reason="kn15 in journal/open-bugs.md")
+def test_kn15_damage_to_one_copy_of_another_tools_file_changes_no_answer(start_cluster, monkeypatch):
+    """PyIceberg appends through our own catalog, with its default settings, and the other store's copy stays sound."""
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = start_cluster(workers=1, stores=2)
+    number = 0x1234567890ABCDEF
+    cluster.query("CREATE TABLE t (n bigint)")
+    catalog_of(cluster).load_table("public.t").append(pa.table({"n": [0, number, 2 * number]}))
+    expected = [(0,), (number,), (2 * number,)]
+    assert cluster.query("SELECT n FROM t ORDER BY n") == expected
+    for path in sorted(path for path in cluster.table_files() if path.suffix == ".parquet"):
+        sound = path.read_bytes()
+        place = sound.index(number.to_bytes(8, "little"))
+        path.write_bytes(sound[:place] + bytes([sound[place] ^ 1]) + sound[place + 1:])
+        cluster.coordinator.restart()
+        cluster.workers[0].restart(wipe_disk=True)
+        assert answer(cluster.restore(), "SELECT n FROM t ORDER BY n") in (expected, REFUSED)
+        path.write_bytes(sound)
+
+
+@pytest.mark.xfail(strict=True, reason="kn22 in journal/open-bugs.md")
+def test_kn22_a_load_of_only_words_does_not_drop_its_first_row_in_silence(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    for table, text in ("control", "Ann,17\nBob,12\nCid,15\n"), ("t", "Ann,Kiel\nBob,Ulm\nCid,Bonn\n"):
+        done = cluster.command("load", "--server", cluster.http_url, table, write(tmp_path / f"{table}.csv", text))
+        assert "header" in done.stdout + done.stderr or cluster.value(f"SELECT count(*) FROM {table}") == 3, table
+
+
+@pytest.mark.xfail(strict=True, reason="kn23 in journal/open-bugs.md")
+def test_kn23_a_location_inside_a_delta_table_gives_no_deleted_rows(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    write(tmp_path / "orders/region=north/old.parquet", {"id": [1, 2]})
+    write(tmp_path / "orders/region=north/new.parquet", {"id": [1]})
+    write(tmp_path / f"orders/_delta_log/{0:020}.json", '{"add": {"path": "region=north/old.parquet"}}\n')
+    write(tmp_path / f"orders/_delta_log/{1:020}.json",
+          '{"remove": {"path": "region=north/old.parquet"}}\n{"add": {"path": "region=north/new.parquet"}}\n')
+    for location in "orders", "orders/region=north":
+        cluster.query(f"CREATE LOCATION files '{tmp_path}/{location}'")
+        assert answer(cluster, f"SELECT id FROM '{tmp_path}/orders/region=north'") in ([(1,)], REFUSED), location
+        cluster.query("DROP LOCATION files")
+
+
+@pytest.mark.xfail(strict=False, reason="kn29 in journal/open-bugs.md")
+def test_kn29_erased_rows_leave_the_cache_of_a_worker_that_was_away(start_cluster):
+    cluster = start_cluster(workers=1)
+    [worker] = cluster.workers
+
+    def cached():
+        return set((worker.dir / "cache").iterdir())
+
+    def stored():
+        return {path for path in cluster.table_files() if path.suffix == ".parquet"}
+
+    for table, restarts in ("control", False), ("people", True):
+        stored_before, cached_before = stored(), cached()
+        cluster.query(f"CREATE TABLE {table} (id int, name text)")
+        cluster.query(f"INSERT INTO {table} VALUES " + ", ".join(f"({n}, 'person {n}')" for n in range(100)))
+        wait_until(lambda: cluster.query(f"TABLE {table}") and cached() - cached_before, "the file to be cached")  # noqa: B023
+        files, entries = stored() - stored_before, cached() - cached_before
+        cluster.query(f"DELETE FROM {table} WHERE id = 0")
+        cluster.query(f"OPTIMIZE {table}")
+        worker.kill()
+        cluster.query(f"CALL expire_versions({table}, 1)")
+        wait_until(lambda: not files & stored(), "the files to leave the store")  # noqa: B023
+        if restarts:
+            cluster.coordinator.restart()
+        cluster.restore()
+        wait_until(lambda: not entries & cached(), f"the worker to forget the erased file of {table}", timeout_s=60)  # noqa: B023
+
+
+@pytest.mark.xfail(strict=False, reason="kn59 in journal/open-bugs.md")
+def test_kn59_a_query_after_a_restart_waits_for_a_bucket_that_has_answered_before(start_cluster, seaweedfs):
+    cluster = start_cluster(workers=1)
+    place = Place(cluster, seaweedfs.client, seaweedfs.url)
+    place.put("events/a.csv", b"n\n1\n")
+    sql, away_until = f"SELECT n FROM '{place.url}/events'", 0
+    place.proxy.always(lambda _: time.monotonic() < away_until, lambda _: s3_error(500, "InternalError"))
+    assert cluster.query(sql) == [(1,)]
+    for restarts in False, True:
+        if restarts:
+            cluster.coordinator.restart()
+            cluster.restore()
+        away_until = time.monotonic() + 15
+        assert answer(cluster, sql) == [(1,)], f"{restarts=}"
+    place.proxy.stop()

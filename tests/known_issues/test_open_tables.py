@@ -1,0 +1,269 @@
+"""Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
+import time
+from contextlib import suppress
+from decimal import Decimal
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness import Running, wait_until
+from harness.clients import new_user
+from harness.exchange import SMALL_TASKS
+from harness.failover import DIGEST, SETTINGS, checkpoints, crash_half_done, with_numbers
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.exceptions import CommitFailedException, RESTError, ValidationException
+
+REFUSALS = CommitFailedException, RESTError, ValidationException
+
+
+@pytest.fixture
+def small(start_cluster, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    return start_cluster(workers=1)
+
+
+def iceberg_catalog(cluster):
+    login = {"type": "basic", "basic": {"username": "admin", "password": cluster.password}}
+    # The catalog replaces these keys with its own.
+    files = {"s3.endpoint": cluster.http_url, "s3.region": "us-east-1", "s3.access-key-id": "none", "s3.secret-access-key": "none"}
+    return RestCatalog("crossdock", uri=f"{cluster.http_url}/iceberg", auth=login, **files)
+
+
+def iceberg_table(cluster, name):
+    return iceberg_catalog(cluster).load_table(f"public.{name}")
+
+
+def run(cluster, *statements):
+    """Runs each statement as a transaction of its own, and returns their warnings."""
+    warnings = []
+    with cluster.connect() as connection:
+        connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
+        for statement in statements:
+            connection.execute(statement)
+    return warnings
+
+
+def versions(cluster, table):
+    return {version for version, in cluster.query("SELECT version FROM system.table_versions WHERE table_name = %s", [table])}
+
+
+def files_holding(cluster, word):
+    found = []
+    for path in cluster.table_files():
+        with suppress(FileNotFoundError):
+            if path.stat().st_size > 20_000 and path.suffix == ".parquet":  # one of the table `numbers`
+                continue
+            if word in (str(pq.read_table(path).to_pylist()) if path.suffix == ".parquet" else path.read_bytes().decode("latin-1")):
+                found.append(path.name)
+    return found
+
+
+@pytest.mark.xfail(strict=False, reason="tb1 in journal/open-bugs.md")
+def test_tb1_an_append_that_overlaps_a_change_to_plain_numeric_keeps_its_values(small):
+    row = pa.table({"id": pa.array([2], pa.int32()), "amount": pa.array([Decimal("1.25")], pa.decimal128(9, 2))})
+    for name, new_type in ("control", "numeric(20, 2)"), ("charges", "numeric"):
+        run(small, f"CREATE TABLE {name} (id int, amount numeric(9, 2))", f"INSERT INTO {name} VALUES (1, 9)")
+        append = iceberg_table(small, name).transaction()
+        append.append(row)
+        run(small, f"ALTER TABLE {name} ALTER amount TYPE {new_type}")
+        expected = [(1, 9)]
+        with suppress(*REFUSALS):
+            append.commit_transaction()
+            expected.append((2, Decimal("1.25")))
+        assert small.query(f"SELECT * FROM {name} ORDER BY id") == expected, name
+
+
+@pytest.mark.xfail(strict=False, reason="tb1 in journal/open-bugs.md")
+def test_tb1_a_branch_keeps_its_values_through_a_change_to_plain_numeric(small):
+    for name, new_type in ("control", "numeric(20, 2)"), ("charges", "numeric"):
+        run(small, f"CREATE TABLE {name} (id int, amount numeric(9, 2))", f"INSERT INTO {name} VALUES (1, 9)")
+        table = iceberg_table(small, name)
+        table.manage_snapshots().create_branch(table.current_snapshot().snapshot_id, "audit").commit()
+        with suppress(psycopg.errors.FeatureNotSupported, psycopg.errors.DependentObjectsStillExist):
+            run(small, f"ALTER TABLE {name} ALTER amount TYPE {new_type}")
+        with suppress(psycopg.errors.FeatureNotSupported):
+            assert small.query(f"SELECT * FROM {name} FOR VERSION AS OF 'audit'") == [(1, 9)], name
+
+
+# `a` and `b` add up to 100 in every state that is ever committed.
+ACCOUNTS = "DROP TABLE IF EXISTS a, b, b_old; CREATE TABLE a AS SELECT 100 AS x; CREATE TABLE b AS SELECT 0 AS x"
+SLOW = f"(SELECT 1 FROM numbers WHERE n % 2 = 0 GROUP BY {DIGEST}) AS slow"
+TOTAL = f"SELECT (SELECT sum(x) FROM a) + (SELECT sum(x) FROM b) AS total, count(*) AS n FROM {SLOW}"
+REPLACE = "UPDATE a SET x = 60; CREATE OR REPLACE TABLE b AS SELECT 40 AS x"
+SWAP = "UPDATE a SET x = 60; CREATE TABLE b_new AS SELECT 40 AS x; ALTER TABLE b RENAME TO b_old; ALTER TABLE b_new RENAME TO b"
+
+
+@pytest.mark.xfail(strict=False, reason="tb2 in journal/open-bugs.md")
+def test_tb2_a_job_that_goes_on_after_a_swap_of_tables_reads_one_state(small):
+    with_numbers(small)
+    for name, change in ("control", REPLACE), ("swapped", SWAP):
+        run(small, ACCOUNTS, SETTINGS, f"SUBMIT JOB '{name}' AS CREATE TABLE {name} AS {TOTAL}")
+        wait_until(lambda: small.value(f"SELECT progress FROM system.jobs WHERE job_id = '{name}'"), "the job to pin its tables")  # noqa: B023
+        run(small, change)
+        small.coordinator.restart()
+        small.restore()
+        run(small, f"WAIT FOR JOB '{name}'")
+        assert small.value(f"SELECT total FROM {name}") == 100, name
+
+
+@pytest.mark.xfail(strict=True, reason="tb3 in journal/open-bugs.md")
+def test_tb3_a_rollback_across_a_rewritten_and_renamed_column_is_right_or_refused(small):
+    for name, column in ("control", "amt"), ("renamed", "amount"):
+        run(small, f"CREATE TABLE {name} (id int, amt numeric(9, 2) NOT NULL)", f"INSERT INTO {name} VALUES (1, 1.5)")
+        version = max(versions(small, name))
+        run(small, f"ALTER TABLE {name} ALTER amt TYPE numeric")
+        if column != "amt":
+            run(small, f"ALTER TABLE {name} RENAME amt TO {column}")
+        with suppress(psycopg.errors.FeatureNotSupported):
+            run(small, f"CALL rollback_to_version({name}, {version})")
+        assert small.query(f"SELECT * FROM {name}") == [(1, Decimal("1.5"))], name
+
+
+@pytest.mark.xfail(strict=False, reason="tb4 in journal/open-bugs.md")
+def test_tb4_erasure_does_not_wait_in_silence_for_another_tools_earlier_expiry(small):
+    for name in "control", "expired":
+        word = f"erase-{name}"
+        run(small, f"CREATE TABLE {name} (id int, note text)", f"INSERT INTO {name} VALUES (1, 'a')")
+        if name == "expired":
+            table = iceberg_table(small, name)
+            table.maintenance.expire_snapshots().by_id(table.current_snapshot().parent_snapshot_id).commit()
+        run(small, f"INSERT INTO {name} VALUES (2, '{word}'), (3, 'z')")
+        assert files_holding(small, word)
+        warnings = run(small, f"DELETE FROM {name} WHERE id = 2", f"CALL expire_versions({name}, 1)")
+        wait_until(lambda: warnings or not files_holding(small, word), f"the row of {name} to be erased", timeout_s=60, interval_s=0.5)  # noqa: B023
+
+
+@pytest.mark.xfail(strict=True, reason="tb6 in journal/open-bugs.md")
+def test_tb6_an_earlier_version_does_not_get_a_limit_that_came_later(small):
+    for name, first_type in ("control", "varchar(50)"), ("unlimited", "text"):
+        run(small, f"CREATE TABLE {name} (note {first_type})", f"INSERT INTO {name} VALUES ('a'), ('much too long')")
+        version = max(versions(small, name))
+        run(small, f"DELETE FROM {name} WHERE note <> 'a'", f"ALTER TABLE {name} ALTER note TYPE varchar(3)")
+        run(small, f"CREATE TABLE {name}_then AS SELECT * FROM {name} FOR VERSION AS OF {version}")
+        assert small.query(f"SELECT * FROM {name}_then ORDER BY 1") == [("a",), ("much too long",)]
+
+
+@pytest.mark.xfail(strict=True, reason="tb7 in journal/open-bugs.md")
+def test_tb7_a_change_to_plain_numeric_keeps_the_sort_order(small):
+    for name, new_type in ("control", "numeric(20, 2)"), ("charges", "numeric"):
+        run(small, f"CREATE TABLE {name} (amount numeric(9, 2)) WITH (sorted_by = 'amount')")
+        with suppress(psycopg.errors.FeatureNotSupported, psycopg.errors.DependentObjectsStillExist):
+            run(small, f"ALTER TABLE {name} ALTER amount TYPE {new_type}")
+        run(small, f"INSERT INTO {name} VALUES (3), (1), (2)")
+        assert small.query(f"SELECT * FROM {name}") == [(1,), (2,), (3,)], small.value(f"SHOW CREATE TABLE {name}")
+
+
+def crash_twice_during(cluster, change):
+    """Kills the coordinator while `change` of the table `t` writes its new rows, resumes it, and does that again.
+    Returns the queries that the last coordinator offers to resume."""
+    run(cluster, SETTINGS, """CREATE TABLE t WITH (sorted_by = 's', maintenance = 'off') AS
+                              SELECT n::bigint, 0 AS v, md5(n::text) AS s FROM generate_series(1, 600000) AS g(n)""")
+
+    def queries(state):
+        return [id for id, in cluster.query("SELECT query_id FROM system.queries WHERE state = %s AND sql = %s", [state, change])]
+
+    def next_checkpoint(earlier=None):
+        """The worker stands still meanwhile, so that the query is a long one on any machine."""
+        query = wait_until(lambda: [id for id in queries("running") if id != earlier], "the next query of the statement")[0]
+        wait_until(lambda: cluster.query("SELECT 1 FROM system.tasks WHERE query_id = %s", [query]) or query in checkpoints(cluster), "a task")
+        cluster.workers[0].pause()
+        wait_until(lambda: query in checkpoints(cluster), "a checkpoint", timeout_s=20)
+        cluster.workers[0].resume()
+        return query
+
+    def crash_during(statement):
+        Running(cluster, statement, SMALL_TASKS)
+        next_checkpoint(next_checkpoint())
+        cluster.coordinator.kill()
+        cluster.restore()
+        return wait_until(lambda: queries("failed"), "the successor to list the query")
+
+    [query] = crash_during(change)
+    return crash_during(f"RESUME QUERY '{query}'")
+
+
+@pytest.mark.xfail(strict=False, reason="tb8 in journal/open-bugs.md")
+def test_tb8_one_update_can_be_resumed_only_once(small):
+    for query in crash_twice_during(small, f"UPDATE t SET v = v + 1 WHERE {DIGEST} <> ''"):
+        with suppress(psycopg.errors.UndefinedObject):
+            run(small, f"RESUME QUERY '{query}'")
+    assert small.query("SELECT DISTINCT v FROM t") == [(1,)]
+
+
+@pytest.mark.xfail(strict=False, reason="tb9 in journal/open-bugs.md")
+def test_tb9_a_job_that_refreshes_anothers_view_keeps_its_versions(small):
+    with_numbers(small)
+    for name, owner in ("own", ()), ("anothers", new_user(small, "write")):
+        with small.connect(*owner) as connection:
+            connection.execute(f"CREATE TABLE {name}_source AS SELECT 0 AS x")
+            connection.execute(f"""CREATE MATERIALIZED VIEW {name} AS SELECT max(x) AS x FROM (
+                                     SELECT max(x) AS x FROM numbers, {name}_source WHERE n < sign(x) * 3000000 GROUP BY {DIGEST}) AS slow""")
+        run(small, SETTINGS, f"UPDATE {name}_source SET x = 1", f"SUBMIT JOB '{name}' AS REFRESH MATERIALIZED VIEW {name}")
+        wait_until(lambda: small.value(f"SELECT progress FROM system.jobs WHERE job_id = '{name}'"), "the job to pin its tables")  # noqa: B023
+        run(small, f"UPDATE {name}_source SET x = 2")
+        small.coordinator.restart()
+        small.restore()
+        run(small, f"WAIT FOR JOB '{name}'")
+        assert small.value(f"SELECT x FROM {name}") == 1, name
+
+
+@pytest.mark.xfail(strict=False, reason="tb10 in journal/open-bugs.md")
+def test_tb10_the_history_counts_the_rows_of_a_file_that_another_tool_rewrote(small):
+    for name in "control", "deleted_from":
+        run(small, f"CREATE TABLE {name} AS SELECT n::int AS id FROM generate_series(1, 100) AS g(n)")
+        if name != "control":
+            run(small, f"DELETE FROM {name} WHERE id <= 20")
+        iceberg_table(small, name).delete("id = 50")
+        total = small.value("SELECT total_rows FROM system.table_versions WHERE table_name = %s ORDER BY version DESC LIMIT 1", [name])
+        assert total in (None, small.value(f"SELECT count(*) FROM {name}")), name
+
+
+@pytest.mark.xfail(strict=True, reason="tb11 in journal/open-bugs.md")
+def test_tb11_an_overwrite_replaces_the_partition_of_nan(small):
+    for name, nan in ("control", "'NaN'::float8"), ("computed", "'Infinity'::float8 - 'Infinity'::float8"):
+        run(small, f"CREATE TABLE {name} (x float8, v int) PARTITION BY (x)", f"INSERT INTO {name} VALUES ('NaN', 1)")
+        run(small, f"INSERT OVERWRITE {name} SELECT {nan}, 2")
+        assert small.query(f"SELECT v FROM {name} WHERE x = 'NaN'") == [(2,)], name
+
+
+def resume_a_reader_of(cluster, table, prepare):
+    """Returns the connection, which is idle and has read the whole result."""
+    Running(cluster, f"SELECT (SELECT max(note) FROM {table}), count(*) FROM {SLOW}", SMALL_TASKS)
+    query = crash_half_done(cluster)
+    connection = cluster.connect()
+    connection.execute(f"RESUME QUERY '{query}'", prepare=prepare).fetchall()
+    return connection
+
+
+@pytest.mark.xfail(strict=False, reason="tb12 in journal/open-bugs.md")
+def test_tb12_a_resumed_query_that_has_ended_keeps_no_erased_row(small):
+    with_numbers(small)
+    for name, prepare in ("control", False), ("prepared", True):
+        run(small, f"CREATE TABLE {name} AS SELECT 'erase-{name}' AS note")
+        with resume_a_reader_of(small, name, prepare):
+            run(small, f"DELETE FROM {name}", f"CALL expire_versions({name}, 1)")
+            wait_until(lambda: not files_holding(small, f"erase-{name}"), f"the row of {name} to be erased", timeout_s=65, interval_s=1)  # noqa: B023
+
+
+@pytest.mark.xfail(strict=False, reason="tb13 in journal/open-bugs.md")
+def test_tb13_an_append_outlasts_a_change_of_partitioning(small):
+    for name, option in ("control", "sorted_by"), ("parted", "partitioning"):
+        run(small, f"CREATE TABLE {name} (id int)")
+        with small.connect() as connection, connection.cursor().copy(f"COPY {name} FROM STDIN") as copy:
+            copy.write_row([1])
+            run(small, f"ALTER TABLE {name} SET ({option} = 'id')")
+        assert small.query(f"SELECT * FROM {name}") == [(1,)]
+
+
+@pytest.mark.xfail(strict=False, reason="tb14 in journal/open-bugs.md")
+def test_tb14_keep_versions_does_not_turn_on_the_compaction_of_another_tools_table(small):
+    for name in "control", "theirs":
+        iceberg_catalog(small).create_table(f"public.{name}", pa.schema([("id", pa.int32())]))
+    run(small, "ALTER TABLE theirs SET (keep_versions = 500)", "CREATE TABLE ours (id int)")
+    for name in "control", "theirs", "ours":
+        run(small, *[f"INSERT INTO {name} VALUES ({id})" for id in range(70)])
+    compacted = "SELECT DISTINCT table_name FROM system.table_versions WHERE operation = 'replace'"
+    wait_until(lambda: ("ours",) in small.query(compacted), "our own table to be compacted")
+    time.sleep(3)
+    assert small.query(compacted) == [("ours",)]
