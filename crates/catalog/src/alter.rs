@@ -60,7 +60,22 @@ pub enum ColumnChange {
 }
 
 impl TableChange {
-    pub(crate) fn apply(&self, mut metadata: TableMetadata) -> Result<TableMetadata> {
+    pub(crate) fn apply(&self, metadata: TableMetadata) -> Result<TableMetadata> {
+        if !matches!(self, Self::Column { change: ColumnChange::ReplaceWithLast, .. }) {
+            return self.apply_plainly(metadata);
+        }
+        // The new column has the old one's place, so the same keys put it into the sort order.
+        let order_id = metadata.default_sort_order_id();
+        let keys = crate::sort_order::keys_of(&metadata, &columns_of(&metadata, metadata.current_schema())?);
+        let changed = self.apply_plainly(metadata)?;
+        if changed.default_sort_order_id() == order_id {
+            Ok(changed)
+        } else {
+            crate::sort_order::with_keys(changed, &keys)
+        }
+    }
+
+    fn apply_plainly(&self, mut metadata: TableMetadata) -> Result<TableMetadata> {
         if let Self::Column { name, change: ColumnChange::Drop | ColumnChange::ReplaceWithLast } = self {
             metadata = crate::sort_order::without_column(metadata, name)?;
         }
@@ -84,8 +99,9 @@ impl TableChange {
                     && let Some(field) = fields.iter().find(|field| field.name == *name)
                 {
                     removed.extend(column_types::property_names(field.id));
-                    properties.extend(past_types::record(&metadata, field.id));
-                    properties.extend(column_types::encode(field.id, sql_type));
+                    let new = column_types::encode(field.id, sql_type);
+                    properties.extend(past_types::record(&metadata, field.id, &new));
+                    properties.extend(new);
                 }
             }
             Self::Property { key, value: Some(value) } => {
@@ -153,6 +169,7 @@ impl ColumnChange {
                 refuse_sort_key(&field, metadata)?;
                 fields.remove(index);
                 if let Some(last) = fields.pop_if(|_| matches!(self, Self::ReplaceWithLast)) {
+                    crate::replaced_columns::refuse_branches(name, metadata)?;
                     let NestedField { name, required, doc, .. } = field;
                     fields.insert(
                         index,

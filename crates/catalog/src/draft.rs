@@ -173,17 +173,28 @@ impl Draft {
     /// rows that the transaction has read.
     pub fn narrows_a_column(&self) -> bool {
         let mut freed = HashSet::new();
-        self.changes.iter().any(|change| match change {
-            TableChange::Column { change: ColumnChange::Drop | ColumnChange::ReplaceWithLast, .. } => true,
-            TableChange::Column { name, change: ColumnChange::Rename(new_name) } => {
-                freed.insert(name);
-                freed.contains(new_name)
-            }
-            TableChange::Column { change: ColumnChange::Retype(new), .. } => {
-                matches!(new.modifier, Some(TypeModifier::Length(_) | TypeModifier::Smallint))
-            }
-            TableChange::AddColumn(column) => freed.contains(&column.name),
-            _ => false,
+        self.limits_a_column()
+            || self.changes.iter().any(|change| match change {
+                TableChange::Column {
+                    change: ColumnChange::Drop | ColumnChange::ReplaceWithLast, ..
+                } => true,
+                TableChange::Column { name, change: ColumnChange::Rename(new_name) } => {
+                    freed.insert(name);
+                    freed.contains(new_name)
+                }
+                TableChange::AddColumn(column) => freed.contains(&column.name),
+                _ => false,
+            })
+    }
+
+    pub fn adds_columns(&self) -> bool {
+        self.changes.iter().any(|change| matches!(change, TableChange::AddColumn(_)))
+    }
+
+    pub fn limits_a_column(&self) -> bool {
+        self.changes.iter().any(|change| {
+            matches!(change, TableChange::Column { change: ColumnChange::Retype(new), .. }
+                if matches!(new.modifier, Some(TypeModifier::Length(_) | TypeModifier::Smallint)))
         })
     }
 
@@ -236,22 +247,31 @@ impl Draft {
 
     /// Fails unless the draft means on `base` what it meant on the metadata that it began from.
     pub fn check_layout(&self, base: &TableMetadata, name: &TableRef) -> Result<()> {
-        let adds_columns = self.changes.iter().any(|change| matches!(change, TableChange::AddColumn(_)));
-        if adds_columns && base.last_column_id() != self.base_last_column_id
-            || column_types::limits(base.properties()) != self.base_limits
+        // Each file of an append knows its own partition spec.
+        let needs_same_spec = !self.only_appends();
+        if self.adds_columns() && base.last_column_id() != self.base_last_column_id
+            || needs_same_spec && *base.default_partition_spec() != self.base_spec
+            || !has_same_columns(base.current_schema(), &self.base_schema)
+            || !self.files_fit(base)
         {
             return Err(columns_changed(name));
         }
-        self.check_began_with(base.current_schema(), base.default_partition_spec(), name)
+        Ok(())
+    }
+
+    /// Whether files that were made for the table as the draft found it are valid in `current`, with all their values.
+    pub fn files_fit(&self, current: &TableMetadata) -> bool {
+        let keys = |spec: &PartitionSpecRef| -> Vec<_> {
+            spec.fields().iter().map(|key| (key.source_id, key.transform)).collect()
+        };
+        current.partition_spec_by_id(self.base_spec.spec_id()).map(keys) == Some(keys(&self.base_spec))
+            && column_types::limits(current.properties()) == self.base_limits
+            && crate::column_fit::still_fits(&self.base_schema, current)
     }
 
     /// Fails unless files that were made for `other`, a draft of the same table, fit this one too.
     pub fn check_same_layout(&self, other: &Self, name: &TableRef) -> Result<()> {
-        self.check_began_with(&other.base_schema, &other.base_spec, name)
-    }
-
-    fn check_began_with(&self, schema: &SchemaRef, spec: &PartitionSpecRef, name: &TableRef) -> Result<()> {
-        if has_same_columns(schema, &self.base_schema) && *spec == self.base_spec {
+        if has_same_columns(&other.base_schema, &self.base_schema) && other.base_spec == self.base_spec {
             return Ok(());
         }
         Err(columns_changed(name))
@@ -353,7 +373,8 @@ impl Draft {
 }
 
 fn columns_changed(name: &TableRef) -> Error {
-    ErrorKind::Conflict.with(format!("the columns of {} were changed meanwhile", quoted(name)))
+    ErrorKind::Conflict
+        .with(format!("the columns or the partitioning of {} were changed meanwhile", quoted(name)))
 }
 
 /// Comments do not count, since no file depends on them.

@@ -294,6 +294,7 @@ impl Catalog {
             let update = self.begin_update(&name, pointer).await?;
             let after = self.apply_foreign(&update, commit, date.milliseconds)?;
             paths.extend(self.check_new_snapshots(&pointer.folder, Some(&update.before), &after).await?);
+            self.check_no_replaced_column_returns(&update.before, &after).await?;
             if is_changed_view(&update.before, &after) {
                 changed_views.push(Object::relation(&name));
             }
@@ -321,12 +322,18 @@ impl Catalog {
         Ok(updates.into_iter().map(|update| self.foreign_table(&update.path, update.json)).collect())
     }
 
-    fn apply_foreign(&self, update: &Update, commit: ForeignCommit, date_ms: i64) -> Result<TableMetadata> {
+    fn apply_foreign(
+        &self,
+        update: &Update,
+        mut commit: ForeignCommit,
+        date_ms: i64,
+    ) -> Result<TableMetadata> {
         for requirement in &commit.requirements {
             requirement
                 .check(Some(&update.before))
                 .map_err(|error| ErrorKind::Conflict.with(error.message()))?;
         }
+        crate::replaced_columns::keep_records(&update.before, &mut commit.updates);
         // The client dated its snapshots before it sent them, and reads have gone on since.
         let earliest_ms = date_ms.max(update.before.last_updated_ms());
         let after = with_updates(update.builder(self)?, earliest_ms, commit.updates)?;

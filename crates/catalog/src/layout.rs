@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use arrow::datatypes::{DataType, Field};
 use crossdock_plan::{
-    Extension, Literal, PartitionKey, SqlType, TableColumn, Transform, has_part, is_marked_as_uuid,
+    Extension, Literal, PartitionKey, SortKey, SqlType, TableColumn, Transform, has_part, is_marked_as_uuid,
     is_numbered_struct,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -32,6 +32,7 @@ pub(crate) const NAME_MAPPING: &str = "schema.name-mapping.default";
 pub struct TableDefinition {
     pub columns: Vec<NewColumn>,
     pub partitioning: Vec<PartitionKey>,
+    pub sort_order: Vec<SortKey>,
     pub properties: HashMap<String, String>,
 }
 
@@ -107,7 +108,12 @@ impl TableDefinition {
         );
         properties.entry(KEEP_VERSIONS.to_owned()).or_insert_with(|| USUAL_VERSIONS_KEPT.to_string());
         let builder = TableMetadataBuilder::new(schema, spec, order, location, FormatVersion::V2, properties);
-        with_structs_marked(None, built(Ok(creating(builder)?))?)
+        let metadata = with_structs_marked(None, built(Ok(creating(builder)?))?)?;
+        if self.sort_order.is_empty() {
+            Ok(metadata)
+        } else {
+            crate::sort_order::with_keys(metadata, &self.sort_order)
+        }
     }
 }
 

@@ -30,15 +30,14 @@ const KEYED_ARRAYS: &[(&str, &str)] = &[
 
 /// Another party may have written it, and used parts of Iceberg that we do not know.
 pub(crate) fn parse(json: &Value) -> Result<TableMetadata> {
-    let metadata = TableMetadata::deserialize(&*with_sources_for_voids(json)).map_err(|error| {
-        match unknown_type(&json["schemas"]) {
+    let metadata = TableMetadata::deserialize(&*with_sequence_numbers(with_sources_for_voids(json)))
+        .map_err(|error| match unknown_type(&json["schemas"]) {
             Some(name) => ErrorKind::Unsupported.with(format!("the Iceberg type {name} cannot be read")),
             None => ErrorKind::Unsupported.with(format!(
                 "its metadata, of format version {}, cannot be read: {error}",
                 json["format-version"]
             )),
-        }
-    })?;
+        })?;
     if metadata.format_version() != FormatVersion::V1 {
         return Ok(metadata);
     }
@@ -56,6 +55,20 @@ pub(crate) fn parse(json: &Value) -> Result<TableMetadata> {
                 builder.set_ref(&name, found)
             }),
     )
+}
+
+/// A snapshot from format version 1 has no sequence number, which stands for 0. In version 3 the crate insists on one.
+fn with_sequence_numbers(mut json: Cow<'_, Value>) -> Cow<'_, Value> {
+    let lacks_one = |snapshot: &Value| snapshot.get("sequence-number").is_none();
+    if json["format-version"] == 3
+        && json["snapshots"].as_array().is_some_and(|all| all.iter().any(lacks_one))
+    {
+        let snapshots = json.to_mut()["snapshots"].as_array_mut().into_iter().flatten();
+        for snapshot in snapshots.filter_map(Value::as_object_mut) {
+            snapshot.entry("sequence-number").or_insert(0.into());
+        }
+    }
+    json
 }
 
 /// In format version 1, a dropped partition field stays as a `void`, and its column may then be dropped too. The crate

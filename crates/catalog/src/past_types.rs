@@ -70,14 +70,18 @@ fn type_properties_of(schema: &SchemaRef) -> impl Iterator<Item = String> {
     schema.as_struct().fields().iter().flat_map(|field| column_types::property_names(field.id))
 }
 
-/// The property that preserves a column's present type, if it needs one.
-pub(crate) fn record(metadata: &TableMetadata, field_id: i32) -> Option<(String, String)> {
+/// The property that preserves a column's present type, if the `new` properties differ from those of that.
+pub(crate) fn record(
+    metadata: &TableMetadata,
+    field_id: i32,
+    new: &HashMap<String, String>,
+) -> Option<(String, String)> {
     let properties = metadata.properties();
     let names = column_types::property_names(field_id);
     let present: BTreeMap<_, _> = names.iter().filter_map(|name| properties.get_key_value(name)).collect();
     let key = format!("{PAST_TYPE}{field_id}.{}", metadata.last_sequence_number());
     // If the type has changed since the last snapshot, no snapshot has the present one.
-    let is_needed = !present.is_empty() && !properties.contains_key(&key);
+    let is_needed = present != new.iter().collect() && !properties.contains_key(&key);
     is_needed.then(|| (key, serde_json::json!(present).to_string()))
 }
 

@@ -51,10 +51,11 @@ fn check_rows_still_fit(metadata: &TableMetadata, snapshot: &Snapshot) -> Result
     let mut fields = metadata.current_schema().as_struct().fields().iter();
     let has_replaced_column =
         fields.any(|field| then.field_by_id(field.id).is_none() && then.field_by_name(&field.name).is_some());
-    // The history does not say that a column had no limit, only that the columns have changed.
+    // Earlier builds did not record that a column had no limit, only that the columns had changed.
     let has_changed = DatedColumns::last_within(metadata, snapshot.timestamp_ms()..=i64::MAX)?.is_some();
     let may_have_new_limit = has_changed && !column_types::limits(metadata.properties()).is_empty();
     if has_replaced_column
+        || !crate::column_fit::still_fits(&then, metadata)
         || may_have_new_limit
         || past_types::restored(metadata, snapshot.sequence_number())?.is_some()
     {

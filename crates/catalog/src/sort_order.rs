@@ -9,7 +9,7 @@ use iceberg::spec::{
 use crate::layout::{built, changing, columns_of};
 
 /// The property with the id of the latest sort order that SQL has declared.
-const OWN_ORDER: &str = "crossdock.sort-order";
+pub(crate) const OWN_ORDER: &str = "crossdock.sort-order";
 
 /// Returns the table's keys up to the first that is not a plain column, which another tool may have declared.
 pub(crate) fn keys_of(metadata: &TableMetadata, columns: &[TableColumn]) -> Vec<SortKey> {

@@ -7,15 +7,15 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crossdock_catalog::{SourceColumn, TEMPORARY_SCHEMA, Table, Transaction, View, ViewSource};
+use crossdock_catalog::{
+    RESCALED_COPY, SourceColumn, TEMPORARY_SCHEMA, Table, Transaction, View, ViewSource,
+};
 use crossdock_plan::{Origin, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-/// The name that a column's rescaled copy has until it takes the column's place.
-pub(crate) const RESCALED_COPY: &str = "crossdock rescaled";
 /// The catalog's value that holds the histories of former tables, oldest first.
 const FORMER_TABLES_KEY: &str = "columns of former tables";
 /// So many histories are kept although no view needs them, for the views that other sessions have not committed.

@@ -74,6 +74,16 @@ impl Transaction {
         self.check_rights_again()?;
         self.check_attached_is_as_read(from).await?;
         catalog.rename_table(from, to, uuid).await?;
+        // The protocol has no conditional rename. But writers of the old name now fail, so a second look is final.
+        if let Err(failure) = self.check_is_as_read_under(from, to).await {
+            return Err(match catalog.rename_table(to, from, uuid).await {
+                Ok(()) => failure,
+                Err(error) => ErrorKind::Io.with(format!(
+                    "{from} has been renamed to {to}, and may have rows that the transaction did not read: {}",
+                    error.message
+                )),
+            });
+        }
         self.move_pin(from, to);
         let follow = async {
             self.commit_apart(|apart| {

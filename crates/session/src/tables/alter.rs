@@ -200,7 +200,7 @@ impl Session {
                 properties_of(options.iter().filter(|option| !layout::is_layout_option(option)))?
                     .into_iter()
                     .map(|(key, value)| TableChange::Property { key, value: Some(value) })
-                    .chain(layout::changes_of(options, table)?)
+                    .chain(layout::changes_of(options, table.columns())?)
                     .collect()
             }
             other => return Err(unsupported(format_args!("ALTER TABLE ... {other}"))),

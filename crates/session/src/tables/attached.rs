@@ -117,9 +117,21 @@ impl Session {
             {
                 return Outcome::done("DROP TABLE");
             }
-            Some(ast::Statement::Drop { if_exists, purge: false, temporary: false, table: None, .. }) => {
+            Some(ast::Statement::Drop {
+                if_exists,
+                cascade,
+                restrict,
+                purge: false,
+                temporary: false,
+                table: None,
+                ..
+            }) => {
                 // A table that the catalog cannot load may still be dropped.
-                let found = catalog.uuid_of(name).await.ok().flatten();
+                let found = catalog.uuid_of(name).await;
+                if found != Ok(None) {
+                    self.keep_views_of(&[table.to_string()], *cascade, *restrict).await?;
+                }
+                let found = found.ok().flatten();
                 self.keep_histories_of_attached(name).await?;
                 self.catalog.check_attached_is_as_read(name).await?;
                 match catalog.drop_table(name).await {

@@ -1,15 +1,14 @@
 //! Reads the columns, keys and options of `CREATE TABLE`. Whatever a table could not honour is refused.
 
-use std::collections::HashMap;
-
 use arrow::datatypes::DataType;
-use crossdock_catalog::{NewColumn, TableDefinition};
+use crossdock_catalog::{NewColumn, TableChange, TableDefinition};
 use crossdock_plan::{PartitionKey, TableColumn, Transform, has_part};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
 use crossdock_sql::{Bound, ast, copied_table, identifier, sql_type};
 
 use super::declarations::{Key, KeyKind, REFUSE_ROUNDING, properties_of, quoted_name};
+use super::layout::{changes_of, is_layout_option};
 use super::unsupported;
 use crate::Session;
 
@@ -155,13 +154,15 @@ impl Session {
         table: &str,
         mut columns: Vec<NewColumn>,
     ) -> Result<TableDefinition> {
-        let mut properties = match &create.table_options {
-            ast::CreateTableOptions::None => HashMap::new(),
-            ast::CreateTableOptions::With(options) => {
-                properties_of(options.iter().filter(|option| column_that_refuses_rounding(option).is_none()))?
-            }
+        let options = match &create.table_options {
+            ast::CreateTableOptions::None => &[][..],
+            ast::CreateTableOptions::With(options) => options,
             other => return Err(unsupported(other)),
         };
+        let mut properties =
+            properties_of(options.iter().filter(|option| {
+                column_that_refuses_rounding(option).is_none() && !is_layout_option(option)
+            }))?;
         // A new table numbers its columns from 1.
         let numbered: Vec<_> = (1..)
             .zip(&columns)
@@ -199,8 +200,16 @@ impl Session {
         }
         self.warnings.extend(keys.iter().map(Key::warning));
         properties.extend(keys.iter().map(Key::to_property));
-        let partitioning = partitioning(&columns, create.partition_by.as_deref())?;
-        Ok(TableDefinition { columns, partitioning, properties })
+        let mut partitioning = partitioning(&columns, create.partition_by.as_deref())?;
+        let mut sort_order = Vec::new();
+        for change in changes_of(options, &numbered)? {
+            match change {
+                TableChange::Partitioning(keys) => partitioning = keys,
+                TableChange::SortOrder(keys) => sort_order = keys,
+                _ => {}
+            }
+        }
+        Ok(TableDefinition { columns, partitioning, sort_order, properties })
     }
 
     fn column_key(&self, option: &ast::ColumnOptionDef, column: &str) -> Result<Option<DeclaredKey>> {

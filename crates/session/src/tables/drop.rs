@@ -49,6 +49,16 @@ impl Session {
                 _ => Err(unsupported(format_args!("DROP {what}"))),
             }?;
         }
+        self.keep_views_of(&existing, cascade, restrict).await
+    }
+
+    /// Obeys `CASCADE` or `RESTRICT` for a drop of the `existing` relations, wherever they lie.
+    pub(super) async fn keep_views_of(
+        &mut self,
+        existing: &[String],
+        cascade: bool,
+        restrict: bool,
+    ) -> Result<()> {
         if !(cascade || restrict) {
             return Ok(());
         }

@@ -4,7 +4,9 @@ use arrow::array::{Array, RecordBatch};
 use arrow::compute::{SortColumn, SortOptions, concat, interleave_record_batch, lexsort_to_indices};
 use arrow::datatypes::{DataType, TimeUnit};
 use crossdock_catalog::{Table, TableChange};
-use crossdock_plan::{Batches, Expression, ExpressionKind, PartitionKey, Relation, SortKey, Transform};
+use crossdock_plan::{
+    Batches, Expression, ExpressionKind, PartitionKey, Relation, SortKey, TableColumn, Transform,
+};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 use datafusion_common::ScalarValue;
@@ -24,7 +26,7 @@ pub(super) fn is_layout_option(option: &ast::SqlOption) -> bool {
 }
 
 /// Returns the changes that the layout options among `options` make. Each is a list in a string, which may be empty.
-pub(super) fn changes_of(options: &[ast::SqlOption], table: &Table) -> Result<Vec<TableChange>> {
+pub(super) fn changes_of(options: &[ast::SqlOption], columns: &[TableColumn]) -> Result<Vec<TableChange>> {
     let mut changes = Vec::new();
     for option in options.iter().filter(|option| is_layout_option(option)) {
         let ast::SqlOption::KeyValue { key, value } = option else { continue };
@@ -32,9 +34,9 @@ pub(super) fn changes_of(options: &[ast::SqlOption], table: &Table) -> Result<Ve
             || ErrorKind::InvalidArgument.with(format!("{key} must be a list of keys in single quotes"));
         let keys = keys_in(value)?.ok_or_else(invalid)?;
         if identifier(key) == SORTED_BY {
-            changes.push(TableChange::SortOrder(sort_keys(&keys, table)?));
+            changes.push(TableChange::SortOrder(sort_keys(&keys, columns)?));
         } else if keys.iter().all(|key| key.options == ast::OrderByOptions::default()) {
-            let names: Vec<_> = table.columns().iter().map(|column| column.name.as_str()).collect();
+            let names: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
             let keys = keys.iter().map(|key| partition_key(&names, &key.expr));
             changes.push(TableChange::Partitioning(keys.collect::<Result<_>>()?));
         } else {
@@ -59,13 +61,13 @@ fn keys_in(value: &ast::Expr) -> Result<Option<Vec<ast::OrderByExpr>>> {
     })
 }
 
-pub(super) fn sort_keys(keys: &[ast::OrderByExpr], table: &Table) -> Result<Vec<SortKey>> {
+pub(super) fn sort_keys(keys: &[ast::OrderByExpr], columns: &[TableColumn]) -> Result<Vec<SortKey>> {
     let keys = keys.iter().map(|key| {
         let ast::Expr::Identifier(name) = &key.expr else {
             return Err(unsupported("sorting a table by anything but its columns"));
         };
         let descending = key.options.sort == Some(ast::OrderBySort::Desc);
-        let column = positions_of(&[identifier(name)], table.columns())?[0];
+        let column = positions_of(&[identifier(name)], columns)?[0];
         Ok(SortKey { column, descending, nulls_first: key.options.nulls_first.unwrap_or(descending) })
     });
     keys.collect()

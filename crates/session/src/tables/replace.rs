@@ -89,7 +89,7 @@ impl Session {
     pub(super) async fn optimize(&mut self, statement: &Statement, optimize: &Optimize) -> Result<usize> {
         let name = self.resolve(&optimize.table);
         let table = self.table(&name).await?;
-        let order = sort_keys(&optimize.order, &table)?;
+        let order = sort_keys(&optimize.order, table.columns())?;
         let mut files = match &optimize.condition {
             Some(condition) => self.files_that_may_match(statement, &name, &table, condition).await?,
             None => table.data_files(None).await?,

@@ -5,12 +5,11 @@
 
 use std::collections::HashMap;
 
-use crossdock_catalog::{ColumnChange, NewColumn, Table, TableChange};
-use crossdock_plan::{NUMERIC, SqlType, TableColumn, TableRef};
-use crossdock_protocol::Result;
+use crossdock_catalog::{ColumnChange, NewColumn, RESCALED_COPY, Table, TableChange};
+use crossdock_plan::{NUMERIC, Origin, SqlType, TableColumn, TableRef};
+use crossdock_protocol::{ErrorKind, Result};
 
 use super::declarations::{quoted, with_field_ids};
-use crate::column_names::RESCALED_COPY;
 use crate::{Session, Statement};
 
 pub(super) fn needs_rescaling(column: &TableColumn, new_type: &SqlType) -> bool {
@@ -25,6 +24,17 @@ impl Session {
         table: &Table,
         column: &TableColumn,
     ) -> Result<()> {
+        // Another party's catalog would take a file with the old column from a writer that had begun before.
+        if name.origin != Origin::Cluster {
+            return Err(ErrorKind::Unsupported
+                .with(format!(
+                    "in another catalog, the scale of column \"{}\" cannot be changed",
+                    column.name
+                ))
+                .with_hint(
+                    "Stop the table's writers. Then add a column, fill it by UPDATE, and drop the old one.",
+                ));
+        }
         let copy = NewColumn { name: RESCALED_COPY.to_owned(), sql_type: NUMERIC.into(), not_null: false };
         // A row that is added meanwhile would have no value in the copy.
         self.catalog.note_read(name);

@@ -184,22 +184,11 @@ impl Session {
         create: &ast::CreateTable,
         columns: Vec<NewColumn>,
     ) -> Result<()> {
-        let mut create = Cow::Borrowed(create);
-        let mut layout_options = Vec::new();
-        if matches!(&create.table_options, ast::CreateTableOptions::With(options) if options.iter().any(layout::is_layout_option))
-            && let ast::CreateTableOptions::With(options) = &mut create.to_mut().table_options
-        {
-            layout_options.extend(options.extract_if(.., |option| layout::is_layout_option(option)));
-        }
-        let definition = self.table_definition(&create, &name.name, columns).await?;
+        let definition = self.table_definition(create, &name.name, columns).await?;
         if create.or_replace {
             self.drop_relation(ast::ObjectType::Table, name, true).await?;
         }
         self.catalog.create_table(name, &definition)?;
-        if !layout_options.is_empty() {
-            let changes = layout::changes_of(&layout_options, &*self.table(name).await?)?;
-            self.catalog.alter_table(name, changes).await?;
-        }
         if create.on_commit == Some(ast::OnCommit::Drop) {
             self.catalog.drop_at_commit(name)?;
         }

@@ -3,12 +3,11 @@
 //! The statement opens the table. From then on the transaction gathers its changes in a [`Draft`], as it does at home,
 //! and reads of the table see that draft. Only the commit differs: [`AttachedWrite`] sends it to the other catalog.
 
-use std::mem::discriminant;
 use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{NestedFieldRef, Operation, PartitionSpec, SchemaRef, SnapshotRef, TableMetadata};
+use iceberg::spec::{NestedFieldRef, Operation, SchemaRef, SnapshotRef, TableMetadata};
 use parking_lot::Mutex;
 
 use super::AttachedWrite;
@@ -16,14 +15,13 @@ use crate::draft::Draft;
 use crate::file_changes::concurrent_update;
 use crate::files::Files;
 use crate::history::now_ms;
-use crate::layout::{NAME_MAPPING, children_of, name_is_taken};
+use crate::layout::{NAME_MAPPING, name_is_taken};
 use crate::names::{changed_meanwhile, quoted};
 use crate::provenance::Provenance;
 use crate::snapshot::new_snapshot_id;
 use crate::snapshot_manifests::Destination;
-use crate::types::from_iceberg;
 use crate::version::Version;
-use crate::{Table, Transaction, fit};
+use crate::{Table, Transaction};
 
 /// Iceberg's properties by which a table asks that a change of rows conflict with concurrent appends too.
 const ISOLATION_LEVELS: [&str; 3] =
@@ -67,10 +65,19 @@ impl Transaction {
     }
 
     /// Call it just before an attached table loses its name. The transaction may have copied it, and rows that were written
-    /// since would be lost. The protocol has no conditional drop or rename, so one round trip stays unguarded.
+    /// since would be lost. The protocol has no conditional drop, so one round trip stays unguarded.
     pub async fn check_attached_is_as_read(&self, name: &TableRef) -> Result<()> {
+        self.check_is_as_read_under(name, name).await
+    }
+
+    /// The same for a table that was read as `name`, and now has the `present_name`.
+    pub(crate) async fn check_is_as_read_under(
+        &self,
+        name: &TableRef,
+        present_name: &TableRef,
+    ) -> Result<()> {
         let Some(read) = self.reads.lock().attached.get(name).copied() else { return Ok(()) };
-        match self.catalog.catalog_of(name)?.current_metadata(name).await? {
+        match self.catalog.catalog_of(name)?.current_metadata(present_name).await? {
             Some(current) if current.current_snapshot_id() != read => Err(changed_meanwhile(name)),
             _ => Ok(()),
         }
@@ -140,18 +147,9 @@ impl OpenTable {
         Ok(Some(Arc::new(Table::new(Arc::new(super::with_structs_unmarked(version)), files, Arc::new(())))))
     }
 
-    /// Files are matched by field id, so most changes of schema do them no harm. But a table that is replaced
-    /// keeps its UUID, and may give an id another type.
-    pub(super) fn check_still_fits(&self, current: &TableMetadata) -> Result<()> {
-        let keys = |spec: &PartitionSpec| -> Vec<_> {
-            spec.fields().iter().map(|key| (key.source_id, key.transform)).collect()
-        };
-        let spec = current.partition_spec_by_id(self.base.default_partition_spec_id());
-        let [written, wanted] =
-            [&self.base, current].map(|table| Vec::from_iter(table.current_schema().as_struct().fields()));
-        if spec.is_some_and(|spec| keys(spec) == keys(self.base.default_partition_spec()))
-            && can_be_read_as(&written, &wanted)
-        {
+    /// For a `draft` that only appends.
+    pub(super) fn check_still_fits(&self, draft: &Draft, current: &TableMetadata) -> Result<()> {
+        if draft.files_fit(current) {
             return Ok(());
         }
         Err(ErrorKind::TypeMismatch
@@ -225,28 +223,6 @@ impl OpenTable {
             _ => Err(concurrent_update(&self.name)),
         }
     }
-}
-
-/// Whether files with the `written` fields are valid in a table, or a nested type, with the `wanted` ones.
-fn can_be_read_as(written: &[&NestedFieldRef], wanted: &[&NestedFieldRef]) -> bool {
-    wanted.iter().all(|wanted| {
-        let Some(written) = written.iter().find(|written| written.id == wanted.id) else {
-            return !wanted.required;
-        };
-        let (from, to) = (&*written.field_type, &*wanted.field_type);
-        let is_promoted = || match (from_iceberg(from), from_iceberg(to)) {
-            (Ok(narrow), Ok(wide)) => narrow != wide && fit::widens(&narrow, &wide),
-            _ => false,
-        };
-        let has_fitting_type = match from.is_primitive() {
-            true => from == to || is_promoted(),
-            false => {
-                discriminant(from) == discriminant(to)
-                    && can_be_read_as(&children_of(written), &children_of(wanted))
-            }
-        };
-        has_fitting_type && (written.required || !wanted.required)
-    })
 }
 
 /// The snapshots that lead from `base` to `current`. `None` if the table has been rolled back or replaced, or one has expired.

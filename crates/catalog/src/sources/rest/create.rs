@@ -18,6 +18,7 @@ use super::write::Creation;
 use super::{AttachedCatalog, AttachedWrite, Loaded, in_doubt, is_missing};
 use crate::layout::TableDefinition;
 use crate::names::{already_exists, missing, quoted};
+use crate::sort_order::OWN_ORDER;
 use crate::sources::staging::{Leftovers, Staging};
 use crate::{KEEP_SECONDS, KEEP_VERSIONS, metadata};
 
@@ -87,6 +88,16 @@ impl AttachedCatalog {
                 .zip(ids)
                 .flat_map(|(column, id)| crate::column_types::encode(id, &column.sql_type)),
         );
+        if !definition.sort_order.is_empty() {
+            if created.default_sort_order().is_unsorted() {
+                return Err(ErrorKind::Unsupported
+                    .with("the catalog does not give a new table a sort order")
+                    .with_hint(
+                        "Create it without one, and then use ALTER TABLE ... SET (sorted_by = ...).",
+                    ));
+            }
+            properties.insert(OWN_ORDER.to_owned(), created.default_sort_order_id().to_string());
+        }
         let append = AttachedWrite::begin(self, target, loaded, creation, properties, staging).await?;
         Ok((created.uuid(), Some(append)))
     }
@@ -118,7 +129,7 @@ impl AttachedCatalog {
         let route = format!("namespaces/{}/tables", self.namespace_route(&name.schema).await?);
         let request = json!({
             "name": name.name, "schema": layout.current_schema(), "partition-spec": layout.default_partition_spec(),
-            "properties": {}, "stage-create": is_staged,
+            "write-order": layout.default_sort_order(), "properties": {}, "stage-create": is_staged,
         });
         self.confirm_epoch().await?;
         self.client.change(Method::POST, &route, Some(&request)).await.map_err(|error| match error.kind {

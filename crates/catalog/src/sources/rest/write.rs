@@ -93,8 +93,8 @@ struct Try {
 
 /// Why a try has not ended the commit.
 enum Setback {
-    /// The change conflicts with another writer's, so no later try could land either.
-    Overtaken(Error),
+    /// No further try may be made, as when the change conflicts with another writer's.
+    Final(Error),
     Failed(Error),
 }
 
@@ -215,7 +215,13 @@ impl AttachedWrite {
 
     /// `count` is that of the statement's command tag. If this fails or is dropped, call [`Self::give_up`].
     pub async fn commit(&mut self, count: u64) -> Result<()> {
-        let draft = self.table.draft();
+        let mut draft = self.table.draft();
+        // A limit is a property, of which a commit can require nothing. An empty snapshot fails the commits that are
+        // on their way, whose rows were checked against the old limit.
+        if draft.limits_a_column() {
+            draft.has_snapshot = true;
+            self.table.keep(draft.clone());
+        }
         let adds_rows =
             draft.batches.iter().flat_map(|batch| &batch.files.data).any(|file| file.record_count() > 0);
         let is_idle = !adds_rows && draft.removals.touched.is_empty() && draft.changes.is_empty();
@@ -337,7 +343,7 @@ impl AttachedWrite {
         loop {
             let failure = match self.try_commit().await {
                 Ok(()) => return Ok(()),
-                Err(Setback::Overtaken(conflict)) => return Err(conflict),
+                Err(Setback::Final(failure)) => return Err(failure),
                 Err(Setback::Failed(failure)) => failure,
             };
             let mut tries_again = may_pass(&failure);
@@ -435,7 +441,7 @@ impl AttachedWrite {
     ) -> Result<(Try, Vec<TableRequirement>, Vec<TableUpdate>)> {
         let draft = self.table.draft();
         if draft.only_appends() {
-            self.table.check_still_fits(base)?;
+            self.table.check_still_fits(&draft, base)?;
         } else {
             self.table.validate(&draft, base, self.needs_same_rows)?;
         }
@@ -472,9 +478,15 @@ impl AttachedWrite {
 
     async fn try_commit(&mut self) -> Result<(), Setback> {
         let Found::Base(base) = self.look().await? else { return Ok(()) };
+        // A commit without a snapshot may still meet its requirements after it has landed. If it were sent again, the
+        // first try could land later too, and undo a change that came between. Only a new column uses up a field id for good.
+        if !self.adds_snapshot() && !self.table.draft().adds_columns() && !self.undecided.is_empty() {
+            let message = format!("the catalog did not confirm the change of {}", quoted(&self.table.name));
+            return Err(Setback::Final(ErrorKind::StoreUnavailable.with(message)));
+        }
         let (sent, requirements, updates) = match self.prepare(&base).await {
             Err(conflict) if conflict.kind == ErrorKind::Conflict => {
-                return Err(Setback::Overtaken(conflict));
+                return Err(Setback::Final(conflict));
             }
             prepared => prepared?,
         };
