@@ -32,6 +32,8 @@ tokio::task_local! {
 #[serde(default)]
 pub struct Footprint {
     tables: Vec<Arc<Pointer>>,
+    /// The name under which the statement first found each of `tables`, by its folder.
+    names: BTreeMap<String, TableRef>,
     /// Tables of other catalogs, each with the id of its snapshot.
     attached: Vec<(TableRef, i64)>,
     write: Option<Uuid>,
@@ -149,9 +151,10 @@ impl StatementScope {
     }
 }
 
-pub(crate) fn note_table(pointer: &Pointer) {
+pub(crate) fn note_table(name: &TableRef, pointer: &Pointer) {
     let Some(scope) = StatementScope::current() else { return };
-    let tables = &mut scope.versions.lock().tables;
+    let Footprint { tables, names, .. } = &mut *scope.versions.lock();
+    names.entry(pointer.folder.clone()).or_insert_with(|| TableRef::current(&name.schema, &name.name));
     tables.retain(|known| known.folder != pointer.folder);
     // A copy holds no files, so the scope may outlast the statement.
     tables.push(Arc::new(pointer.clone()));
@@ -294,17 +297,20 @@ impl Transaction {
     }
 
     /// Puts the tables of the snapshot that has just been taken back to `versions`. Rights and views stay as they are now.
+    ///
+    /// The statement is bound again, so it is a conflict unless each name is known to lead to the same table as before.
     pub fn return_to(&mut self, versions: &Footprint) -> Result<()> {
         self.catalog.shared.ledger.watch_pins(&versions.tables);
         let mut root = Root::clone(&self.root());
         for pointer in &versions.tables {
             let gone = || {
                 ErrorKind::Conflict
-                    .with("a table that the statement was reading has been dropped or replaced")
+                    .with("a table that the statement was reading has been dropped, renamed or replaced")
                     .with_hint("Nothing was changed. Send the statement again.")
             };
-            let name = root.name_of(&pointer.folder).ok_or_else(gone)?;
-            root.schema_mut(&name.schema)?.insert(name.name, Entry::Table(pointer.clone()));
+            let is_unchanged = |name: &&TableRef| root.folder_of(name) == Some(pointer.folder.as_str());
+            let name = versions.names.get(&pointer.folder).filter(is_unchanged).ok_or_else(gone)?;
+            root.schema_mut(&name.schema)?.insert(name.name.clone(), Entry::Table(pointer.clone()));
         }
         self.snapshot = Some(Arc::new(root));
         for (name, snapshot_id) in &versions.attached {

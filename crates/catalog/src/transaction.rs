@@ -218,7 +218,7 @@ impl Transaction {
         Box::pin(async move {
             let Some(Entry::Table(named)) = self.entry(name) else { return Ok(None) };
             let base = self.committed_pointer(name, &named);
-            base.iter().for_each(|pointer| crate::continuity::note_table(pointer));
+            base.iter().for_each(|pointer| crate::continuity::note_table(name, pointer));
             let table = match (self.changes.drafts.get(&named.folder), base) {
                 (Some(draft), None) => draft.preview(&self.catalog, None, name).await,
                 (Some(draft), base) if name.version.is_none() => {
