@@ -281,7 +281,7 @@ mod tests {
     #[tokio::test]
     async fn segments_merge_and_expire_in_order_and_a_tagged_snapshot_stays_behind() {
         let storage = Storage::in_memory();
-        let files = Files::new(storage.clone(), Reader::new(storage, 0));
+        let files = Files::new(storage.clone(), Reader::new(storage, 0), crate::CacheSizes::default());
         let mut json = json!({SNAPSHOTS: [], LOG: [], "refs": {"tag": {"snapshot-id": 0}}});
         let mut archive = Archive::default();
         for id in 0..10_000 {
