@@ -6,7 +6,7 @@ from lake.files import write
 from test_spark import spark  # noqa: F401
 
 
-def test_a_filter_finds_an_imported_timestamp_of_milliseconds(start_cluster, spark, tmp_path):
+def test_a_filter_finds_an_imported_timestamp_of_milliseconds(start_cluster, spark, tmp_path):  # noqa: F811
     seen = datetime(2024, 1, 1, tzinfo=timezone.utc)
     write(tmp_path / "files/a.parquet", {"n": [1], "seen": pa.array([seen], pa.timestamp("ms", "UTC"))})
     spark.conf.set("spark.sql.catalog.folder", "org.apache.iceberg.spark.SparkCatalog")

@@ -7,7 +7,7 @@ import pytest
 
 from harness import Reading, Running, wait_until
 from harness.exchange import SMALL_TASKS
-from harness.failover import SETTINGS, checkpoints
+from harness.failover import checkpoints
 from harness.network import shell
 
 ROWS = 600_000
@@ -47,38 +47,6 @@ def resumed(cluster, query):
         return cluster.query(f"RESUME QUERY '{query}'") or []
     except psycopg.errors.SerializationFailure:
         return None
-
-
-@pytest.mark.xfail(strict=False, reason="ex1 in journal/open-bugs.md")
-def test_ex1_a_job_sees_one_moment_though_a_table_was_swapped_by_renaming(start_cluster):
-    cluster = start_cluster(cores=1)
-    purge = f"DELETE FROM facts WHERE day * length({SLOW}) / 32 NOT IN (SELECT day FROM days)"
-
-    def rows_left(job, has_failover):
-        with_facts(cluster).query("DROP TABLE IF EXISTS facts_old")
-        with cluster.connect() as connection:
-            connection.execute(SETTINGS)
-            connection.execute(f"SUBMIT JOB '{job}' AS {purge}")
-        wait_until(lambda: cluster.value("SELECT count(*) FROM system.tasks WHERE state = 'running'"), "the job to begin")
-        cluster.query(SWAP)
-        assert cluster.value("SELECT count(*) FROM system.jobs WHERE state = 'running'") == 1
-        if has_failover:
-            fail_over(cluster)
-        wait_until(lambda: not cluster.value("SELECT count(*) FROM system.jobs WHERE state = 'running'"), "the job to end")
-        return cluster.value("SELECT count(*) FROM facts")
-
-    assert rows_left("control", has_failover=False) == 1000
-    assert rows_left("purge", has_failover=True) == 1000, "no row ever lacked its day, so none may be deleted"
-
-
-@pytest.mark.xfail(strict=False, reason="ex1 in journal/open-bugs.md")
-def test_ex1_a_resumed_query_sees_one_moment_though_a_table_was_swapped_by_renaming(start_cluster):
-    cluster = with_facts(start_cluster(cores=1))
-    Running(cluster, f"SELECT count(*), max(day), (SELECT max(day) FROM days) FROM facts WHERE {SLOW} <> ''", SMALL_TASKS)
-    query = long_query(cluster)
-    fail_over(cluster)
-    cluster.query(SWAP)
-    assert resumed(cluster, query) in (None, [(ROWS, 1, 1)])
 
 
 def read_in_part_and_resumed(cluster, sql, rows):

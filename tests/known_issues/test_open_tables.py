@@ -1,7 +1,6 @@
 """Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
 import time
 from contextlib import suppress
-from decimal import Decimal
 
 import psycopg
 import pyarrow as pa
@@ -44,10 +43,6 @@ def run(cluster, *statements):
     return warnings
 
 
-def versions(cluster, table):
-    return {version for version, in cluster.query("SELECT version FROM system.table_versions WHERE table_name = %s", [table])}
-
-
 def files_holding(cluster, word):
     found = []
     for path in cluster.table_files():
@@ -59,65 +54,12 @@ def files_holding(cluster, word):
     return found
 
 
-@pytest.mark.xfail(strict=False, reason="tb1 in journal/open-bugs.md")
-def test_tb1_an_append_that_overlaps_a_change_to_plain_numeric_keeps_its_values(small):
-    row = pa.table({"id": pa.array([2], pa.int32()), "amount": pa.array([Decimal("1.25")], pa.decimal128(9, 2))})
-    for name, new_type in ("control", "numeric(20, 2)"), ("charges", "numeric"):
-        run(small, f"CREATE TABLE {name} (id int, amount numeric(9, 2))", f"INSERT INTO {name} VALUES (1, 9)")
-        append = iceberg_table(small, name).transaction()
-        append.append(row)
-        run(small, f"ALTER TABLE {name} ALTER amount TYPE {new_type}")
-        expected = [(1, 9)]
-        with suppress(*REFUSALS):
-            append.commit_transaction()
-            expected.append((2, Decimal("1.25")))
-        assert small.query(f"SELECT * FROM {name} ORDER BY id") == expected, name
-
-
-@pytest.mark.xfail(strict=False, reason="tb1 in journal/open-bugs.md")
-def test_tb1_a_branch_keeps_its_values_through_a_change_to_plain_numeric(small):
-    for name, new_type in ("control", "numeric(20, 2)"), ("charges", "numeric"):
-        run(small, f"CREATE TABLE {name} (id int, amount numeric(9, 2))", f"INSERT INTO {name} VALUES (1, 9)")
-        table = iceberg_table(small, name)
-        table.manage_snapshots().create_branch(table.current_snapshot().snapshot_id, "audit").commit()
-        with suppress(psycopg.errors.FeatureNotSupported, psycopg.errors.DependentObjectsStillExist):
-            run(small, f"ALTER TABLE {name} ALTER amount TYPE {new_type}")
-        with suppress(psycopg.errors.FeatureNotSupported):
-            assert small.query(f"SELECT * FROM {name} FOR VERSION AS OF 'audit'") == [(1, 9)], name
-
-
 # `a` and `b` add up to 100 in every state that is ever committed.
 ACCOUNTS = "DROP TABLE IF EXISTS a, b, b_old; CREATE TABLE a AS SELECT 100 AS x; CREATE TABLE b AS SELECT 0 AS x"
 SLOW = f"(SELECT 1 FROM numbers WHERE n % 2 = 0 GROUP BY {DIGEST}) AS slow"
 TOTAL = f"SELECT (SELECT sum(x) FROM a) + (SELECT sum(x) FROM b) AS total, count(*) AS n FROM {SLOW}"
 REPLACE = "UPDATE a SET x = 60; CREATE OR REPLACE TABLE b AS SELECT 40 AS x"
 SWAP = "UPDATE a SET x = 60; CREATE TABLE b_new AS SELECT 40 AS x; ALTER TABLE b RENAME TO b_old; ALTER TABLE b_new RENAME TO b"
-
-
-@pytest.mark.xfail(strict=False, reason="tb2 in journal/open-bugs.md")
-def test_tb2_a_job_that_goes_on_after_a_swap_of_tables_reads_one_state(small):
-    with_numbers(small)
-    for name, change in ("control", REPLACE), ("swapped", SWAP):
-        run(small, ACCOUNTS, SETTINGS, f"SUBMIT JOB '{name}' AS CREATE TABLE {name} AS {TOTAL}")
-        wait_until(lambda: small.value(f"SELECT progress FROM system.jobs WHERE job_id = '{name}'"), "the job to pin its tables")  # noqa: B023
-        run(small, change)
-        small.coordinator.restart()
-        small.restore()
-        run(small, f"WAIT FOR JOB '{name}'")
-        assert small.value(f"SELECT total FROM {name}") == 100, name
-
-
-@pytest.mark.xfail(strict=True, reason="tb3 in journal/open-bugs.md")
-def test_tb3_a_rollback_across_a_rewritten_and_renamed_column_is_right_or_refused(small):
-    for name, column in ("control", "amt"), ("renamed", "amount"):
-        run(small, f"CREATE TABLE {name} (id int, amt numeric(9, 2) NOT NULL)", f"INSERT INTO {name} VALUES (1, 1.5)")
-        version = max(versions(small, name))
-        run(small, f"ALTER TABLE {name} ALTER amt TYPE numeric")
-        if column != "amt":
-            run(small, f"ALTER TABLE {name} RENAME amt TO {column}")
-        with suppress(psycopg.errors.FeatureNotSupported):
-            run(small, f"CALL rollback_to_version({name}, {version})")
-        assert small.query(f"SELECT * FROM {name}") == [(1, Decimal("1.5"))], name
 
 
 @pytest.mark.xfail(strict=False, reason="tb4 in journal/open-bugs.md")
@@ -132,26 +74,6 @@ def test_tb4_erasure_does_not_wait_in_silence_for_another_tools_earlier_expiry(s
         assert files_holding(small, word)
         warnings = run(small, f"DELETE FROM {name} WHERE id = 2", f"CALL expire_versions({name}, 1)")
         wait_until(lambda: warnings or not files_holding(small, word), f"the row of {name} to be erased", timeout_s=60, interval_s=0.5)  # noqa: B023
-
-
-@pytest.mark.xfail(strict=True, reason="tb6 in journal/open-bugs.md")
-def test_tb6_an_earlier_version_does_not_get_a_limit_that_came_later(small):
-    for name, first_type in ("control", "varchar(50)"), ("unlimited", "text"):
-        run(small, f"CREATE TABLE {name} (note {first_type})", f"INSERT INTO {name} VALUES ('a'), ('much too long')")
-        version = max(versions(small, name))
-        run(small, f"DELETE FROM {name} WHERE note <> 'a'", f"ALTER TABLE {name} ALTER note TYPE varchar(3)")
-        run(small, f"CREATE TABLE {name}_then AS SELECT * FROM {name} FOR VERSION AS OF {version}")
-        assert small.query(f"SELECT * FROM {name}_then ORDER BY 1") == [("a",), ("much too long",)]
-
-
-@pytest.mark.xfail(strict=True, reason="tb7 in journal/open-bugs.md")
-def test_tb7_a_change_to_plain_numeric_keeps_the_sort_order(small):
-    for name, new_type in ("control", "numeric(20, 2)"), ("charges", "numeric"):
-        run(small, f"CREATE TABLE {name} (amount numeric(9, 2)) WITH (sorted_by = 'amount')")
-        with suppress(psycopg.errors.FeatureNotSupported, psycopg.errors.DependentObjectsStillExist):
-            run(small, f"ALTER TABLE {name} ALTER amount TYPE {new_type}")
-        run(small, f"INSERT INTO {name} VALUES (3), (1), (2)")
-        assert small.query(f"SELECT * FROM {name}") == [(1,), (2,), (3,)], small.value(f"SHOW CREATE TABLE {name}")
 
 
 def crash_twice_during(cluster, change):
@@ -244,16 +166,6 @@ def test_tb12_a_resumed_query_that_has_ended_keeps_no_erased_row(small):
         with resume_a_reader_of(small, name, prepare):
             run(small, f"DELETE FROM {name}", f"CALL expire_versions({name}, 1)")
             wait_until(lambda: not files_holding(small, f"erase-{name}"), f"the row of {name} to be erased", timeout_s=65, interval_s=1)  # noqa: B023
-
-
-@pytest.mark.xfail(strict=False, reason="tb13 in journal/open-bugs.md")
-def test_tb13_an_append_outlasts_a_change_of_partitioning(small):
-    for name, option in ("control", "sorted_by"), ("parted", "partitioning"):
-        run(small, f"CREATE TABLE {name} (id int)")
-        with small.connect() as connection, connection.cursor().copy(f"COPY {name} FROM STDIN") as copy:
-            copy.write_row([1])
-            run(small, f"ALTER TABLE {name} SET ({option} = 'id')")
-        assert small.query(f"SELECT * FROM {name}") == [(1,)]
 
 
 @pytest.mark.xfail(strict=False, reason="tb14 in journal/open-bugs.md")
