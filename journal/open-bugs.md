@@ -10,8 +10,8 @@ expected failure there, or none yet. The fixes below have had about ten minutes 
 | t1a | `crossdock job submit --id` runs the statements before the last outside the job, at every repeat, which can empty a table | Open, `test_open_jobs.py` |
 | t1b | `SET LOCAL` before a job is ignored, so the job changes another table | Open, `test_open_jobs.py` |
 | t3a | With a standby running, the manual's restore of a bucket loses a dropped table's files as they are copied back | Open, `test_open_restores.py` |
-| ex1 | After a failover, a job or a resumed query mixes a swapped-in table with old versions of the others, and a job's DELETE empties the new table | Fixed |
-| tb2 | A job or resumed query that goes on after a swap by renaming reads a state that never existed | Fixed |
+| ex1 | After a failover, a job or a resumed query mixes a swapped-in table with old versions of the others, and a job's DELETE empties the new table | Partly fixed |
+| tb2 | A job or resumed query that goes on after a swap by renaming reads a state that never existed | Partly fixed |
 | tb1 | `ALTER COLUMN .. TYPE numeric` turns another tool's overlapping append, and every branch, into nulls | Fixed |
 | lk1 | An `INSERT` into an attached table loses a column's values if `ALTER COLUMN .. TYPE numeric` commits meanwhile | Fixed |
 | lk2 | `ALTER COLUMN .. TYPE numeric` turns the column to NULL in every other branch of the table | Fixed |
@@ -46,8 +46,8 @@ expected failure there, or none yet. The fixes below have had about ten minutes 
 | fi4 | An imported file's own column overrides its identity partition, and then no filter finds the row | Open, `test_open_files.py` |
 | kn11 | In SeaweedFS's catalog, a column that another engine drops and adds again shows the dropped values, in files without field ids | Open, `test_open_known.py` |
 | kn23 | A table format's log above the location, or above what its keys may list, is not seen, so deleted rows are read | Open, `test_open_known.py` |
-| fi1 | A CSV export of one column loses rows when it is read back, if values hold bars or semicolons | Fixed |
-| fi2 | A CSV export without a header loses leading spaces when it is read back, even with `delimiter` | Fixed |
+| fi1 | A CSV export of one column loses rows when it is read back, if values hold bars or semicolons | Partly fixed |
+| fi2 | A CSV export without a header loses leading spaces when it is read back, even with `delimiter` | Partly fixed |
 | fi6 | A CSV file of one column without a header has no rows if all are null | Open, `test_open_files.py` |
 | fi7 | A folder `k=007` gives 7 if another file holds a column `k` of numbers | Open, `test_open_files.py` |
 | fi8 | A number that equals an export's word for null comes back as null | Open, `test_open_files.py` |
@@ -64,7 +64,7 @@ expected failure there, or none yet. The fixes below have had about ten minutes 
 | lk3 | After a coordinator's crash, a job reads an attached table with the columns of its last write, and not those that it pinned | Open, `test_open_connectors.py` |
 | lk4 | A job's export is done twice if the coordinator dies as it ends | Open, `test_open_connectors.py` |
 | tb8 | One `UPDATE` is offered for resuming under two ids, and both commit | Open, `test_open_tables.py` |
-| ru3 | Partial aggregates take unchecked statistics as proof, so even a query without a filter gets a wrong sum | Fixed |
+| ru3 | Partial aggregates take unchecked statistics as proof, so even a query without a filter gets a wrong sum | Partly fixed |
 | kn15 | Damage in another program's file without checksums gives a wrong answer. Its sound second copy is not read, and never repairs it | Open, `test_open_known.py` |
 | op14 | After a takeover from 5eb2023, that coordinator answers without a write that its successor has acknowledged | Open |
 | kn24 | A write that had failed shows after `recover` or a restore, if both stores went back to before its withdrawal (simulation, seed 3289) | Open |
@@ -225,3 +225,10 @@ expected failure there, or none yet. The fixes below have had about ten minutes 
 [delete-only-on-proof.patch](delete-only-on-proof.patch), against a3f88f76, passes seven cases of op2, op3, op4, op6, op9, op10 and op11. No other test has been run with it.
 It adds a member to the root that a3f88f76 refuses, and lacks its lines in the changelog. It leaves third copies and reusable names unverified (op4), and a drill's worker (op10).
 `catch_up::delete_waste` may still lose files under a wrong list of buckets.
+
+## Found while testing the fixes
+
+- A regression: after `text` is changed to unlimited `varchar`, `rollback_to_version` gives 0A000. The likely cause is `past_types::record`. It has no expected failure yet.
+- `test_s3.py::test_errors_and_cut_answers_cost_no_attempt` failed once in CI, since a worker logged "cannot reach a store". The answer was exact. The cause is not known.
+- A lead: PyIceberg's appends pass the limits of `smallint` and `varchar(n)`.
+- docs/tables.md on `TYPE numeric`, and docs/lake.md and docs/known-issues.md on conflicts and the race of `RENAME`, are outdated. So is the index of journal/bugs.

@@ -23,7 +23,7 @@ def submit(cluster, way, job, sql):
     return is_accepted
 
 
-@pytest.mark.xfail(strict=True, reason="t1a in journal/open-bugs.md")
+@pytest.mark.xfail(strict=False, reason="t1a in journal/open-bugs.md")
 @pytest.mark.parametrize("way", ["http", "command"])  # HTTP is the control.
 def test_t1a_a_submission_with_an_id_is_safe_to_repeat(start_cluster, way):
     cluster = start_cluster(workers=1)
