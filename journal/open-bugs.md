@@ -232,3 +232,4 @@ It adds a member to the root that a3f88f76 refuses, and lacks its lines in the c
 - `test_s3.py::test_errors_and_cut_answers_cost_no_attempt` failed once in CI, since a worker logged "cannot reach a store". The answer was exact. The cause is not known.
 - A lead: PyIceberg's appends pass the limits of `smallint` and `varchar(n)`.
 - docs/tables.md on `TYPE numeric`, and docs/lake.md and docs/known-issues.md on conflicts and the race of `RENAME`, are outdated. So is the index of journal/bugs.
+- The original case of ex1 with `RESUME QUERY` passed after the fix, and failed in a later run. That has not been diagnosed.
