@@ -962,3 +962,26 @@ def test_an_insert_outlasts_an_outage_while_its_manifests_are_written(lake):
     lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
     assert lake.their_numbers() == [1, 2]
     assert any(status >= 500 for *_, status in lake.files.seen)
+
+
+SLOW_DOWN = b'{"error": {"message": "busy", "type": "SlowDownException", "code": 503}}'
+
+
+@pytest.mark.parametrize("headers, body", [({}, SLOW_DOWN), ({"Retry-After": "5"}, b"")])
+def test_a_query_waits_for_a_catalog_that_throttles_by_503(lake, headers, body):
+    lake.make([1])
+    for _ in range(7):  # The pauses after so many take 6 s.
+        lake.catalog.once(lambda _: True, lambda _: (503, headers, body))
+    assert lake.our_numbers() == [1]
+    assert not lake.catalog.rules
+
+
+def test_a_commit_that_is_told_to_slow_down_by_503_may_still_land(lake):
+    lake.make([1])
+    held = []
+    lake.catalog.once(is_commit, lambda request: held.append(request) or (503, {"Retry-After": "1"}, SLOW_DOWN))
+    lake.catalog.once(is_commit, lambda _: (403, {}, b"{}"))
+    assert admits_doubt(error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (2)"))
+    wait_for_cleaning(lake)
+    assert held[0].forward()[0] == 200
+    assert lake.their_numbers() == [1, 2]

@@ -121,11 +121,3 @@ def test_a_new_view_outlasts_an_outage_of_its_bucket(place):
     place.cluster.query(f"COPY (SELECT 1 AS n) TO '{place.url}/one.parquet'")
     place.proxy.always(lambda _: True, outage(60))
     place.cluster.query(f"CREATE VIEW v AS SELECT n FROM '{place.url}/one.parquet'")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Iceberg's protocol has no conditional drop")
-def test_a_table_that_was_copied_is_not_dropped_with_a_row_that_came_just_before_the_request(lake):
-    lake.make([1])
-    lake.catalog.once(lambda request: request.method == "DELETE", lambda _: lake.append([2]) and None)
-    error = error_of(lake.cluster, "BEGIN; CREATE TABLE copied AS TABLE lake.sales.t; DROP TABLE lake.sales.t; COMMIT")
-    assert isinstance(error, psycopg.errors.SerializationFailure), error

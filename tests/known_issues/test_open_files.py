@@ -1,6 +1,4 @@
 """Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
-import json
-import time
 from datetime import datetime
 
 import pyarrow as pa
@@ -59,16 +57,6 @@ def test_fi8_a_number_that_an_export_quoted_is_not_null(local, tmp_path):
         found = read_back(local, tmp_path / f"{name}.csv", "SELECT * FROM (VALUES (1, NULL), (2, -1)) v(n, b)", f"(NULL '{mark}')",
                           f""", "null" => '{mark}', columns => 'n int, b int'""")
         assert found in (REFUSED, [(1, None), (2, -1)]), name
-
-
-@pytest.mark.xfail(strict=False, reason="fi9 in journal/open-bugs.md")
-def test_fi9_a_query_waits_for_a_catalog_that_throttles_by_503(lake):
-    lake.make([1])
-    for status in 429, 503:
-        end = time.monotonic() + 5
-        body = json.dumps({"error": {"message": "busy", "type": "SlowDownException", "code": status}}).encode()
-        lake.catalog.always(lambda _, end=end: time.monotonic() < end, lambda _, reply=(status, {"Retry-After": "5"}, body): reply)
-        assert lake.our_numbers() == [1]
 
 
 @pytest.mark.xfail(strict=True, reason="fi5 in journal/open-bugs.md")

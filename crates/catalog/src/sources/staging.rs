@@ -58,6 +58,9 @@ pub(crate) struct Leftovers {
     pub table: Option<TableRef>,
     /// Whether that table is this write's own, under a temporary name, and is to be dropped too.
     pub drops_table: bool,
+    /// Set if that table was put aside to be dropped. It may hold others' writes, and is to get this name back.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub true_name: Option<TableRef>,
     /// Set once the writer has gone. Any change of the record that it sent has then landed, or never will.
     pub has_ended: bool,
     /// The record may be from a backup, and its export may have been completed since. See [`settle_restored`].
@@ -411,11 +414,13 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
             Err(error) => return Err(error),
         }
     }
-    match &record.table {
-        Some(table @ TableRef { origin: Origin::Catalog(catalog), .. }) if record.drops_table => {
-            shared.attached(catalog)?.drop_if_exists(table).await.map(drop)
-        }
-        _ => Ok(()),
+    let Some(table @ TableRef { origin: Origin::Catalog(catalog), .. }) = &record.table else {
+        return Ok(());
+    };
+    match &record.true_name {
+        Some(name) => shared.attached(catalog)?.give_name_back(table, name).await.map(drop),
+        None if record.drops_table => shared.attached(catalog)?.drop_if_exists(table).await.map(drop),
+        None => Ok(()),
     }
 }
 

@@ -133,8 +133,7 @@ impl Session {
                 }
                 let found = found.ok().flatten();
                 self.keep_histories_of_attached(name).await?;
-                self.catalog.check_attached_is_as_read(name).await?;
-                match catalog.drop_table(name).await {
+                match self.catalog.drop_attached(name).await {
                     Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => {
                         return Err(error);
                     }

@@ -65,8 +65,8 @@ impl Transaction {
     }
 
     /// Call it just before an attached table loses its name. The transaction may have copied it, and rows that were written
-    /// since would be lost. The protocol has no conditional drop, so one round trip stays unguarded.
-    pub async fn check_attached_is_as_read(&self, name: &TableRef) -> Result<()> {
+    /// since would be lost. A write can still follow this look, so look again once the table has been renamed.
+    pub(crate) async fn check_attached_is_as_read(&self, name: &TableRef) -> Result<()> {
         self.check_is_as_read_under(name, name).await
     }
 

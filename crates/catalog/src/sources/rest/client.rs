@@ -9,8 +9,8 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::AwsSigner;
 use crossdock_storage::clock::Reading;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
-use reqwest::header::CONTENT_TYPE;
-use reqwest::{Method, RequestBuilder, StatusCode};
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{Method, RequestBuilder, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -197,9 +197,9 @@ impl Client {
         body: Bytes,
         wants_credentials: bool,
     ) -> Result<Vec<u8>> {
-        let timeout = if method == Method::GET { READ_TIMEOUT } else { CHANGE_TIMEOUT };
+        let is_change = method != Method::GET;
         match self
-            .exchange(self.request(method.clone(), url, body.clone(), wants_credentials).await?, timeout)
+            .exchange(self.request(method.clone(), url, body.clone(), wants_credentials).await?, is_change)
             .await
         {
             // A token may have been revoked, or the catalog restarted.
@@ -207,7 +207,7 @@ impl Client {
                 if error.kind == ErrorKind::Authentication && self.options.contains_key("client_secret") =>
             {
                 *self.token.lock().await = None;
-                self.exchange(self.request(method, url, body, wants_credentials).await?, timeout).await
+                self.exchange(self.request(method, url, body, wants_credentials).await?, is_change).await
             }
             outcome => outcome,
         }
@@ -264,7 +264,7 @@ impl Client {
         }
         let request =
             self.http.post(url).header(CONTENT_TYPE, "application/x-www-form-urlencoded").body(form);
-        let answer = self.exchange(request, READ_TIMEOUT).await.map_err(|error| match error.kind {
+        let answer = self.exchange(request, false).await.map_err(|error| match error.kind {
             ErrorKind::StoreUnavailable | ErrorKind::Overloaded => error,
             _ => ErrorKind::Configuration.with(format!("cannot log in: {error}")),
         })?;
@@ -276,7 +276,8 @@ impl Client {
         Ok(access_token)
     }
 
-    async fn exchange(&self, request: RequestBuilder, timeout: Duration) -> Result<Vec<u8>> {
+    async fn exchange(&self, request: RequestBuilder, is_change: bool) -> Result<Vec<u8>> {
+        let timeout = if is_change { CHANGE_TIMEOUT } else { READ_TIMEOUT };
         let silent = |_| {
             self.error(
                 ErrorKind::StoreUnavailable,
@@ -303,12 +304,14 @@ impl Client {
             }
             body.extend(chunk);
         }
-        if response.status().is_success() { Ok(body) } else { Err(self.refusal(response.status(), &body)) }
+        if response.status().is_success() { Ok(body) } else { Err(self.refusal(&response, &body, is_change)) }
     }
 
-    fn refusal(&self, status: StatusCode, body: &[u8]) -> Error {
+    fn refusal(&self, response: &Response, body: &[u8], is_change: bool) -> Error {
+        let status = response.status();
         let body: Value = serde_json::from_slice(body).unwrap_or_default();
         let exception = body["error"]["type"].as_str().unwrap_or_default();
+        let asks_to_wait = body["error"].is_object() || response.headers().contains_key(RETRY_AFTER);
         let kind = match status.as_u16() {
             401 | 419 => ErrorKind::Authentication,
             403 => ErrorKind::Forbidden,
@@ -322,6 +325,8 @@ impl Client {
             409 if exception.contains("AlreadyExists") => ErrorKind::AlreadyExists,
             409 => ErrorKind::Conflict,
             429 => ErrorKind::Overloaded,
+            // A gateway's bare 503 means that the catalog is away. A change may have been made in spite of either.
+            503 if asks_to_wait && !is_change => ErrorKind::Overloaded,
             408 | 500.. => ErrorKind::StoreUnavailable,
             _ => ErrorKind::InvalidArgument,
         };

@@ -1,4 +1,4 @@
-//! Creates and drops tables and namespaces in another party's catalog.
+//! Creates and renames tables, and creates namespaces, in another party's catalog.
 //!
 //! An answer may be lost, may be that of a second copy of the request, or may not be the catalog's at all.
 //! So what became of a change is learned by looking afterwards.
@@ -15,9 +15,9 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::write::Creation;
-use super::{AttachedCatalog, AttachedWrite, Loaded, in_doubt, is_missing};
+use super::{AttachedCatalog, AttachedWrite, Loaded, in_doubt};
 use crate::layout::TableDefinition;
-use crate::names::{already_exists, missing, quoted};
+use crate::names::{already_exists, quoted};
 use crate::sort_order::OWN_ORDER;
 use crate::sources::staging::{Leftovers, Staging};
 use crate::{KEEP_SECONDS, KEEP_VERSIONS, metadata};
@@ -197,36 +197,9 @@ impl AttachedCatalog {
         }
     }
 
-    /// Whether its files are deleted too is up to the catalog. We never ask for that.
-    pub async fn drop_table(&self, name: &TableRef) -> Result<()> {
-        if self.drop_if_exists(name).await? { Ok(()) } else { Err(missing(name)) }
-    }
-
     /// `None` if there is no such table.
     pub async fn uuid_of(&self, name: &TableRef) -> Result<Option<uuid::Uuid>> {
         Ok(self.load(name).await?.map(|found| found.uuid()))
-    }
-
-    /// Returns whether there was such a table.
-    pub(crate) async fn drop_if_exists(&self, name: &TableRef) -> Result<bool> {
-        // A table that the catalog cannot load may still be dropped.
-        let before = self.uuid_of(name).await;
-        if before == Ok(None) {
-            return Ok(false);
-        }
-        let route = self.route_of(name).await?;
-        self.confirm_epoch().await?;
-        let outcome = self.client.change::<Value>(Method::DELETE, &route, None).await;
-        let after = self.uuid_of(name).await;
-        if after.as_ref().is_ok_and(|after| after.is_none() || before.is_ok_and(|before| before != *after)) {
-            return Ok(true);
-        }
-        match outcome {
-            Err(refusal) if refusal.kind != ErrorKind::StoreUnavailable && !is_missing(&refusal) => {
-                Err(refusal)
-            }
-            outcome => Err(in_doubt(after.and(outcome).err().unwrap_or_else(|| unconfirmed(&quoted(name))))),
-        }
     }
 }
 

@@ -6,6 +6,7 @@
 mod change;
 mod client;
 mod create;
+mod drop;
 mod listing;
 mod receipt;
 mod rewind;
