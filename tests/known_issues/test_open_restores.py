@@ -8,7 +8,7 @@ import psycopg
 import pytest
 from harness import BINARY, crossdock
 from harness.cluster import base_environment
-from test_open_operations import NO_CACHE, Service, comes_true, is_ready, rows_or_error, stop
+from test_store_upkeep import NO_CACHE, Service, comes_true, is_ready, rows_or_error, stop
 
 
 def at(cluster, node, sql):

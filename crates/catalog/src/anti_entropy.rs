@@ -4,8 +4,12 @@
 //! So a write or a deletion can reach one store after that store has caught up. A writer that finds a store slow also
 //! asks a third, and all three may take the file. No single listing sees the last of these, so we look again and again
 //! after a readmission, each time waiting twice as long.
+//!
+//! A file system may also drop files in a crash. So the stores are compared whenever one has restarted, and at every
+//! takeover, since a coordinator cannot know what happened before it. The cluster is not ready until that is done.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crossdock_protocol::Result;
@@ -19,61 +23,89 @@ use crate::copies::{
 use crate::sweep::TICK;
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(60 * 60);
+const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(16);
 
 pub(crate) async fn keep_comparing(shared: Arc<Shared>) {
+    match shared.files.storage.store_count() {
+        1 => {}
+        // With so few stores, no write goes on without one of them.
+        ..MAX_PLACES => compare_after_restarts(&shared).await,
+        _ => _ = tokio::join!(compare_after_restarts(&shared), compare_at_intervals(&shared)),
+    }
+}
+
+async fn compare_after_restarts(shared: &Shared) {
+    let stores = &shared.ledger.stores;
+    let mut restarts = stores.restarts.subscribe();
+    let mut pause = TICK;
+    loop {
+        let seen = *restarts.borrow_and_update();
+        if stores.are_compared() || stores.has_absences() {
+            pause = TICK;
+        } else if try_to_compare(shared).await {
+            stores.compared_restarts.store(seen, SeqCst);
+        } else {
+            pause = LONGEST_RETRY_PAUSE.min(pause * 2);
+        }
+        timeout(pause, restarts.changed()).await.ok();
+    }
+}
+
+/// Returns whether every file that was listed now has both copies.
+async fn try_to_compare(shared: &Shared) -> bool {
+    let outcome = Box::pin(compare_stores(shared)).await;
+    outcome.inspect_err(|error| tracing::warn!(%error, "cannot compare the stores' files")).unwrap_or(false)
+}
+
+async fn compare_at_intervals(shared: &Shared) {
     let mut pause = LONGEST_PAUSE;
     loop {
         if timeout(pause, shared.ledger.stores.has_readmitted.notified()).await.is_ok() {
             pause = TICK;
             continue;
         }
-        if let Err(error) = Box::pin(compare_stores(&shared)).await {
-            tracing::warn!(%error, "cannot compare the stores' files");
-        }
+        try_to_compare(shared).await;
         pause = LONGEST_PAUSE.min(pause * 2);
     }
 }
 
 /// It takes one table at a time, so that only that table's listings are in memory.
-async fn compare_stores(shared: &Shared) -> Result<()> {
+async fn compare_stores(shared: &Shared) -> Result<bool> {
     // Deletions must not wait behind a copy that waits for a lost store.
     let storage = shared.files.storage.clone().giving_up_on_lost_stores(Duration::ZERO);
-    // With fewer stores, no write goes on without one of them.
-    if storage.store_count() < MAX_PLACES {
-        return Ok(());
-    }
+    let mut is_complete = true;
     for folder in storage.list_folders(TABLES_FOLDER).await? {
-        compare_folder(shared, &storage, &folder).await?;
+        is_complete &= compare_folder(shared, &storage, &folder).await?;
     }
-    compare_folder(shared, &storage, HISTORY_FOLDER).await
+    Ok(compare_folder(shared, &storage, HISTORY_FOLDER).await? && is_complete)
 }
 
-async fn compare_folder(shared: &Shared, storage: &Storage, folder: &str) -> Result<()> {
+async fn compare_folder(shared: &Shared, storage: &Storage, folder: &str) -> Result<bool> {
     let ledger = &shared.ledger;
-    let has_an_absent_store = || (0..storage.store_count()).any(|position| ledger.stores.is_absent(position));
-    if has_an_absent_store() {
-        return Ok(());
+    if ledger.stores.has_absences() {
+        return Ok(false);
     }
     let listings = list_each(storage, folder).await?;
     let suspected = missing_copies(storage, &listings, |_| Freshness::Current);
     if suspected.is_empty() && spare_copies(storage, &listings).is_empty() {
-        return Ok(());
+        return Ok(true);
     }
     // Most of those files were just being written or deleted, and need no help.
     sleep(TICK).await;
     let mut missing = Vec::new();
     for copy in suspected {
-        if storage.store(copy.to).find(copy.path).await?.is_none() {
+        if storage.store(copy.to).find(copy.path).await?.is_none_or(|file| file.bytes < copy.bytes) {
             missing.push(copy);
         }
     }
     // An old disk would list deleted files, and they must not be copied.
     ledger.stores.check(ledger.root().checkpoint()).await?;
-    if has_an_absent_store() {
-        return Ok(());
+    if ledger.stores.has_absences() {
+        return Ok(false);
     }
     // A successor's deletions do not wait for us.
     ledger.confirm_current().await?;
-    copy_if_there_is_room(storage, &missing).await?;
-    delete_stand_ins(storage, &[folder], |_| true, ledger.confirm_current()).await
+    let is_complete = copy_if_there_is_room(storage, &missing).await?;
+    delete_stand_ins(storage, &[folder], |_| true, ledger.confirm_current()).await?;
+    Ok(is_complete)
 }

@@ -2,12 +2,17 @@
 
 use crossdock_commit::{Head, Slot};
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result};
-use crossdock_storage::{Storage, TABLES_FOLDER};
+use crossdock_storage::wire::SPOOL;
+use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
 use uuid::Uuid;
 
 use crate::root::Root;
+use crate::root_slot::BASES_FOLDER;
 use crate::root_store::RootStore;
 use crate::stores::Marks;
+
+/// The folder in which coordinators save the progress of running queries.
+pub const CHECKPOINTS_FOLDER: &str = "checkpoints";
 
 /// Writes the first root. No coordinator does that, since stores whose volumes failed to mount look exactly like new ones.
 ///
@@ -23,6 +28,14 @@ pub async fn bootstrap(storage: &Storage) -> Result<ClusterId> {
     }
     if let Some(file) = storage.list(TABLES_FOLDER).await?.first() {
         return Err(in_use(format!("the stores already hold files of tables, such as {}", file.path)));
+    }
+    for folder in [HISTORY_FOLDER, SPOOL, CHECKPOINTS_FOLDER, BASES_FOLDER] {
+        if let Some(file) = storage.list(folder).await?.first() {
+            return Err(in_use(format!(
+                "the stores already hold {}, and a cluster deletes files under {folder}/",
+                file.path
+            )));
+        }
     }
     storage.store(0).check_conditional_writes().await?;
     let root = Root::first(ClusterId(Uuid::new_v4()));

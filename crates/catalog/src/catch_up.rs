@@ -138,10 +138,10 @@ pub(crate) fn freshness_of_stores(marks: &Marks, root: &Root) -> Result<Vec<Fres
 }
 
 impl Catalog {
-    /// Whether a store has been excluded, and has yet to catch up.
-    pub fn has_an_absent_store(&self) -> bool {
-        (0..self.shared.files.storage.store_count())
-            .any(|position| self.shared.ledger.stores.is_absent(position))
+    /// Whether a store has been excluded or has restarted, and has yet to be given the files that it lacks.
+    pub fn may_lack_copies(&self) -> bool {
+        let stores = &self.shared.ledger.stores;
+        stores.has_absences() || !stores.are_compared()
     }
 
     /// Fails with `StoreLostData` if a store was given a copy of its folder while we serve, and that lacks a file of
@@ -150,7 +150,7 @@ impl Catalog {
         let (storage, stores) = (&self.shared.files.storage, &self.shared.ledger.stores);
         let moved = stores.moved.lock().clone();
         // A store that is catching up lacks files for good reason, so the check waits until it has.
-        if moved.is_empty() || storage.store_count() == 1 || self.has_an_absent_store() {
+        if moved.is_empty() || storage.store_count() == 1 || stores.has_absences() {
             return Ok(());
         }
         let listings = list_each(storage, TABLES_FOLDER).await?;

@@ -10,6 +10,7 @@ use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
 use crate::expiry::unless_gone;
+use crate::repair::is_proved_whole;
 use crate::reused_names;
 
 /// The folders whose files have two copies.
@@ -36,6 +37,8 @@ pub(crate) struct MissingCopy<'a> {
     pub to: usize,
     pub path: &'a str,
     pub bytes: u64,
+    /// Whether the store at `to` may hold an earlier file of this name, which must go even if it is whole.
+    may_be_outdated: bool,
 }
 
 /// A copy that was cut short is left out, as if it were missing. So is all that an excluded store holds.
@@ -91,11 +94,17 @@ pub(crate) fn missing_copies<'a>(
         let is_needed_by = |&to: &usize| match listings[to].get(path) {
             None => true,
             Some(_) if may_be_reused(path) => freshness(to) < freshness(from) && may_be_outdated(to),
-            // Our own files never change, so the shorter was cut short when its folder was copied.
+            // Our own files never change, so one of the two is damaged. `copy` keeps the shorter if that is whole.
             Some(&held_bytes) => held_bytes < bytes,
         };
         let targets = storage.holders_of(path).filter(is_needed_by);
-        copies.extend(targets.map(|to| MissingCopy { from, to, path, bytes }));
+        copies.extend(targets.map(|to| MissingCopy {
+            from,
+            to,
+            path,
+            bytes,
+            may_be_outdated: may_be_reused(path) && freshness(to) < freshness(from),
+        }));
     }
     copies
 }
@@ -181,7 +190,12 @@ pub(crate) async fn copy_if_there_is_room(storage: &Storage, copies: &[MissingCo
 }
 
 async fn copy(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> {
-    let &MissingCopy { from, to, path, .. } = missing;
+    let &MissingCopy { from, to, path, may_be_outdated, .. } = missing;
+    if !may_be_outdated && Box::pin(is_proved_whole(&storage.store(to), path)).await? {
+        // Damage can lengthen a file too, so it may be the source that needs repair.
+        storage.add_suspects([path.to_owned()]);
+        return Ok(());
+    }
     match storage.copy_between(from, to, path).await.map(drop) {
         // Something is missing: either the file, which was waste that is being swept, or our unfinished upload.
         Err(error) if error.kind == ErrorKind::Corrupt => match storage.store(from).find(path).await? {

@@ -100,7 +100,7 @@ use std::sync::Arc;
 
 pub use alter::{ColumnChange, TableChange};
 pub use append::Append;
-pub use bootstrap::{bootstrap, recover};
+pub use bootstrap::{CHECKPOINTS_FOLDER, bootstrap, recover};
 pub use cache_sizes::CacheSizes;
 pub use commit_order::CommittedFile;
 pub use continuity::{Footprint, Inheritance, Milestone, Receipt, StatementScope};

@@ -60,6 +60,11 @@ async fn repair(shared: &Shared, storage: &Storage, path: &str) -> Result<()> {
     Ok(())
 }
 
+/// Whether the store has a copy that passes its checksums.
+pub(crate) async fn is_proved_whole(store: &Storage, path: &str) -> Result<bool> {
+    Ok(store.find(path).await?.is_some() && unless_gone(verify(store, path, None).await)?.is_some())
+}
+
 /// Fails with `Corrupt` unless the store's copy is proved whole. The bytes that were checked go to `output`.
 async fn verify(store: &Storage, path: &str, output: Option<&mut Upload>) -> Result<()> {
     if path.ends_with(".parquet") {

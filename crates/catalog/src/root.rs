@@ -41,6 +41,9 @@ pub(crate) struct Root {
     /// The URL under which the tables name their files.
     #[serde(default)]
     pub location: Option<String>,
+    /// The same for each store that has a URL of its own, by position. It is recorded when the cluster is founded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_locations: Vec<(usize, String)>,
     /// What earlier versions had instead of `sequence`: every other store's mark has reached this revision.
     #[serde(default)]
     pub marked_revision: u64,
@@ -141,6 +144,7 @@ impl Root {
             unknown_members: BTreeMap::new(),
             sequence: None,
             location: None,
+            other_locations: Vec::new(),
             marked_revision: 0,
             base: None,
             schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), Arc::default())]),

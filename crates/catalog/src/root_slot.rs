@@ -19,7 +19,7 @@ use crate::{checksum, reused_names};
 
 /// A root that would be larger than this gets a new base. S3 takes a tenth longer to write this much than to write nothing.
 const LARGE_ROOT_BYTES: usize = 256 << 10;
-const BASES_FOLDER: &str = "catalog/bases";
+pub(crate) const BASES_FOLDER: &str = "catalog/bases";
 const SCRUBBED_BYTES_PER_SECOND: usize = 1 << 20;
 
 pub(crate) struct RootSlot {

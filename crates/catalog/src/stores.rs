@@ -27,7 +27,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use uuid::Uuid;
 
 use crate::checksum;
@@ -235,6 +235,10 @@ pub(crate) struct Stores {
     incarnations: Mutex<BTreeMap<usize, Option<u64>>>,
     /// Told when those change, and at the first check.
     pub has_restarted: Notify,
+    /// Counts the same events. A store that restarts may have lost files, though its mark is up to date.
+    pub restarts: watch::Sender<u64>,
+    /// How many of the `restarts` had been seen when the latest complete comparison of the stores' files began.
+    pub compared_restarts: AtomicU64,
     /// Told when a store that was absent has caught up.
     pub has_readmitted: Notify,
     /// The stores that have been given another folder, whose files are yet to be checked: their incarnations, by position.
@@ -252,6 +256,8 @@ impl Stores {
             raising: Default::default(),
             incarnations: Mutex::default(),
             has_restarted: Notify::new(),
+            restarts: watch::Sender::new(0),
+            compared_restarts: 0.into(),
             has_readmitted: Notify::new(),
             moved: Mutex::default(),
         }
@@ -280,13 +286,25 @@ impl Stores {
     }
 
     fn note_incarnation(&self, position: usize, found: Option<u64>) {
-        let known = self.incarnations.lock().insert(position, found);
+        // The lock is held to the end, so that no other check passes before the restart is counted.
+        let mut incarnations = self.incarnations.lock();
+        let known = incarnations.insert(position, found);
         if Restart::between(known.flatten(), found) != Restart::InPlace {
             self.moved.lock().insert(position, found);
         }
         if known != Some(found) {
+            self.restarts.send_modify(|restarts| *restarts += 1);
             self.has_restarted.notify_one();
         }
+    }
+
+    pub fn has_absences(&self) -> bool {
+        !self.absences.lock().is_empty()
+    }
+
+    /// Whether the stores' files have been compared since the latest restart that a check has seen.
+    pub fn are_compared(&self) -> bool {
+        self.compared_restarts.load(SeqCst) == *self.restarts.borrow()
     }
 
     pub fn is_absent(&self, position: usize) -> bool {

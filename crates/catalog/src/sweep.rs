@@ -338,16 +338,17 @@ impl Sweeper {
 }
 
 /// The paths of the files that a write's `manifests` name. `None` if one has expired since, so that we no longer
-/// know which files were wanted.
+/// know which files were wanted. The same holds if a file's URL is that of no store in the list.
 pub(crate) async fn committed_files(files: &Files, manifests: &[String]) -> Result<Option<HashSet<String>>> {
     let mut wanted = HashSet::new();
     for url in manifests {
         let Some(manifest) = unless_gone(files.manifest_at(url, 0, &Arc::default()).await)? else {
             return Ok(None);
         };
-        wanted.extend(
-            manifest.files.iter().filter_map(|file| files.storage.path_of(&file.url)).map(str::to_owned),
-        );
+        for file in manifest.files.iter() {
+            let Some(path) = files.storage.path_of(&file.url) else { return Ok(None) };
+            wanted.insert(path.to_owned());
+        }
     }
     Ok(Some(wanted))
 }

@@ -184,8 +184,10 @@ impl Campaign<'_> {
             stores::ask_to_yield(storage, last).await.ok();
         }
         let mut root = last.taken_over(claim.head);
-        root.location = Some(location);
+        root.location = Some(location.clone());
         if last.epoch == Epoch(0) {
+            let locations = storage.each_store().map(|store| store.url_of("")).enumerate();
+            root.other_locations = locations.filter(|(_, other)| *other != location).collect();
             root.sequence = Some(Sequence::first_of(Epoch(0)));
         }
         // A backup looks like the latest root if no node remembers more. A bucket never shows that it was put back,
@@ -230,6 +232,12 @@ pub async fn is_contradicted_by(storage: &Storage, commit: Checkpoint) -> Result
 
 /// Iceberg names files by their whole URLs, so a copy's tables would still read the original's files.
 async fn check_location(storage: &Storage, root: &Root, location: &str) -> Result<()> {
+    for (position, original) in &root.other_locations {
+        let given = storage.each_store().nth(*position).map(|store| store.url_of(""));
+        if let Some(given) = given.filter(|given| given != original) {
+            return Err(moved(original, &given));
+        }
+    }
     if let Some(original) = &root.location {
         return if original == location { Ok(()) } else { Err(moved(original, location)) };
     }

@@ -237,6 +237,8 @@ impl Candidate {
         }
         if restore.is_some() || survey.is_recovered() {
             head.predecessors.clear();
+            // If the stores are a copy, these are the addresses of the original's coordinators, which must not be challenged.
+            head.addresses.clear();
             Arc::make_mut(&mut head.workers).retain(|name, _| self.workers.contains_key(name));
         }
         if self.layout == Layout::Bucket {

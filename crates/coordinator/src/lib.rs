@@ -311,7 +311,7 @@ impl Coordinator {
             return false;
         }
         let check = tokio::time::timeout(READINESS_PATIENCE, self.0.tenure.share_a_check_of_every_store());
-        !matches!(check.await, Ok(Ok(()))) || self.0.catalog.has_an_absent_store()
+        !matches!(check.await, Ok(Ok(()))) || self.0.catalog.may_lack_copies()
     }
 
     /// Whether another coordinator claims to have replaced this one, and the store has yet to say who is right.

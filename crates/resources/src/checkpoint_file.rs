@@ -26,7 +26,10 @@ impl CheckpointFile {
     pub fn open(folder: &Path) -> Result<Self> {
         let path = folder.join("cluster-id");
         let latest = match std::fs::read(&path) {
-            Ok(bytes) => Checkpoint::parse(&String::from_utf8_lossy(&bytes)),
+            Ok(bytes) => decode(&String::from_utf8_lossy(&bytes)).or_else(|| {
+                tracing::warn!(path = %path.display(), "the record of the catalog's revision is damaged, and is ignored");
+                None
+            }),
             Err(error) if error.kind() == NotFound => None,
             Err(error) => return Err(Error::from(error).context(path.display())),
         };
@@ -59,8 +62,7 @@ impl CheckpointFile {
         let path = self.path.clone();
         let write = move || {
             let file = File::options().write(true).create(true).truncate(false).open(&path);
-            if let Err(error) = file.and_then(|mut file| file.write_all(format!("{checkpoint}\n").as_bytes()))
-            {
+            if let Err(error) = file.and_then(|mut file| file.write_all(encode(checkpoint).as_bytes())) {
                 let revision = checkpoint.revision;
                 tracing::warn!(%error, path = %path.display(), revision, "cannot record the catalog's revision");
             }
@@ -75,4 +77,20 @@ impl CheckpointFile {
             tracing::warn!("this coordinator's disk is too slow to record the catalog's revision");
         }
     }
+}
+
+/// The checkpoint, and then its CRC-32.
+fn encode(checkpoint: Checkpoint) -> String {
+    let text = checkpoint.to_string();
+    format!("{text} {:08x}\n", crc32fast::hash(text.as_bytes()))
+}
+
+/// Returns `None` if the text is damaged. A commit that never happened would pass for proof that the stores have lost it.
+fn decode(text: &str) -> Option<Checkpoint> {
+    let line = text.split_inclusive('\n').next()?;
+    let checkpoint = Checkpoint::parse(line)?;
+    // Earlier versions wrote no checksum, or only the cluster's id.
+    let is_of_an_earlier_version =
+        line == format!("{checkpoint}\n") || line.trim_end() == checkpoint.cluster.to_string();
+    (line == encode(checkpoint) || is_of_an_earlier_version).then_some(checkpoint)
 }

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Key;
 use crate::stage_run::image::LogImage;
 
-pub(crate) const FOLDER: &str = "checkpoints";
+pub(crate) const FOLDER: &str = crossdock_catalog::CHECKPOINTS_FOLDER;
 
 /// The statement that a query belongs to. Nothing is asked of it unless the query is long, or there are orphans.
 pub trait Resumable: Send + Sync {

@@ -43,6 +43,8 @@ const MAX_WAITING_BYTES: usize = 64 << 20;
 const SPARE_BYTES: usize = 16 << 20;
 /// The number of the batch that a coordinator writes as it stops.
 const LAST_BATCH: u64 = u64::MAX;
+/// The random number in a name is at least this, so that no date or counter in another program's name passes for one.
+const LEAST_RANDOM: u64 = 1 << 32;
 
 pub(super) struct Files {
     catalog: Catalog,
@@ -103,7 +105,7 @@ impl Files {
             catalog: coordinator.catalog().clone(),
             storage: coordinator.storage().clone(),
             epoch: coordinator.epoch(),
-            random: rand::random(),
+            random: rand::random_range(LEAST_RANDOM..=u64::MAX),
             retention,
             waiting: Mutex::default(),
             has_waiting: Notify::new(),
@@ -290,7 +292,7 @@ impl Files {
             writer.finish()?;
             Ok(std::mem::take(writer.output()))
         };
-        let path = format!("{HISTORY_FOLDER}/{}-{first}-{last}-{:x}.parquet", self.epoch, self.random);
+        let path = path_of((self.epoch.0, self.random), first, last);
         let bytes = blocking(encode).await?;
         self.store(&path, &bytes).await
     }
@@ -330,12 +332,20 @@ impl Waiting {
     }
 }
 
+fn path_of((epoch, random): (u64, u64), first: u64, last: u64) -> String {
+    format!("{HISTORY_FOLDER}/{epoch}-{first}-{last}-{random:x}.parquet")
+}
+
 impl Listed {
+    /// Returns `None` unless a coordinator could have written exactly this path. Other files are never read or deleted.
     fn of(object: Object) -> Option<Self> {
         let name = object.path.rsplit('/').next()?.strip_suffix(".parquet")?;
         let [epoch, first, last, random] = name.split('-').collect::<Vec<_>>()[..] else { return None };
         let author = (epoch.parse().ok()?, u64::from_str_radix(random, 16).ok()?);
-        Some(Self { author, first: first.parse().ok()?, last: last.parse().ok()?, object })
+        let (first, last) = (first.parse().ok()?, last.parse().ok()?);
+        let is_ours =
+            author.1 >= LEAST_RANDOM && first <= last && object.path == path_of(author, first, last);
+        is_ours.then_some(Self { author, first, last, object })
     }
 }
 

@@ -22,6 +22,7 @@ use rustix::io::Errno;
 use super::{Failure, Key, Outcome, ignore_missing};
 
 const MAX_RESERVED_BYTES: u64 = 512 << 20;
+const MAX_RESERVED_INODES: u64 = 1024;
 const MAX_BALLAST_BYTES: u64 = 16 << 20;
 const SMALL_OBJECT_BYTES: u64 = 1 << 20;
 /// Beyond its bytes, a file may need the rest of its last block, and blocks for new folders.
@@ -54,6 +55,8 @@ struct Room {
     free: u64,
     /// What the spool must leave free.
     reserved: u64,
+    /// Whether the inodes that are left are all kept for the catalog, each write of which needs a new file.
+    lacks_inodes: bool,
 }
 
 impl Space {
@@ -70,7 +73,12 @@ impl Space {
     pub fn claim(self: &Arc<Self>, key: &Key, bytes: u64) -> Outcome<Claim> {
         // Locked first, so that no file goes from arriving to written unseen.
         let mut all_arriving = self.arriving.lock();
-        let Room { free, reserved } = self.room()?;
+        let Room { free, reserved, lacks_inodes } = self.room()?;
+        if lacks_inodes && !key.is_catalog() {
+            return Err(Failure::Full(
+                "its disk is too full for more files: it is nearly out of inodes".into(),
+            ));
+        }
         let mut arriving = 0;
         if let Some(owner) = key.spool_owner() {
             let free = free.saturating_sub(reserved);
@@ -127,7 +135,7 @@ impl Space {
     /// Holds as much room back for the catalog as there is, up to the ballast's full size.
     pub fn restore_ballast(&self) -> io::Result<()> {
         let _resizing = self.resizing.lock();
-        let Room { free, reserved } = self.room()?;
+        let Room { free, reserved, .. } = self.room()?;
         let held = ignore_missing(fs::metadata(self.ballast()))?.map_or(0, |ballast| ballast.len());
         let bytes = (reserved / 2).min(MAX_BALLAST_BYTES).saturating_sub(held).min(free);
         if bytes > 0 {
@@ -144,7 +152,8 @@ impl Space {
     fn room(&self) -> io::Result<Room> {
         let disk = rustix::fs::statvfs(&self.folder)?;
         let reserved = (disk.f_blocks * disk.f_frsize / 20).min(MAX_RESERVED_BYTES);
-        Ok(Room { free: disk.f_bavail * disk.f_frsize, reserved })
+        let lacks_inodes = disk.f_favail < (disk.f_files / 20).min(MAX_RESERVED_INODES);
+        Ok(Room { free: disk.f_bavail * disk.f_frsize, reserved, lacks_inodes })
     }
 
     /// Counts an object that is there already.
