@@ -111,27 +111,6 @@ def test_kn4_a_table_from_parquet_does_not_round_to_a_scale_that_nobody_declared
             assert cluster.value(f"SELECT v FROM t WHERE id = {number}") == Decimal(value)
 
 
-@pytest.mark.xfail(strict=False, reason="kn7 in journal/open-bugs.md")
-def test_kn7_a_commit_is_refused_if_the_bucket_went_back_to_before_its_files(start_cluster, bucket):
-    cluster = start_cluster(workers=1, **bucket.cluster_options)
-    for table, goes_back in ("control", False), ("t", True):
-        cluster.query(f"CREATE TABLE {table} AS SELECT 1 AS id")
-        expected = [(1,)]
-        with cluster.connect() as connection:
-            connection.execute(f"BEGIN; INSERT INTO {table} VALUES (2)")
-            time.sleep(3)  # The catalog's own chores end, so that no commit follows the backup.
-            backup = contents(bucket)
-            connection.execute("SAVEPOINT the_row_is_written_out")
-            if goes_back:
-                put_back(bucket, backup)
-            with suppress(psycopg.Error):
-                connection.execute("COMMIT")
-                expected = [(1,), (2,)]
-        cluster.coordinator.restart()
-        cluster.workers[0].restart(wipe_disk=True)
-        assert cluster.restore().query(f"SELECT id FROM {table} ORDER BY id") == expected
-
-
 @pytest.mark.xfail(strict=True, reason="kn8 in journal/open-bugs.md")
 def test_kn8_a_given_number_is_not_rounded_because_a_quotient_stands_beside_it(start_cluster):
     cluster = start_cluster(workers=1)

@@ -10,6 +10,7 @@ use crate::root::Root;
 use crate::root_slot::BASES_FOLDER;
 use crate::root_store::RootStore;
 use crate::stores::Marks;
+use crate::tombstones::TOMBSTONES_FOLDER;
 
 /// The folder in which coordinators save the progress of running queries.
 pub const CHECKPOINTS_FOLDER: &str = "checkpoints";
@@ -29,7 +30,7 @@ pub async fn bootstrap(storage: &Storage) -> Result<ClusterId> {
     if let Some(file) = storage.list(TABLES_FOLDER).await?.first() {
         return Err(in_use(format!("the stores already hold files of tables, such as {}", file.path)));
     }
-    for folder in [HISTORY_FOLDER, SPOOL, CHECKPOINTS_FOLDER, BASES_FOLDER] {
+    for folder in [HISTORY_FOLDER, SPOOL, CHECKPOINTS_FOLDER, BASES_FOLDER, TOMBSTONES_FOLDER] {
         if let Some(file) = storage.list(folder).await?.first() {
             return Err(in_use(format!(
                 "the stores already hold {}, and a cluster deletes files under {folder}/",

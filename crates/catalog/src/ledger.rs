@@ -33,8 +33,6 @@ const FIRST_COPY_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct Ledger {
     pub leadership: Leadership,
     pub stores: Stores,
-    /// Whether a store's disk can go back without the root's version showing it.
-    may_lose_files: bool,
     seen: Mutex<Seen>,
     /// Held to add a change to the group, and for the whole of a write. It is granted in order.
     queue: tokio::sync::Mutex<Option<Group>>,
@@ -116,7 +114,6 @@ impl Ledger {
         Self {
             leadership,
             stores: Stores::new(storage.clone(), reached),
-            may_lose_files: storage.store_count() > 1 || !storage.is_service(),
             queue: None.into(),
             seen: Mutex::new(Seen { root, retired: Vec::new() }),
             turns: TableLocks::default(),
@@ -160,7 +157,7 @@ impl Ledger {
         paths: &[String],
         change: impl Fn(&mut Root) -> Result<T>,
     ) -> Result<T> {
-        if paths.is_empty() || !self.may_lose_files {
+        if paths.is_empty() {
             return self.commit(change).await;
         }
         for _ in 0..TRIES {
@@ -188,7 +185,7 @@ impl Ledger {
     /// A write reads some of its new files, at `paths`, before it commits. If that fails because a store has lost
     /// one, nothing that was saved is damaged, and this gives the error that the commit would have given.
     pub async fn explain_by_loss(&self, error: Error, paths: &[String]) -> Error {
-        if error.kind != ErrorKind::Corrupt || may_have_landed(&error) || !self.may_lose_files {
+        if error.kind != ErrorKind::Corrupt || may_have_landed(&error) {
             return error;
         }
         match self.stores.find_loss(paths, self.root().checkpoint()).await {

@@ -87,6 +87,7 @@ mod succession;
 mod sweep;
 mod table;
 mod takeover;
+mod tombstones;
 mod top;
 mod transaction;
 mod types;
@@ -301,6 +302,12 @@ impl Catalog {
     /// Looks now at every place where there may be waste, as happens by itself at intervals.
     pub async fn sweep(&self) -> Result<()> {
         sweep::Sweeper::new(self.shared.clone()).pass().await
+    }
+
+    /// Call it before an orderly stop. On a bucket, it deletes the files of the latest drops and expiries. A standby
+    /// would otherwise do that a moment later, when a backup may already be on its way into the bucket.
+    pub async fn finish_deletions(&self) -> Result<()> {
+        sweep::Sweeper::new(self.shared.clone()).finish_deletions().await
     }
 
     /// The data files that have been deleted lately, and those that are deleted from now on.

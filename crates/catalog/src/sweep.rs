@@ -19,13 +19,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use crate::Shared;
 use crate::expiry::{Expired, unless_gone};
 use crate::files::Files;
 use crate::foreign_snapshots::is_in;
 use crate::history::milliseconds_of;
 use crate::root::{Pointer, Root};
+use crate::tombstones::{self, Tombstone};
 use crate::uploads::abort_uploads_in;
+use crate::{Shared, reused_names};
 
 pub(crate) const TICK: Duration = Duration::from_secs(1);
 /// A stalled attempt may finish a file long after its write has ended, so a folder is looked at
@@ -153,10 +154,21 @@ pub(crate) async fn delete_waste_in(shared: &Shared, folder: &str, chore: &Chore
         let Some(wanted) = committed_files(files, manifests).await? else { return Ok(()) };
         waste.retain(|path| holds_rows(path) && !wanted.contains(path));
     }
+    let mut tombstone = None;
+    if let Chore::Dropped { revision } = chore
+        && files.storage.has_service()
+        && !waste.is_empty()
+    {
+        let deleted = tombstone.insert(Tombstone::read(&files.storage, folder, *revision).await?);
+        waste.retain(|path| !deleted.contains(path));
+    }
     if !waste.is_empty() {
         ledger.confirm_current().await?;
         shared.deleted_files.note(waste.iter().filter(|path| holds_rows(path)).map(|path| FileTag::of(path)));
-        files.delete(waste).await?;
+        files.delete(waste.clone()).await?;
+        if let Some(tombstone) = tombstone {
+            tombstone.add(&waste).await?;
+        }
     }
     Ok(())
 }
@@ -170,6 +182,7 @@ pub(crate) struct Sweeper {
     shared: Arc<Shared>,
     watched: HashMap<String, Watch>,
     next_look_for_uploads: Instant,
+    next_look_for_tombstones: Instant,
 }
 
 struct Watch {
@@ -179,7 +192,8 @@ struct Watch {
 
 impl Sweeper {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, watched: HashMap::new(), next_look_for_uploads: Instant::now() }
+        let now = Instant::now();
+        Self { shared, watched: HashMap::new(), next_look_for_uploads: now, next_look_for_tombstones: now }
     }
 
     pub async fn pass(&mut self) -> Result<()> {
@@ -206,7 +220,36 @@ impl Sweeper {
             self.next_look_for_uploads = now + TICK;
             abort_uploads_in(&self.shared, &swept).await;
         }
-        abandoned.and(self.retire(&chores).await)
+        abandoned.and(self.retire(&chores).await)?;
+        self.delete_old_tombstones().await
+    }
+
+    /// See [`crate::Catalog::finish_deletions`].
+    pub async fn finish_deletions(&self) -> Result<()> {
+        let Shared { files, ledger, may_clean, .. } = &*self.shared;
+        if !files.storage.has_service() || !may_clean.initialized() {
+            return Ok(());
+        }
+        let mut chores = ledger.root().chores.clone();
+        chores.retain(|_, chore| matches!(chore, Chore::Dropped { .. } | Chore::Expired { .. }));
+        for (folder, _) in tombstones::list(&files.storage).await? {
+            chores.remove(&folder);
+        }
+        self.sweep_all(chores.keys().collect(), &chores).await;
+        Ok(())
+    }
+
+    /// A tombstone is needed for as long as its folder is watched.
+    async fn delete_old_tombstones(&mut self) -> Result<()> {
+        let Shared { files, ledger, crowded_out, .. } = &*self.shared;
+        if !files.storage.has_service() || Instant::now() < self.next_look_for_tombstones {
+            return Ok(());
+        }
+        self.next_look_for_tombstones = Instant::now() + LONGEST_PAUSE;
+        let mut old = tombstones::list(&files.storage).await?;
+        old.retain(|(folder, _)| !ledger.root().chores.contains_key(folder) && !crowded_out.contains(folder));
+        let old = old.into_iter().map(|(_, path)| (files.storage.store(0), path)).collect();
+        reused_names::delete(old, ledger.confirm_current()).await.map(drop)
     }
 
     async fn delete_unlisted_metadata(&self) -> Result<()> {

@@ -482,7 +482,9 @@ impl Coordinator {
         self.0.catalog.leadership().note(crossdock_commit::PeerEvent::Resigned);
         // If this commit fails, a successor fences us as it would after a crash.
         let resign = tokio::time::timeout(LAST_SWEEP, self.0.catalog.commit_head());
-        let (swept, _) = tokio::join!(tokio::time::timeout(LAST_SWEEP, self.0.janitor.sweep()), resign);
+        let deletions = tokio::time::timeout(LAST_SWEEP, Box::pin(self.0.catalog.finish_deletions()));
+        let (swept, ..) =
+            tokio::join!(tokio::time::timeout(LAST_SWEEP, self.0.janitor.sweep()), resign, deletions);
         if !matches!(swept, Ok(Ok(()))) {
             tracing::warn!("leaving spooled data for the next coordinator to delete");
         }

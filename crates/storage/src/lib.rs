@@ -183,6 +183,11 @@ impl Storage {
         self.shards.iter().all(|shard| shard.bulk.is_none())
     }
 
+    /// Whether any store is another party's S3 service.
+    pub fn has_service(&self) -> bool {
+        self.shards.iter().any(|shard| shard.bucket.is_some() && shard.bulk.is_none())
+    }
+
     /// The `s3://` address under which other tools find `path`.
     pub fn url_of(&self, path: &str) -> String {
         format!("{}/{path}", self.shard_of(path).root_url)

@@ -1,0 +1,87 @@
+"""A bucket is never stopped, so a backup may be copied into it while a coordinator runs."""
+import re
+import time
+
+import psycopg
+import pytest
+from harness import wait_until
+from test_store_upkeep import NO_CACHE, Service, rows_or_error, stop
+
+
+def steps_two_and_three(cluster):
+    """The worker may remember a later revision than the coordinator, so it is stopped while the hint is read."""
+    stop(*cluster.workers)
+    assert cluster.coordinator.start().wait() != 0
+    revision = re.findall(r"--restore-revision (\d+)", cluster.coordinator.log())[-1]
+    cluster.coordinator.environment["CROSSDOCK_RESTORE_REVISION"] = revision
+    cluster.coordinator.start()
+    wait_until(lambda: rows_or_error(cluster, "SELECT 1") == [(1,)], "the restore")
+    cluster.restore()
+
+
+def download(service, bucket):
+    return {key: service.client.get_object(Bucket=bucket, Key=key)["Body"].read() for key in sorted(service.keys(bucket))}
+
+
+def upload(service, bucket, backup, prefix=""):
+    for key, body in backup.items():
+        if key.startswith(prefix):
+            service.client.put_object(Bucket=bucket, Key=key, Body=body)
+
+
+@pytest.mark.parametrize("standby", [False, True], ids=["control", "standby"])
+def test_a_dropped_table_is_whole_though_a_standby_served_while_its_files_were_copied_back(start_cluster, moto, standby):
+    bucket = (service := Service(moto)).new_bucket()
+    cluster = start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=service.environment, worker_options=NO_CACHE, coordinator_options=["--standby"])
+    cluster.query("CREATE TABLE t AS SELECT n FROM generate_series(1, 10) AS s(n)")
+    stop(cluster.coordinator)
+    backup = download(service, bucket)
+    cluster.restore()
+    standbys = [cluster.add_node("coordinator", list(cluster.coordinator.options)).start() for _ in range(standby)]
+    cluster.query("DROP TABLE t")
+    stop(cluster.coordinator)
+    upload(service, bucket, backup, "c/tables/")
+    wait_until(lambda: all("serving clients" in node.log() for node in standbys), "the standby to take over")
+    time.sleep(6)
+    stop(*standbys)
+    upload(service, bucket, backup, "c/catalog/")
+    steps_two_and_three(cluster)
+    assert rows_or_error(cluster, "SELECT sum(n * n) FROM t") == [(385,)]
+
+
+def test_a_successor_deletes_a_dropped_tables_late_files_but_not_its_restored_ones(start_cluster, moto):
+    bucket = (service := Service(moto)).new_bucket()
+    cluster = start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=service.environment, worker_options=NO_CACHE)
+    cluster.query("CREATE TABLE t AS SELECT n FROM generate_series(1, 10) AS s(n)")
+    stop(cluster.coordinator)
+    backup = download(service, bucket)
+    cluster.restore().query("DROP TABLE t")
+    wait_until(lambda: service.keys(bucket, "c/catalog/dropped/"), "the files to be deleted")
+    cluster.coordinator.kill()
+    upload(service, bucket, backup, "c/tables/")
+    late = next(key for key in backup if key.startswith("c/tables/") and key.endswith(".parquet")) + ".late.parquet"
+    upload(service, bucket, {late: b"late"})
+    cluster.restore()
+    wait_until(lambda: late not in service.keys(bucket), "the late file to be deleted")
+    stop(cluster.coordinator)
+    upload(service, bucket, backup, "c/catalog/")
+    steps_two_and_three(cluster)
+    assert cluster.value("SELECT sum(n * n) FROM t") == 385
+    wait_until(lambda: not service.keys(bucket, "c/catalog/dropped/"), "the record of the drop to be deleted")
+    cluster.query("DROP TABLE t")
+    wait_until(lambda: not service.keys(bucket, "c/tables/"), "a second drop to delete the files")
+
+
+def test_a_commit_is_refused_if_the_bucket_has_lost_its_files(start_cluster, bucket):
+    cluster = start_cluster(workers=1, **bucket.cluster_options)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id")
+    before = set(bucket.keys())
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO t VALUES (2); SAVEPOINT the_row_is_written_out")
+        [file] = (key for key in set(bucket.keys()) - before if "tables/" in key and key.endswith(".parquet"))
+        bucket.client.delete_object(Bucket=bucket.name, Key=file)
+        with pytest.raises(psycopg.Error, match="has lost"):
+            connection.execute("COMMIT")
+    cluster.coordinator.restart()
+    cluster.workers[0].restart(wipe_disk=True)
+    assert cluster.restore().query("TABLE t") == [(1,)]
