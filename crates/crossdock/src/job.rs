@@ -40,7 +40,7 @@ pub fn run(command: Command) -> Result<()> {
     let (sql, connection) = match command {
         Command::Submit { sql, id, connection } => {
             let sql = sql.map_or_else(|| std::io::read_to_string(std::io::stdin()), Ok)?;
-            (submission(id.as_deref(), &sql), connection)
+            (submission(id.as_deref(), &sql)?, connection)
         }
         Command::Wait(job) => {
             return shell::run_through_failovers(

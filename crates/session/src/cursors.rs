@@ -1,11 +1,11 @@
 //! `DECLARE`, `FETCH` and `CLOSE`: how psql's `FETCH_COUNT` and psycopg's named cursors read a result
 //! in parts. A cursor is a running query that waits for its reader, so it only moves forward.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use crossdock_coordinator::Charge;
+use crossdock_coordinator::{Allowance, Charge};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, FetchDirection};
 use crossdock_sql::identifier;
@@ -38,6 +38,8 @@ struct Cursor {
 
 struct Remainder {
     first: Option<RecordBatch>,
+    /// What [`Cursors::finish_held_since`] has read ahead.
+    ahead: VecDeque<(RecordBatch, Charge)>,
     rest: Fuse<Rows>,
 }
 
@@ -48,6 +50,31 @@ impl Cursors {
 
     pub fn end_block(&mut self) {
         self.0.retain(|_, cursor| cursor.outlasts_block);
+    }
+
+    /// Runs the queries of the `WITH HOLD` cursors from `moment` on to their ends, and keeps their rows.
+    pub fn finish_held_since(
+        &self,
+        moment: Moment,
+        allowance: Allowance,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let held = self.0.values().filter(|cursor| cursor.outlasts_block && cursor.declared >= moment);
+        let homes: Vec<_> = held.map(|cursor| cursor.remainder.clone()).collect();
+        async move {
+            for home in homes {
+                let Some(mut remainder) = home.lock().take() else { continue };
+                while let Some(batch) = remainder.rest.next().await.transpose()? {
+                    let charge = allowance.charge(batch.get_array_memory_size()).map_err(|error| {
+                        error.with_hint(
+                            "Declare a large WITH HOLD cursor after the changes have been committed.",
+                        )
+                    })?;
+                    remainder.ahead.push_back((batch, charge));
+                }
+                *home.lock() = Some(remainder);
+            }
+            Ok(())
+        }
     }
 
     pub fn close_since(&mut self, moment: Moment) {
@@ -91,7 +118,7 @@ impl Remainder {
         if most_rows == 0 {
             return Ok(None);
         }
-        let batch = match self.first.take() {
+        let batch = match self.first.take().or_else(|| Some(self.ahead.pop_front()?.0)) {
             Some(batch) => Some(batch),
             None => self.rest.next().await.transpose()?,
         };
@@ -143,7 +170,8 @@ impl Session {
         let rows = self.select(statement, parameters).await?;
         let columns = rows.columns.clone();
         let reads = self.rights_used(std::mem::take(&mut self.reads.lock()));
-        let remainder = Arc::new(Mutex::new(Some(Remainder { first: None, rest: rows.fuse() })));
+        let remainder =
+            Arc::new(Mutex::new(Some(Remainder { first: None, ahead: VecDeque::new(), rest: rows.fuse() })));
         self.cursors.0.insert(
             identifier(name),
             Cursor {

@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use crossdock_plan::SqlType;
 use crossdock_protocol::{QueryId, Result};
 use futures::stream::BoxStream;
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Column {
@@ -67,6 +67,11 @@ impl Rows {
     /// The query that is still making the rows, if there is one.
     pub fn query(&self) -> Option<QueryId> {
         self.query
+    }
+
+    /// Runs the statement to its end, for a caller that wants only to know whether it succeeds.
+    pub async fn discard(self) -> Result<()> {
+        self.try_for_each(|_| std::future::ready(Ok(()))).await
     }
 }
 

@@ -279,7 +279,18 @@ impl Statement {
         matches!(self.parsed.kind, StatementKind::Job(Submit { .. } | Show(_) | Wait(_)))
     }
 
-    /// Whether it is a query that calls `set_config`, and so must not be started until it is to run.
+    pub fn submits_a_job(&self) -> bool {
+        matches!(self.parsed.kind, StatementKind::Job(crossdock_sql::JobStatement::Submit { .. }))
+    }
+
+    /// Whether it may be started only to learn its columns, since that changes nothing and waits for nothing.
+    pub fn may_start_early(&self) -> bool {
+        use ast::Statement::{Explain, ShowCreate, ShowVariable};
+        self.is_plain_query()
+            || matches!(self.syntax(), Some(Explain { .. } | ShowCreate { .. } | ShowVariable { .. }))
+    }
+
+    /// Whether it is a query that calls `set_config`.
     pub fn changes_settings(&self) -> bool {
         !self.set_config.is_empty()
     }

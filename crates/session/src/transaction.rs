@@ -422,6 +422,11 @@ impl Session {
     async fn commit_block(&mut self, mut block: Block) -> Result<()> {
         let commit = async {
             self.finish_ingestions().await?;
+            // As in PostgreSQL, an error of a held cursor undoes the changes of its transaction.
+            if self.catalog.has_changes() {
+                let held = self.cursors.finish_held_since(block.start.moment, self.allowance());
+                unless(self.interruption(), held).await?;
+            }
             let interruption = self.interruption();
             self.catalog.commit_unless(interruption).await
         };

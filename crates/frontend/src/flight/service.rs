@@ -86,6 +86,12 @@ impl Service {
                 update(session, handle).await?;
                 return Ok(no_tickets().try_with_schema(&Schema::empty())?);
             }
+            // A ticket may be redeemed twice, or never.
+            if statement.submits_a_job() {
+                let handle = showing_job(query(session, &statement, &handle).await?).await?;
+                let statement_handle = handle.encode(self.database.users())?;
+                return Ok(ticket_for(TicketStatementQuery { statement_handle }.as_any()));
+            }
             let Some(place) = self.parted.reserve().filter(|_| !options.locations.is_empty()) else {
                 let statement_handle = handle.encode(self.database.users())?;
                 return Ok(ticket_for(TicketStatementQuery { statement_handle }.as_any()));
@@ -413,6 +419,13 @@ async fn query(mut session: Session, statement: &Statement, handle: &Handle) -> 
     Err(ErrorKind::Protocol.with("that ticket is not for a query"))
 }
 
+/// The statement that shows the job which was `submitted`.
+async fn showing_job(submitted: Rows) -> Result<Handle> {
+    let status: Vec<_> = submitted.try_collect().await?;
+    let id = arrow::util::display::array_value_to_string(&status[0]["job_id"], 0)?;
+    Ok(Handle::new(format!("SHOW JOB {}", crossdock_session::job_literal(&id))))
+}
+
 async fn update(mut session: Session, handle: Handle) -> Result<i64> {
     let statement = parse(&session, &handle).await?;
     rows_changed(session.execute(&statement, handle.parameters_for(&statement)?).await?).await
@@ -472,7 +485,7 @@ async fn update_each(
 async fn rows_changed(outcome: Outcome) -> Result<i64> {
     match outcome {
         Outcome::Done(tag) => Ok(tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(0)),
-        Outcome::Rows(rows) => rows.try_for_each(|_| std::future::ready(Ok(()))).await.map(|()| 0),
+        Outcome::Rows(rows) => rows.discard().await.map(|()| 0),
         Outcome::Deallocate { .. } => Ok(0),
         Outcome::Copy(..) | Outcome::CopyIn(..) => {
             Err(ErrorKind::Unsupported.with("COPY needs a PostgreSQL client"))

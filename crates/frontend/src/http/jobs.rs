@@ -3,8 +3,8 @@
 use axum::extract::{Path, State};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{Database, JobStatus, Purpose, User};
+use crossdock_protocol::Result;
+use crossdock_session::{Database, JobStatus, User};
 use serde_json::{Value, json};
 
 use super::status::since_1970;
@@ -40,7 +40,7 @@ async fn submit(
     Path(id): Path<String>,
     text: String,
 ) -> Answer {
-    execute(&database, &user, crossdock_session::submission(Some(&id), &text)).await?;
+    execute(&database, &user, crossdock_session::submission(Some(&id), &text)?).await?;
     Ok(Json(job_json(&database.job(&user, &id)?)))
 }
 
@@ -56,12 +56,9 @@ async fn cancel(
 async fn execute(database: &Database, user: &User, text: String) -> Result<()> {
     let mut session = database.session(user.clone());
     let statements = session.parse_request(text).await?;
-    if statements.iter().rev().skip(1).any(|statement| statement.purpose() != Purpose::SettingUp) {
-        return Err(ErrorKind::Unsupported.with("a job is one statement, which only SET may precede"));
-    }
     for statement in &statements {
         if let crossdock_session::Outcome::Rows(rows) = session.execute(statement, Vec::new()).await? {
-            futures::TryStreamExt::try_for_each(rows, async |_| Ok(())).await?;
+            rows.discard().await?;
         }
     }
     Ok(())

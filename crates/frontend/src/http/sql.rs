@@ -49,13 +49,18 @@ pub(super) async fn run(
     let (mut kept, mut warnings) = (session.allowance().nothing(), Vec::new());
     let answer = async {
         let mut answer = json!({"tag": ""});
-        for statement in &statements {
+        for (number, statement) in (1..).zip(&statements) {
             if statements.len() > 1 {
                 session.begin_implicit_block();
             }
             let outcome = session.execute(statement, Vec::new()).await?;
             warnings.extend(session.take_warnings());
             answer = match outcome {
+                // What follows a query runs only if all of that query succeeds.
+                Outcome::Rows(rows) | Outcome::Copy(rows, _) if number < statements.len() => {
+                    rows.discard().await?;
+                    continue;
+                }
                 Outcome::Rows(rows) | Outcome::Copy(rows, _) => {
                     first_rows(&database, rows, &mut kept).await?
                 }

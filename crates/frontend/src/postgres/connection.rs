@@ -243,6 +243,7 @@ impl Connection {
             }
             match self.session.execute(&statement, Vec::new()).await? {
                 Outcome::Rows(rows) => {
+                    self.send_warnings()?;
                     let columns = wire_columns(rows.columns(), &[], Some(&statement))?;
                     self.output.send(describe_rows(&columns))?;
                     OpenResult::new(rows, columns)?.send(&mut self.output, None).await?;
@@ -284,7 +285,7 @@ impl Connection {
         self.output.send(CommandComplete::new(tag))
     }
 
-    fn send_warnings(&mut self) -> Result<()> {
+    pub fn send_warnings(&mut self) -> Result<()> {
         self.session.take_warnings().iter().try_for_each(|warning| self.output.send_warning(warning))
     }
 

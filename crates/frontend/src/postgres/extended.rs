@@ -212,11 +212,13 @@ impl Connection {
         }
         let mut portal = self.extended.take_portal(&name)?;
         let columns = match &portal.state {
-            State::Bound(binding) if binding.statement.changes_settings() => {
+            State::Bound(binding)
+                if binding.statement.returns_rows() && !binding.statement.may_start_early() =>
+            {
                 let columns = self.columns_now(&binding.statement, &binding.parameter_types).await?;
                 Some(wire_columns(&columns, &binding.formats, Some(&binding.statement))?)
             }
-            // Any other statement that returns rows changes nothing, and starting it now saves binding it twice.
+            // Starting it now saves binding it twice.
             _ => {
                 portal.state = self.open(portal.state).await?;
                 if let State::Open(result) = &portal.state { Some(result.columns().clone()) } else { None }
@@ -274,10 +276,13 @@ impl Connection {
             other => return Ok(other),
         };
         // Changes may follow before the next `Sync`, and what this reads may bear on their commit.
-        self.session.begin_implicit_block();
+        if !statement.submits_a_job() {
+            self.session.begin_implicit_block();
+        }
         let Outcome::Rows(rows) = self.session.execute(&statement, values).await? else {
             return Err(ErrorKind::Internal.with("a query returned no result"));
         };
+        self.send_warnings()?;
         let columns =
             wire_columns(described.as_deref().unwrap_or(rows.columns()), &formats, Some(&statement))?;
         let is_as_promised = |found: &[Column]| {

@@ -1,9 +1,10 @@
 //! The statements that submit jobs, wait for them and cancel them.
 
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::parser::Parser;
 
 use super::grammar::Grammar;
+use super::lexer;
 
 #[derive(Clone, Debug)]
 pub enum JobStatement {
@@ -50,11 +51,24 @@ pub fn job_literal(id: &str) -> String {
 }
 
 /// Returns `script` with its last statement turned into the submission of a job.
-pub fn submission(id: Option<&str>, script: &str) -> String {
+pub fn submission(id: Option<&str>, script: &str) -> Result<String> {
     let script = super::split(script);
-    let mut statements: Vec<_> =
-        script.statements.into_iter().chain(script.unfinished).map(str::to_owned).collect();
+    let mut statements: Vec<_> = script.statements.into_iter().chain(script.unfinished).collect();
     let last = statements.pop().unwrap_or_default();
+    let mut statements: Vec<_> = statements.into_iter().map(setting_of_job).collect::<Result<_>>()?;
     statements.push(format!("SUBMIT JOB {} AS {last}", id.map(job_literal).unwrap_or_default()));
-    statements.join("\n;")
+    Ok(statements.join("\n;"))
+}
+
+/// Any other statement would run outside the job, and again at each repeat of the submission.
+/// The job is one transaction, so `SET LOCAL` means the same to it as `SET`.
+fn setting_of_job(statement: &str) -> Result<String> {
+    let mut tokens = lexer::tokens_with_bytes(statement).map(|(_, bytes)| bytes);
+    let first = tokens.next().map(|bytes| statement[bytes].to_ascii_lowercase());
+    let local = tokens.next().filter(|bytes| statement[bytes.clone()].eq_ignore_ascii_case("local"));
+    match (first.as_deref(), local) {
+        (Some("set"), Some(local)) => Ok(format!("SET {}", &statement[local.end..])),
+        (Some("set" | "reset"), _) => Ok(statement.to_owned()),
+        _ => Err(ErrorKind::Unsupported.with("a job is one statement, which only SET may precede")),
+    }
 }

@@ -1,9 +1,9 @@
-"""Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
+"""Only the request to run a statement has an effect, and it has all of it or says what it left."""
 from contextlib import suppress
 
 import psycopg
 import pytest
-from harness.clients import Wire, http, message, open_http
+from harness.clients import Wire, flight, http, message, open_http
 
 
 def settle(cluster):
@@ -23,9 +23,8 @@ def submit(cluster, way, job, sql):
     return is_accepted
 
 
-@pytest.mark.xfail(strict=False, reason="t1a in journal/open-bugs.md")
 @pytest.mark.parametrize("way", ["http", "command"])  # HTTP is the control.
-def test_t1a_a_submission_with_an_id_is_safe_to_repeat(start_cluster, way):
+def test_a_submission_with_an_id_is_safe_to_repeat(start_cluster, way):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE totals AS SELECT 1 AS n")
     script = "DELETE FROM totals; INSERT INTO totals SELECT 2"
@@ -35,18 +34,17 @@ def test_t1a_a_submission_with_an_id_is_safe_to_repeat(start_cluster, way):
     assert cluster.query("TABLE totals") == expected
 
 
-@pytest.mark.xfail(strict=True, reason="t1b in journal/open-bugs.md")
 @pytest.mark.parametrize("way", ["http", "command"])
-def test_t1b_set_local_before_a_job_is_obeyed_or_refused(start_cluster, way):
+def test_set_local_before_a_job_is_obeyed(start_cluster, way):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE SCHEMA staging; CREATE TABLE staging.t AS SELECT 1 AS n; CREATE TABLE public.t AS SELECT 1 AS n")
     for job, words in enumerate(["SET", "SET LOCAL"]):  # The first is the control.
         submit(cluster, way, f"j{job}", f"{words} search_path = staging; DELETE FROM t")
-        assert cluster.query("TABLE public.t") == [(1,)], words
+        assert (cluster.query("TABLE public.t"), cluster.query("TABLE staging.t")) == ([(1,)], []), words
+        cluster.query("INSERT INTO staging.t VALUES (1)")
 
 
-@pytest.mark.xfail(strict=True, reason="t1c in journal/open-bugs.md")
-def test_t1c_describing_a_portal_submits_no_job(start_cluster):
+def test_describing_a_portal_submits_no_job(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
     for sql in "DELETE FROM t", "SUBMIT JOB AS DELETE FROM t":  # The first is the control.
@@ -57,8 +55,7 @@ def test_t1c_describing_a_portal_submits_no_job(start_cluster):
         assert cluster.query("TABLE t") == [(1,)], sql
 
 
-@pytest.mark.xfail(strict=False, reason="t1d in journal/open-bugs.md")
-def test_t1d_a_string_that_fails_leaves_no_job_or_says_so(start_cluster):
+def test_a_string_that_fails_leaves_no_job_or_says_so(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
     for sql in "DELETE FROM t", "SUBMIT JOB AS DELETE FROM t":  # The first is the control.
@@ -70,11 +67,47 @@ def test_t1d_a_string_that_fails_leaves_no_job_or_says_so(start_cluster):
         assert warnings or cluster.query("TABLE t") == [(1,)], f"{sql}: {failure.value}"
 
 
-@pytest.mark.xfail(strict=False, reason="t1e in journal/open-bugs.md")
-def test_t1e_the_console_commits_nothing_after_a_query_that_fails(start_cluster):
+def test_the_console_commits_nothing_after_a_query_that_fails(start_cluster):
     cluster = start_cluster(workers=2)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
     for rows in 100, 20_000_000:  # The first is the control.
         http(f"{cluster.http_url}/api/sql", ("admin", cluster.password),
              f"SET crossdock.task_bytes = 1000000; SELECT 1 / (n - {rows}) FROM generate_series(1, {rows}) s(n); DELETE FROM t")
         assert cluster.query("TABLE t") == [(1,)], rows
+
+
+def test_describing_a_fetch_leaves_its_cursor_as_it_was(start_cluster):
+    cluster = start_cluster(workers=1)
+    with Wire(cluster) as wire:
+        wire.send(message(b"Q", "BEGIN; DECLARE c CURSOR FOR VALUES (1), (2)"))
+        wire.tags()
+        wire.send(message(b"P", "", "FETCH 1 FROM c", bytes(2)), message(b"B", "", "", bytes(6)), message(b"D", b"P", ""), message(b"S"))
+        assert wire.tags() == "12T"
+        wire.send(message(b"Q", "FETCH ALL FROM c"))
+        assert wire.tags() == "TDDC"
+
+
+def test_a_held_cursor_that_fails_undoes_its_transaction(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT n::int AS n FROM generate_series(1, 300000) s(n)")
+    with cluster.connect() as connection:
+        connection.execute("BEGIN; INSERT INTO t VALUES (0); DECLARE c CURSOR WITH HOLD FOR SELECT 1 / n FROM t")
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            connection.execute("COMMIT")
+        assert cluster.value("SELECT min(n) FROM t") == 1
+        connection.execute("BEGIN; INSERT INTO t VALUES (0); DECLARE c CURSOR WITH HOLD FOR SELECT n FROM t ORDER BY n")
+        rows = connection.execute("FETCH 3 FROM c").fetchall()
+        connection.execute("COMMIT")
+        assert rows + connection.execute("FETCH ALL FROM c").fetchall() == [(n,) for n in range(300001)]
+
+
+def test_a_ticket_that_is_redeemed_twice_submits_one_job(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        [ticket], _ = cursor.adbc_execute_partitions("SUBMIT JOB AS INSERT INTO t SELECT 2")
+        for _ in range(2):
+            cursor.adbc_read_partition(ticket)
+            assert len(cursor.fetchall()) == 1
+    settle(cluster)
+    assert cluster.query("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
