@@ -595,3 +595,16 @@ def test_an_export_keeps_leading_spaces(lake, tmp_path):
     lake.query(f"COPY (VALUES (1, ' a'), (2, '  b'), (3, ' ')) TO '{tmp_path}/out.csv' (HEADER false)")
     found = lake.query(f"SELECT * FROM read_csv('{tmp_path}/out.csv', header => false, columns => 'n int, s text')")
     assert found == [(1, " a"), (2, "  b"), (3, " ")]
+
+
+@pytest.mark.parametrize("ending, lacking, holding", [
+    ("csv", "n\n1\n", "n,k\n2,8\n"), ("json", '{"n": 1}', '{"n": 2, "k": 8}'), ("parquet", {"n": [1]}, {"n": [2], "k": [8]}),
+])
+def test_a_folders_code_is_not_made_a_number_because_another_file_holds_one(lake, tmp_path, ending, lacking, holding):
+    write(tmp_path / f"k=08/a.{ending}", holding)
+    assert lake.query(f"SELECT k FROM '{tmp_path}'") == [(8,)]
+    write(tmp_path / f"k=007/a.{ending}", lacking)
+    assert lake.value(f"SELECT sum(n) FROM '{tmp_path}'") == 3
+    for condition in "true", "k = 8":
+        with pytest.raises(psycopg.Error, match="text in the folders' names"):
+            lake.query(f"SELECT k FROM '{tmp_path}' WHERE {condition}")

@@ -122,22 +122,6 @@ def test_kn8_a_given_number_is_not_rounded_because_a_quotient_stands_beside_it(s
             assert cluster.value("SELECT v FROM t") == given, value
 
 
-@pytest.mark.xfail(strict=False, reason="kn11 in journal/open-bugs.md")
-def test_kn11_a_column_that_another_engine_drops_and_adds_again_has_no_old_values(lake):
-    rows = pa.table({"n": [1], "note": ["dropped"]})
-    for name, has_field_ids in ("control", True), ("imported", False):
-        table = lake.theirs.create_table(f"sales.{name}", rows.schema)
-        if has_field_ids:
-            table.append(rows)
-        else:
-            with table.io.new_output(url := f"{table.location()}/data/imported.parquet").create() as file:
-                pq.write_table(rows, file)
-            table.add_files([url])
-        lake.theirs.load_table(f"sales.{name}").update_schema().delete_column("note").commit()
-        lake.theirs.load_table(f"sales.{name}").update_schema().add_column("note", StringType()).commit()
-        assert answer(lake.cluster, f"SELECT n, note FROM lake.sales.{name}") in ([(1, None)], REFUSED), name
-
-
 @pytest.mark.xfail(strict=False, reason="kn15 in journal/open-bugs.md")
 def test_kn15_damage_to_one_copy_of_another_tools_file_changes_no_answer(start_cluster, monkeypatch):
     """PyIceberg appends through our own catalog, with its default settings, and the other store's copy stays sound."""

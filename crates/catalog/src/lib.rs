@@ -27,6 +27,7 @@ mod column_types;
 mod commit;
 mod commit_dates;
 mod commit_order;
+mod contested_names;
 mod continuity;
 mod copies;
 mod definitions;

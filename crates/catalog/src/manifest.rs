@@ -11,12 +11,13 @@ use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{DeleteFile, Literal, Scan, TableColumn, Transform};
 use crossdock_protocol::{FileVersion, Result};
 use datafusion_common::ScalarValue;
-use iceberg::spec::{ManifestStatus, NestedFieldRef, PartitionField, PrimitiveType, Type};
+use iceberg::spec::{ManifestStatus, PartitionField, PrimitiveType, Type};
 
 use crate::avro::{Container, damaged};
-use crate::entry::{RawEntry, entries, first_row_ids, partition_places};
+use crate::entry::{Metrics, RawEntry, entries, first_row_ids, partition_places};
 use crate::layout::from_iceberg_transform;
 use crate::lineage::FirstRowId;
+use crate::manifest_fields::avro_name;
 use crate::manifest_schema::ManifestSchema;
 use crate::partitions::PartitionBounds;
 use crate::provenance::{CHECKED_PROPERTY, Provenance, TRUNCATED_BOUND_BYTES, allowing_for_truncation};
@@ -48,6 +49,8 @@ pub(crate) struct File {
     pub partition: Box<[u8]>,
     pub erasure: Option<Erasure>,
     pub provenance: Provenance,
+    /// Those of the fields that tell of contested names for which it has metrics. See [`crate::contested_names`].
+    pub measured: Box<[i32]>,
     pub content: Content,
     /// Set if it is one that cannot be read, such as ORC.
     pub foreign_format: Option<Box<str>>,
@@ -106,7 +109,7 @@ pub(crate) struct ManifestColumn {
 pub(crate) struct Constants {
     pub field_id: i32,
     pub values: ArrayRef,
-    /// The files that are not known to hold the column.
+    /// The files that are not known to hold the column with that value.
     pub may_be_left_out: BooleanBuffer,
 }
 
@@ -124,15 +127,18 @@ impl Manifest {
                 places.iter().filter_map(|&place| entry.partition.get(place).cloned()).collect();
         }
 
-        let erasures: Vec<_> =
-            entries.iter_mut().map(|entry| restore_partition(entry, spec, fields)).collect();
+        let erasures: Vec<_> = entries.iter_mut().map(|entry| restore_partition(entry, schema)).collect();
         let is_lost: BooleanBuffer = erasures.iter().map(|&erasure| erasure == Some(Erasure::Lost)).collect();
         let is_checked = container.properties.contains_key(CHECKED_PROPERTY);
+        if !is_checked {
+            entries.iter_mut().for_each(|entry| forget_contrary_metrics(entry, schema));
+        }
         let files = entries.iter().zip(erasures).zip(first_row_ids(&entries));
         let files = files.map(|((entry, erasure), first_row_id)| {
             File::of(entry, erasure, first_row_id, &schema.partition_types, is_checked)
         });
-        let files = files.collect::<Result<Vec<_>>>()?;
+        let mut files = files.collect::<Result<Vec<_>>>()?;
+        note_measured_fields(&mut files, &container, schema)?;
         let columns = fields.iter().enumerate();
         let columns = columns
             .filter_map(|(index, field)| Some((field.id, column_of(&entries, &files, index, schema)?)));
@@ -184,6 +190,10 @@ impl Manifest {
             Some(found) => found.bounds.as_read(column),
             None => Bounds::unknown(&column.data_type, self.files.len()),
         }
+    }
+
+    pub fn has_constant(&self, file: usize, field_id: i32) -> bool {
+        self.constants.iter().any(|column| column.field_id == field_id && column.may_be_left_out.value(file))
     }
 
     /// The values that one file's partition gives to those of `columns` which it may leave out.
@@ -257,24 +267,65 @@ impl File {
             added_by: entry.snapshot_id,
             partition: partition_key(entry, partition_types),
             erasure,
+            measured: Box::default(),
             content,
             foreign_format: (!is_readable).then(|| entry.format.escape_ascii().to_string().into()),
         })
     }
 }
 
-/// `fields` are those whose metrics the entry has.
-fn restore_partition(
-    entry: &mut RawEntry,
-    spec: &[PartitionField],
-    fields: &[NestedFieldRef],
-) -> Option<Erasure> {
+fn note_measured_fields(files: &mut [File], container: &Container, schema: &ManifestSchema) -> Result<()> {
+    let ids = schema.contested.telling_fields();
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let entries = entries(container, &ids.iter().copied().map(i64::from).collect::<Vec<_>>())?;
+    for (file, entry) in
+        files.iter_mut().zip(entries.iter().filter(|entry| !entry.is(ManifestStatus::Deleted)))
+    {
+        let metrics = ids.iter().zip(&entry.columns);
+        let measured =
+            metrics.filter(|(_, metrics)| metrics.bytes.or(metrics.nulls).is_some() || metrics.min.is_some());
+        file.measured = measured.map(|(&id, _)| id).collect();
+    }
+    Ok(())
+}
+
+/// An imported file may hold other values than its identity partition gives to its rows. Unless its metrics show that
+/// it does not, they say nothing of the column, and it counts as left out.
+fn forget_contrary_metrics(entry: &mut RawEntry, schema: &ManifestSchema) {
+    for (value, field) in entry.partition.iter().zip(&schema.spec).filter(|_| entry.content == 0) {
+        let Ok(column) = schema.fields.binary_search_by_key(&field.source_id, |source| source.id) else {
+            continue;
+        };
+        let metrics = &mut entry.columns[column];
+        let agrees = match value.as_deref() {
+            None => metrics.nulls == entry.rows || metrics.min.is_some() && may_be_erased(field, schema),
+            value => metrics.min == value && metrics.max == value && metrics.nulls == Some(0),
+        };
+        if field.transform == iceberg::spec::Transform::Identity && !agrees {
+            *metrics = Metrics::default();
+        }
+    }
+}
+
+/// Whether a null for `field` above a file with values is an [`Erasure`]. The field may have been renamed since, so
+/// only an import explains it otherwise.
+fn may_be_erased(field: &PartitionField, schema: &ManifestSchema) -> bool {
+    !schema.has_imported_files || avro_name(&field.name) != field.name
+}
+
+fn restore_partition(entry: &mut RawEntry, schema: &ManifestSchema) -> Option<Erasure> {
+    let ManifestSchema { fields, spec, .. } = schema;
     let mut erasure = None;
     for (value, field) in entry.partition.iter_mut().zip(spec).filter(|_| entry.content == 0) {
         let Ok(column) = fields.binary_search_by_key(&field.source_id, |source| source.id) else { continue };
         let metrics = entry.columns[column];
         let Some(transform) = from_iceberg_transform(field.transform) else { continue };
-        if value.is_some() || metrics.min.is_none() {
+        if value.is_some()
+            || metrics.min.is_none()
+            || transform == Transform::Identity && !may_be_erased(field, schema)
+        {
             continue;
         }
         if transform == Transform::Identity && metrics.min == metrics.max {

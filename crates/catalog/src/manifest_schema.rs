@@ -14,6 +14,7 @@ use iceberg::spec::{
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::contested_names::ContestedNames;
 use crate::layout::NAME_MAPPING;
 
 /// The default has no fields, which is enough to learn what files a manifest names.
@@ -27,6 +28,7 @@ pub(crate) struct ManifestSchema {
     /// Whether the table has taken in files that were not written for it, as `add_files` does. Their bounds were
     /// copied from the footers of any writer.
     pub has_imported_files: bool,
+    pub contested: Arc<ContestedNames>,
     /// Tells apart the decoded forms of one manifest in a cache.
     pub fingerprint: u128,
 }
@@ -42,16 +44,20 @@ impl ManifestSchemas {
         fields.sort_by_key(|field| field.id);
         let typed_ids: Vec<_> = fields.iter().map(|field| (field.id, &field.field_type)).collect();
         let has_imported_files = metadata.properties().contains_key(NAME_MAPPING);
+        let contested = Arc::new(ContestedNames::of(metadata));
         let of_spec = |spec: &[PartitionField]| {
             let sources = schema_with_sources(metadata, schema, spec);
             let partition_types: Vec<_> = spec.iter().map(|field| partition_type(field, sources)).collect();
-            let description = json!([typed_ids, spec, partition_types, has_imported_files]).to_string();
+            let description =
+                json!([typed_ids, spec, partition_types, has_imported_files, contested.telling_fields()])
+                    .to_string();
             let fingerprint = xxh3_128(description.as_bytes());
             ManifestSchema {
                 fields: fields.clone(),
                 spec: spec.to_vec(),
                 partition_types,
                 has_imported_files,
+                contested: contested.clone(),
                 fingerprint,
             }
         };

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{
-    Codec, DeleteFile, FileFormat, FileSplit, PartitionKey, Scan, SortKey, TableColumn, TableFiles,
+    Codec, DeleteFile, FalseName, FileFormat, FileSplit, PartitionKey, Scan, SortKey, TableColumn, TableFiles,
 };
 use crossdock_protocol::{ErrorKind, FileId, Result};
 use datafusion_common::ScalarValue;
@@ -273,11 +273,10 @@ impl Table {
                 .with(format!("{} is in the {format} format, which cannot be read", file.url)));
         }
         self.files.admit(&file.url)?;
-        let added_by = file.added_by.unwrap_or(entry.listed.added_by);
         let version = file
             .version
             .clone()
-            .unwrap_or_else(|| self.files.version_of(&file.url, self.version.uuid, added_by));
+            .unwrap_or_else(|| self.files.version_of(&file.url, self.version.uuid, entry.added_by()));
         Ok(FileId { url: file.url.clone(), bytes: file.bytes, version })
     }
 
@@ -301,8 +300,9 @@ impl Table {
             DeleteFile::Equality(deletes) => &deletes.list().columns[..],
             _ => &[],
         });
-        let mut constants =
-            entry.manifest.constants_of(entry.position, scan.columns.iter().chain(compared))?;
+        let columns = scan.columns.iter().chain(compared);
+        let mut constants = entry.manifest.constants_of(entry.position, columns.clone())?;
+        let false_names = entry.false_names(columns);
         if self.version.has_row_lineage {
             let first_row_id = entry.file().first_row_id.resolve(entry.listed.first_row_id);
             let of_file = |column| lineage::constant(column, first_row_id, entry.sequence());
@@ -312,6 +312,7 @@ impl Table {
         Ok(FileSplit {
             file_rows,
             constants,
+            false_names,
             deletes,
             ..FileSplit::whole(self.file_id(entry)?, entry.file().rows)
         })
@@ -332,6 +333,7 @@ impl Table {
             let footer = self.files.reader.footer(&whole.file).await;
             let footer = footer.map_err(|error| error.context(format_args!("cannot read {}", whole.file)))?;
             footer.check_rows(&whole)?;
+            footer.check_columns(&whole, &scan.columns)?;
             let bounds =
                 compared.iter().map(|&column| (column.clone(), footer.bounds(&whole.in_file(column))));
             let splits = (0..footer.group_rows().len()).map(|group| footer.split(group));
@@ -363,6 +365,24 @@ impl<'a> Entry<'a> {
     /// Returns `None` for a file that was listed in a folder, whose rows are only estimated.
     fn counted_rows(&self) -> Option<u64> {
         self.file().version.is_none().then_some(self.file().rows)
+    }
+
+    fn added_by(&self) -> i64 {
+        self.file().added_by.unwrap_or(self.listed.added_by)
+    }
+
+    fn false_names<'c>(&self, columns: impl Iterator<Item = &'c TableColumn> + Clone) -> Vec<FalseName> {
+        // In a plain folder, a file's own column counts. In Iceberg, its partition does.
+        if self.listed.in_memory.is_some() {
+            return Vec::new();
+        }
+        let mut names = self.listed.schema.contested.false_names(self.added_by(), &self.file().measured);
+        names.retain(|name| columns.clone().any(|column| name.concerns(column)));
+        for column in columns.filter(|column| self.manifest.has_constant(self.position, column.field_id)) {
+            let named = |name| FalseName { field_id: column.field_id, name, is_certain: true };
+            names.extend(column.stored_names.iter().cloned().map(named));
+        }
+        names
     }
 
     /// Iceberg's data sequence number, which says whether a delete came after the file's rows.

@@ -241,6 +241,32 @@ impl Footer {
         }
     }
 
+    /// Fails if it is unknown what values the file has for one of `columns`.
+    pub fn check_columns(&self, split: &FileSplit, columns: &[TableColumn]) -> Result<()> {
+        for column in
+            columns.iter().filter(|column| column.scan.misreads_folders && self.locate(column).is_none())
+        {
+            column.check_may_be_lacking().map_err(|error| error.context(&self.file))?;
+        }
+        for doubt in split.false_names.iter().filter(|name| !name.is_certain) {
+            let mut leaves = self.arrow.parquet_schema().columns().iter();
+            if columns.iter().any(|column| doubt.concerns(column))
+                && leaves.any(|leaf| {
+                    !leaf.self_type().get_basic_info().has_id() && leaf.path().parts().contains(&doubt.name)
+                })
+            {
+                let message = format!(
+                    "{} has no field ids, and nothing tells which of the columns that were named \"{}\" it holds",
+                    self.file, doubt.name
+                );
+                return Err(ErrorKind::BadFile
+                    .with(message)
+                    .with_hint("Rewrite the file, or add it to the table anew."));
+            }
+        }
+        Ok(())
+    }
+
     pub fn split(&self, group: usize) -> FileSplit {
         let group = &self.row_groups()[group];
         FileSplit { range: span_of(group), ..FileSplit::whole(self.file.clone(), group.num_rows() as u64) }

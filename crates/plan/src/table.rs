@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::BTreeMap, fmt, fmt::Debug, ops::Range, sync:
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, Field, FieldRef};
-use crossdock_protocol::{Access, FileId, Result};
+use crossdock_protocol::{Access, ErrorKind, FileId, Result};
 use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
@@ -113,6 +113,8 @@ pub struct ScanOptions {
     pub is_narrowed: bool,
     /// Whether files are skipped by what their folders' names say of it. See [`TableColumn::folder_value`].
     pub is_pruned_by_folders: bool,
+    /// Whether its type comes from files that hold it, and would change a folder's name, such as `007`.
+    pub misreads_folders: bool,
     /// The zone of those times that a Parquet file stores without one, where this column has a `timestamptz`. `None` stands for UTC.
     pub zone_of_local_times: Option<String>,
 }
@@ -197,6 +199,21 @@ impl TableColumn {
     pub fn folder_value(&self) -> Option<&ScalarValue> {
         let value = &self.initial_default.as_ref()?.0;
         (self.scan.is_pruned_by_folders && !value.is_null()).then_some(value)
+    }
+
+    /// Fails if its folder cannot give the value to a file that lacks this column.
+    pub fn check_may_be_lacking(&self) -> Result<()> {
+        if !self.scan.misreads_folders {
+            return Ok(());
+        }
+        let message = format!(
+            "it lacks column \"{}\", which is text in the folders' names and {} in other files",
+            self.name,
+            crate::type_name(&self.data_type)
+        );
+        Err(ErrorKind::BadFile
+            .with(message)
+            .with_hint("Give columns => 'name type, ...', or read the two kinds of files apart."))
     }
 
     /// The ids that Iceberg reserves for two columns that no file stores, and every scan can give.
@@ -319,7 +336,32 @@ pub struct FileSplit {
     pub file_rows: Option<u64>,
     /// By field id, the values that the file's partition gives to columns which the file may leave out.
     pub constants: Arc<[(i32, Literal)]>,
+    pub false_names: Vec<FalseName>,
     pub deletes: Arc<[DeleteFile]>,
+}
+
+/// One of a field's [`TableColumn::stored_names`] under which a certain file, if it has no ids, holds something else.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FalseName {
+    pub field_id: i32,
+    pub name: String,
+    /// Otherwise nothing tells what the file means by the name, and it cannot be read by it.
+    pub is_certain: bool,
+}
+
+impl FalseName {
+    /// Whether it is that of `column`, or of a part of it.
+    pub fn concerns(&self, column: &TableColumn) -> bool {
+        column.field_id == self.field_id && column.stored_names.contains(&self.name)
+            || column.children.iter().any(|child| self.concerns(child))
+    }
+
+    fn remove_from(&self, column: &mut TableColumn) {
+        if column.field_id == self.field_id {
+            column.stored_names.retain(|name| *name != self.name);
+        }
+        column.children.iter_mut().for_each(|child| self.remove_from(child));
+    }
 }
 
 impl FileSplit {
@@ -330,22 +372,29 @@ impl FileSplit {
             rows,
             file_rows: None,
             constants: Arc::default(),
+            false_names: Vec::new(),
             deletes: Arc::default(),
         }
     }
 
-    /// `column`, with this file's constant, if there is one, as its default.
+    /// `column`, with this file's constant, if there is one, as its default, and without its false names.
     pub fn in_file<'a>(&self, column: &'a TableColumn) -> Cow<'a, TableColumn> {
         if column.field_id == TableColumn::FILE_URL_ID {
             let url = Literal(ScalarValue::Utf8View(Some(self.file.url.to_string())));
             return Cow::Owned(TableColumn { initial_default: Some(url), ..column.clone() });
         }
-        match self.constants.iter().find(|(field_id, _)| *field_id == column.field_id) {
+        let mut column = match self.constants.iter().find(|(field_id, _)| *field_id == column.field_id) {
             Some((_, value)) => {
                 Cow::Owned(TableColumn { initial_default: Some(value.clone()), ..column.clone() })
             }
             None => Cow::Borrowed(column),
+        };
+        for name in &self.false_names {
+            if name.concerns(&column) {
+                name.remove_from(column.to_mut());
+            }
         }
+        column
     }
 }
 

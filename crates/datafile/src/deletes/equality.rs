@@ -48,7 +48,11 @@ impl Equalities {
         for delete in split.deletes.iter() {
             let DeleteFile::Equality(deletes) = delete else { continue };
             let list = deletes.list();
-            let rows = FileSplit { constants: split.constants.clone(), ..footer.split(group) };
+            let rows = FileSplit {
+                constants: split.constants.clone(),
+                false_names: split.false_names.clone(),
+                ..footer.split(group)
+            };
             let encoder = encoder_of(&list.columns)?;
             let mut clear_matches = |deleted: &DeletedKeys| -> Result<()> {
                 let mut next_row = 0;

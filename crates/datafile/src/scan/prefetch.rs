@@ -166,6 +166,7 @@ impl Prefetcher {
             None => load_footer(&split.file, tail, job)?,
         };
         footer.check_rows(&split)?;
+        footer.check_columns(&split, &job.columns)?;
         self.footer_bytes = footer.memory_bytes();
         self.selected = job.select(&footer, &held, &split);
         let is_needed_again = self.footers.front().is_some_and(|(next, _)| next.file == split.file);

@@ -162,6 +162,7 @@ impl BatchReader {
         positions: &[Position],
     ) -> Result<ArrayRef> {
         if texts.is_empty() {
+            column.check_may_be_lacking()?;
             return defaults(column, positions.len());
         }
         let mut values = self.convert(column, texts).map_err(|error| {
@@ -174,6 +175,7 @@ impl BatchReader {
             && column.initial_default.is_some()
             && texts.null_count() > 0
         {
+            column.check_may_be_lacking()?;
             values = zip(&is_null(texts)?, &defaults(column, texts.len())?, &values)?;
         }
         check_against_folder(&values, column)?;

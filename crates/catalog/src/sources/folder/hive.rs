@@ -68,6 +68,13 @@ impl PathColumn {
         let has_versions = data_type.is_numeric() && places.len() > 1 && texts.iter().any(loses_zero);
         if are_distinct && !has_versions { data_type } else { DataType::Utf8View }
     }
+
+    /// Whether the names are labels, such as `007`, that would lose their spelling as values of `data_type`.
+    pub(super) fn is_misread_as(&self, data_type: &DataType) -> bool {
+        (data_type.is_numeric() || *data_type == DataType::Boolean)
+            && self.keys.iter().flatten().any(|key| key.text_for(data_type).is_some())
+            && self.inferred_type() == DataType::Utf8View
+    }
 }
 
 /// One value for each of `keys`, which is null for a missing one.

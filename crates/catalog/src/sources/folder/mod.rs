@@ -319,6 +319,11 @@ impl Folder {
         }
         TableColumn::ignore_case(&mut columns);
         if !is_declared {
+            for column in &mut columns {
+                column.scan.misreads_folders = from_paths
+                    .iter()
+                    .any(|given| given.name == column.name && given.is_misread_as(&column.data_type));
+            }
             return Ok(columns.into_iter().map(TableColumn::inferred).collect());
         }
         let is_field = |name: &str| !from_paths.iter().any(|column| column.name == name) || shape.has(name);
@@ -373,7 +378,7 @@ fn bounds_of(
         let place = places[&footer.file.url];
         let (stored, value) = (footer.bounds(column).merged(), exact.of_one(place).least());
         values.is_null(place)
-            || footer.locate(column).is_none()
+            || footer.locate(column).is_none() && !column.scan.misreads_folders
             || stored.least() == value && stored.greatest() == value && !stored.may_have_nulls.value(0)
     };
     let sampled: HashSet<_> = shape.footers.iter().map(|footer| &footer.file.url).collect();
@@ -434,6 +439,7 @@ fn manifest_of(
         added_by: None,
         partition: Box::default(),
         erasure: None,
+        measured: Box::default(),
         provenance: Provenance::Unchecked,
         content: Content::Data,
         foreign_format: None,

@@ -1,0 +1,94 @@
+"""What the names in a Parquet file without field ids mean in another engine's Iceberg table."""
+import secrets
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from pyiceberg.io.pyarrow import parquet_file_to_data_file
+from pyiceberg.types import StringType
+
+
+def import_file(lake, rows, amend=lambda _: None):
+    table = lake.theirs.load_table("sales.t")
+    with table.io.new_output(url := f"{table.location()}/data/{secrets.token_hex(4)}.parquet").create() as output:
+        pq.write_table(rows, output)
+    file = parquet_file_to_data_file(table.io, table.metadata, url)
+    amend(file)
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as append:
+        append.append_data_file(file)
+
+
+def alter(lake):
+    return lake.theirs.load_table("sales.t").update_schema()
+
+
+def expire_earlier_snapshots(lake):
+    table = lake.theirs.load_table("sales.t")
+    earlier = [snapshot.snapshot_id for snapshot in table.snapshots() if snapshot != table.current_snapshot()]
+    table.maintenance.expire_snapshots().by_ids(earlier).commit()
+    assert len(table.refresh().snapshots()) == 1
+
+
+def remove_metrics(file):
+    for metrics in file.column_sizes, file.value_counts, file.null_value_counts, file.lower_bounds, file.upper_bounds:
+        metrics.clear()
+
+
+def with_notes_added_again(lake, amend=lambda _: None):
+    def rows(n, note):
+        return pa.table({"n": [n], "note": [note], "s": [{"m": n, "note": note}]})
+
+    lake.theirs.create_table("sales.t", rows(0, "").schema)
+    import_file(lake, rows(1, "dropped"), amend)
+    alter(lake).delete_column("note").delete_column(("s", "note")).commit()
+    alter(lake).add_column("note", StringType()).add_column(("s", "note"), StringType()).commit()
+    for n in 2, 3:
+        import_file(lake, rows(n, "new"), amend)
+
+
+def check_notes(lake):
+    for note in "note", "(s).note":
+        assert lake.cluster.query(f"SELECT n, {note} FROM lake.sales.t ORDER BY n") == [(1, None), (2, "new"), (3, "new")]
+        assert lake.cluster.query(f"SELECT n FROM lake.sales.t WHERE {note} IS NULL") == [(1,)]
+
+
+def test_a_column_that_is_dropped_and_added_again_has_only_its_own_values(lake):
+    with_notes_added_again(lake)
+    check_notes(lake)
+    expire_earlier_snapshots(lake)
+    check_notes(lake)
+    lake.cluster.query("OPTIMIZE lake.sales.t")
+    check_notes(lake)
+
+
+def test_such_a_column_is_refused_once_nothing_tells_the_age_of_a_file(lake):
+    with_notes_added_again(lake, remove_metrics)
+    check_notes(lake)
+    expire_earlier_snapshots(lake)
+    assert lake.our_numbers() == [1, 2, 3]
+    with pytest.raises(psycopg.Error, match="no field ids"):
+        lake.cluster.query("SELECT note FROM lake.sales.t")
+
+
+def test_a_column_that_takes_a_dropped_ones_name_does_not_take_its_values(lake):
+    rows = pa.table({"note": ["dropped"], "other": ["kept"]})
+    lake.theirs.create_table("sales.t", rows.schema)
+    import_file(lake, rows)
+    alter(lake).delete_column("note").commit()
+    alter(lake).rename_column("other", "note").commit()
+    assert lake.cluster.query("SELECT note FROM lake.sales.t") == [("kept",)]
+
+
+@pytest.mark.parametrize("partition, held", [(2, 7), (2, None), (None, 7)])
+def test_an_identity_partition_counts_before_the_files_own_column(lake, partition, held):
+    def move(file):
+        file.partition[0] = partition
+
+    rows = pa.table({"n": [1], "k": pa.array([held], pa.int32())})
+    lake.theirs.create_table("sales.t", rows.schema).update_spec().add_identity("k").commit()
+    import_file(lake, rows, move)
+    assert lake.cluster.query("TABLE lake.sales.t") == [(1, partition)]
+    assert lake.cluster.value("SELECT max(k) FROM lake.sales.t") == partition
+    for value, condition in (2, "= 2"), (7, "= 7"), (None, "IS NULL"):
+        assert lake.cluster.value(f"SELECT count(*) FROM lake.sales.t WHERE k {condition}") == (value == partition)
