@@ -142,14 +142,6 @@ def test_kn15_damage_to_one_copy_of_another_tools_file_changes_no_answer(start_c
         path.write_bytes(sound)
 
 
-@pytest.mark.xfail(strict=True, reason="kn22 in journal/open-bugs.md")
-def test_kn22_a_load_of_only_words_does_not_drop_its_first_row_in_silence(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1)
-    for table, text in ("control", "Ann,17\nBob,12\nCid,15\n"), ("t", "Ann,Kiel\nBob,Ulm\nCid,Bonn\n"):
-        done = cluster.command("load", "--server", cluster.http_url, table, write(tmp_path / f"{table}.csv", text))
-        assert "header" in done.stdout + done.stderr or cluster.value(f"SELECT count(*) FROM {table}") == 3, table
-
-
 @pytest.mark.xfail(strict=True, reason="kn23 in journal/open-bugs.md")
 def test_kn23_a_location_inside_a_delta_table_gives_no_deleted_rows(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)

@@ -36,6 +36,7 @@ pub struct BatchReader {
 struct Field {
     place: usize,
     is_text: bool,
+    heeds_quotes: bool,
     /// Blanks around a number, a time or a boolean mean nothing.
     is_trimmed: bool,
 }
@@ -81,16 +82,19 @@ impl BatchReader {
 
     fn new(rows: Rows, columns: Vec<TableColumn>, names: &[String], refuses_other_keys: bool) -> Self {
         let field = |column: &TableColumn| {
+            let is_text =
+                column.data_type == DataType::Utf8View && column.extension().is_none_or(Extension::is_string);
+            let Source::Csv { layout, .. } = &rows.source else { return None };
             Some(Field {
                 place: column.place_among(names.iter().map(|name| (None, name.as_str())))?,
-                is_text: column.data_type == DataType::Utf8View
-                    && column.extension().is_none_or(Extension::is_string),
+                is_text,
+                heeds_quotes: is_text || layout.is_quoted_null_a_value(&column.input_type()),
                 is_trimmed: column.data_type.is_primitive() || column.data_type == DataType::Boolean,
             })
         };
         Self {
-            rows,
             fields: columns.iter().map(field).collect(),
+            rows,
             keys: Keys::of(&columns, refuses_other_keys),
             leaves: Leaves::of(&columns),
             columns,
@@ -131,8 +135,8 @@ impl BatchReader {
                     return Err(fault.at(self.rows.position()));
                 }
                 for (column, field) in self.fields.iter().enumerate() {
-                    let &Some(Field { place, is_text, is_trimmed }) = field else { continue };
-                    let mut value = layout.value(record, place, is_text);
+                    let &Some(Field { place, is_text, heeds_quotes, is_trimmed }) = field else { continue };
+                    let mut value = layout.value(record, place, is_text, heeds_quotes);
                     if is_trimmed {
                         value = value.map(str::trim_ascii).filter(|text| !text.is_empty());
                     }

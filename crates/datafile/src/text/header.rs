@@ -12,6 +12,8 @@ use crossdock_plan::CsvDialect;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::faults::Position;
+use super::naming::are_names;
+use super::quoting::needs_quotes;
 use super::records::Record;
 use super::scalars::type_of_all;
 
@@ -27,6 +29,21 @@ impl Line {
         self.record.fields().map(str::trim).filter(|field| !field.is_empty())
     }
 
+    pub fn unquoted(&self) -> impl Iterator<Item = &str> {
+        self.record
+            .fields()
+            .zip(0..)
+            .filter(|&(_, place)| !self.record.is_quoted(place))
+            .map(|(field, _)| field)
+    }
+
+    pub fn has_needless_quotes(&self, dialect: &CsvDialect) -> bool {
+        self.record
+            .fields()
+            .zip(0..)
+            .any(|(field, place)| self.record.is_quoted(place) && !needs_quotes(field, dialect))
+    }
+
     pub fn has_only_words(&self) -> bool {
         self.filled().all(|field| Kind::of(field) == Kind::Word)
     }
@@ -38,7 +55,7 @@ pub(super) enum Verdict {
     Row,
     /// Something suggests a row, but a header could look the same.
     Doubtful,
-    /// The line has only words, and nothing sets them apart from those below.
+    /// The line has only words, and so have those below.
     NoEvidence,
 }
 
@@ -103,8 +120,7 @@ impl<'a> Column<'a> {
             match &dialect.declared[place].1 {
                 DataType::Utf8View | DataType::BinaryView => is_name &= is_declared(first, dialect),
                 declared => {
-                    let text: ArrayRef = Arc::new(StringViewArray::from_iter_values([first]));
-                    is_value = cast(&text, declared).is_ok();
+                    is_value = is_value_of(first, declared);
                     is_name = kind == Kind::Word && !is_value;
                 }
             }
@@ -141,10 +157,9 @@ pub(super) fn has_header(lines: &[Line], dialect: &CsvDialect) -> Result<bool> {
     let doubt = match verdict(lines, dialect) {
         Verdict::Header => return Ok(true),
         Verdict::Row => return Ok(false),
-        // The names of the result show such a guess. Declared names would hide it.
-        Verdict::NoEvidence if dialect.declared.is_empty() => return Ok(true),
-        Verdict::NoEvidence => "does not name the table's columns, and ",
-        Verdict::Doubtful => "",
+        Verdict::NoEvidence if !dialect.declared.is_empty() => "does not name the table's columns, and ",
+        Verdict::NoEvidence if reads_as_names(lines, dialect) => return Ok(true),
+        Verdict::NoEvidence | Verdict::Doubtful => "",
     };
     let Record { position, .. } = lines[0].record;
     let fields = lines[0].filled().collect::<Vec<_>>().join(", ");
@@ -153,9 +168,18 @@ pub(super) fn has_header(lines: &[Line], dialect: &CsvDialect) -> Result<bool> {
     Err(error.with_hint("Give header => true or false, or --header or --no-header for a load."))
 }
 
+/// For a first line of words above words.
+fn reads_as_names(lines: &[Line], dialect: &CsvDialect) -> bool {
+    let columns = Column::all_of(lines, dialect).into_iter();
+    let columns: Vec<_> =
+        columns.map(|it| (it.first, it.below.iter().map(|(field, _)| *field).collect())).collect();
+    are_names(&columns)
+        || lines[0].filled().all(|field| dialect.sampled_names.iter().any(|name| name == field))
+}
+
 pub(super) fn verdict(lines: &[Line], dialect: &CsvDialect) -> Verdict {
     let declared = lines[0].filled().filter(|field| is_declared(field, dialect)).count();
-    if 2 * declared > lines[0].filled().count() {
+    if 2 * declared > lines[0].filled().count() || is_header_by_quotes(lines, dialect) {
         return Verdict::Header;
     }
     let columns = Column::all_of(lines, dialect);
@@ -230,6 +254,21 @@ fn is_period(field: &str) -> bool {
     !is_fraction
         && field.starts_with(char::is_numeric)
         && field.split(|it: char| !it.is_ascii_digit()).any(is_year)
+}
+
+pub(super) fn is_value_of(field: &str, data_type: &DataType) -> bool {
+    cast(&(Arc::new(StringViewArray::from_iter_values([field])) as ArrayRef), data_type).is_ok()
+}
+
+/// Whether quotes set the first line apart: it has them on every field, and the others only where they must.
+pub(super) fn is_header_by_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
+    let [first, rows @ ..] = lines else { return false };
+    // Some programs also quote what has a space.
+    let is_plain = |field: &str| !field.contains(' ') && !needs_quotes(field, dialect);
+    first.unquoted().next().is_none()
+        && first.record.fields().any(is_plain)
+        && !rows.iter().any(|row| row.has_needless_quotes(dialect))
+        && rows.iter().flat_map(Line::unquoted).any(|field| !field.is_empty() && field != dialect.null)
 }
 
 pub(super) fn is_declared(field: &str, dialect: &CsvDialect) -> bool {

@@ -5,16 +5,18 @@
 
 use std::collections::HashSet;
 
+use arrow::datatypes::DataType;
 use crossdock_plan::CsvDialect;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::faults::{ENCODING_HINT, Fault, Position};
-use super::header::{Line, has_header};
+use super::header::{Line, has_header, is_header_by_quotes, is_value_of};
 use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK, Text};
+use super::quoting::{USUAL_DELIMITERS, named_delimiter};
 use super::records::{Record, RecordReader, Syntax};
+use super::scalars::type_of_all;
 use super::title::title_length;
 
-pub(super) const USUAL_DELIMITERS: &[u8] = b",;\t|";
 const HEAD_RECORDS: usize = 32;
 const MAX_HEAD_BYTES: usize = 64 << 20;
 /// As many as a query may give.
@@ -29,6 +31,8 @@ pub struct Layout {
     pub first_row: Position,
     null: String,
     is_empty_null: bool,
+    /// Whether the file's writer seems to quote whatever the value, as some programs do.
+    quotes_nulls: bool,
 }
 
 /// A file's first records, if they are read with one syntax.
@@ -57,15 +61,15 @@ impl Layout {
     }
 
     /// Returns `None` if more of the file is needed.
-    fn of(bytes: &[u8], is_whole: bool, dialect: &CsvDialect) -> Result<Option<Self>> {
+    pub(super) fn of(bytes: &[u8], is_whole: bool, dialect: &CsvDialect) -> Result<Option<Self>> {
         if let [0, 1..=127, 0, 1..=127, ..] | [1..=127, 0, 1..=127, 0, ..] = bytes {
             return Err(ErrorKind::BadFile
                 .with("it seems to be in UTF-16LE or UTF-16BE")
                 .with_hint(ENCODING_HINT));
         }
-        let (start, named_delimiter) = after_skipped_lines(bytes, dialect);
+        let (start, named) = after_skipped_lines(bytes, dialect);
         let mut delimiters = vec![dialect.delimiter];
-        match named_delimiter {
+        match named {
             _ if !dialect.detects_delimiter => {}
             Some(named) => delimiters = vec![named],
             None => delimiters.extend(USUAL_DELIMITERS.iter().filter(|&&it| it != dialect.delimiter)),
@@ -75,7 +79,11 @@ impl Layout {
                 Syntax { delimiter, quote: dialect.quote, escape: dialect.escape, ..Syntax::default() };
             let head = Head::read(bytes, start, is_whole, syntax);
             let padded = Syntax { skips_spaces: true, ..syntax };
-            if head.is_padded() { Head::read(bytes, start, is_whole, padded) } else { head }
+            if dialect.detects_delimiter && head.is_padded() {
+                Head::read(bytes, start, is_whole, padded)
+            } else {
+                head
+            }
         };
         let mut heads: Vec<_> = delimiters.into_iter().map(read).collect();
         heads.sort_by_key(|head| std::cmp::Reverse(head.plausibility(dialect)));
@@ -84,7 +92,9 @@ impl Layout {
             return Ok(None);
         }
         let mut title = 0;
-        let may_have_title = dialect.skipped_lines.is_none() && dialect.has_header.is_none();
+        let may_have_title = dialect.skipped_lines.is_none()
+            && dialect.has_header.is_none()
+            && !is_header_by_quotes(&heads[0].lines, dialect);
         // A title need not have the table's delimiter.
         for place in (0..heads.len()).filter(|_| may_have_title) {
             title = title_length(&heads[place].lines, dialect, place == 0)?;
@@ -99,7 +109,12 @@ impl Layout {
         if let (Some((fault, position)), []) = (head.fault, &head.lines[..]) {
             return Err(fault.at(position));
         }
-        Self::of_table(head.syntax, &head.lines[title..], start, dialect).map(Some)
+        let layout = Self::of_table(head.syntax, &head.lines[title..], start, dialect)?;
+        if head.syntax.skips_spaces && !layout.has_header {
+            Head::read(bytes, start, is_whole, Syntax { skips_spaces: false, ..head.syntax })
+                .check_padding_is_even()?;
+        }
+        Ok(Some(layout))
     }
 
     fn of_table(syntax: Syntax, lines: &[Line], start: Position, dialect: &CsvDialect) -> Result<Self> {
@@ -109,9 +124,18 @@ impl Layout {
         }
         let has_header = first.is_some() && has_header(lines, dialect)?;
         let fields = first.into_iter().flat_map(|first| first.record.fields());
+        let mut names: Vec<_> = fields.map(|field| if has_header { field.trim() } else { "" }).collect();
+        // A file of only empty lines shows no fields.
+        if names.is_empty() && dialect.declared.len() == 1 && dialect.has_header != Some(true) {
+            names.push("");
+        }
+        let rows = &lines[has_header.into()..];
+        let quotes_nulls = rows.iter().any(|row| row.has_needless_quotes(dialect))
+            && !rows.iter().any(|row| row.unquoted().any(|field| field == dialect.null));
         Ok(Self {
             syntax,
-            names: column_names(fields.map(|field| if has_header { field.trim() } else { "" }).collect()),
+            names: column_names(names),
+            quotes_nulls,
             has_header,
             first_row: if has_header { lines[0].end } else { start },
             null: dialect.null.clone(),
@@ -119,12 +143,26 @@ impl Layout {
         })
     }
 
-    /// Quotes set text apart from null. In other columns they mean nothing, since some programs quote every field.
+    /// Whether the word for null, in quotes, is a value in a column of this type, which is not text.
+    pub(super) fn is_quoted_null_a_value(&self, data_type: &DataType) -> bool {
+        !self.quotes_nulls && !self.null.is_empty() && is_value_of(&self.null, data_type)
+    }
+
+    /// If the column `heeds_quotes`, they set a value apart from the word for null.
     #[inline]
-    pub(super) fn value<'a>(&self, record: &'a Record, place: usize, is_text: bool) -> Option<&'a str> {
+    pub(super) fn value<'a>(
+        &self,
+        record: &'a Record,
+        place: usize,
+        is_text: bool,
+        heeds_quotes: bool,
+    ) -> Option<&'a str> {
         let text = record.field(place);
-        let is_marked = text == self.null || text.is_empty() && (self.is_empty_null || !is_text);
-        (!is_marked || is_text && record.is_quoted(place)).then_some(text)
+        if text.is_empty() && !is_text {
+            return None;
+        }
+        let is_marked = text == self.null || text.is_empty() && self.is_empty_null;
+        (!is_marked || heeds_quotes && record.is_quoted(place)).then_some(text)
     }
 }
 
@@ -162,6 +200,19 @@ impl Head {
             && wide.all(|record| has_space(record, 1) || record.is_quoted(1) || record.field(1).is_empty())
     }
 
+    /// Without a header to show it, only one space before each text is known to be padding.
+    fn check_padding_is_even(&self) -> Result<()> {
+        let is_uneven =
+            |field: &str| field.starts_with("  ") && type_of_all([field.trim()]) == DataType::Utf8View;
+        let mut records = self.lines.iter().map(|line| &line.record);
+        let Some(Record { position, .. }) = records.find(|record| record.fields().any(is_uneven)) else {
+            return Ok(());
+        };
+        Err(ErrorKind::BadFile
+            .with(format!("{position} has spaces that could be padding, or belong to a value"))
+            .with_hint("To keep them, give delimiter => '...', or --delimiter for a load."))
+    }
+
     /// Whether all lines have the same several fields, and no quoted name has been cut apart.
     fn is_table(&self) -> bool {
         let Some(Line { record: first, .. }) = self.lines.first() else { return false };
@@ -197,10 +248,10 @@ fn after_skipped_lines(bytes: &[u8], dialect: &CsvDialect) -> (Position, Option<
     let mut delimiter = None;
     while !rest.is_empty() {
         let (line, after) = rest.split_at(memchr::memchr2(b'\n', b'\r', rest).unwrap_or(rest.len()));
-        match line.strip_prefix(b"\"").and_then(|line| line.strip_suffix(b"\"")).unwrap_or(line) {
-            [word @ .., named] if lines == 0 && word.eq_ignore_ascii_case(b"sep=") => {
-                delimiter = Some(*named)
-            }
+        // In a file of one column, quotes make a value of it.
+        let inside = line.strip_prefix(b"\"").and_then(|line| line.strip_suffix(b"\""));
+        match named_delimiter(inside.filter(|_| dialect.declared.len() != 1).unwrap_or(line)) {
+            Some(named) if lines == 0 => delimiter = Some(named),
             _ if lines < dialect.skipped_lines.unwrap_or(0) => {}
             _ => break,
         }

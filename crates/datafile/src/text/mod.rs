@@ -16,6 +16,8 @@ mod input;
 mod json;
 mod layout;
 mod leaves;
+mod naming;
+mod quoting;
 pub mod records;
 mod rows;
 mod sample;

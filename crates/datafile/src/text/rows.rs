@@ -102,7 +102,8 @@ impl Rows {
             match &self.source {
                 Source::Csv { record, layout, .. } => {
                     survey.is_splittable &= !record.has_line_break;
-                    let values = (0..record.field_count()).map(|place| layout.value(record, place, true));
+                    let values =
+                        (0..record.field_count()).map(|place| layout.value(record, place, true, true));
                     survey.inference.see_fields(values);
                 }
                 Source::Json(objects) => {

@@ -38,7 +38,14 @@ pub(super) fn title_length(
         let has_distinct_names = header.filled().collect::<HashSet<_>>().len() == filled;
         let is_named =
             dialect.declared.is_empty() || header.filled().any(|field| is_declared(field, dialect));
-        let is_title = may_be_title && is_set_off && has_distinct_names && is_named;
+        // By the likeliest delimiter these lines are one column, which may well begin with a name or a value.
+        let may_be_one_column = !has_likeliest_delimiter
+            && !lines[1..=place].iter().any(|line| line.follows_blank || width(line) == 0)
+            && dialect.declared.len() < 2
+            && lines[0].record.field_count() == 1
+            && !above.iter().all(is_comment)
+            && (!is_heading(&lines[0]) || table.len() <= place);
+        let is_title = may_be_title && is_set_off && !may_be_one_column && has_distinct_names && is_named;
         let cannot_be_rows = has_likeliest_delimiter && lines[0].record.field_count() < field_count;
         let is_suspect = match verdict(table, dialect) {
             Verdict::Header if is_title => return Ok(place),
@@ -66,6 +73,11 @@ fn width(line: &Line) -> usize {
 
 fn is_caption(line: &Line) -> bool {
     width(line) <= 1 && line.has_only_words()
+}
+
+/// Whether it has several words, and does not begin in lower case.
+fn is_heading(line: &Line) -> bool {
+    line.filled().all(|field| field.contains(' ') && !field.starts_with(char::is_lowercase))
 }
 
 fn is_comment(line: &Line) -> bool {

@@ -1,0 +1,97 @@
+"""An export is read back unchanged, and CSV that could mean two things is refused."""
+import os
+import random
+
+import psycopg
+import pytest
+from lake.files import is_loaded, lake, table, write  # noqa: F401
+
+SEEDS = range(*map(int, os.environ.get("EXPORT_RUNS", "0:4").split(":")))
+NULLS = ["", "", "-1", "NA", "\\N", "0", "t", "2024-01-31"]
+TEXTS = [*NULLS, " ", "  b", " a", "a ", "S|M|L", "38|40|42", "a;b;c", "1;2;3", "a,b", "\t", '"', "'", "\\", "\\.", 'x\\"y', "a\nb", "\r",
+         "\r\n", "\ufeffa", "sep=;", "# note", "007", "red", "blue", "Kiel", "é", "[1]"]
+VALUES = {"text": TEXTS, "bigint": ["-1", "0", "7", "2024"], "boolean": ["t", "f"], "date": ["2024-01-31", "1999-12-31"],
+          "double precision": ["-1", "0", "0.1", "NaN", "1e300"], "numeric(9, 2)": ["-1", "1.10"], "bytea": ["", "\\x2c22"]}
+NAMES = ["fruit", "shade", "Kiel", "id", "2023", "2024", "a b", "x|y"]
+
+
+def literal(text):
+    return "NULL" if text is None else "'" + text.replace("'", "''") + "'"
+
+
+def random_rows(chance, types):
+    """Each column draws on few values, so that whole columns of odd ones are common."""
+    pools = [chance.choices([None] * (1 + len(VALUES[kind]) // 5) + VALUES[kind], k=chance.randint(1, 4)) for kind in types]
+    rows = [", ".join(f"{literal(chance.choice(pool))}::{kind}" for pool, kind in zip(pools, types, strict=True))
+            for _ in range(chance.choice([1, 2, 3, 5, 40]))]
+    return "VALUES " + ", ".join(f"({row})" for row in rows)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_exports_are_read_back_with_their_options(lake, tmp_path, seed):  # noqa: F811
+    """`EXPORT_RUNS=0:100` tries more seeds."""
+    chance = random.Random(seed)
+    choices = {"header": ["true", "false", "false"], "delimiter": ",;\t| :", "quote": "\"'", "escape": "\\\"", "null": NULLS}
+    for number in range(100):
+        types = chance.choices(["text"] * 5 + list(VALUES), k=chance.choice([1, 1, 2, 3]))
+        names = [f'"{name}"' for name in chance.sample(NAMES, len(types))]
+        options = {name: literal(chance.choice(values)) for name, values in choices.items() if chance.random() < 0.5}
+        options["format"] = "'csv'"
+        query = f"SELECT * FROM ({random_rows(chance, types)}) v({', '.join(names)})"
+        path = tmp_path / f"{number}.csv"
+        lake.query(f"COPY ({query}) TO '{path}' ({', '.join(f'{name} {value}' for name, value in options.items())})")
+        options["columns"] = literal(", ".join(map(" ".join, zip(names, types, strict=True))))
+        reading = ", ".join(f'"{name}" => {value}' for name, value in options.items())
+        try:
+            found = lake.query(f"SELECT * FROM read_csv('{path}', {reading})")
+        except psycopg.Error as error:
+            found = error
+        assert repr(found) == repr(lake.query(query)), (reading, path.read_bytes())
+
+
+@pytest.mark.parametrize("names, rows", [
+    ("fruit, shade", [("apple", "red"), ("pear", "green")]), ("red", [("red",), ("blue",)]), ('"7", "3"', [(6, 4), (8, 2)]),
+])
+def test_an_exports_header_is_known_without_an_option(lake, tmp_path, names, rows):  # noqa: F811
+    values = ", ".join(f"({', '.join(map(repr, row))})" for row in rows)
+    lake.query(f"COPY (SELECT * FROM (VALUES {values}) v({names})) TO '{tmp_path}/a.csv'")
+    assert lake.query(f"SELECT {names} FROM '{tmp_path}/a.csv'") == rows
+
+
+@pytest.mark.parametrize("options", ["QUOTE ''", "NULL 'x,y'", "NULL '\"'", "QUOTE ','"])
+def test_an_export_that_could_not_be_read_back_is_refused(lake, tmp_path, options):  # noqa: F811
+    with pytest.raises(psycopg.DataError):
+        lake.query(f"COPY (SELECT 'a,b' AS s, NULL::text AS t) TO '{tmp_path}/a.csv' ({options})")
+    assert not (tmp_path / "a.csv").exists()
+
+
+@pytest.mark.parametrize("text, options, rows", [
+    ("\n\n\n", "header => false, columns => 's text'", [(None,)] * 3),
+    ('n,b\n1,-1\n2,"-1"\n', "nullstr => '-1'", [(1, None), (2, -1)]),
+    ('"n","b"\n"1","5"\n"2","-1"\n', "nullstr => '-1'", [(1, 5), (2, None)]),
+    ('n,b\n1,5\n2,"NA"\n', "nullstr => 'NA', columns => 'n int, b int'", [(1, 5), (2, None)]),
+])
+def test_nulls_are_told_from_values(lake, tmp_path, text, options, rows):  # noqa: F811
+    assert lake.query(f"SELECT * FROM read_csv('{write(tmp_path / 'a.csv', text)}', {options})") == rows
+
+
+@pytest.mark.parametrize("text, option, rows", [
+    ("sizes\nred\nblue\nS|M|L\n38|40|42\n", "skip => 0", [("red",), ("blue",), ("S|M|L",), ("38|40|42",)]),
+    ("Sizes\nS;M;L\n38;40;42\n", "skip => 0", [("S;M;L",), ("38;40;42",)]),
+    ("1, a\n2,  b\n3, \n", "delimiter => ','", [(1, " a"), (2, "  b"), (3, " ")]),
+    ("Ann,Kiel\nBob,Ulm\n", "header => false", [("Ann", "Kiel"), ("Bob", "Ulm")]),
+    ("Ann,Kansas City\nBob,Ulm\n", "header => false", [("Ann", "Kansas City"), ("Bob", "Ulm")]),
+    ("apple\npear\n", "header => false", [("apple",), ("pear",)]),
+])
+def test_a_file_with_two_readings_asks_for_the_option_that_decides(lake, table, tmp_path, text, option, rows):  # noqa: F811
+    path = write(tmp_path / "a.csv", text)
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match=f"{option.split()[0]} =>"):
+        lake.query(f"SELECT * FROM '{path}'")
+    assert not is_loaded(lake, table, path)
+    assert lake.query(f"SELECT * FROM read_csv('{path}', {option})") == rows
+
+
+@pytest.mark.parametrize("header", ["name,city", "Name,City", "First Name,Home Town", "who,where", "WHO,WHERE", "Vorname,Wohnort", "a,b"])
+def test_an_ordinary_header_above_words_needs_no_option(lake, tmp_path, header):  # noqa: F811
+    path = write(tmp_path / "a.csv", f"{header}\nAnn,Kiel\nBob,Ulm\n")
+    assert lake.query(f"SELECT * FROM '{path}'") == [("Ann", "Kiel"), ("Bob", "Ulm")]
