@@ -17,11 +17,12 @@ from test_large_folders import FILES_A_DAY, Bucket
 from test_spark import spark  # noqa: F401
 
 
-@pytest.mark.xfail(strict=True, reason="REPEATABLE READ cannot tell that an object on S3 was deleted before it first listed the folder")
+@pytest.mark.xfail(strict=True, reason="REPEATABLE READ cannot tell that an object on S3 was deleted from a folder that the coordinator has never listed")
 def test_repeatable_read_notices_a_file_that_was_deleted_after_the_first_statement(place):
     for name in "ab":
         place.put(f"events/{name}.csv", b"n\n1\n")
-    later_read = f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SELECT count(*) FROM '{place.url}/events'; COMMIT"
+    place.put("younger/a.csv", b"n\n1\n")
+    later_read = f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SELECT count(*) FROM '{place.url}/younger'; COMMIT"
     wait_until(lambda: error_of(place.cluster, later_read) is None, "the files' dates to prove them earlier than a new transaction")
     with place.cluster.connect() as connection, suppress(psycopg.errors.SerializationFailure):
         connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")

@@ -142,20 +142,6 @@ def test_kn15_damage_to_one_copy_of_another_tools_file_changes_no_answer(start_c
         path.write_bytes(sound)
 
 
-@pytest.mark.xfail(strict=True, reason="kn23 in journal/open-bugs.md")
-def test_kn23_a_location_inside_a_delta_table_gives_no_deleted_rows(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1)
-    write(tmp_path / "orders/region=north/old.parquet", {"id": [1, 2]})
-    write(tmp_path / "orders/region=north/new.parquet", {"id": [1]})
-    write(tmp_path / f"orders/_delta_log/{0:020}.json", '{"add": {"path": "region=north/old.parquet"}}\n')
-    write(tmp_path / f"orders/_delta_log/{1:020}.json",
-          '{"remove": {"path": "region=north/old.parquet"}}\n{"add": {"path": "region=north/new.parquet"}}\n')
-    for location in "orders", "orders/region=north":
-        cluster.query(f"CREATE LOCATION files '{tmp_path}/{location}'")
-        assert answer(cluster, f"SELECT id FROM '{tmp_path}/orders/region=north'") in ([(1,)], REFUSED), location
-        cluster.query("DROP LOCATION files")
-
-
 @pytest.mark.xfail(strict=False, reason="kn29 in journal/open-bugs.md")
 def test_kn29_erased_rows_leave_the_cache_of_a_worker_that_was_away(start_cluster):
     cluster = start_cluster(workers=1)

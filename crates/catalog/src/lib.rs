@@ -184,6 +184,7 @@ struct Shared {
     /// Set once all that a predecessor has left is either inherited or waste.
     may_clean: tokio::sync::SetOnce<()>,
     crowded_out: late_files::CrowdedOut,
+    sightings: sources::sightings::Sightings,
     stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
     commit_dates: commit_dates::CommitDates,
@@ -222,6 +223,7 @@ impl Catalog {
             deleted_files: Default::default(),
             appends: Default::default(),
             claims: Default::default(),
+            sightings: Default::default(),
             stagings: Default::default(),
             rewrites: locks::TableLocks::default(),
             commit_dates: Default::default(),

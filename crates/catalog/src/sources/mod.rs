@@ -13,6 +13,7 @@ mod lease;
 pub(crate) mod pins;
 mod publication;
 pub(crate) mod rest;
+pub(crate) mod sightings;
 pub(crate) mod staging;
 
 use crossdock_protocol::{Error, ErrorKind};

@@ -31,13 +31,15 @@ const LONGEST_DATE_LAG_MS: i64 = 5000;
 /// Linux dates a change to a file by a clock that moves only once in this time.
 const FILE_SYSTEM_TICK_MS: i64 = 10;
 /// S3 cuts the date of an object to whole seconds.
-const OBJECT_DATE_PRECISION_MS: i64 = 1000;
+pub(super) const OBJECT_DATE_PRECISION_MS: i64 = 1000;
 
 pub(crate) struct Pins {
     tables: Mutex<HashMap<TableRef, Pin>>,
     moment: Moment,
     /// The URLs of the files that the transaction itself has exported.
     own_files: Mutex<Arc<HashSet<String>>>,
+    /// The names that the transaction itself has given to attached tables, or taken from them.
+    own_names: Mutex<HashSet<TableRef>>,
     /// Set once the statement that took the snapshot has ended.
     is_reused: AtomicBool,
     /// These are forgotten whenever the transaction itself writes outside the cluster.
@@ -119,6 +121,7 @@ impl Pins {
             is_reused: AtomicBool::new(false),
             observations: Mutex::new(Some(Observations::new(root))),
             own_files: Mutex::default(),
+            own_names: Mutex::default(),
         }
     }
 }
@@ -261,10 +264,13 @@ impl Transaction {
         let table = match &name.origin {
             Origin::Cluster => return self.pin(name).await,
             Origin::Catalog(catalog) => {
-                self.catalog
+                let table = self
+                    .catalog
                     .attached(catalog)?
                     .pin(&TableRef { version, ..name.clone() }, moment, &observations)
-                    .await?
+                    .await?;
+                self.check_had_name_at(moment, name, table.as_deref())?;
+                table
             }
             Origin::Files(set) => {
                 let folder = Folder::new(&self.catalog, set.clone(), is_administrator, time_zone.clone());
@@ -292,6 +298,24 @@ impl Transaction {
             pins.insert(name.clone(), Pin::Read { table, connections, is_administrator, time_zone });
         }
         Ok(table)
+    }
+
+    /// Fails if `table` may have got its `name` after `moment`. A rename leaves no date.
+    fn check_had_name_at(
+        &self,
+        moment: Option<Moment>,
+        name: &TableRef,
+        table: Option<&Table>,
+    ) -> Result<()> {
+        let name = TableRef { version: None, ..name.clone() };
+        let holder = table.map(|table| table.uuid().to_string()).unwrap_or_default();
+        let noticed =
+            self.catalog.shared.sightings.see(&format!("{name:?}"), [(holder.as_str(), None)].into_iter(), 0);
+        let is_own = self.pins.as_ref().is_some_and(|pins| pins.own_names.lock().contains(&name));
+        if !is_own && moment.is_some_and(|moment| noticed > Some(moment.instant)) {
+            return Err(changed_since_snapshot(format_args!("table {name}")));
+        }
+        Ok(())
     }
 
     /// Makes this snapshot read an attached table as it was at `snapshot_id`.
@@ -351,6 +375,7 @@ impl Transaction {
         let is_other = |other: &TableRef| TableRef { version: None, ..other.clone() } != *name;
         self.reads.lock().attached.remove(name);
         let Some(pins) = self.pins_after_write() else { return };
+        pins.own_names.lock().insert(name.clone());
         pins.tables.lock().retain(|other, _| is_other(other));
     }
 

@@ -6,10 +6,18 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use crossdock_protocol::{Error, ErrorKind, FileVersion, Result};
 use crossdock_storage::{ListedFile, Listing as Found, PAGE_NAMES, Storage};
 use parking_lot::Mutex;
+
+use super::is_hidden;
+use crate::foreign_snapshots::is_in;
+use crate::history::milliseconds_of;
+use crate::sources::export::author_of;
+use crate::sources::pins::OBJECT_DATE_PRECISION_MS;
+use crate::sources::sightings::Sightings;
 
 /// Each query lists them anew, and holds the list. A larger table should be an Iceberg table.
 pub(super) const MAX_FILES: usize = 500_000;
@@ -26,7 +34,7 @@ pub(super) struct Listing {
     pub folders: Vec<String>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Depth {
     OneLevel,
     AllLevels,
@@ -43,6 +51,10 @@ struct Known {
     of_one_level: HashMap<String, Arc<Listing>>,
     single_files: HashMap<String, Option<ListedFile>>,
     held_names: usize,
+    /// Those that [`Listings::compare`] has not had yet, each with the time at which it was begun.
+    fresh: Vec<(String, Depth, Arc<Listing>, Instant)>,
+    /// The folders whose listings may show a change from after the snapshot.
+    changed: Vec<String>,
 }
 
 impl Listings {
@@ -52,13 +64,14 @@ impl Listings {
         if let Some(listing) = self.recall(service, folder, depth) {
             return Ok(listing);
         }
+        let began = Instant::now();
         let found = match depth {
             Depth::OneLevel => storage.list_folder(folder).await?,
             Depth::AllLevels => {
                 Found { files: storage.list_files(folder, MAX_FILES + 1).await?, ..Found::default() }
             }
         };
-        self.keep(storage, folder, depth, found).await
+        self.keep(storage, folder, depth, found, began).await
     }
 
     /// Lists one level. If that has no folders, it also serves as the listing of all levels.
@@ -77,11 +90,12 @@ impl Listings {
         if self.recall(storage.service_of(folder), folder, Depth::AllLevels).is_some() {
             return Ok(false);
         }
+        let began = Instant::now();
         let files = storage.list_files(folder, PAGE_NAMES).await?;
         if files.len() == PAGE_NAMES {
             return Ok(true);
         }
-        self.keep(storage, folder, Depth::AllLevels, Found { files, ..Found::default() }).await?;
+        self.keep(storage, folder, Depth::AllLevels, Found { files, ..Found::default() }, began).await?;
         Ok(false)
     }
 
@@ -91,6 +105,7 @@ impl Listings {
         folder: &str,
         depth: Depth,
         found: Found,
+        began: Instant,
     ) -> Result<Arc<Listing>> {
         let listing = Arc::new(Listing::complete(storage, folder, depth, found).await?);
         let mut services = self.0.lock();
@@ -100,6 +115,7 @@ impl Listings {
             let message = format!("a transaction may list at most {MAX_HELD_NAMES} files and folders");
             return Err(ErrorKind::TooComplex.with(message));
         }
+        known.fresh.push((folder.to_owned(), depth, listing.clone(), began));
         let listings = match depth {
             Depth::OneLevel => &mut known.of_one_level,
             Depth::AllLevels => &mut known.of_all_levels,
@@ -124,6 +140,41 @@ impl Listings {
     pub(crate) fn lack(&self, url: &str, version: &FileVersion) -> bool {
         let FileVersion::ETag { service, .. } = version else { return false };
         matches!(self.0.lock().get(service).and_then(|known| known.file(url)), Some(None))
+    }
+
+    /// Compares the new listings with the coordinator's earlier ones. If they were taken later than the `snapshot`,
+    /// returns whether that shows a change above or below `base` which may have come after it.
+    pub(super) fn compare(
+        &self,
+        storage: &Storage,
+        base: &str,
+        sightings: &Sightings,
+        snapshot: Option<Instant>,
+    ) -> Result<bool> {
+        let (service, clock) = (storage.service_of(base), storage.resolve(base)?.0.clock());
+        let mut services = self.0.lock();
+        let known = services.entry(service).or_default();
+        // A local folder dates all its changes.
+        for (folder, depth, listing, began) in
+            known.fresh.drain(..).filter(|(url, ..)| !url.starts_with("file:"))
+        {
+            // The root says when the files of our own exports appear.
+            let files = listing
+                .files
+                .iter()
+                .map(|file| (&*file.id.url, author_of(&file.id.url).is_none().then_some(file.modified)));
+            let found = files.chain(listing.folders.iter().map(|url| (url.as_str(), None)));
+            let shown = found.filter(|(url, _)| {
+                !url.get(folder.len()..).unwrap_or_default().split('/').any(|name| is_hidden(name, true))
+            });
+            let complete_until_ms =
+                clock.map_or(0, |clock| milliseconds_of(clock.at(began)) - OBJECT_DATE_PRECISION_MS);
+            let noticed = sightings.see(&format!("{service} {depth:?} {folder}"), shown, complete_until_ms);
+            if snapshot.is_some() && noticed > snapshot {
+                known.changed.push(folder);
+            }
+        }
+        Ok(known.changed.iter().any(|folder| folder == base || is_in(folder, base) || is_in(base, folder)))
     }
 
     /// What the listings so far say of `folder`, if they cover it.

@@ -60,6 +60,7 @@ const OPTIONS: &[&str] = &[
     "null",
     "multiline",
     "all_varchar",
+    "plain_folder",
 ];
 /// The column that the option of the same name adds.
 const FILENAME: &str = "filename";
@@ -89,7 +90,12 @@ impl Folder {
             let named: HashSet<_> = self.roots()?.into_iter().collect();
             let found = listed.iter().map(|file| &*file.id.url).filter(|url| !named.contains(*url)).collect();
             // The search for a table format's log takes a round trip, which the sample of the files hides.
-            let check = table_formats::check_listed(found, &files.storage, &observations.listings);
+            let check = table_formats::check_listed(
+                found,
+                &files.storage,
+                &observations.listings,
+                given.flag("plain_folder", false)?,
+            );
             let (check, table) = tokio::join!(check, self.table_of(files.clone(), listed.clone(), given));
             check.and(table)
         })
@@ -217,7 +223,17 @@ impl Folder {
                     .await?;
             exports.check_settled(&found)?;
             found.retain(|file| !exports.is_unfinished(file));
-            if let Some(past) = past.filter(|past| past.listed.is_none()) {
+            let past = past.filter(|past| past.listed.is_none());
+            let (base, snapshot) = (listing::fixed_part(pattern), past.map(|past| past.moment.instant));
+            if observations.listings.compare(
+                &files.storage,
+                base,
+                &self.catalog.shared.sightings,
+                snapshot,
+            )? {
+                return Err(changed_since_snapshot(pattern));
+            }
+            if let Some(past) = past {
                 self.rewind(&files.storage, pattern, &mut found, past).await?;
             }
             if found.is_empty() {

@@ -4,11 +4,11 @@
 //! such a table gives deleted, outdated and uncommitted rows too. A format is known by its log, in any folder above
 //! a file, or by the names that it gives to its files.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Access, Error, ErrorKind, Grant, Result};
 use crossdock_storage::{ListedFile, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
 use regex_automata::meta::Regex;
@@ -18,13 +18,14 @@ use super::listings::{Depth, Listings, folders_above};
 use crate::version::CONCURRENT_READS;
 
 const ICEBERG: &str = "an Iceberg table";
+const DELTA_LOG: &str = "_delta_log";
 const HUDI: &str = "a Hudi table";
 const PAIMON: &str = "a Paimon table";
 
 /// Each has a format, the folder of its log within a table's, and the names of the files that prove that to be one.
 static LOGS: LazyLock<[(&str, &str, Regex); 5]> = LazyLock::new(|| {
     [
-        ("a Delta Lake table", "_delta_log", regex("")),
+        ("a Delta Lake table", DELTA_LOG, regex("")),
         ("the output of a Spark stream", "_spark_metadata", regex("")),
         (HUDI, ".hoodie", regex("")),
         (
@@ -55,9 +56,21 @@ static DATA_FILES: LazyLock<[(&str, Regex); 4]> = LazyLock::new(|| {
 const PROBED_FILES: usize = 1000;
 
 /// Fails if any of `files` belongs to a table format. They were found through `listings`.
-pub(super) async fn check_listed(files: Vec<&str>, storage: &Storage, listings: &Listings) -> Result<()> {
+/// `is_plain` is the user's word for the folders that may not be listed.
+pub(super) async fn check_listed(
+    files: Vec<&str>,
+    storage: &Storage,
+    listings: &Listings,
+    is_plain: bool,
+) -> Result<()> {
     let mut probes = Vec::new();
-    for folder in folders_of(files.into_iter())? {
+    // A location may itself be a link into a table.
+    if let Some(local) = files.first().and_then(|url| url.strip_prefix("file://")).map(PathBuf::from) {
+        crossdock_resources::blocking(move || refuse_table_formats([local.as_path()])).await?;
+    }
+    for (folder, file) in folders_of(files.into_iter())? {
+        let is_inside = storage.access().grant_for(&format!("{folder}/")).is_some();
+        let storage = if is_inside { storage.clone() } else { with_whole_bucket(storage, file) };
         let service = storage.service_of(folder);
         for (format, log_name, proof) in &*LOGS {
             let log = format!("{folder}/{log_name}");
@@ -68,7 +81,21 @@ pub(super) async fn check_listed(files: Vec<&str>, storage: &Storage, listings: 
                 };
             match listings.recall(service, &log, Depth::AllLevels) {
                 Some(known) => check(&known.files)?,
-                None => probes.push(async move { check(&probe(storage, &log).await?) }),
+                None => {
+                    let storage = storage.clone();
+                    probes.push(async move {
+                        match probe(&storage, &log).await? {
+                            Some(found) => check(&found),
+                            None if !is_plain
+                                && *log_name == DELTA_LOG
+                                && leads_into_partition(folder, file) =>
+                            {
+                                Err(doubt_about(folder))
+                            }
+                            None => Ok(()),
+                        }
+                    });
+                }
             }
         }
     }
@@ -83,7 +110,7 @@ pub fn refuse_table_formats<'a>(files: impl IntoIterator<Item = &'a Path>) -> Re
         Some(file.parent()?.canonicalize().ok()?.join(file.file_name()?).to_string_lossy().into_owned())
     };
     let files: Vec<_> = files.into_iter().filter(|file| file.is_file()).filter_map(located).collect();
-    for folder in folders_of(files.iter().map(String::as_str))? {
+    for folder in folders_of(files.iter().map(String::as_str))?.into_keys() {
         for (format, log_name, proof) in &*LOGS {
             let entries = std::fs::read_dir(format!("{folder}/{log_name}")).into_iter().flatten().flatten();
             if entries.take(PROBED_FILES).any(|entry| proof.is_match(&*entry.path().to_string_lossy())) {
@@ -94,9 +121,9 @@ pub fn refuse_table_formats<'a>(files: impl IntoIterator<Item = &'a Path>) -> Re
     Ok(())
 }
 
-/// The folders that may be the table of one of `files`. Fails if a file's own path shows a format.
-fn folders_of<'a>(files: impl Iterator<Item = &'a str>) -> Result<BTreeSet<&'a str>> {
-    let mut folders = BTreeSet::new();
+/// The folders that may be the table of one of `files`, each with such a file. Fails if a file's own path shows a format.
+fn folders_of<'a>(files: impl Iterator<Item = &'a str>) -> Result<BTreeMap<&'a str, &'a str>> {
+    let mut folders = BTreeMap::new();
     for file in files {
         if let Some((format, _)) = DATA_FILES.iter().find(|(_, path)| path.is_match(file)) {
             return Err(refusal(file, format));
@@ -104,7 +131,7 @@ fn folders_of<'a>(files: impl Iterator<Item = &'a str>) -> Result<BTreeSet<&'a s
         for folder in folders_above(file) {
             // A hidden folder holds no rows of the table above it. So a log itself can be read.
             let name = folder.rsplit('/').next().unwrap_or(folder);
-            if !folders.insert(folder) || is_hidden(name, true) {
+            if folders.insert(folder, file).is_some() || is_hidden(name, true) {
                 break;
             }
         }
@@ -112,12 +139,32 @@ fn folders_of<'a>(files: impl Iterator<Item = &'a str>) -> Result<BTreeSet<&'a s
     Ok(folders)
 }
 
-/// A folder above the location, or above what its keys may list, counts as empty.
-async fn probe(storage: &Storage, folder: &str) -> Result<Vec<ListedFile>> {
+/// The keys of the location that holds `file`, for its whole bucket. They serve only to look for a log.
+fn with_whole_bucket(storage: &Storage, file: &str) -> Storage {
+    let whole = storage.access().grant_for(file).zip(folders_above(file).last());
+    let whole = whole.map(|(grant, bucket)| Grant { prefix: format!("{bucket}/"), ..Grant::clone(&grant) });
+    storage.with_access(&Access::to(Vec::from_iter(whole)))
+}
+
+/// `None` if the folder may not be listed.
+async fn probe(storage: &Storage, folder: &str) -> Result<Option<Vec<ListedFile>>> {
     match storage.list_files(folder, PROBED_FILES).await {
-        Err(error) if matches!(error.kind, ErrorKind::Forbidden | ErrorKind::Configuration) => Ok(Vec::new()),
-        listed => listed,
+        Err(error) if matches!(error.kind, ErrorKind::Forbidden | ErrorKind::Configuration) => Ok(None),
+        listed => listed.map(Some),
     }
+}
+
+/// Whether the way from `folder` to `file` begins as that from a table to a file of one of its partitions.
+fn leads_into_partition(folder: &str, file: &str) -> bool {
+    file[folder.len() + 1..].split_once('/').is_some_and(|(name, _)| name.contains('='))
+}
+
+fn doubt_about(folder: &str) -> Error {
+    let message =
+        format!("{folder} may not be listed, so it could be a table whose files also hold deleted rows");
+    ErrorKind::Unsupported
+        .with(message)
+        .with_hint("If it is no Delta Lake table or the like, give plain_folder => true.")
 }
 
 fn refusal(path: &str, format: &str) -> Error {

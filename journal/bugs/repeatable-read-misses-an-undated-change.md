@@ -1,0 +1,20 @@
+# `REPEATABLE READ` misses a change that leaves no date
+
+Wrong answer (kn13). Partly fixed.
+
+**How it showed.** An object was deleted after a transaction's first statement. A later statement read the folder without it.
+
+**Cause.** Such a read went only by dates. A deletion, a rename and the end of a multipart upload leave none.
+
+**Fix.** The coordinator remembers hashes of the names in each listing, and the UUID under each attached name. When a look shows a change
+without a date, late reads of all older snapshots fail with 40001. Their retries succeed.
+
+**What is left.** It cannot miss what it never saw: the state of a place before its first look, or an object that came and went between two.
+[No reader can](../one-state-of-a-folder.md#what-no-reader-can-detect), unless it refuses every late read. Doing so, and pinning the name
+at the start of the retry, was rejected: a report over n folders would fail n times before it ran, though nothing had changed.
+
+**Cost.** About 32 MB. A change from before the transaction also fails it once, if no query has noticed it yet.
+
+**Test.** `tests/test_undated_changes.py`. The rest keeps an expected failure in `tests/known_issues/test_lake.py`.
+
+**Found by** the project's own tests, as a known issue at a3f88f76.

@@ -1,0 +1,47 @@
+"""A location that is one partition of a Delta Lake table, whose log lies above it."""
+import psycopg
+import pytest
+from harness.s3 import REGION
+from lake.catalogs import KEYS
+from lake.files import write
+from lake.proxy import s3_error
+from test_exports import place  # noqa: F401
+
+
+@pytest.mark.parametrize("folder", ["orders/region=north", "link"])
+def test_a_local_log_above_the_location_is_seen(start_cluster, tmp_path, folder):
+    cluster = start_cluster(workers=1)
+    (tmp_path / "link").symlink_to(write(tmp_path / "orders/region=north/a.parquet", {"n": [1]}).parent)
+    cluster.query(f"CREATE LOCATION files '{tmp_path / folder}'")
+    query = f"SELECT n FROM '{tmp_path / folder}'"
+    assert cluster.query(query) == [(1,)]
+    write(tmp_path / "orders/_delta_log/0.json", '{"remove": {"path": "region=north/a.parquet"}}')
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="belongs to a Delta Lake table"):
+        cluster.query(query)
+
+
+def query_of_one_partition(place):  # noqa: F811
+    url = f"{place.url}/orders/region=north"
+    place.put("orders/region=north/a.csv", b"n\n1\n")
+    place.cluster.query("DROP LOCATION place")
+    place.cluster.query(f"CREATE LOCATION place '{url}' WITH ({KEYS}, endpoint = '{place.proxy.url}', region = '{REGION}')")
+    assert place.cluster.query(f"SELECT n FROM '{url}'") == [(1,)]
+    return f"SELECT n FROM read_csv('{url}'{{}})"
+
+
+def test_a_buckets_log_above_the_location_is_seen_and_stays_closed(place):  # noqa: F811
+    query = query_of_one_partition(place)
+    place.put("orders/_delta_log/0.json", b'{"remove": {}}')
+    for option in "", ", plain_folder => true":
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="belongs to a Delta Lake table"):
+            place.cluster.query(query.format(option))
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        place.cluster.query(f"SELECT * FROM '{place.url}/orders/_delta_log/0.json'")
+
+
+def test_a_partition_is_refused_if_its_keys_cannot_look_for_a_log(place):  # noqa: F811
+    query = query_of_one_partition(place)
+    place.proxy.always(lambda request: "north" not in request.path, lambda _: s3_error(403, "AccessDenied"))
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="plain_folder"):
+        place.cluster.query(query.format(""))
+    assert place.cluster.query(query.format(", plain_folder => true")) == [(1,)]

@@ -1,0 +1,52 @@
+"""REPEATABLE READ reads a place for the first time in a later statement, after a change that left no date."""
+import time
+from contextlib import closing
+
+import psycopg
+import pytest
+from test_exports import place  # noqa: F401
+
+BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
+
+
+def check_is_noticed(cluster, query, change, before, after):
+    time.sleep(3)  # Dates have whole seconds, and must not be what gives the change away.
+    assert cluster.value(query) == before
+    with closing(cluster.connect()) as connection:
+        connection.execute(BEGIN)
+        change()
+        assert cluster.value(query) == after
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute(query)
+        connection.execute(f"ROLLBACK; {BEGIN}")
+        assert connection.execute(query).fetchall() == [(after,)]
+
+
+@pytest.mark.parametrize("pattern", ["events", "events/*/*.csv"])
+def test_a_deleted_object_is_noticed(place, pattern):  # noqa: F811
+    for name in "ab":
+        place.put(f"events/{name}/0.csv", b"n\n1\n")
+    check_is_noticed(place.cluster, f"SELECT count(*) FROM '{place.url}/{pattern}'",
+                     lambda: place.client.delete_object(Bucket=place.bucket, Key="events/b/0.csv"), 2, 1)
+
+
+def test_an_object_that_appears_long_after_its_date_is_noticed(place):  # noqa: F811
+    """AWS dates an upload in parts by its beginning."""
+    def hide(request):
+        status, headers, body = request.forward()
+        return status, headers, body.replace(b"b.csv", b"_.csv")
+
+    for name in "ab":
+        place.put(f"events/{name}.csv", b"n\n1\n")
+    place.proxy.always(lambda request: "list-type" in request.path, hide)
+    check_is_noticed(place.cluster, f"SELECT count(*) FROM '{place.url}/events'", place.proxy.rules.clear, 1, 2)
+
+
+def test_a_swap_of_attached_tables_is_noticed(lake):
+    def swap():
+        lake.theirs.rename_table("sales.t", "sales.old")
+        lake.theirs.rename_table("sales.new", "sales.t")
+
+    lake.make([1])
+    lake.make([2], "sales.new")
+    check_is_noticed(lake.cluster, "SELECT n FROM lake.sales.t", swap, 1, 2)
