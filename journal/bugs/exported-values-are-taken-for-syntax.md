@@ -7,8 +7,7 @@ with a space lost it.
 
 **Cause.** The writer quoted only its own delimiter, but the reader tries four, with and without spaces after them.
 
-**Fix.** The writer quotes whatever the reader may take for syntax. The reader's guesses are unchanged, so such a file from
-another program or an earlier build is still misread.
+**Fix.** The writer quotes whatever the reader may take for syntax. [The reader](csv-with-two-readings.md) was mended later.
 
 **Cost.** Two more bytes for each such value. A program that splits lines without heeding quotes sees more of them.
 

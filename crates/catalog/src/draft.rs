@@ -291,6 +291,7 @@ impl Draft {
         destination: &Destination<'_>,
         date_ms: i64,
     ) -> Result<Option<NewSnapshot<'a>>> {
+        crate::metadata::check_transforms_are_known(layout)?;
         if !self.has_snapshot {
             return Ok(None);
         }

@@ -8,7 +8,9 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{FormatVersion, MAIN_BRANCH, SnapshotReference, SnapshotRetention, TableMetadata, Type};
+use iceberg::spec::{
+    FormatVersion, MAIN_BRANCH, SnapshotReference, SnapshotRetention, TableMetadata, Transform, Type,
+};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -17,6 +19,8 @@ use crate::layout::{built, changing, changing_at};
 
 /// Deeper types make JSON that we could write but not read back.
 const DEEPEST_TYPE: usize = 32;
+/// The members of a schema, a field or a type that hold further types.
+const TYPE_MEMBERS: [&str; 5] = ["fields", "type", "element", "key", "value"];
 /// The arrays whose order means nothing to the crate, and the member that identifies an item of each.
 const KEYED_ARRAYS: &[(&str, &str)] = &[
     ("snapshots", "snapshot-id"),
@@ -30,14 +34,15 @@ const KEYED_ARRAYS: &[(&str, &str)] = &[
 
 /// Another party may have written it, and used parts of Iceberg that we do not know.
 pub(crate) fn parse(json: &Value) -> Result<TableMetadata> {
-    let metadata = TableMetadata::deserialize(&*with_sequence_numbers(with_sources_for_voids(json)))
-        .map_err(|error| match unknown_type(&json["schemas"]) {
-            Some(name) => ErrorKind::Unsupported.with(format!("the Iceberg type {name} cannot be read")),
-            None => ErrorKind::Unsupported.with(format!(
-                "its metadata, of format version {}, cannot be read: {error}",
-                json["format-version"]
-            )),
-        })?;
+    let metadata =
+        TableMetadata::deserialize(&*with_stand_ins(with_sequence_numbers(with_sources_for_voids(json))))
+            .map_err(|error| match unknown_type(&json["schemas"]) {
+                Some(name) => ErrorKind::Unsupported.with(format!("the Iceberg type {name} cannot be read")),
+                None => ErrorKind::Unsupported.with(format!(
+                    "its metadata, of format version {}, cannot be read: {error}",
+                    json["format-version"]
+                )),
+            })?;
     if metadata.format_version() != FormatVersion::V1 {
         return Ok(metadata);
     }
@@ -69,6 +74,47 @@ fn with_sequence_numbers(mut json: Cow<'_, Value>) -> Cow<'_, Value> {
         }
     }
     json
+}
+
+/// The crate refuses a table for a transform or a type that it does not know, even if no reader needs that. Such a
+/// transform prunes nothing. Such a type in an earlier schema counts as bytes, as which it is stored if it has values.
+fn with_stand_ins(mut json: Cow<'_, Value>) -> Cow<'_, Value> {
+    let places = |array: &Value| 0..array.as_array().map_or(0, Vec::len);
+    for place in places(&json["schemas"]) {
+        let schema = &json["schemas"][place];
+        if schema["schema-id"] != json["current-schema-id"] && unknown_type(schema).is_some() {
+            replace_unknown_types(&mut json.to_mut()["schemas"][place]);
+        }
+    }
+    for spec in places(&json["partition-specs"]) {
+        for field in places(&json["partition-specs"][spec]["fields"]) {
+            let transform = json["partition-specs"][spec]["fields"][field]["transform"].as_str();
+            if transform.is_some_and(|name| name.parse::<Transform>().is_err()) {
+                json.to_mut()["partition-specs"][spec]["fields"][field]["transform"] = "unknown".into();
+            }
+        }
+    }
+    json
+}
+
+fn replace_unknown_types(schema: &mut Value) {
+    match schema {
+        Value::Array(items) => items.iter_mut().for_each(replace_unknown_types),
+        Value::Object(members) => {
+            let types = members.iter_mut().filter(|(key, _)| TYPE_MEMBERS.contains(&key.as_str()));
+            types.for_each(|(_, part)| replace_unknown_types(part));
+        }
+        _ if unknown_type(schema).is_some() => *schema = "binary".into(),
+        _ => {}
+    }
+}
+
+/// No manifest can be written without the types of its partition values.
+pub(crate) fn check_transforms_are_known(metadata: &TableMetadata) -> Result<()> {
+    let mut fields = metadata.partition_specs_iter().flat_map(|spec| spec.fields());
+    let Some(field) = fields.find(|field| field.transform == Transform::Unknown) else { return Ok(()) };
+    Err(ErrorKind::Unsupported
+        .with(format!("the partition field \"{}\" has an unknown transform", field.name)))
 }
 
 /// In format version 1, a dropped partition field stays as a `void`, and its column may then be dropped too. The crate
@@ -190,9 +236,7 @@ fn merge(name: &str, original: &Value, before: &Value, after: Value) -> Value {
 fn unknown_type(schema: &Value) -> Option<&str> {
     match schema {
         Value::Array(items) => items.iter().find_map(unknown_type),
-        Value::Object(members) => ["fields", "type", "element", "key", "value"]
-            .iter()
-            .find_map(|key| unknown_type(members.get(*key)?)),
+        Value::Object(members) => TYPE_MEMBERS.iter().find_map(|key| unknown_type(members.get(*key)?)),
         Value::String(name) => Some(name.as_str())
             .filter(|name| ["unknown", "geometry", "geography"].iter().any(|new| name.starts_with(new))),
         _ => None,

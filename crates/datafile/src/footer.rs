@@ -190,6 +190,14 @@ impl Footer {
             Some(leaf) if is_sparks && leaf.physical_type() == PhysicalType::INT96 => {
                 field.with_data_type(DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())))
             }
+            // With all the places of BigQuery's BIGNUMERIC, no digit would be left before the point.
+            _ if let &DataType::Decimal256(precision @ 39.., scale @ 0..=38) = field.data_type() => {
+                let spare_places = 38 - (precision as i8 - scale);
+                field.with_data_type(DataType::Decimal128(
+                    38,
+                    spare_places.max(crossdock_plan::PLAIN_SCALE).min(scale),
+                ))
+            }
             _ => field,
         })
     }

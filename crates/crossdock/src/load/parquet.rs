@@ -156,7 +156,12 @@ impl ParquetFile {
         let footer = &self.local.footer;
         let as_read = footer.fields().iter().zip(&self.own).enumerate().map(|(place, (field, column))| {
             let own = own_column(field)?;
-            Ok(if is_converted(&own, column) || footer.has_only_nulls(place) { own } else { column.clone() })
+            let is_wide = matches!(field.data_type(), DataType::Decimal256(..));
+            Ok(if is_converted(&own, column) && !is_wide || footer.has_only_nulls(place) {
+                own
+            } else {
+                column.clone()
+            })
         });
         let as_read = as_read.collect::<Result<Vec<_>>>()?;
         let outcome = self.local.read(&as_read, self.drops_nanoseconds, |values, rows| {

@@ -25,6 +25,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
+use arrow::datatypes::DataType;
 use crossdock_batch::Column;
 use crossdock_expression::{canonical_type, cast, cast_exactly, refuse_finer_times};
 use crossdock_plan::{TableColumn, with_zone};
@@ -179,6 +180,7 @@ fn converted(array: ArrayRef, column: &TableColumn, calendar: Option<LegacyCalen
     };
     let array = match array.data_type() {
         stored if *stored == column.data_type => array,
+        DataType::Decimal256(..) if column.data_type.is_decimal() => narrowed(&array, &column.data_type)?,
         stored
             if stored.is_numeric()
                 && column.field_id < 0
@@ -192,6 +194,16 @@ fn converted(array: ArrayRef, column: &TableColumn, calendar: Option<LegacyCalen
         Some(calendar) => calendar.rebase(array),
         None => Ok(array),
     }
+}
+
+/// Converts decimals of over 38 digits, none of which may change.
+fn narrowed(wide: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    let narrow = arrow::compute::cast(wide, target)?;
+    if *arrow::compute::cast(&narrow, wide.data_type())? != **wide {
+        let message = format!("a value has too many digits for {}", crossdock_plan::type_name(target));
+        return Err(ErrorKind::OutOfRange.with(message));
+    }
+    Ok(narrow)
 }
 
 fn too_fine(error: Error, column: &str) -> Error {

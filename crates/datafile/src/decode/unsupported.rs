@@ -11,7 +11,7 @@ use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{LogicalType, Type as PhysicalType};
 use parquet::schema::types::Type;
 
-use super::evolution::{all_leaves, place_of};
+use super::evolution::{all_leaves, fits_by, place_of};
 use crate::Footer;
 
 impl Footer {
@@ -29,6 +29,15 @@ impl Footer {
     pub(super) fn unsupported_type(&self, field: usize, column: &TableColumn) -> Option<&'static str> {
         if !column.scan.is_inferred {
             return None;
+        }
+        let needs_no_zone = |from: &DataType, to: &DataType| {
+            !matches!((from, to), (DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))))
+        };
+        if self.has_local_times(field)
+            && !self.has_only_nulls(field)
+            && !fits_by(needs_no_zone, self.fields()[field].data_type(), column)
+        {
+            return Some("times without a zone beside other files' times with one");
         }
         let schema = self.arrow.parquet_schema();
         let first = self.leaves[field].start;

@@ -79,13 +79,13 @@ impl Selected {
     /// For each needed column, where the file has it.
     fn fields(&self, job: &Job) -> BTreeMap<usize, Option<usize>> {
         Self::needed(job, &self.tests)
-            .map(|column| (column, self.footer.locate(&job.columns[column])))
+            .map(|column| (column, self.footer.locate(&self.split.in_file(&job.columns[column]))))
             .collect()
     }
 
     fn chunks(&self, job: &Job) -> impl Iterator<Item = &ColumnChunkMetaData> {
         let chunks = |(column, field): (usize, Option<usize>)| {
-            Some(self.footer.chunks_for(self.group, field?, &job.columns[column]))
+            Some(self.footer.chunks_for(self.group, field?, &self.split.in_file(&job.columns[column])))
         };
         self.fields(job).into_iter().filter_map(chunks).flatten().collect::<Vec<_>>().into_iter()
     }
@@ -132,7 +132,7 @@ impl Selected {
         let filled = self
             .fields(job)
             .into_iter()
-            .map(|(column, field)| self.filled_bytes(&job.columns[column], field));
+            .map(|(column, field)| self.filled_bytes(&self.split.in_file(&job.columns[column]), field));
         let missing_bytes = filled.fold(0, usize::saturating_add) / self.rows();
         (BATCH_BYTES / row_bytes.saturating_add(missing_bytes).max(1)).clamp(1, BATCH_ROWS)
     }

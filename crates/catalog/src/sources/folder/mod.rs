@@ -139,7 +139,7 @@ impl Catalog {
             modified: 0,
         };
         let listed: Vec<_> = objects.iter().map(listed).collect();
-        let shape = Shape::of_parquet(&files, &[&listed[listed.len() - 1]]).await?;
+        let shape = Shape::of_parquet(&files, &[&listed[listed.len() - 1]], false).await?;
         let columns = shape.columns.clone();
         let manifest = manifest_of(listed, &shape, &columns, &[], None)?;
         let statistics = statistics_of(&manifest, &shape, &columns);

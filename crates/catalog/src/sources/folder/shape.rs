@@ -3,6 +3,7 @@
 //! A file outside the sample may lack columns, which are then null. If it has another type for one, and its
 //! values do not fit, reading that column is an error.
 
+use std::future::{Ready, ready};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -10,7 +11,7 @@ use arrow::datatypes::DataType;
 use crossdock_datafile::Footer;
 use crossdock_datafile::text::{Inference, Sample};
 use crossdock_plan::{FileFormat, TableColumn, TextFormat};
-use crossdock_protocol::{Error, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::ListedFile;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -50,7 +51,7 @@ impl Shape {
         let sampled =
             sample(listed, if given.flag("union_by_name", false)? { listed.len() } else { usual_count });
         match format {
-            FileFormat::Parquet => Self::of_parquet(files, &sampled).await,
+            FileFormat::Parquet => Self::of_parquet(files, &sampled, has_declared_columns).await,
             FileFormat::DeletedPositions | FileFormat::DeletionVectors => {
                 unreachable!("no folder has this format")
             }
@@ -65,14 +66,20 @@ impl Shape {
         self.columns.iter().any(|stored| stored.name.eq_ignore_ascii_case(name))
     }
 
-    pub async fn of_parquet(files: &Files, sampled: &[&ListedFile]) -> Result<Self> {
+    pub async fn of_parquet(
+        files: &Files,
+        sampled: &[&ListedFile],
+        has_declared_columns: bool,
+    ) -> Result<Self> {
         let read_bytes = &AtomicUsize::new(0);
         let reads = sampled.iter().map(|&file| async move {
             let footer = files.reader.footer(&file.id).await.map_err(in_file(file))?;
             let is_kept = read_bytes.fetch_add(footer.memory_bytes(), Relaxed) < MAX_KEPT_FOOTER_BYTES;
             Ok::<_, Error>((file, ParquetSchema::of(&footer), footer.rows(), is_kept.then_some(footer)))
         });
-        let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_SAMPLES);
+        let mut reads = stream::iter(reads.collect::<Vec<_>>())
+            .buffered(CONCURRENT_SAMPLES)
+            .filter(counts(sampled.len(), has_declared_columns));
         let mut schema = ParquetSchema::default();
         let mut footers = Vec::new();
         let mut rows = 0;
@@ -113,7 +120,9 @@ impl Shape {
             let sample = Sample::read(&files.storage, &file.id, sampled_format).await;
             Ok::<_, Error>((file, sample.map_err(in_file(file))?))
         });
-        let mut reads = stream::iter(reads.collect::<Vec<_>>()).buffered(TEXTS_SAMPLED);
+        let mut reads = stream::iter(reads.collect::<Vec<_>>())
+            .buffered(TEXTS_SAMPLED)
+            .filter(counts(sampled.len(), has_declared_columns));
         // `multiline` reads line breaks in quotes that come after the sample. Off because one task must then
         // read the whole file, which was not timed. Turn it on when a query's error asks for it. It has no
         // journal entry.
@@ -155,6 +164,17 @@ impl Shape {
             rows_per_byte: rows as f64 / bytes.max(1) as f64,
             footers: Vec::new(),
         })
+    }
+}
+
+/// Tells which of so many `reads` count. With declared columns, a file that cannot be read, as in an archive, fails only the
+/// queries that need it. One must be left to show which columns the files hold.
+fn counts<T>(reads: usize, has_declared_columns: bool) -> impl FnMut(&Result<T>) -> Ready<bool> {
+    let mut failures = 0;
+    move |read| {
+        let is_lasting = read.as_ref().is_err_and(|error| error.kind == ErrorKind::Configuration);
+        failures += usize::from(is_lasting);
+        ready(!(has_declared_columns && is_lasting && failures < reads))
     }
 }
 

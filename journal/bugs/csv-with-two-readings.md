@@ -1,0 +1,23 @@
+# CSV with two readings is read by a guess
+
+Wrong answers (fi1, fi2, fi6, fi8, kn22). Fixed, but for the files under "What is left".
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| One column with `S\|M\|L` above `38\|40\|42` lost the rows above them | Any delimiter could make a title of them | That is an error, unless a blank line, `#` or the declared names set them off, or they begin with a heading of several words and are fewer than the table's lines |
+| Texts lost their leading spaces, even with `delimiter` | Padding was always guessed | Not if the delimiter is given. Uneven spaces without a header are an error |
+| A column of only nulls had no rows | Blank lines gave the layout no field | The declaration gives it one |
+| `"-1"` was null under `NULL '-1'` | Quotes counted only in text | They count wherever the word is a value of the type, unless the writer quotes regardless |
+| `Ann,Kiel` above `Bob,Ulm` was a header | Words above words always were | Only with a usual name or another spelling. Otherwise it is an error |
+
+The writer now runs the reader on its first rows, and quotes the header if it would not be known. It refuses options with which no reader
+could get the values back. Refusing all files of only words was rejected, since `name,city` must need no option.
+
+**What is left.** One column under a capitalized name of several words, whose first values are all like `S|M|L` and `38|40|42`, is byte for
+byte a table with a title. A first row that holds a usual name, such as `Order`, passes for a header. Versions such as `1.10` and `2.25` look like prices.
+
+**Cost.** A header of unusual words that are spelled like the values needs `header => true`. The reader has a list of some 160 usual names.
+
+**Test.** `tests/test_reading_back.py`, which also exports random values with random options.
+
+**Found by** the outside tests of files and of known issues at a3f88f76.

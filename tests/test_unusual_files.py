@@ -1,0 +1,76 @@
+"""What is unusual in a file or a table fails only the queries that cannot do without it."""
+import json
+from datetime import datetime, timezone
+from decimal import Decimal
+
+import psycopg
+import pyarrow as pa
+import pytest
+from lake.files import is_loaded, write
+from lake.proxy import s3_error
+from test_exports import place  # noqa: F401
+
+
+@pytest.fixture
+def local(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE LOCATION here '{tmp_path}'")
+    return cluster
+
+
+def test_times_with_and_without_a_zone_are_read_together_only_if_declared(local, tmp_path):
+    folder = tmp_path / "times"
+    for zone in None, "UTC":
+        write(folder / f"{zone}.parquet", {"n": [1], "v": pa.array([datetime(2024, 1, 1)], pa.timestamp("us", zone))})
+    for condition in "true", "v > '2024-01-01 01:00Z'":
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="without a zone"):
+            local.query(f"SELECT v FROM '{folder}' WHERE {condition}")
+    assert not is_loaded(local, "t", folder)
+    assert local.value(f"SELECT sum(n) FROM '{folder}'") == 2
+    declared = local.query(f"SELECT v FROM read_parquet('{folder}', columns => 'v timestamptz')")
+    assert declared == [(datetime(2024, 1, 1, tzinfo=timezone.utc),)] * 2
+
+
+def test_a_wide_decimal_is_read_if_its_values_fit(local, tmp_path):
+    def file_of(name, *values):
+        return write(tmp_path / f"{name}.parquet", {"v": pa.array(values, pa.decimal256(76, 38))})
+
+    values = [Decimal("-123456789012.25"), Decimal("1.5"), None]
+    path = file_of("a", *values)
+    local.load("t", path)
+    for source in f"'{path}'", "t":
+        assert local.query(f"SELECT v FROM {source} ORDER BY v") == [(value,) for value in values]
+        assert local.value(f"SELECT count(*) FROM {source} WHERE v = 1.5") == 1
+    for value in "1e-30", "1e30":
+        with pytest.raises(psycopg.Error, match="too many digits"):
+            local.query(f"SELECT v FROM '{file_of(value, Decimal(value))}'")
+        assert not is_loaded(local, "t", file_of(value, Decimal(value)))
+
+
+@pytest.mark.parametrize("ending", ["parquet", "csv"])
+def test_an_archived_partition_fails_only_its_own_readers(place, ending):  # noqa: F811
+    for day, name in (1, "archived"), (2, "recent"):
+        place.cluster.query(f"COPY (SELECT {day} AS n) TO '{place.url}/events/day={day}/{name}.{ending}'")
+    place.proxy.always(lambda request: f"archived.{ending}" in request.path, lambda _: s3_error(403, "InvalidObjectState"))
+    query = f"SELECT count(*) FROM read_{ending}('{place.url}/events', columns => 'n bigint, day int')"
+    assert place.cluster.value(f"{query} WHERE day = 2") == 1
+    with pytest.raises(psycopg.Error, match="archived"):
+        place.cluster.query(query)
+
+
+@pytest.mark.parametrize("member, item", [
+    ("schemas", {"schema-id": 9, "type": "struct", "fields": [{"id": 2, "name": "v", "required": False, "type": "unknown"}]}),
+    ("partition-specs", {"spec-id": 9, "fields": [{"name": "z", "transform": "zorder", "source-id": 1, "field-id": 1000}]}),
+])
+def test_an_unknown_part_of_a_tables_past_does_not_close_it(lake, member, item):
+    def add_item(request):
+        answer = json.loads(request.forward()[2])
+        answer["metadata"][member].append(item)
+        return 200, {}, json.dumps(answer).encode()
+
+    lake.make([1])
+    lake.catalog.always(lambda request: request.method == "GET" and request.path.endswith("/tables/t"), add_item)
+    assert lake.our_numbers() == [1]
+    if member == "partition-specs":
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="unknown transform"):
+            lake.cluster.query("DELETE FROM lake.sales.t")
