@@ -6,12 +6,10 @@ from decimal import Decimal
 
 import psycopg
 import pyarrow as pa
-import pyarrow.parquet as pq
 from harness import wait_until
 from lake.files import REFUSED, answer, catalog_of, write
 from lake.parties import Place
 from lake.proxy import s3_error
-from pyiceberg.types import StringType
 
 
 def set_version(cluster, number):
