@@ -1,6 +1,6 @@
 # A job or a resumed query mixes a swapped-in table with old versions of the others
 
-Lost data, and a wrong answer. Fixed for the names of the cluster's own tables.
+Lost data, and a wrong answer. Fixed.
 
 **Who found it.** The outside tests of the stage graph (ex1) and of tables (tb2) at a3f88f76.
 
@@ -15,7 +15,6 @@ A job then starts over, and `RESUME QUERY` gives 40001. Comparing the sets of fo
 
 **Cost.** A harmless rename also starts a job over. So does the upgrade from a3f88f76, whose footprints have no names.
 
-**Not covered.** By the code, a view that is redefined meanwhile, or a new table earlier in the search path, can still lead to a table
-that was not pinned. The snapshot would have to refuse such tables. Attached tables (lk3, lk7) are unchanged.
+**Not covered.** Views, the search path and attached tables needed [a second fix](resuming-reaches-a-table-that-was-not-pinned.md).
 
 **Test.** tests/test_swapped_tables.py.

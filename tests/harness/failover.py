@@ -62,3 +62,14 @@ def crash_half_done(cluster):
 def adopted_tasks(cluster, query):
     reused = cluster.query("SELECT reused FROM system.queries WHERE reused LIKE %s", [f"% finished tasks of query {query}"])
     return sum(int(text.split()[0]) for text, in reused)
+
+
+def long_query(cluster):
+    """Returns the id of the running query, once it has a checkpoint."""
+    running = "SELECT query_id FROM system.queries WHERE state = 'running'"
+    return wait_until(lambda: {query for query, in cluster.query(running)} & set(checkpoints(cluster)), "a checkpoint").pop()
+
+
+def fail_over(cluster):
+    cluster.coordinator.kill()
+    return cluster.restore()

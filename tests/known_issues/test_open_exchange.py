@@ -5,7 +5,7 @@ import time
 import psycopg
 import pytest
 
-from harness import Reading, Running, wait_until
+from harness import Running, wait_until
 from harness.exchange import SMALL_TASKS
 from harness.failover import checkpoints
 from harness.network import shell
@@ -39,35 +39,6 @@ def long_query(cluster):
 def fail_over(cluster):
     cluster.coordinator.kill()
     cluster.restore()
-
-
-def resumed(cluster, query):
-    """Returns the rows, or None if the query is refused because a table was replaced."""
-    try:
-        return cluster.query(f"RESUME QUERY '{query}'") or []
-    except psycopg.errors.SerializationFailure:
-        return None
-
-
-def read_in_part_and_resumed(cluster, sql, rows):
-    """Returns the rows that a client had when the coordinator crashed, as text, and all those of `RESUME QUERY`."""
-    client = Reading(cluster, sql, SMALL_TASKS)
-    while len(client.rows) < rows:
-        assert client.read_some()
-    query = long_query(cluster)
-    time.sleep(3)  # Several checkpoints are saved after the last of those rows was drawn.
-    fail_over(cluster)
-    return client.rows, resumed(cluster, query)
-
-
-@pytest.mark.xfail(strict=False, reason="ex2 in journal/open-bugs.md")
-def test_ex2_a_resumed_query_keeps_the_random_values_that_its_client_has_seen(start_cluster):
-    cluster = with_facts(start_cluster(cores=1))
-    before, after = read_in_part_and_resumed(cluster, "SELECT n, random(), repeat(md5(n::text), 8) FROM facts", ROWS * 2 // 3)
-    after = {n: (drawn, steady) for n, drawn, steady in after}
-    assert len(after) == ROWS and all(after[int(n)][1] == steady for n, _, steady in before)
-    changed = sum(after[int(n)][0] != float(drawn) for n, drawn, _ in before)
-    assert changed == 0, f"{changed} of the {len(before)} values that the client had were drawn again"
 
 
 @pytest.mark.xfail(strict=False, reason="ex3 in journal/open-bugs.md")

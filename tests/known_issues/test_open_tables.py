@@ -7,7 +7,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import Running, wait_until
-from harness.clients import new_user
 from harness.exchange import SMALL_TASKS
 from harness.failover import DIGEST, SETTINGS, checkpoints, crash_half_done, with_numbers
 from pyiceberg.catalog.rest import RestCatalog
@@ -111,23 +110,6 @@ def test_tb8_one_update_can_be_resumed_only_once(small):
         with suppress(psycopg.errors.UndefinedObject):
             run(small, f"RESUME QUERY '{query}'")
     assert small.query("SELECT DISTINCT v FROM t") == [(1,)]
-
-
-@pytest.mark.xfail(strict=False, reason="tb9 in journal/open-bugs.md")
-def test_tb9_a_job_that_refreshes_anothers_view_keeps_its_versions(small):
-    with_numbers(small)
-    for name, owner in ("own", ()), ("anothers", new_user(small, "write")):
-        with small.connect(*owner) as connection:
-            connection.execute(f"CREATE TABLE {name}_source AS SELECT 0 AS x")
-            connection.execute(f"""CREATE MATERIALIZED VIEW {name} AS SELECT max(x) AS x FROM (
-                                     SELECT max(x) AS x FROM numbers, {name}_source WHERE n < sign(x) * 3000000 GROUP BY {DIGEST}) AS slow""")
-        run(small, SETTINGS, f"UPDATE {name}_source SET x = 1", f"SUBMIT JOB '{name}' AS REFRESH MATERIALIZED VIEW {name}")
-        wait_until(lambda: small.value(f"SELECT progress FROM system.jobs WHERE job_id = '{name}'"), "the job to pin its tables")  # noqa: B023
-        run(small, f"UPDATE {name}_source SET x = 2")
-        small.coordinator.restart()
-        small.restore()
-        run(small, f"WAIT FOR JOB '{name}'")
-        assert small.value(f"SELECT x FROM {name}") == 1, name
 
 
 @pytest.mark.xfail(strict=False, reason="tb10 in journal/open-bugs.md")

@@ -12,12 +12,13 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::root::{Entry, Pointer, Root};
+use crate::read_set::{ReadSet, ReadTracker};
+use crate::root::Root;
 use crate::sources::staging::Staging;
 use crate::sweep::Chore;
 use crate::writer::Writer;
@@ -31,11 +32,8 @@ tokio::task_local! {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Footprint {
-    tables: Vec<Arc<Pointer>>,
-    /// The name under which the statement first found each of `tables`, by its folder.
-    names: BTreeMap<String, TableRef>,
-    /// Tables of other catalogs, each with the id of its snapshot.
-    attached: Vec<(TableRef, i64)>,
+    #[serde(flatten)]
+    read_set: ReadSet,
     write: Option<Uuid>,
     /// Whether the statement is one that writes. It may have no open write yet, or any longer.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -44,7 +42,7 @@ pub struct Footprint {
 
 /// Keeps a footprint's files from being deleted.
 pub struct Inheritance {
-    versions: Footprint,
+    read_set: ReadSet,
     write: Mutex<Option<Write>>,
     stores_rows: bool,
 }
@@ -69,9 +67,11 @@ enum OpenWrite {
     Outside { id: Uuid, is_shared: Arc<AtomicBool> },
 }
 
-/// A step of a write outside the cluster that is recorded in the root.
+/// A step of a statement that is recorded in the root.
 pub enum Milestone {
-    /// Its rows may become visible from now on. A write to another catalog has a receipt.
+    /// It is about to run a query on these versions.
+    Pinned(ReadSet),
+    /// Its rows may become visible outside the cluster from now on. A write to another catalog has a receipt.
     Publishing { rows: u64, receipt: Option<Receipt> },
     /// An export to a folder is complete.
     Exported,
@@ -93,7 +93,7 @@ pub type MilestoneHook = Box<dyn Fn(&Milestone, &mut BTreeMap<String, String>) -
 
 #[derive(Default)]
 pub struct StatementScope {
-    versions: Mutex<Footprint>,
+    pub(crate) reads: Mutex<ReadTracker>,
     open_write: Mutex<Option<OpenWrite>>,
     inherited_write: Mutex<Option<Write>>,
     shared_write: Mutex<Option<Uuid>>,
@@ -129,9 +129,9 @@ impl StatementScope {
         *self.shared_write.lock()
     }
 
-    /// Returns the versions that the statement has read so far.
-    pub fn versions(&self) -> Footprint {
-        self.versions.lock().clone()
+    /// Whether the statement was to read what it had read before, and has been found not to.
+    pub fn has_left_earlier_state(&self) -> bool {
+        self.reads.lock().has_left_earlier_state()
     }
 
     /// From now on the open write allows for a successor that has inherited it.
@@ -147,24 +147,8 @@ impl StatementScope {
         if write.is_some() {
             *self.shared_write.lock() = write;
         }
-        Footprint { write, ..self.versions() }
+        Footprint { read_set: self.reads.lock().read_set.clone(), write, stores_rows: false }
     }
-}
-
-pub(crate) fn note_table(name: &TableRef, pointer: &Pointer) {
-    let Some(scope) = StatementScope::current() else { return };
-    let Footprint { tables, names, .. } = &mut *scope.versions.lock();
-    names.entry(pointer.folder.clone()).or_insert_with(|| TableRef::current(&name.schema, &name.name));
-    tables.retain(|known| known.folder != pointer.folder);
-    // A copy holds no files, so the scope may outlast the statement.
-    tables.push(Arc::new(pointer.clone()));
-}
-
-pub(crate) fn note_attached_table(name: &TableRef, snapshot_id: i64) {
-    let Some(scope) = StatementScope::current() else { return };
-    let attached = &mut scope.versions.lock().attached;
-    attached.retain(|(known, _)| known != name);
-    attached.push((name.clone(), snapshot_id));
 }
 
 pub(crate) fn note_writer(writer: &Arc<Writer>) {
@@ -208,7 +192,7 @@ pub(crate) fn folder_of_new_table(root: &Root) -> Option<String> {
 impl Catalog {
     /// Call it before [`Self::begin_cleaning`].
     pub fn inherit(&self, footprint: Footprint) -> Inheritance {
-        self.shared.ledger.watch_pins(&footprint.tables);
+        self.shared.ledger.watch_pins(&footprint.read_set.tables);
         let inherit = |id| {
             let own = Writer::inherit(&self.shared, id).map(Write::Own);
             own.or_else(|| Staging::inherit(&self.shared, id).map(Write::Outside))
@@ -216,7 +200,7 @@ impl Catalog {
         Inheritance {
             write: Mutex::new(footprint.write.and_then(inherit)),
             stores_rows: footprint.stores_rows,
-            versions: Footprint { write: None, stores_rows: false, ..footprint },
+            read_set: footprint.read_set,
         }
     }
 
@@ -254,21 +238,6 @@ impl Catalog {
     }
 }
 
-impl Footprint {
-    /// A value of the catalog whose key begins with this is a footprint in JSON. Its versions last as long as it does.
-    pub const KEY_PREFIX: &str = "pins/";
-
-    /// Returns the versions that are pinned by `values`.
-    pub(crate) fn pinned_by(values: &BTreeMap<String, String>) -> impl Iterator<Item = Arc<Pointer>> {
-        let stored = values
-            .range(Self::KEY_PREFIX.to_owned()..)
-            .take_while(|(key, _)| key.starts_with(Self::KEY_PREFIX));
-        stored
-            .filter_map(|(_, json)| serde_json::from_str::<Self>(json).ok())
-            .flat_map(|footprint| footprint.tables)
-    }
-}
-
 impl Inheritance {
     /// Returns true for a write that is not proved uncommitted, or that another statement has taken.
     pub fn may_have_committed(&self) -> bool {
@@ -285,8 +254,8 @@ impl Inheritance {
         self.write.lock().take().as_ref().map(Write::id)
     }
 
-    pub fn versions(&self) -> &Footprint {
-        &self.versions
+    pub fn read_set(&self) -> &ReadSet {
+        &self.read_set
     }
 }
 
@@ -294,28 +263,5 @@ impl Transaction {
     /// Whether it may read anything that no other session could: a temporary table, or a change that it has not committed.
     pub fn has_changes(&self) -> bool {
         !(self.changes.names.is_empty() && self.changes.drafts.is_empty() && self.changes.schemas.is_empty())
-    }
-
-    /// Puts the tables of the snapshot that has just been taken back to `versions`. Rights and views stay as they are now.
-    ///
-    /// The statement is bound again, so it is a conflict unless each name is known to lead to the same table as before.
-    pub fn return_to(&mut self, versions: &Footprint) -> Result<()> {
-        self.catalog.shared.ledger.watch_pins(&versions.tables);
-        let mut root = Root::clone(&self.root());
-        for pointer in &versions.tables {
-            let gone = || {
-                ErrorKind::Conflict
-                    .with("a table that the statement was reading has been dropped, renamed or replaced")
-                    .with_hint("Nothing was changed. Send the statement again.")
-            };
-            let is_unchanged = |name: &&TableRef| root.folder_of(name) == Some(pointer.folder.as_str());
-            let name = versions.names.get(&pointer.folder).filter(is_unchanged).ok_or_else(gone)?;
-            root.schema_mut(&name.schema)?.insert(name.name.clone(), Entry::Table(pointer.clone()));
-        }
-        self.snapshot = Some(Arc::new(root));
-        for (name, snapshot_id) in &versions.attached {
-            self.pin_snapshot(name, *snapshot_id);
-        }
-        Ok(())
     }
 }

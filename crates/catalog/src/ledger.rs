@@ -142,7 +142,7 @@ impl Ledger {
     fn is_any_pinned(&self, is_wanted: impl Fn(Arc<Pointer>) -> bool) -> bool {
         let seen = self.seen.lock();
         let held = seen.retired.iter().filter_map(Weak::upgrade);
-        held.chain(crate::Footprint::pinned_by(&seen.root.values)).any(is_wanted)
+        held.chain(crate::ReadSet::pinned_by(&seen.root.values)).any(is_wanted)
     }
 
     /// Makes pointers that did not come from this process's root keep their files, for as long as they are held.

@@ -219,7 +219,7 @@ impl Transaction {
         Box::pin(async move {
             let Some(Entry::Table(named)) = self.entry(name) else { return Ok(None) };
             let base = self.committed_pointer(name, &named);
-            base.iter().for_each(|pointer| crate::continuity::note_table(name, pointer));
+            base.iter().for_each(|pointer| self.track_table(name, pointer));
             let table = match (self.changes.drafts.get(&named.folder), base) {
                 (Some(draft), None) => draft.preview(&self.catalog, None, name).await,
                 (Some(draft), base) if name.version.is_none() => {
@@ -257,6 +257,9 @@ impl Transaction {
             self.reads.lock().attached.entry(TableRef { version, ..name.clone() }).or_insert(snapshot);
         }
         let Some(mut meaning) = self.entry(name) else { return };
+        if let Entry::View(view) = &meaning {
+            self.track_view(name, view);
+        }
         let mut reads = self.reads.lock();
         if let Ok((folder, Some(pointer))) = self.locate(name) {
             meaning = Entry::Table(Arc::new(Pointer::unsaved(&folder)));

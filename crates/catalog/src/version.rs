@@ -35,6 +35,7 @@ pub(crate) struct Version {
     /// See [`crate::Table::version_serial`].
     pub serial: std::sync::OnceLock<u64>,
     pub snapshot_id: Option<i64>,
+    pub schema_id: i32,
     pub format: FileFormat,
     pub has_row_lineage: bool,
     pub is_maintained: bool,
@@ -168,6 +169,7 @@ impl Version {
             renamed.filter(|then| schema.field_by_id(then.id).is_none_or(|now| now.name != then.name));
         Ok(Self {
             uuid: metadata.uuid(),
+            schema_id: schema.schema_id(),
             is_maintained: crate::maintenance::is_maintained(metadata),
             sort_order: crate::sort_order::keys_of(metadata, &columns),
             has_row_lineage: metadata.format_version() >= FormatVersion::V3,

@@ -267,6 +267,10 @@ async fn claim_checkpoint(handle: &QueryHandle, run: &mut Run) -> Option<Replay>
     handle.record.adopted_run.set(orphan.run).ok()?;
     handle.record.note_reuse(|reuse| reuse.adopted_from = Some(orphan.query));
     run.is_adopting = true;
+    run.is_resumed = is_resumed;
+    if is_resumed {
+        run.seed = progress.seed;
+    }
     run.inherited_checkpoint = Some(orphan.query);
     Some(Replay { progress, is_resumed })
 }

@@ -64,6 +64,10 @@ pub(crate) struct Run {
     /// Whether the client may read the result's winners.
     is_delivering: bool,
     pub(crate) has_sent_rows: bool,
+    /// Whether it goes on from a dead query, whose client may have had rows.
+    pub(crate) is_resumed: bool,
+    /// Each task's first seed follows from this. So a checkpoint covers the draws of tasks that finish after it.
+    pub(crate) seed: u128,
     /// How often the result has been discarded, which happens only before any row is sent.
     result_restarts: u32,
 }
@@ -122,6 +126,8 @@ impl Run {
             stopped: false,
             is_delivering: false,
             has_sent_rows: false,
+            is_resumed: false,
+            seed: Uuid::new_v4().as_u128(),
             result_restarts: 0,
         }
     }
@@ -207,9 +213,12 @@ impl Run {
 
     /// Once the client has rows, a task that is computed again must not contradict them, so it draws what it drew before.
     pub(crate) fn seed_for(&mut self, attempt: AttemptId) -> u128 {
-        let won_with = self.stages[&attempt.task.stage.number].winning_seeds.get(&attempt.task.number);
-        let seed =
-            won_with.copied().filter(|_| self.has_sent_rows).unwrap_or_else(|| Uuid::new_v4().as_u128());
+        let TaskId { stage, number } = attempt.task;
+        let seed = match self.stages[&stage.number].winning_seeds.get(&number) {
+            None => self.seed ^ (u128::from(stage.number) << 32 | u128::from(number)),
+            Some(&won_with) if self.has_sent_rows || self.is_resumed => won_with,
+            Some(_) => Uuid::new_v4().as_u128(),
+        };
         self.running.entry(attempt).and_modify(|running| running.seed = seed);
         seed
     }

@@ -308,7 +308,7 @@ impl Session {
         }
         let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
         names.for_each(|name| self.catalog.note_read(name));
-        self.save_pins_of_job().await?;
+        self.catalog.confirm_read_set().await?;
         Ok((context, pinned, rows_charge))
     }
 

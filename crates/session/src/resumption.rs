@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use chrono::{DateTime, Utc};
-use crossdock_catalog::{Footprint, StatementScope, may_have_landed};
+use crossdock_catalog::{Footprint, ReadSet, StatementScope, Transaction, may_have_landed};
 use crossdock_coordinator::{Key, Orphan, QueryHandle, Resumable};
 use crossdock_plan::Literal;
 use crossdock_protocol::messages::GRACE_PERIOD;
@@ -45,7 +45,7 @@ pub(crate) struct Resumption {
     pub parameters: Vec<ScalarValue>,
     pub settings: BTreeMap<String, String>,
     pub times: (DateTime<Utc>, DateTime<Utc>),
-    pub versions: Footprint,
+    pub read_set: ReadSet,
     pub source: Source,
 }
 
@@ -132,8 +132,17 @@ impl Execution {
         }
     }
 
-    pub fn versions(&self) -> Option<&Footprint> {
-        Some(&self.resumption.as_ref().filter(|_| self.keeps_versions)?.versions)
+    /// Call it whenever the statement has taken a snapshot in `transaction`.
+    pub fn begin_reading(&self, transaction: &mut Transaction) -> Result<()> {
+        match self.resumption.as_ref().filter(|_| self.keeps_versions) {
+            Some(resumption) => transaction.return_to(&resumption.read_set, &self.facts.scope),
+            None => transaction.return_to(&ReadSet::default(), &self.facts.scope),
+        }
+    }
+
+    /// `RESUME QUERY` fails if it cannot read what it read before. A job reads the present instead.
+    pub fn may_start_over(&self) -> bool {
+        self.facts.job.is_some() || !self.facts.scope.has_left_earlier_state()
     }
 }
 
@@ -186,7 +195,7 @@ impl Session {
             parameters: parameters.into_iter().map(|literal| literal.0).collect(),
             settings,
             times: (time(times.0), time(times.1)),
-            versions: orphan.inheritance.versions().clone(),
+            read_set: orphan.inheritance.read_set().clone(),
             source: Source::Query(orphan),
         };
         self.parse_resumed(sql, resumption).await

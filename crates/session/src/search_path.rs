@@ -103,8 +103,10 @@ impl Session {
         let mut statement = Cow::Borrowed(statement);
         let path = self.search_path();
         if (self.catalog.has_temporaries() || self.attached_database().is_some() || path != ["public"])
-            && let StatementKind::Sql(syntax) = &mut statement.to_mut().parsed.kind
+            && let Statement { parsed, unqualified, .. } = statement.to_mut()
+            && let StatementKind::Sql(syntax) = &mut parsed.kind
         {
+            unqualified.get_or_insert_with(|| syntax.clone());
             let Continue(()) = Arc::make_mut(syntax).visit(&mut Qualifier {
                 session: self,
                 path: &path,
@@ -112,6 +114,14 @@ impl Session {
             });
         }
         statement
+    }
+
+    /// For a qualified statement that has taken another snapshot, in which its names may be found in other schemas.
+    pub(crate) fn qualify_again<'a>(&self, statement: &'a Statement) -> Cow<'a, Statement> {
+        let Some(syntax) = statement.unqualified.clone() else { return self.qualify(statement) };
+        let mut original = statement.clone();
+        original.parsed.kind = StatementKind::Sql(syntax);
+        Cow::Owned(self.qualify(&original).into_owned())
     }
 }
 

@@ -22,6 +22,8 @@ const MAX_PARAMETERS: usize = u16::MAX as usize;
 #[derive(Clone)]
 pub struct Statement {
     pub(crate) parsed: crossdock_sql::Statement,
+    /// The syntax as it was before schemas were written into it. See [`crate::Session::qualify_again`].
+    pub(crate) unqualified: Option<Arc<ast::Statement>>,
     /// Its text, if that had secrets to mask.
     masked_text: Option<Arc<str>>,
     parameter_count: usize,
@@ -145,6 +147,7 @@ impl Statement {
             may_omit_last_columns: false,
             environment: None,
             resumption: None,
+            unqualified: None,
         }
     }
 
@@ -186,6 +189,7 @@ impl Statement {
     pub(crate) fn with_query(&self, query: ast::Query) -> Result<Self> {
         let mut statement = self.clone();
         statement.parsed.kind = StatementKind::Sql(Arc::new(ast::Statement::Query(Box::new(query))));
+        statement.unqualified = None;
         statement.catalog_query = pg_catalog::restate(&mut statement.parsed)?.map(Arc::new);
         Ok(statement)
     }

@@ -27,7 +27,7 @@ use crate::{Outcome, Session, Statement};
 
 const MAX_SAVEPOINTS: usize = 1000;
 /// Statements that stand alone take turns, so one can lose only to a block, or to a change of columns.
-pub(crate) const MAX_TRIES: usize = 20;
+const MAX_TRIES: usize = 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum TransactionState {
@@ -178,8 +178,8 @@ impl Session {
             self.catalog.reuse_snapshot();
         } else {
             self.catalog.take_snapshot();
-            if let Some(versions) = self.execution.as_ref().and_then(Execution::versions) {
-                self.catalog.return_to(versions)?;
+            if let Some(execution) = &self.execution {
+                execution.begin_reading(&mut self.catalog)?;
             }
         }
         if let Some(block) = &mut self.block {
@@ -283,6 +283,7 @@ impl Session {
             let attempt = async {
                 let _turn = self.wait_for_rivals(statement).await?;
                 self.take_snapshot()?;
+                let statement = &*self.qualify_again(statement);
                 self.watch_tables_read_for_update(statement)?;
                 let outcome =
                     unless(self.interruption(), self.change_tables(statement, parameters.clone())).await?;
@@ -294,11 +295,18 @@ impl Session {
                 Err(error) => error,
             };
             self.fail_transaction();
-            if error.kind != ErrorKind::Conflict || tries == MAX_TRIES {
+            if !self.may_retry(&error, tries) {
                 return Err(error);
             }
             self.prepare_retry();
         }
+    }
+
+    /// Whether a statement that stands alone starts over after `error`.
+    pub(crate) fn may_retry(&self, error: &Error, tries: usize) -> bool {
+        error.kind == ErrorKind::Conflict
+            && tries < MAX_TRIES
+            && self.execution.as_ref().is_none_or(Execution::may_start_over)
     }
 
     /// For a statement that starts over after a conflict, with the latest versions of its tables.

@@ -21,6 +21,7 @@ use super::folder::{Folder, Listings, Survey};
 use crate::history::{milliseconds_of, now_ms};
 use crate::manifest::{File, Manifest};
 use crate::names::changed_meanwhile;
+use crate::read_set::{AttachedVersion, earlier_state_is_gone};
 use crate::root::Root;
 use crate::{AttachedWrite, Table, Transaction};
 
@@ -149,6 +150,8 @@ enum Pin {
     /// The transaction's own insert has made this Iceberg snapshot from the one that it should see. Unless the
     /// table `was_read` before, only the dates of other writers say so.
     Written { snapshot_id: i64, was_read: bool },
+    /// The statement goes on after a failure, and had read this version of an attached table.
+    Earlier(AttachedVersion),
     /// Its insert came after another writer's commit. No version has its own rows and lacks the other's.
     Overtaken,
     /// A folder as it was read, before the transaction exported files that may belong to it.
@@ -162,6 +165,7 @@ impl Pin {
             Self::Read { table, .. } => Some(table.version.snapshot_id),
             Self::Defined(snapshot) => Some(*snapshot),
             Self::Written { snapshot_id, .. } => Some(Some(*snapshot_id)),
+            Self::Earlier(version) => Some(version.snapshot_id),
             Self::Overtaken | Self::Exported(_) => None,
         }
     }
@@ -242,13 +246,28 @@ impl Transaction {
         {
             return Ok(Some(preview));
         }
+        let table = self.pin_once(name, is_administrator, time_zone).await?;
+        if let (Origin::Catalog(_), Some(table)) = (&name.origin, &table) {
+            self.track_attached_table(name, &table.version);
+        }
+        Ok(table)
+    }
+
+    /// Returns the table as this snapshot first read it.
+    async fn pin_once(
+        &self,
+        name: &TableRef,
+        is_administrator: bool,
+        time_zone: Option<String>,
+    ) -> Result<Option<Arc<Table>>> {
         let connections = self.catalog.connections();
         let known = self.pins.as_ref().and_then(|pins| pins.tables.lock().get(name).cloned());
         let is_first_read = matches!(known, None | Some(Pin::Written { was_read: false, .. }));
         let moment = self.reused_pins().filter(|_| is_first_read).map(|pins| pins.moment);
         let expected = if let Some(Pin::Defined(snapshot)) = known { Some(snapshot) } else { None };
+        let earlier = if let Some(Pin::Earlier(version)) = known { Some(version) } else { None };
         let version = match known {
-            None | Some(Pin::Defined(_) | Pin::Exported(_)) => name.version.clone(),
+            None | Some(Pin::Defined(_) | Pin::Earlier(_) | Pin::Exported(_)) => name.version.clone(),
             Some(Pin::Written { snapshot_id, .. }) => Some(AsOf::Number(snapshot_id)),
             // A table holds the credentials that it was read with, which must not outlast their location.
             Some(Pin::Read { table, connections: then, is_administrator: was, time_zone: zone })
@@ -267,7 +286,7 @@ impl Transaction {
                 let table = self
                     .catalog
                     .attached(catalog)?
-                    .pin(&TableRef { version, ..name.clone() }, moment, &observations)
+                    .pin(&TableRef { version, ..name.clone() }, moment, earlier, &observations)
                     .await?;
                 self.check_had_name_at(moment, name, table.as_deref())?;
                 table
@@ -277,10 +296,8 @@ impl Transaction {
                 Some(folder.pin(self.past_of_folder(name), &observations).await?)
             }
         };
-        if let (Origin::Catalog(_), None, Some(snapshot_id)) =
-            (&name.origin, &name.version, table.as_ref().and_then(|table| table.version.snapshot_id))
-        {
-            crate::continuity::note_attached_table(name, snapshot_id);
+        if earlier.is_some() && earlier != table.as_ref().map(|table| AttachedVersion::of(&table.version)) {
+            return Err(earlier_state_is_gone());
         }
         if let Some((pins, table)) = self.pins.as_ref().zip(table.clone()) {
             if expected.is_some_and(|snapshot| snapshot != table.version.snapshot_id) {
@@ -318,10 +335,10 @@ impl Transaction {
         Ok(())
     }
 
-    /// Makes this snapshot read an attached table as it was at `snapshot_id`.
-    pub(crate) fn pin_snapshot(&self, name: &TableRef, snapshot_id: i64) {
+    /// Makes this snapshot read an attached table as it was at `version`.
+    pub(crate) fn pin_earlier(&self, name: &TableRef, version: AttachedVersion) {
         if let Some(pins) = &self.pins {
-            pins.tables.lock().insert(name.clone(), Pin::Written { snapshot_id, was_read: true });
+            pins.tables.lock().insert(name.clone(), Pin::Earlier(version));
         }
     }
 

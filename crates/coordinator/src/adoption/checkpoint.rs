@@ -50,6 +50,8 @@ pub(crate) struct Head {
 pub(crate) struct Progress {
     /// The incarnation of each worker, by which a successor knows it.
     pub(crate) workers: BTreeMap<WorkerId, u64>,
+    /// See [`crate::run::Run::seed`].
+    pub(crate) seed: u128,
     pub(crate) trail: Trail,
     pub(crate) stages: BTreeMap<u32, SavedStage>,
 }

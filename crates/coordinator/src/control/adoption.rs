@@ -91,7 +91,7 @@ impl Control {
             plans.push(stage.encoded.clone());
         }
         let workers = peers.iter().map(|(&id, peer)| (id, peer.registration.incarnation)).collect();
-        let progress = Progress { workers, trail: run.trail.clone(), stages };
+        let progress = Progress { workers, seed: run.seed, trail: run.trail.clone(), stages };
         // The run cannot end meanwhile, so its statement has not begun to commit.
         let footprint = origin.statement.share_footprint();
         *run.record.resumable_write.lock() = origin.statement.resumable_write();

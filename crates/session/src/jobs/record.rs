@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use crossdock_catalog::{Footprint, Receipt};
+use crossdock_catalog::{ReadSet, Receipt};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use serde::{Deserialize, Serialize};
 
@@ -83,7 +83,7 @@ pub(super) fn key_of(id: &str) -> String {
 
 /// The value with this key holds the job's table versions. It is empty or absent once the job has ended.
 pub(super) fn pins_key_of(id: &str) -> String {
-    format!("{}{}", Footprint::KEY_PREFIX, key_of(id))
+    format!("{}{}", ReadSet::KEY_PREFIX, key_of(id))
 }
 
 fn under<'a>(values: &'a Values, prefix: &'a str) -> impl Iterator<Item = (&'a str, &'a String)> {
@@ -141,7 +141,7 @@ impl Job {
                 .with(format!("job \"{}\" already exists, with another statement or user", self.id)));
         }
         self.save(values)?;
-        values.insert(pins_key_of(&self.id), to_json(&Footprint::default())?);
+        values.insert(pins_key_of(&self.id), to_json(&ReadSet::default())?);
 
         let mut jobs = Self::all(values);
         let retention = if jobs.len() > FEW_JOBS { SHORT_RETENTION } else { RETENTION };
@@ -150,7 +150,7 @@ impl Job {
         {
             values.remove(&key_of(&old.id));
         }
-        values.retain(|key, pins| !(key.starts_with(Footprint::KEY_PREFIX) && pins.is_empty()));
+        values.retain(|key, pins| !(key.starts_with(ReadSet::KEY_PREFIX) && pins.is_empty()));
         let bytes_of = |job: &Self| values[&key_of(&job.id)].len();
         let own_bytes: usize = jobs.iter().filter(|job| job.user_id == self.user_id).map(bytes_of).sum();
         let free_bytes = SHARED_BYTES.saturating_sub(jobs.iter().map(bytes_of).sum());

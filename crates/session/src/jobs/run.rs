@@ -18,7 +18,7 @@ pub(crate) struct JobRun {
 }
 
 impl JobRun {
-    /// Returns a scope in which a write outside the cluster keeps the job's record up to date.
+    /// Returns a scope in which the statement keeps the job's record up to date.
     pub fn scope(&self, statement: &Statement) -> StatementScope {
         let id = self.id.clone();
         let command = match statement.syntax() {
@@ -33,6 +33,10 @@ impl JobRun {
         let hook = move |milestone: &Milestone, values: &mut Values| {
             let job = Job::find(values, &id)?.unless_ended()?;
             let job = match milestone {
+                Milestone::Pinned(read_set) => {
+                    values.insert(pins_key_of(&id), to_json(read_set)?);
+                    job
+                }
                 Milestone::Publishing { rows, receipt } => Job {
                     state: JobState::Committing,
                     tag: Some(format!("{command} {rows}")),
@@ -56,22 +60,6 @@ impl Session {
             Source::Job(job) => Some(job),
             Source::Query(_) => None,
         }
-    }
-
-    /// Makes the versions that a job has just pinned outlast this coordinator.
-    pub(crate) async fn save_pins_of_job(&self) -> Result<()> {
-        let Some((job, execution)) = self.job().zip(self.execution.as_ref()) else { return Ok(()) };
-        let catalog = self.database.coordinator().catalog();
-        let pins = to_json(&execution.facts.scope.versions())?;
-        if catalog.value(&pins_key_of(&job.id)).as_ref() == Some(&pins) {
-            return Ok(());
-        }
-        let save = |values: &mut Values| {
-            Job::find(values, &job.id)?.unless_ended()?;
-            values.insert(pins_key_of(&job.id), pins.clone());
-            Ok(())
-        };
-        Box::pin(catalog.change_values(save)).await
     }
 
     /// Makes a job succeed if, and only if, the session's transaction commits.

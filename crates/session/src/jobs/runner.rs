@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_catalog::{Footprint, may_have_landed};
+use crossdock_catalog::{ReadSet, may_have_landed};
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use parking_lot::Mutex;
@@ -131,7 +131,7 @@ impl Runner {
             parameters: Vec::new(),
             settings: job.settings,
             times: (job.submitted.into(), job.submitted.into()),
-            versions: pins.and_then(|json| serde_json::from_str::<Footprint>(&json).ok()).unwrap_or_default(),
+            read_set: pins.and_then(|json| serde_json::from_str::<ReadSet>(&json).ok()).unwrap_or_default(),
             source: Source::Job(JobRun { id: job.id, earlier_commit: job.receipt.clone() }),
         };
         let statement = session.parse_resumed(job.sql, resumption).await?;

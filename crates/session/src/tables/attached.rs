@@ -19,7 +19,6 @@ use super::write::{Insertion, run_for_files, writing};
 use super::{definition, rewritten_by, simple_name, unsupported};
 use crate::canceller::unless;
 use crate::query::OUTAGE_PATIENCE;
-use crate::transaction::MAX_TRIES;
 use crate::{Outcome, Session, Statement, keep_column_histories};
 
 impl Session {
@@ -189,12 +188,13 @@ impl Session {
                 self.catalog.forget_reads();
                 self.take_snapshot()?;
             }
+            let statement = &*self.qualify_again(statement);
             let mut write = None;
             let failure = match self.try_change(statement, name, parameters.clone(), &mut write).await {
                 Ok(tag) => return Ok(tag),
                 Err(failure) => failure,
             };
-            let may_retry = stands_alone && failure.kind == ErrorKind::Conflict && tries < MAX_TRIES;
+            let may_retry = stands_alone && self.may_retry(&failure, tries);
             if let Some(mut write) = write
                 && !(may_retry && write.make_way_for_retry().await)
             {

@@ -38,6 +38,7 @@ use super::in_doubt;
 use super::pins::{Moment, Observations};
 use crate::files::Files;
 use crate::names::{missing, quoted};
+use crate::read_set::{AttachedVersion, earlier_state_is_gone};
 use crate::version::Version;
 use crate::{Catalog, Shared, Table, metadata};
 
@@ -86,10 +87,12 @@ impl AttachedCatalog {
     }
 
     /// One version of a table, or `None` if there is no such table. With a `moment`, it has the rows that it had then.
+    /// With an `earlier` version, it has that one's rows and columns.
     pub(crate) fn pin<'a>(
         &'a self,
         name: &'a TableRef,
         moment: Option<Moment>,
+        earlier: Option<AttachedVersion>,
         observations: &'a Observations,
     ) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
         Box::pin(async move {
@@ -97,6 +100,10 @@ impl AttachedCatalog {
             (loaded.metadata, loaded.metadata_location) =
                 observations.first_metadata(name, (loaded.metadata, loaded.metadata_location));
             let (files, renewal) = self.files_of(name, &mut loaded).await?;
+            if let Some(earlier) = earlier {
+                let version = load_earlier(&files, &metadata::parse(&loaded.metadata)?, earlier).await?;
+                return Ok(Some(Arc::new(Table::new(Arc::new(version), files, Arc::new(renewal)))));
+            }
             let rewound = match moment {
                 Some(moment) => {
                     let metadata = metadata::parse(&loaded.metadata)?;
@@ -232,6 +239,14 @@ impl AttachedCatalog {
         let (access, renewal) = vendor.open(std::mem::take(&mut loaded.vended)).await?;
         Ok((self.shared.files.with_access(&access, FileVersion::OfTable(identity)), renewal))
     }
+}
+
+/// It is a conflict if the table has been replaced, or its owner has expired that version.
+async fn load_earlier(files: &Files, metadata: &TableMetadata, earlier: AttachedVersion) -> Result<Version> {
+    let snapshot =
+        earlier.snapshot_id.map(|id| metadata.snapshot_by_id(id).ok_or_else(earlier_state_is_gone));
+    let schema = metadata.schema_by_id(earlier.schema_id).ok_or_else(earlier_state_is_gone)?;
+    Version::of_snapshot(files, metadata, snapshot.transpose()?, schema).await.map(with_structs_unmarked)
 }
 
 /// Other catalogs do not mark their structs.

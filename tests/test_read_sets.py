@@ -1,0 +1,164 @@
+"""A statement that goes on after a failover reads exactly what it read before. Or else it fails, or reads only the present."""
+import threading
+
+import psycopg
+import pyarrow as pa
+import pytest
+from harness import Reading, Running, wait_until
+from harness.clients import new_user
+from harness.exchange import SMALL_TASKS
+from harness.failover import fail_over, long_query
+from lake.parties import error_of
+
+# In every committed state, each row of `facts` has its day in what the statement finds as `kept` or as `days`.
+TABLES = """CREATE SCHEMA first;
+            CREATE TABLE orders AS SELECT 1 AS id;
+            CREATE TABLE facts AS SELECT 1 AS day;
+            CREATE TABLE days AS SELECT 1 AS day;
+            CREATE TABLE later_days AS SELECT 2 AS day;
+            CREATE VIEW inner_view AS SELECT day FROM days;
+            CREATE VIEW kept AS SELECT day FROM inner_view"""
+CHANGES = {
+    "view": ("kept", "CREATE OR REPLACE VIEW kept AS SELECT day FROM later_days"),
+    "inner view": ("kept", "CREATE OR REPLACE VIEW inner_view AS SELECT day + 1 AS day FROM days"),
+    "view to table": ("kept", "DROP VIEW kept; ALTER TABLE later_days RENAME TO kept"),
+    "earlier table": ("days", "CREATE TABLE first.days (day int); INSERT INTO first.days VALUES (2)"),
+    "earlier view": ("days", "CREATE VIEW first.days AS SELECT 2 AS day"),
+}
+ENDLESS = "SELECT count(*) FROM generate_series(1, 10000000000000) AS s(n) WHERE n % 7 = 9"
+
+
+def submit_and_hold(cluster, sql):
+    """Returns once the job has pinned its tables. It cannot end, since the only worker is dead."""
+    cluster.workers[0].kill()
+    with cluster.connect(options="-c search_path=first,public") as connection:
+        connection.execute(f"SUBMIT JOB 'job' AS {sql}")
+    wait_until(lambda: cluster.query("SELECT 1 FROM system.jobs JOIN system.stages USING (query_id)"), "the job to pin its tables")
+
+
+@pytest.mark.parametrize("source, change", CHANGES.values(), ids=CHANGES)
+def test_a_job_starts_over_if_a_name_leads_elsewhere(start_cluster, source, change):
+    cluster = start_cluster(workers=1)
+    cluster.query(TABLES)
+    submit_and_hold(cluster, f"DELETE FROM orders WHERE EXISTS (SELECT FROM facts WHERE day NOT IN (SELECT day FROM {source}))")
+    cluster.query(f"{change}; TRUNCATE facts; INSERT INTO facts VALUES (2)")
+    fail_over(cluster).query("WAIT FOR JOB 'job'")
+    assert cluster.query("TABLE orders") == [(1,)]
+
+
+@pytest.mark.parametrize("command", ["SELECT id", "DELETE"])
+@pytest.mark.parametrize("case", ["inner view", "earlier table"])
+def test_a_statement_is_not_resumed_if_a_name_leads_elsewhere(start_cluster, command, case):
+    source, change = CHANGES[case]
+    cluster = start_cluster(workers=1)
+    cluster.query(TABLES)
+    sql = f"{command} FROM orders WHERE id > ({ENDLESS}) AND EXISTS (SELECT FROM facts WHERE day NOT IN (SELECT day FROM {source}))"
+    with cluster.connect(options="-c search_path=first,public -c statement_timeout=90s") as first:
+        Reading(cluster, sql, connection=first)
+        query = long_query(cluster)
+        fail_over(cluster).query(f"{change}; TRUNCATE facts; INSERT INTO facts VALUES (2)")
+        first.close()
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        cluster.query(f"RESUME QUERY '{query}'")
+
+
+def test_a_job_keeps_its_versions_through_changes_that_leave_its_names_alone(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query(f"{TABLES}; CREATE VIEW of_orders AS SELECT id FROM orders")
+    submit_and_hold(cluster, "CREATE OR REPLACE TABLE public.orders AS SELECT facts.day * 10 + kept.day AS id FROM facts, kept")
+    cluster.query("TRUNCATE facts, days; COMMENT ON VIEW kept IS 'a'; CREATE TABLE first.other (n int)")
+    fail_over(cluster).query("WAIT FOR JOB 'job'")
+    assert cluster.query("TABLE orders") == [(11,)]
+
+
+def test_a_statement_that_has_waited_for_its_turn_looks_its_names_up_again(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query(TABLES)
+    rival = Running(cluster, f"DELETE FROM orders WHERE id < ({ENDLESS})")
+    long_query(cluster)
+    sql = "DELETE FROM orders WHERE EXISTS (SELECT FROM facts WHERE day NOT IN (SELECT day FROM days))"
+    waiting = Reading(cluster, sql, connection=cluster.connect(options="-c search_path=first,public"))
+    wait_until(lambda: cluster.query("SELECT 1 FROM system.queries WHERE sql = %s", [sql]), "the statement to wait")
+    cluster.query("CREATE TABLE first.days AS SELECT 2 AS day; UPDATE facts SET day = 2")
+    rival.cancel()
+    waiting.read_all()
+    assert waiting.complete and cluster.query("TABLE orders") == [(1,)]
+
+
+def test_a_job_that_refreshes_another_users_view_keeps_its_versions(start_cluster):
+    cluster = start_cluster(workers=1)
+    with cluster.connect(*new_user(cluster, "write")) as connection:
+        connection.execute("CREATE TABLE source AS SELECT 0 AS x; CREATE MATERIALIZED VIEW copy AS SELECT x FROM source")
+    cluster.query("UPDATE source SET x = 1")
+    submit_and_hold(cluster, "REFRESH MATERIALIZED VIEW copy")
+    cluster.query("TRUNCATE source")
+    fail_over(cluster).query("WAIT FOR JOB 'job'")
+    assert cluster.query("TABLE copy") == [(1,)]
+
+
+def test_a_resumed_query_keeps_the_random_values_that_its_client_has_seen(start_cluster):
+    cluster, rows = start_cluster(cores=1), 600_000
+    cluster.query(f"SET crossdock.task_bytes = 131072; CREATE TABLE facts AS SELECT n::bigint FROM generate_series(1, {rows}) AS s(n)")
+    client = Reading(cluster, "SELECT n, random(), repeat(md5(n::text), 8) FROM facts", SMALL_TASKS)
+    while len(client.rows) < rows // 4:
+        assert client.read_some()
+    query = long_query(cluster)
+    # The checkpoint may not know of the tasks that these come from.
+    while len(client.rows) < rows * 2 // 3:
+        assert client.read_some()
+    after = {n: drawn for n, drawn, _ in fail_over(cluster).query(f"RESUME QUERY '{query}'")}
+    assert len(after) == rows
+    assert sum(after[int(n)] != float(drawn) for n, drawn, _ in client.rows) == 0
+
+
+def run_job(lake, name, sql, crashes, meanwhile=lambda: None):
+    """Runs a job, and if it `crashes`, restarts the coordinator while the job reads its first data file. Returns its error, or `None`."""
+    is_reading, may_go_on = threading.Event(), threading.Event()
+
+    def hold(_):
+        is_reading.set()
+        may_go_on.wait(60)
+
+    lake.files.always(lambda request: request.method == "GET" and ".parquet" in request.path and not may_go_on.is_set(), hold)
+    lake.cluster.query(f"SUBMIT JOB '{name}' AS {sql}")
+    assert is_reading.wait(30)
+    if crashes:
+        lake.cluster.coordinator.kill()
+        meanwhile()
+    may_go_on.set()
+    return error_of(lake.cluster.restore(), f"WAIT FOR JOB '{name}'")
+
+
+def test_a_job_reads_the_same_columns_of_an_attached_table_after_a_crash(lake):
+    for name, crashes in ("control", False), ("t", True):
+        rows = pa.table({"id": [1], "dropped": ["gone"]})
+        lake.theirs.create_table(f"sales.{name}", rows.schema).append(rows)
+        lake.cluster.query(f"ALTER TABLE lake.sales.{name} DROP COLUMN dropped, ADD COLUMN note text")
+        lake.cluster.query(f"CREATE TABLE {name} (id bigint, note text)")
+        assert not run_job(lake, name, f"INSERT INTO {name} SELECT * FROM lake.sales.{name}", crashes)
+        assert lake.cluster.query(f"TABLE {name}") == lake.cluster.query(f"TABLE lake.sales.{name}") == [(1, None)], name
+
+
+def test_a_job_starts_over_if_its_attached_table_was_replaced(lake):
+    lake.make([1], "sales.control")
+    assert not run_job(lake, "control", "CREATE TABLE control AS SELECT n FROM lake.sales.control", True)
+
+    def replace():
+        lake.theirs.drop_table("sales.t")
+        lake.make([2])
+
+    lake.make([1])
+    assert run_job(lake, "copy", "CREATE TABLE copy AS SELECT n FROM lake.sales.t", True, replace) is None
+    assert lake.cluster.query("TABLE copy") == [(2,)]
+
+
+def test_a_job_keeps_the_columns_and_the_emptiness_of_attached_tables_that_change_in_a_crash(lake):
+    lake.make([1])
+    lake.theirs.create_table("sales.empty", pa.schema([("n", pa.int64())]))
+
+    def change():
+        lake.theirs.load_table("sales.empty").append(pa.table({"n": [2]}))
+        lake.theirs.load_table("sales.t").update_schema().rename_column("n", "renamed").commit()
+
+    assert run_job(lake, "copy", "CREATE TABLE copy AS SELECT n FROM lake.sales.t UNION ALL SELECT n FROM lake.sales.empty", True, change) is None
+    assert lake.cluster.query("TABLE copy") == [(1,)]
