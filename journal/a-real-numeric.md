@@ -44,7 +44,7 @@ Residual has a price: a sum of quotients that are all tiny is rounded to zero to
 
 Mixed goes by types, so it cannot see that a row of `text::numeric` has 18 places, and `coalesce(text::numeric, a / b)` rounds that row. The old pass refused it.
 To call the expression exact would refuse ordinary quotients, which have 20 places. Likewise `wide + a / 3` stays inexact, because as Mixed it would be refused
-even where `wide` is 2. Only a mark on each value could tell those rows apart, and every kernel, key and encoding would have to keep it. The manual states the rule instead.
+even where `wide` is 2. Only a mark on each value could tell those rows apart, and that [was added later](bugs/given-number-beside-a-quotient-is-rounded.md).
 
 An exact product first had up to 28 places whatever its factors. But the 16 of a number from text are only nominal, so a price times a quantity from JSON
 overflowed at 10¹⁰. Now only two declared scales get more than 20, and only if that holds all their places.
@@ -73,6 +73,8 @@ in a `numeric(38, 16)` of PostgreSQL, and as there it does not equal `1 / 3.0`. 
 That kept `ratio = a / b` true, which is a real loss. But nothing tells a stored quotient from the same digits that somebody wrote, so it also made
 different numbers equal, and `=` disagreed with `-` and with `DISTINCT`. Now a comparison is true of the values that a query shows. Write `ratio = round(a / b, 16)`.
 A quotient that a client sends back with 20 places cannot be told from given digits either, so it is refused.
+
+The next two were mended later. Their pages say how.
 
 **A column that an old version made from a query rounds.** Its metadata [equals that of a declared column](bugs/older-numeric-column-from-a-query-rounds.md),
 so no system could tell them apart. It is shown with its scale, and behaves as that type does. `ALTER COLUMN .. TYPE numeric` converts it.

@@ -1,5 +1,6 @@
 """Which versions `expire_versions` and the automatic expiry remove, and what they say of those that stay."""
 import secrets
+from contextlib import nullcontext
 
 import psycopg
 import pyarrow
@@ -125,3 +126,15 @@ def test_tags_on_old_versions_do_not_push_out_the_newest(cluster, t, are_removed
                 kept = versions(cluster, t)
                 assert kept[-150:] == list(range(kept[-1] - 149, kept[-1] + 1))
     assert 50 not in kept
+
+
+@pytest.mark.parametrize("change, is_refused", [
+    ("ALTER note TYPE varchar", False), ("ALTER code TYPE varchar(9)", False), ("ALTER code TYPE text", False), ("ADD more int", False),
+    ("ALTER small TYPE bigint", False), ("ALTER price TYPE numeric(9, 1)", False), ("ALTER note TYPE varchar(3)", True), ("ALTER code TYPE varchar(2)", True)])
+def test_a_rollback_is_refused_only_past_a_change_to_a_narrower_type(cluster, t, change, is_refused):
+    cluster.query(f"CREATE OR REPLACE TABLE {t} AS SELECT 'long' AS note, 'HAM'::varchar(3) AS code, 1::smallint AS small, 1.5 AS price")
+    for statement in f"DELETE FROM {t}", f"ALTER TABLE {t} {change}":
+        cluster.query(statement)
+    with pytest.raises(psycopg.errors.FeatureNotSupported) if is_refused else nullcontext():
+        cluster.query(f"CALL rollback_to_version({t}, 1)")
+    assert cluster.query(f"SELECT note, code FROM {t}") == ([] if is_refused else [("long", "HAM")])

@@ -151,15 +151,6 @@ def test_an_exact_value_that_does_not_fit_is_refused(lake, table, query):
         lake.query(f"INSERT INTO {table} {query}")
 
 
-@pytest.mark.parametrize("value, stored", [("coalesce(given::numeric, {})", 1), ("given::numeric(38, 18) + {}", Decimal("1.5"))])
-def test_an_expression_is_inexact_as_a_whole_unless_its_quotient_is_rounded(lake, table, value, stored):
-    lake.query(f"CREATE TABLE {table} (given text, v numeric); INSERT INTO {table} VALUES ('1.000000000000000001', 1)")
-    with pytest.raises(NumericValueOutOfRange, match="cannot hold all"):
-        lake.query(f"UPDATE {table} SET v = " + value.format("round(v / 2, 16)"))
-    lake.query(f"UPDATE {table} SET v = " + value.format("v / 2"))
-    assert lake.value(f"SELECT v FROM {table}") == stored
-
-
 @pytest.mark.parametrize("zeros", [17, 40])
 def test_a_long_constant_beside_a_quotient_is_refused(lake, table, zeros):
     given = Decimal(f"1.{'0' * zeros}1")
@@ -204,23 +195,6 @@ def test_large_products_cancelling_sums_and_variances_reach_tables_and_arrow_cli
         for statement in query, f"TABLE {table}":
             cursor.execute(statement)
             assert [(type(sent), sent) for sent, in cursor.fetchall()] == [(type(expected), expected)]
-
-
-@pytest.mark.parametrize("is_loaded", [True, False], ids=["load", "query"])
-def test_a_table_from_parquet_has_the_files_scale_as_if_it_were_declared(lake, table, tmp_path, is_loaded):
-    file = write(tmp_path / "a.parquet", {"v": [Decimal("10.5")]})
-    lake.load(table, file) if is_loaded else lake.query(f"CREATE TABLE {table} AS SELECT * FROM '{file}'")
-    lake.query(f"UPDATE {table} SET v = 0.25")
-    assert lake.value(f"SELECT v FROM {table}") == Decimal("0.3")
-    assert "numeric(3,1)" in lake.value(f"SHOW CREATE TABLE {table}")
-
-
-def test_a_column_that_an_earlier_version_made_from_a_query_rounds_until_it_is_made_plain(lake, table):
-    """This is all that `CREATE TABLE AS SELECT 0::numeric AS v` left in the catalog."""
-    schema = pa.schema({"v": pa.decimal128(10, 0)})
-    catalog_of(lake).create_table(f"public.{table}", schema).append(pa.table({"v": [Decimal(0)]}, schema))
-    lake.query(f"UPDATE {table} SET v = 19.99; ALTER TABLE {table} ALTER v TYPE numeric; INSERT INTO {table} VALUES (19.99)")
-    assert lake.query(f"SELECT v::text FROM {table} ORDER BY 1") == [("19.99",), ("20",)]
 
 
 def test_a_column_that_is_made_plain_keeps_its_place_its_declarations_and_its_past(lake, table):

@@ -99,3 +99,17 @@ def test_the_upgrade_keeps_what_a7173281_knew_of_its_views(unpack):
     # Its author was in UTC.
     with cluster.connect(options="-c TimeZone=Asia/Tokyo") as connection:
         assert connection.execute("TABLE summer").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("name", ["5eb2023-1", "a7173281-1"])
+def test_an_old_column_rounds_given_digits_only_if_its_scale_is_known_to_be_declared(unpack, name):
+    cluster = unpack(name)[0].restore()
+    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+        cluster.query("UPDATE computed SET total = 1.005")
+    cluster.query("UPDATE numbers SET money = money * 0.999; CALL expire_versions(numbers, 1)")
+    if name.startswith("5eb2023"):
+        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            cluster.query("UPDATE numbers SET money = 1.005")
+        cluster.query("ALTER TABLE numbers ALTER money TYPE numeric(9, 2)")
+    cluster.query("UPDATE numbers SET money = 1.005")
+    assert cluster.query("SELECT DISTINCT money::text FROM numbers") == [("1.01",)]

@@ -1,27 +1,24 @@
 # A `numeric` column that an earlier version made from a query still rounds
 
-Lost data. Documented.
+Lost data. Fixed for given digits.
 
-**How it showed.** In a table that an earlier version made by `CREATE TABLE AS SELECT 0::numeric`, 19.99 is stored as 20.
+**How it showed.** In a table that 5eb2023 made by `CREATE TABLE AS SELECT 0::numeric`, 19.99 was stored as 20 (kn5).
 
-**Cause.** That version kept no record of where a scale came from. It left the same metadata for `0::numeric`, which must not
-round, as for `0::numeric(10, 0)`, which must. That was checked on its binary: the two tables differ only in ids, paths and times.
-The digits that it rounded away are in no file.
+**Cause.** That version left the same metadata for `0::numeric`, which must not round, as for `0::numeric(10, 0)`, which must. That was checked on its binary.
+A column without a record counted as declared. So did one that PyIceberg made from an inferred schema, or that a later build loaded from Parquet.
 
-**Fix.** None can be right for both. Three guesses were examined on that version's tables:
+**Fix.** A declared scale is now always recorded, and a column without a record has the modifier `UnknownScale`. It refuses digits that reach it from a literal, a parameter,
+another column or a client's rows. It rounds those of a product or a quotient, so `price * 1.1` goes on working on old tables and on Spark's. `bind/given_digits.rs` tells them apart.
 
-- By the type. Sums have 38 digits, but `0::numeric` gave `numeric(10, 0)` and `12.50` gave `numeric(4, 2)`, which people also declare.
-- By a first snapshot that has rows. That also holds for a copy of declared columns, where `price * 1.1` would begin to fail.
-  And the snapshot expires, so the table would later round again.
-- By the statement's text in the audit trail. It does not say whether the columns that the statement copied had declared scales, and they may be gone.
+One case can be proved. Builds from a7173281 on marked every computed column, so if such a build created a table without rows, its other scales count as declared.
+The evidence is the first snapshot, so the next commit or expiry copies it to the table's properties.
 
-To refuse a rounding write to every older `numeric(p, s)` column would end the loss. But it would break the declared ones, which are far commoner,
-and for which `SET price = price * 1.1` must round.
+**Cost.** A column that was declared, but has no proof of that, refuses `1.005` until `ALTER COLUMN .. TYPE` declares it again.
 
-Making the table again, with `CREATE OR REPLACE TABLE t AS SELECT v::numeric AS v, ... FROM t`, gives a column that does not round.
+**What is left.** A product is rounded in an old column whose scale nobody declared. An empty table that an earlier build copied from a loaded one counts as declared.
 
-**Now.** `ALTER COLUMN v TYPE numeric` converts such a column. [Nothing can do that unasked](../a-real-numeric.md).
+**Wrong guesses.** The type does not tell the origin: `0::numeric` gave `numeric(10, 0)`, which people also declare. Nor does the statement in the audit trail, whose sources may be gone.
 
-**Test.** `tests/test_numbers.py::test_a_column_that_an_earlier_version_made_from_a_query_rounds_until_it_is_made_plain`
+**Test.** `tests/test_given_digits.py::test_a_scale_of_unknown_origin_refuses_given_digits`, `tests/test_old_clusters.py::test_an_old_column_rounds_given_digits_only_if_its_scale_is_known_to_be_declared`
 
-**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.
+**Found by** the outside review of 5eb2023, and again by that of a3f88f76.

@@ -1,20 +1,18 @@
 # A table that is made from Parquet rounds to a scale that was only inferred
 
-Lost data. Documented.
+Lost data. Fixed.
 
-**How it showed.** pyarrow wrote the one value 10.5 as `DECIMAL(3, 1)`. A table that a load or `CREATE TABLE AS` made from that file acknowledged 0.25, and stored 0.3.
+**How it showed.** pyarrow wrote the one value 10.5 as `DECIMAL(3, 1)`. A table that a load or `CREATE TABLE AS` made from that file acknowledged 0.25, and stored 0.3 (kn4).
 
-**Cause.** The file's type is taken for a declaration. Where it is one, as in an export from a database, that is right: PostgreSQL too rounds in a copy of a `numeric(3, 1)` column.
-But pyarrow and pandas infer the scale, and so does our export of a computed column. We promise to round only to a scale that the user declared, and the file does not say which kind it has.
+**Cause.** `SqlType::of_stored` took the file's type for a declaration. But pyarrow and pandas infer the scale, and so does our export of a computed column.
 
-**What was tried.** A load marked every decimal column as [an ingestion does](column-made-by-an-ingestion-rounds.md). That refused 0.25. But it also refused `SET price = price * 1.1` on a table
-loaded from `DECIMAL(15, 2)`, which PostgreSQL runs, and a load is the usual way to make a table. So it was taken out.
+**Fix.** A file's decimals have the modifier `InferredScale`, which the table records and its copies inherit. Clients are told the digits, but every write that would lose one is refused.
+`ALTER COLUMN .. TYPE` with the same digits declares them.
 
-A type with no digit to spare hints at inference, but TPC-DS fills its declared `DECIMAL(7, 2)`, and Polars infers a scale under a precision of 38.
-Not built: a third kind of column, which refuses digits that somebody gave and rounds computed ones.
+**Cost.** `SET price = price * 1.1` fails on a loaded table until its scale is declared. An earlier fix was taken out for that reason, but an error with a hint is better than 11.55 stored as 11.6.
 
-**Now.** The [rule](../a-real-numeric.md) is that the table has the file's type. `ALTER COLUMN v TYPE numeric` changes it.
+**Wrong guesses.** A type with no digit to spare hints at inference. But TPC-DS fills its declared `DECIMAL(7, 2)`, and Polars infers a scale under a precision of 38.
 
-**Test.** `tests/test_numbers.py::test_a_table_from_parquet_has_the_files_scale_as_if_it_were_declared`
+**Test.** `tests/test_given_digits.py::test_a_table_from_parquet_does_not_round_to_the_files_scale`
 
-**Found by** a tester of the clients.
+**Found by** a tester of the clients, and again by the outside review of a3f88f76.

@@ -2,12 +2,11 @@
 import pytest
 import time
 from contextlib import suppress
-from decimal import Decimal
 
 import psycopg
 import pyarrow as pa
 from harness import wait_until
-from lake.files import REFUSED, answer, catalog_of, write
+from lake.files import REFUSED, answer, catalog_of
 from lake.parties import Place
 from lake.proxy import s3_error
 
@@ -98,26 +97,6 @@ def test_kn3_a_commit_with_no_worker_connected_is_not_lost_unnoticed(start_clust
         for node, snapshot in zip(machine, snapshots):
             node.restore_snapshot(snapshot).start()
         assert not is_acknowledged or version_served(cluster) in (None, 2), f"{is_worker_away=}"
-
-
-@pytest.mark.xfail(strict=True, reason="kn4 in journal/open-bugs.md")
-def test_kn4_a_table_from_parquet_does_not_round_to_a_scale_that_nobody_declared(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1)
-    cluster.load("t", write(tmp_path / "a.parquet", {"id": [1], "v": [Decimal("10.5")]}))
-    for number, value in (2, "0.5"), (3, "0.25"):
-        if answer(cluster, f"INSERT INTO t VALUES ({number}, {value})") != REFUSED:
-            assert cluster.value(f"SELECT v FROM t WHERE id = {number}") == Decimal(value)
-
-
-@pytest.mark.xfail(strict=True, reason="kn8 in journal/open-bugs.md")
-def test_kn8_a_given_number_is_not_rounded_because_a_quotient_stands_beside_it(start_cluster):
-    cluster = start_cluster(workers=1)
-    given = Decimal("1.000000000000000001")
-    cluster.query(f"CREATE TABLE source AS SELECT '{given}'::text AS x, 1::numeric AS a, 3::numeric AS b")
-    for value in "x::numeric", "coalesce(x::numeric, a / b)":
-        cluster.query("CREATE OR REPLACE TABLE t (v numeric)")
-        if answer(cluster, f"INSERT INTO t SELECT {value} FROM source") != REFUSED:
-            assert cluster.value("SELECT v FROM t") == given, value
 
 
 @pytest.mark.xfail(strict=False, reason="kn15 in journal/open-bugs.md")

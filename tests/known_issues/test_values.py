@@ -20,3 +20,10 @@ def test_a_file_of_uuids_can_be_read_outside_a_sample_of_their_exports(lake, tmp
     for number in set(range(300)) - {101}:
         write(tmp_path / f"{number:03}.parquet", {"key": ["0" * 32]})
     assert answer(lake, f"SELECT count(key) FROM '{tmp_path}'") == [(300,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Iceberg column has one scale, so a computed value is stored with 16 places")
+@pytest.mark.parametrize("value", ["v / 3", "v * v"], ids=["quotient", "product"])
+def test_a_stored_result_equals_the_same_result_computed_again(lake, table, value):
+    lake.query(f"CREATE TABLE {table} (v numeric, result numeric); INSERT INTO {table} VALUES (1.000000001); UPDATE {table} SET result = {value}")
+    assert lake.value(f"SELECT result = {value} FROM {table}")

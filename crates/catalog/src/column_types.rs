@@ -7,11 +7,16 @@ use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::Extension::{self, Char, Json, Jsonb, TimeTz, Varchar};
-use crossdock_plan::TypeModifier::{Length, Scale, SecondDigits, Smallint};
+use crossdock_plan::TypeModifier::{InferredScale, Length, Scale, SecondDigits, Smallint, UnknownScale};
 use crossdock_plan::{
     SqlType, TableColumn, has_part, has_plain_numeric, innermost, is_numbered_struct, with_innermost,
     with_numbered_structs_as_rows,
 };
+use crossdock_protocol::Result;
+use iceberg::spec::TableMetadata;
+
+use crate::layout::columns_of;
+use crate::snapshot::is_ours;
 
 type Properties = HashMap<String, String>;
 
@@ -21,7 +26,7 @@ const CHAR_LENGTH: &str = "crossdock.char-length.";
 /// A number of characters, or `smallint`.
 const LIMIT: &str = "crossdock.limit.";
 const SECOND_DIGITS: &str = "crossdock.second-digits.";
-/// It is set only where [`SqlType::of_stored`] would be wrong.
+/// `true`, `false` for a declared scale, `inferred` or `unknown`. A plain `numeric` has none.
 const DERIVED_SCALE: &str = "crossdock.derived-scale.";
 /// Earlier versions stored a row value as a struct of `c0`, `c1` and so on. This marks such a struct that is no row.
 pub(crate) const NUMBERED_STRUCT: &str = "crossdock.numbered-struct.";
@@ -47,15 +52,18 @@ pub(crate) fn encode(field_id: i32, sql_type: &SqlType) -> Properties {
         (Some(Length(length)), _) => Some((LIMIT, length.to_string())),
         (Some(Smallint), _) => Some((LIMIT, "smallint".to_owned())),
         (Some(SecondDigits(digits)), _) => Some((SECOND_DIGITS, digits.to_string())),
-        (Some(Scale), true) => Some((DERIVED_SCALE, "false".to_owned())),
+        (Some(Scale), _) => Some((DERIVED_SCALE, "false".to_owned())),
+        (Some(InferredScale), _) => Some((DERIVED_SCALE, "inferred".to_owned())),
+        (Some(UnknownScale), _) => Some((DERIVED_SCALE, "unknown".to_owned())),
         (None, false) if sql_type.has_derived_scale() => Some((DERIVED_SCALE, "true".to_owned())),
-        (Some(Scale) | None, _) => None,
+        (None, _) => None,
     };
     base.into_iter().chain(modifier).map(|(prefix, value)| (format!("{prefix}{field_id}"), value)).collect()
 }
 
 /// Completes the type that `column` has from the table's schema.
-pub(crate) fn decode(column: &TableColumn, properties: &Properties) -> SqlType {
+pub(crate) fn decode(column: &TableColumn, metadata: &TableMetadata) -> SqlType {
+    let properties = metadata.properties();
     let property = |prefix: &str| properties.get(&format!("{prefix}{}", column.field_id)).map(String::as_str);
     let length = |prefix| property(prefix)?.parse::<u64>().ok();
     let second_digits = property(SECOND_DIGITS).and_then(|text| text.parse().ok()).map(SecondDigits);
@@ -77,10 +85,15 @@ pub(crate) fn decode(column: &TableColumn, properties: &Properties) -> SqlType {
         }
         DataType::Int32 if property(LIMIT) == Some("smallint") => sql_type.modifier = Some(Smallint),
         DataType::Time64(_) | DataType::Timestamp(..) => sql_type.modifier = second_digits,
-        _ if has_part(plain, &DataType::is_decimal)
-            && let Some(is_derived) = property(DERIVED_SCALE) =>
-        {
-            sql_type.modifier = (is_derived != "true").then_some(Scale);
+        _ if has_part(plain, &DataType::is_decimal) => {
+            sql_type.modifier = match property(DERIVED_SCALE) {
+                Some("true") => None,
+                Some("false") => Some(Scale),
+                Some("inferred") => Some(InferredScale),
+                None if has_plain_numeric(plain) => None,
+                None if was_created_empty(metadata) => Some(Scale),
+                _ => Some(UnknownScale),
+            };
         }
         _ => {}
     }
@@ -88,4 +101,24 @@ pub(crate) fn decode(column: &TableColumn, properties: &Properties) -> SqlType {
         sql_type.data_type = with_numbered_structs_as_rows(plain);
     }
     sql_type
+}
+
+/// Earlier builds recorded no declared scale. But since a7173281 they have marked every computed one, so the others
+/// were declared, unless the table was made from rows. The snapshots of 5eb2023 fail [`is_ours`] here.
+fn was_created_empty(metadata: &TableMetadata) -> bool {
+    metadata.snapshots().any(|snapshot| {
+        let rows = || snapshot.summary().additional_properties.get("total-records");
+        snapshot.sequence_number() == 1 && is_ours(snapshot) && rows().is_some_and(|rows| rows == "0")
+    })
+}
+
+/// The properties that keep an earlier build's scales declared once the table's first snapshot is gone.
+pub(crate) fn unrecorded_scales(metadata: &TableMetadata) -> Result<Properties> {
+    if !was_created_empty(metadata) {
+        return Ok(Properties::new());
+    }
+    let columns = columns_of(metadata, metadata.current_schema())?;
+    let declared = columns.iter().filter(|column| column.sql_type.modifier == Some(Scale));
+    let properties = declared.flat_map(|column| encode(column.field_id, &column.sql_type));
+    Ok(properties.filter(|(key, _)| !metadata.properties().contains_key(key)).collect())
 }

@@ -206,7 +206,8 @@ impl Update {
     }
 
     pub async fn expire(&mut self, catalog: &Catalog, turn: &TableTurn<'_>, snapshots: &[i64]) -> Result<()> {
-        let after = built(Ok(self.builder(catalog)?.remove_snapshots(snapshots)))?;
+        let scales = crate::column_types::unrecorded_scales(&self.before)?;
+        let after = built(self.builder(catalog)?.remove_snapshots(snapshots).set_properties(scales))?;
         self.write(catalog, after).await?;
         turn.commit(std::slice::from_ref(&self.path), |root| self.apply(catalog, root, Duration::ZERO)).await
     }

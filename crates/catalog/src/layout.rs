@@ -255,10 +255,7 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
     let mapped: Option<Vec<_>> = mapping.as_ref().map(|mapping| mapping.fields().iter().collect());
     let columns = schema.as_struct().fields().iter().map(|field| {
         column_of(field, mapped.as_deref())
-            .map(|column| TableColumn {
-                sql_type: column_types::decode(&column, metadata.properties()),
-                ..column
-            })
+            .map(|column| TableColumn { sql_type: column_types::decode(&column, metadata), ..column })
             .map_err(|error| error.context(format_args!("column \"{}\"", field.name)))
     });
     columns.collect()

@@ -25,6 +25,9 @@ pub(crate) struct DatedColumns {
     schema: i32,
     /// The properties that complete the schema's types.
     types: BTreeMap<String, String>,
+    /// Builds up to a3f88f76 left no past type for a column that had no properties.
+    #[serde(default)]
+    has_all_past_types: bool,
 }
 
 impl DatedColumns {
@@ -32,7 +35,7 @@ impl DatedColumns {
         let names = type_properties_of(metadata.current_schema());
         let types =
             names.filter_map(|name| metadata.properties().get(&name).cloned().map(|value| (name, value)));
-        Self { schema: metadata.current_schema_id(), types: types.collect() }
+        Self { schema: metadata.current_schema_id(), types: types.collect(), has_all_past_types: true }
     }
 
     /// Records the columns of `after`, if they are no longer these. A table with no version has no history to keep.
@@ -45,16 +48,27 @@ impl DatedColumns {
         TableChange::Property { key: format!("{COLUMNS_FROM}{date_ms}"), value }.apply(after)
     }
 
+    /// Each recorded change, with its date in milliseconds.
+    fn all_in(metadata: &TableMetadata) -> impl Iterator<Item = (i64, Self)> {
+        metadata.properties().iter().filter_map(|(key, json)| {
+            Some((key.strip_prefix(COLUMNS_FROM)?.parse().ok()?, serde_json::from_str(json).ok()?))
+        })
+    }
+
+    /// Whether a column may have been given a limit since `since_ms`, of which [`restored`] knows nothing.
+    pub fn may_hide_new_limit(metadata: &TableMetadata, since_ms: i64) -> bool {
+        let limits = column_types::limits(metadata.properties());
+        Self::all_in(metadata)
+            .filter(|(date_ms, columns)| *date_ms >= since_ms && !columns.has_all_past_types)
+            .any(|(_, columns)| columns.types.keys().any(|name| limits.contains_key(name)))
+    }
+
     /// What the last change within `dates_ms` left: the schema, and `metadata` with the properties that go with it.
     pub fn last_within(
         metadata: &TableMetadata,
         dates_ms: RangeInclusive<i64>,
     ) -> Result<Option<(SchemaRef, TableMetadata)>> {
-        let records = metadata.properties().iter().filter_map(|(key, json)| {
-            let date_ms =
-                key.strip_prefix(COLUMNS_FROM)?.parse().ok().filter(|date| dates_ms.contains(date))?;
-            Some((date_ms, serde_json::from_str::<Self>(json).ok()?))
-        });
+        let records = Self::all_in(metadata).filter(|(date_ms, _)| dates_ms.contains(date_ms));
         let Some((_, columns)) = records.max_by_key(|&(date_ms, _)| date_ms) else { return Ok(None) };
         let gone = || ErrorKind::UndefinedObject.with("the schema that it had at that time has been removed");
         let schema = metadata.schema_by_id(columns.schema).ok_or_else(gone)?;

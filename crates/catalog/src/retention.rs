@@ -90,6 +90,10 @@ impl Retention {
         folder: &str,
         may_expire: bool,
     ) -> Result<(Value, bool)> {
+        let scales = crate::column_types::unrecorded_scales(&metadata)?;
+        if !scales.is_empty() {
+            metadata = built(changing(metadata, None)?.set_properties(scales))?;
+        }
         let mut archive = Archive::of(previous)?;
         let mut has_waste = false;
         let may_expire = may_expire && is_gc_enabled(&metadata);

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use crossdock_plan::{AsOf, TableRef};
+use crossdock_plan::{AsOf, Extension, SqlType, TableRef, innermost};
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{MAIN_BRANCH, Snapshot, TableMetadata};
+use iceberg::spec::{MAIN_BRANCH, Schema, Snapshot, TableMetadata};
 
 use crate::commit_dates::{CommitDate, TableKey};
 use crate::files::refused;
-use crate::layout::{built, changing_at};
+use crate::layout::{built, changing_at, columns_of};
 use crate::metadata::main_branch;
 use crate::names::changed_meanwhile;
 use crate::past_types::DatedColumns;
 use crate::version::find_snapshot;
-use crate::{Transaction, column_types, past_types};
+use crate::{Transaction, past_types};
 
 impl Transaction {
     /// It commits by itself. The later versions stay until they expire, so this can be undone in the same way.
@@ -51,17 +51,32 @@ fn check_rows_still_fit(metadata: &TableMetadata, snapshot: &Snapshot) -> Result
     let mut fields = metadata.current_schema().as_struct().fields().iter();
     let has_replaced_column =
         fields.any(|field| then.field_by_id(field.id).is_none() && then.field_by_name(&field.name).is_some());
-    // Earlier builds did not record that a column had no limit, only that the columns had changed.
-    let has_changed = DatedColumns::last_within(metadata, snapshot.timestamp_ms()..=i64::MAX)?.is_some();
-    let may_have_new_limit = has_changed && !column_types::limits(metadata.properties()).is_empty();
     if has_replaced_column
         || !crate::column_fit::still_fits(&then, metadata)
-        || may_have_new_limit
-        || past_types::restored(metadata, snapshot.sequence_number())?.is_some()
+        || DatedColumns::may_hide_new_limit(metadata, snapshot.timestamp_ms())
+        || has_narrower_type(metadata, snapshot, &then)?
     {
         let error = ErrorKind::Unsupported
             .with("the table's columns have changed, and that version's rows may not fit them");
         return Err(error.with_hint("Use INSERT OVERWRITE with a query FOR VERSION AS OF that version."));
     }
     Ok(())
+}
+
+/// Whether a column now refuses a value that it could hold in `snapshot`, whose schema is `then`.
+fn has_narrower_type(metadata: &TableMetadata, snapshot: &Snapshot, then: &Schema) -> Result<bool> {
+    let Some(past) = past_types::restored(metadata, snapshot.sequence_number())? else { return Ok(false) };
+    let old_columns = columns_of(&past, then)?;
+    Ok(columns_of(metadata, metadata.current_schema())?.iter().any(|new| {
+        old_columns.iter().any(|old| old.field_id == new.field_id && !holds_all(&new.sql_type, &old.sql_type))
+    }))
+}
+
+/// Iceberg's own types are only ever widened, so this compares what the properties add to them.
+fn holds_all(new: &SqlType, old: &SqlType) -> bool {
+    let has_fitting_kind = match [new, old].map(|of| Extension::of(innermost(&of.data_type))) {
+        [None | Some(Extension::Varchar), _] | [Some(Extension::Char(_)), Some(Extension::Char(_))] => true,
+        [new, old] => new == old,
+    };
+    has_fitting_kind && new.modifier.is_none_or(|limit| limit.holds(old.modifier))
 }

@@ -31,18 +31,28 @@ pub enum TypeModifier {
     SecondDigits(u8),
     /// The digits of the decimals in the base type were declared, so a new value is rounded to them.
     Scale,
+    /// The digits are those of a file, whose writer may have inferred them. A value with more places is refused.
+    InferredScale,
+    /// Another engine or an earlier version made the column, and left no record of where its digits came from.
+    /// A product or a quotient is rounded to them, but given digits are refused.
+    UnknownScale,
     /// Iceberg has no `smallint`, so a column of that type is an `integer` whose values fit in 16 bits.
     Smallint,
 }
 
 impl TypeModifier {
+    /// Whether clients are told the digits of the decimals in the base type.
+    pub fn shows_scale(self) -> bool {
+        matches!(self, Self::Scale | Self::InferredScale | Self::UnknownScale)
+    }
+
     /// Whether every value that fits `other` fits this too.
     pub fn holds(self, other: Option<Self>) -> bool {
         match (self, other) {
             (Self::Length(most), Some(Self::Length(length))) => length <= most,
             (Self::SecondDigits(most), Some(Self::SecondDigits(digits))) => digits <= most,
-            (Self::SecondDigits(6..) | Self::Scale, _) => true,
-            _ => Some(self) == other,
+            (Self::SecondDigits(6..), _) => true,
+            _ => self.shows_scale() || Some(self) == other,
         }
     }
 }
@@ -54,10 +64,10 @@ impl From<DataType> for SqlType {
 }
 
 impl SqlType {
-    /// The type of a file's or another engine's column. Its digits count as declared, unless they are a plain `numeric`'s.
+    /// The type of a file's column. Its digits count as inferred, unless they are a plain `numeric`'s.
     pub fn of_stored(data_type: DataType) -> Self {
-        let is_declared = has_part(&data_type, &DataType::is_decimal) && !has_plain_numeric(&data_type);
-        Self { data_type, modifier: is_declared.then_some(TypeModifier::Scale) }
+        let has_scale = has_part(&data_type, &DataType::is_decimal) && !has_plain_numeric(&data_type);
+        Self { data_type, modifier: has_scale.then_some(TypeModifier::InferredScale) }
     }
 
     /// The type that a new table gives to a column of these values.
@@ -108,7 +118,8 @@ impl SqlType {
     pub fn assignment(&self) -> Assignment {
         Assignment {
             data_type: self.lowered(),
-            may_round: !self.has_derived_scale(),
+            may_round: !self.refuses_rounding(),
+            may_round_computed: self.modifier == Some(TypeModifier::UnknownScale),
             parameter_type: self.described(),
         }
     }
@@ -124,8 +135,13 @@ impl SqlType {
     }
 
     /// Whether it has decimals whose scale nobody declared. A column of such a type refuses a number with more places.
-    pub fn has_derived_scale(&self) -> bool {
+    pub fn refuses_rounding(&self) -> bool {
         self.modifier != Some(TypeModifier::Scale) && has_part(&self.data_type, &crate::is_decimal_or_numeric)
+    }
+
+    /// Whether it has decimals that clients see as a `numeric` without digits.
+    pub fn has_derived_scale(&self) -> bool {
+        self.refuses_rounding() && !self.modifier.is_some_and(TypeModifier::shows_scale)
     }
 }
 
@@ -163,7 +179,9 @@ impl fmt::Display for SqlType {
                 write!(formatter, "{first_word}({digits}){zone}")
             }
             Some(TypeModifier::Smallint) => formatter.write_str("smallint"),
-            Some(TypeModifier::Scale) | None => formatter.write_str(&name),
+            Some(TypeModifier::Scale | TypeModifier::InferredScale | TypeModifier::UnknownScale) | None => {
+                formatter.write_str(&name)
+            }
         }
     }
 }

@@ -194,6 +194,8 @@ pub struct Assignment {
     /// Whether a number is rounded to the column's scale, which is so only if the user chose that scale. If not, a
     /// number with more digits is an error.
     pub may_round: bool,
+    /// Whether a product or a quotient is rounded even so.
+    pub may_round_computed: bool,
     /// What a client is asked to send for the column.
     pub parameter_type: DataType,
 }

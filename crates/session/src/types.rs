@@ -146,7 +146,7 @@ impl PostgresType {
                 ALL_INTERVAL_FIELDS | i32::from(digits)
             }
             (Some(TypeModifier::SecondDigits(digits)), _) => digits.into(),
-            (Some(TypeModifier::Scale), &DataType::Decimal128(precision, scale @ 0..)) => {
+            (Some(modifier), &DataType::Decimal128(precision, scale @ 0..)) if modifier.shows_scale() => {
                 (i32::from(precision) << 16 | i32::from(scale)) + HEADER_BYTES
             }
             _ => -1,

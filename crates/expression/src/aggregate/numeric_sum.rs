@@ -227,7 +227,8 @@ impl Function for NumericSum {
     }
 
     fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
-        collect(groups.map(|group| self.result(group, *words.first(group))), Numeric::EXACT)
+        // The caller casts these to the call's type. That must not take the digits of an average for given ones.
+        collect(groups.map(|group| self.result(group, *words.first(group))), Numeric::INEXACT)
     }
 
     fn clear(&mut self) {

@@ -220,7 +220,8 @@ fn not_whole(value: &ArrayRef, target: &DataType) -> Error {
     let error = kind.with(format!("type {} cannot hold all of the value \"{text:.200}\"", type_name(target)));
     match target {
         DataType::Decimal128(_, scale) => error.with_hint(format!(
-            "Round it first, with round(value, {scale}), or declare the column as numeric(precision, scale)."
+            "Round it first, with round(value, {scale}), or declare the column as numeric(precision, scale). \
+             ALTER COLUMN ... TYPE does that for a table, or gives it the 16 places of a plain numeric."
         )),
         _ => error,
     }

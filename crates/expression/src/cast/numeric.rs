@@ -14,7 +14,7 @@ use super::number::{decimal_to_float, in_scientific_form, leading_digits};
 use super::{OnFailure, convert, parse, text, unfit, unwrapped, wrapped};
 use crate::kernels::decimal::Shape;
 use crate::kernels::numeric::{collect, map_values};
-use crate::kernels::out_of_range;
+use crate::kernels::{given_places, out_of_range};
 
 /// An inexact value that is rounded must keep five digits. With 16 places, that leaves room for a cent's share of ten billion.
 const MIN_ROUNDED_UNITS: u128 = 10_000;
@@ -24,7 +24,7 @@ pub(super) fn from_numeric(array: &ArrayRef, target: &DataType, on_failure: OnFa
     let rows = (0..array.len()).map(|row| array.is_valid(row).then_some(row));
     let converted: ArrayRef = match target {
         _ if let Some(numeric) = Numeric::of(target) => {
-            wrapped(unwrapped(array)?, Extension::Numeric(numeric))?
+            given_places::inherit(wrapped(unwrapped(array)?, Extension::Numeric(numeric))?, &[array])?
         }
         DataType::Decimal128(..) => {
             let shape = Shape::of(target)?;
@@ -82,7 +82,12 @@ pub(super) fn to_numeric(array: &ArrayRef, numeric: Numeric, on_failure: OnFailu
     let target = &numeric.data_type();
     // As in PostgreSQL, a float stands for the digits that it is sure of.
     let converted = match array.data_type() {
-        DataType::Decimal128(..) => map_values(array, target, Some, |number| number)?,
+        DataType::Decimal128(..) => {
+            given_places::inherit(map_values(array, target, Some, |number| number)?, &[array])?
+        }
+        DataType::Utf8View if numeric.exactness >= Exactness::Inexact => {
+            return from_numeric(&to_numeric(array, Numeric::EXACT, on_failure)?, target, on_failure);
+        }
         DataType::Float32 => {
             let floats = array.as_primitive::<Float32Type>();
             of_floats(array, numeric, f32::DIGITS, |row| floats.value(row).into())
@@ -151,6 +156,7 @@ pub(super) fn first_cut_number(
             Exactness::Inexact | Exactness::Residual | Exactness::Floating => scale >= PLAIN_SCALE.into(),
             Exactness::Mixed => scale >= numeric.scale.into(),
         };
+        let may_round = may_round && numbers.given_places(row).is_none_or(|places| places <= kept.scale);
         let is_tiny = units.unsigned_abs() < MIN_ROUNDED_UNITS && numeric.exactness != Exactness::Residual;
         if may_round && !is_tiny || is_whole() {
             continue;

@@ -33,7 +33,9 @@ pub(super) fn apply(
 
 pub(super) fn abs(arguments: &Arguments) -> Result<ArrayRef> {
     let quick = |value: Small| Some(Small { units: value.units.checked_abs()?, ..value });
-    map_values(&arguments.first()?, &arguments.result, quick, |value| value.abs())
+    let values = arguments.first()?;
+    let sizes = map_values(&values, &arguments.result, quick, |value| value.abs())?;
+    crate::kernels::given_places::inherit(sizes, &[&values])
 }
 
 pub(super) fn sign(arguments: &Arguments) -> Result<ArrayRef> {

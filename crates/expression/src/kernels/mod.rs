@@ -5,6 +5,7 @@ pub mod choose;
 mod compare;
 pub mod decimal;
 mod division;
+pub mod given_places;
 pub mod joined_text;
 pub mod membership;
 pub mod narrow;

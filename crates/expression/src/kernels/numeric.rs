@@ -12,6 +12,7 @@ use crossdock_plan::number::{Number, Numbers, NumbersBuilder, Small};
 use crossdock_protocol::Result;
 
 use super::division::Divided;
+use super::given_places;
 use crate::value::Pair;
 
 /// Builds an array of type `result`. A row that is not null has what `quick` gives, or else what `general` does.
@@ -60,12 +61,14 @@ pub fn collect(numbers: impl Iterator<Item = Result<Option<Number>>>, result: Nu
 
 pub fn negate(array: &ArrayRef) -> Result<ArrayRef> {
     let quick = |value| Small::default().minus(value);
-    map_values(array, array.data_type(), quick, |value| Number::default().minus(&value))
+    let negated = map_values(array, array.data_type(), quick, |value| Number::default().minus(&value))?;
+    given_places::inherit(negated, &[array])
 }
 
 /// Each operand is a decimal or a [`Numeric`].
 pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Result<ArrayRef> {
-    match operator {
+    let sources = [&pair.left.array, &pair.right.array];
+    let computed = match operator {
         Add => combine(pair, result, Small::plus, |left, right| Ok(left.plus(right))),
         Subtract => combine(pair, result, Small::minus, |left, right| Ok(left.minus(right))),
         Multiply => combine(pair, result, Small::times, |left, right| Ok(left.times(right))),
@@ -74,7 +77,8 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
         }
         Divide => combine(pair, result, Small::quotient, Number::quotient),
         _ => combine(pair, result, Small::remainder, Number::remainder),
-    }
+    }?;
+    if operator == Divide { Ok(computed) } else { given_places::inherit(computed, &sources) }
 }
 
 fn combine(

@@ -2,6 +2,7 @@
 //!
 //! A value's bytes are its scale, in two bytes with the high one first, and then its units, signed and with the low
 //! byte first. Units of up to 23 digits take ten bytes, so that the whole value lies inside its view.
+//! The scale needs ten bits. The five above them hold the value's [given places](Numbers::given_places).
 //!
 //! A value also has a *key*, whose bytes are equal and sort as the numbers do: a tag for its sign, the place of its point,
 //! and its digits without trailing zeros, two to a byte. No scale begins with such a tag, so a key can be read as a value.
@@ -15,13 +16,17 @@ use crossdock_protocol::{ErrorKind, Result};
 use num_bigint::BigInt;
 
 use super::{MAX_DIGITS, Number, Small};
-use crate::{Extension, Numeric};
+use crate::{Extension, Numeric, PLAIN_SCALE};
 
 const INLINE_BYTES: u32 = 12;
 /// The bits of a view that lie below its units: the length and the scale.
 const UNITS_SHIFT: u32 = 48;
 /// A sum of squares is the longest value. Another program's bytes are cut to this, which bounds the work on them.
 const MAX_LENGTH: u32 = 2 * MAX_DIGITS;
+
+const SCALE_BITS: u32 = 10;
+/// Given places are counted from a plain `numeric`'s, and only up to this many, which no column has.
+const MAX_EXTRA_PLACES: u32 = 31;
 
 const RECENT_KEYS: usize = 1024;
 
@@ -74,10 +79,18 @@ impl<'a> Numbers<'a> {
             [tag @ NEGATIVE..=POSITIVE, ref key @ ..] => number_of_key(tag, key).unwrap_or_default(),
             [high, low, ref units @ ..] => Number {
                 units: BigInt::from_signed_bytes_le(units),
-                scale: u32::from(u16::from_be_bytes([high, low])).min(MAX_LENGTH),
+                scale: u32::from(u16::from_be_bytes([high, low]) % (1 << SCALE_BITS)).min(MAX_LENGTH),
             },
             _ => Number::default(),
         }
+    }
+
+    /// How many places of an inexact value somebody gave, if those are more than a plain `numeric` has.
+    #[inline(always)]
+    pub fn given_places(self, row: usize) -> Option<u32> {
+        let Self::Varying(values) = self else { return None };
+        let extra = u32::from(((values.views()[row] >> 32) as u16).swap_bytes()) >> SCALE_BITS;
+        (1..=MAX_EXTRA_PLACES).contains(&extra).then_some(PLAIN_SCALE as u32 + extra)
     }
 
     /// Calls `visit` with a value's units, as signed digits, and its scale.
@@ -171,10 +184,21 @@ impl NumbersBuilder {
     pub fn push(&mut self, number: &Number) {
         match number.small() {
             Some(small) => self.push_small(small),
-            None => self.push_bytes(
-                &[&(number.scale as u16).to_be_bytes()[..], &number.units.to_signed_bytes_le()].concat(),
-            ),
+            None => self.push_long(number, 0),
         }
+    }
+
+    /// See [`Numbers::given_places`].
+    pub fn push_with_given_places(&mut self, number: &Number, places: Option<u32>) {
+        match places {
+            Some(places) => self.push_long(number, (places - PLAIN_SCALE as u32).min(MAX_EXTRA_PLACES)),
+            None => self.push(number),
+        }
+    }
+
+    fn push_long(&mut self, number: &Number, extra_places: u32) {
+        let head = (extra_places << SCALE_BITS | number.scale) as u16;
+        self.push_bytes(&[&head.to_be_bytes()[..], &number.units.to_signed_bytes_le()].concat());
     }
 
     fn push_bytes(&mut self, bytes: &[u8]) {

@@ -123,7 +123,8 @@ impl Session {
                 let unknown = || {
                     format!("{REFUSE_ROUNDING} names \"{name}\", which is not declared as a numeric column")
                 };
-                named.ok_or_else(|| ErrorKind::InvalidArgument.with(unknown()))?.sql_type.modifier = None;
+                let column = named.ok_or_else(|| ErrorKind::InvalidArgument.with(unknown()))?;
+                column.sql_type = crossdock_plan::SqlType::of_stored(column.sql_type.data_type.clone());
             }
         }
         Ok(columns)

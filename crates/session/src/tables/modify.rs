@@ -312,7 +312,7 @@ fn fitted(value: &Expression, column: &TableColumn) -> Option<Expression> {
         TypeModifier::Length(most) => (WITHIN_LIMIT, vec![name, (most as i64).into()]),
         TypeModifier::Smallint => (WITHIN_LIMIT, vec![name]),
         TypeModifier::SecondDigits(digits) => (WITH_SECOND_DIGITS, vec![i64::from(digits).into()]),
-        TypeModifier::Scale => return None,
+        TypeModifier::Scale | TypeModifier::InferredScale | TypeModifier::UnknownScale => return None,
     };
     Some(Expression {
         kind: ExpressionKind::Call { function: function.to_owned(), volatile: false },

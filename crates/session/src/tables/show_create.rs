@@ -70,16 +70,18 @@ fn declared_type(column: &TableColumn) -> String {
     SqlType { modifier: column.sql_type.modifier.or(digits), ..column.sql_type.clone() }.to_string()
 }
 
-/// Whether a computed column must be shown with its digits, since a plain `numeric` could not hold all its values.
+/// Whether a column is shown with digits that nobody declared: a file's, or those of a computed column whose values a
+/// plain `numeric` could not all hold.
 fn needs_refuse_rounding(column: &TableColumn) -> bool {
     const PLAIN_WHOLE_DIGITS: i8 = DECIMAL128_MAX_PRECISION as i8 - PLAIN_SCALE;
     let exceeds_plain = |part: &DataType| {
         matches!(*part, DataType::Decimal128(precision, scale)
             if scale > PLAIN_SCALE || precision as i8 - scale > PLAIN_WHOLE_DIGITS)
     };
-    column.sql_type.has_derived_scale()
-        && !has_plain_numeric(&column.data_type)
-        && has_part(&column.data_type, &exceeds_plain)
+    matches!(column.sql_type.modifier, Some(TypeModifier::InferredScale | TypeModifier::UnknownScale))
+        || column.sql_type.has_derived_scale()
+            && !has_plain_numeric(&column.data_type)
+            && has_part(&column.data_type, &exceeds_plain)
 }
 
 fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {

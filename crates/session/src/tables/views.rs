@@ -237,6 +237,7 @@ fn wider_modifiers(table: &Table, result: TableDefinition) -> Vec<TableChange> {
 fn assignment_to(kept: &TableColumn, new: &NewColumn) -> Assignment {
     let mut assignment = kept.assignment();
     assignment.may_round &= kept.input_type() == new.sql_type.lowered();
+    assignment.may_round_computed = false;
     assignment
 }
 

@@ -8,6 +8,7 @@ mod calls;
 mod casts;
 mod column_names;
 mod from;
+mod given_digits;
 mod grouping;
 mod guessed_doubles;
 mod hypothetical;
@@ -205,7 +206,16 @@ impl<'a> Binder<'a> {
         let guessed = wanted.map(|_| guessed_doubles::find(&self.tree, &output)).unwrap_or_default();
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
-            match wanted.and_then(|types| types.get(position)) {
+            let mut column = wanted.and_then(|types| types.get(position)).cloned();
+            if let Some(column) = column.as_mut().filter(|column| column.may_round_computed) {
+                column.may_round = !given_digits::may_exceed(
+                    &self.tree,
+                    &output,
+                    output.columns[position],
+                    &column.data_type,
+                );
+            }
+            match &column {
                 Some(column) if guessed.contains(&output.columns[position]) => {
                     guessed_doubles::assign(value, column)
                 }

@@ -1,0 +1,68 @@
+//! Decides whether a value may be rounded for a column whose scale is of unknown origin.
+//!
+//! Such a column rounds a product or a quotient, as it must if its scale was declared. It refuses digits that somebody
+//! gave, as it must if its scale was inferred.
+
+use std::collections::HashMap;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::BinaryOperator::{Divide, Multiply};
+use crossdock_plan::{Expression, ExpressionKind, WindowFunction, has_part, innermost};
+
+use crate::tree::{Column, Operator, Output, Scalar, Source, Tree};
+
+/// Whether `column` may have more places than `target`, other than through a product or a quotient.
+pub(super) fn may_exceed(tree: &Tree, result: &Output, column: Column, target: &DataType) -> bool {
+    let &DataType::Decimal128(_, scale) = innermost(target) else { return true };
+    let has_more_places = |part: &DataType| match *part {
+        DataType::Decimal128(_, places) => places > scale,
+        DataType::Null | DataType::Boolean | DataType::List(_) => false,
+        _ => !part.is_integer(),
+    };
+    let mut definitions = definitions(tree, result);
+    let mut pending = vec![tree.columns.value(column)];
+    while let Some(value) = pending.pop() {
+        let is_computed = matches!(value.kind, ExpressionKind::Binary(Multiply | Divide));
+        let is_null = value.as_literal().is_some_and(|literal| literal.is_null());
+        if is_computed || is_null || !has_part(&value.data_type, &has_more_places) {
+            continue;
+        }
+        match value.identity().and_then(|column| definitions.get_mut(&column)) {
+            Some(sources) => pending.append(sources),
+            None if value.operands.is_empty() => return true,
+            None => pending.extend(value.operands),
+        }
+    }
+    false
+}
+
+/// The values that each column of the query is made from. A column of a table or of `VALUES` has none.
+fn definitions(tree: &Tree, result: &Output) -> HashMap<Column, Vec<Expression>> {
+    let values_of = |columns: &[Column]| columns.iter().map(|&column| tree.columns.value(column)).collect();
+    let mut found = HashMap::new();
+    for node in tree.outputs().chain([result]).flat_map(|output| output.node.nodes()) {
+        match &node.operator {
+            Operator::Read { source: Source::Shared(id), columns } => {
+                let shared = &tree.shared[id.0].output.columns;
+                found.extend(columns.iter().map(|&(column, place)| (column, values_of(&[shared[place]]))));
+            }
+            Operator::Map(values) | Operator::Unnest(values) => {
+                found.extend(values.iter().map(|(column, value)| (*column, vec![value.clone()])));
+            }
+            Operator::Union(columns) => {
+                found.extend(columns.iter().map(|(column, inputs)| (*column, values_of(inputs))));
+            }
+            Operator::Aggregate { calls, .. } => {
+                found.extend(calls.iter().map(|(column, call)| (*column, call.arguments.clone())));
+            }
+            Operator::Window { calls, .. } => {
+                found.extend(calls.iter().map(|(column, call)| match &call.function {
+                    WindowFunction::Aggregate(call) => (*column, call.arguments.clone()),
+                    WindowFunction::Positional { arguments, .. } => (*column, arguments.clone()),
+                }));
+            }
+            _ => {}
+        }
+    }
+    found
+}

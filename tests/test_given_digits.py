@@ -1,0 +1,95 @@
+"""Digits that somebody gave are stored or refused, unless the column's scale was declared."""
+from decimal import Decimal
+
+import pyarrow as pa
+import pytest
+from lake.files import catalog_of, lake, table, write  # noqa: F401
+from psycopg.errors import NumericValueOutOfRange
+
+LONG = "1.000000000000000001"
+WRITES_OF_A_QUARTER = [
+    "INSERT INTO {t} VALUES (0.25)", "INSERT INTO {t} VALUES (1), ('0.25')", "INSERT INTO {t} VALUES (0.25::float8)", "UPDATE {t} SET v = v + 0.25",
+    "INSERT INTO {t} VALUES (0.5 * 1.0), (0.25)", "INSERT INTO {t} SELECT v * 1.0 FROM {t} UNION ALL SELECT 0.25", "UPDATE {t} SET v = coalesce(0.25, v / 3)",
+    "UPDATE {t} SET v = (SELECT max(x) FROM (VALUES (0.25)) AS s(x))", "MERGE INTO {t} USING (VALUES (0.25)) AS s(x) ON v = x WHEN NOT MATCHED THEN INSERT VALUES (x)"]
+
+
+def refused():
+    return pytest.raises(NumericValueOutOfRange, match="cannot hold all")
+
+
+def check_refuses_a_quarter_until_its_scale_is_declared(cluster, table):
+    for statement in WRITES_OF_A_QUARTER:
+        with refused():
+            cluster.query(statement.format(t=table))
+    with cluster.connect() as connection:
+        with refused(), connection.cursor().copy(f"COPY {table} FROM STDIN") as copy:
+            copy.write("0.25\n")
+        assert connection.execute(f"TABLE {table}").description[0].scale == 1
+    cluster.query(f"INSERT INTO {table} VALUES (0.50); ALTER TABLE {table} ALTER v TYPE numeric(3, 1); INSERT INTO {table} VALUES (0.25)")
+    assert cluster.query(f"SELECT v::text FROM {table} ORDER BY 1") == [("0.3",), ("0.5",), ("10.5",)]
+
+
+@pytest.mark.parametrize("way", ["load", "query", "copy", "like", "export"])
+def test_a_table_from_parquet_does_not_round_to_the_files_scale(lake, table, tmp_path, way):
+    file = write(tmp_path / "a.parquet", {"v": [Decimal("10.5")]})
+    if way == "export":
+        lake.query(f"COPY (SELECT 10.5 AS v) TO '{(file := tmp_path / 'b.parquet')}'")
+    lake.load(table if way in ("load", "export") else f"{table}_first", file)
+    lake.query({"query": f"CREATE TABLE {table} AS SELECT * FROM '{file}'", "copy": f"CREATE TABLE {table} AS TABLE {table}_first",
+                "like": f"CREATE TABLE {table} (LIKE {table}_first); INSERT INTO {table} VALUES (10.5)"}.get(way, "SELECT 1"))
+    with refused():
+        lake.query(f"UPDATE {table} SET v = v * 1.1")
+    definition = lake.value(f"SHOW CREATE TABLE {table}")
+    check_refuses_a_quarter_until_its_scale_is_declared(lake, table)
+    lake.query(f"DROP TABLE {table}; {definition}; INSERT INTO {table} VALUES (10.5)")
+    check_refuses_a_quarter_until_its_scale_is_declared(lake, table)
+
+
+@pytest.fixture
+def unrecorded(lake, table):
+    """This is also all that `CREATE TABLE AS SELECT 10.5 AS v` of 5eb2023 left in the catalog."""
+    rows = pa.table({"v": [Decimal("10.5")]})
+    catalog_of(lake).create_table(f"public.{table}", rows.schema).append(rows)
+    return table
+
+
+def test_a_scale_of_unknown_origin_refuses_given_digits(lake, unrecorded):
+    check_refuses_a_quarter_until_its_scale_is_declared(lake, unrecorded)
+
+
+@pytest.mark.parametrize("statement", [
+    "UPDATE {t} SET v = v * 1.1", "UPDATE {t} SET v = v + v / 10 WHERE v > 0.25", "INSERT OVERWRITE {t} SELECT sum(v * 1.1) FROM {t}",
+    "MERGE INTO {t} USING (VALUES (1.1)) AS s(x) ON true WHEN MATCHED THEN UPDATE SET v = v * x"])
+def test_a_scale_of_unknown_origin_rounds_products_and_quotients(lake, unrecorded, statement):
+    lake.query(statement.format(t=unrecorded))
+    assert lake.value(f"TABLE {unrecorded}") == Decimal("11.6")
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT coalesce(x, a / b) FROM s", "SELECT CASE WHEN a > 0 THEN x ELSE a / b END FROM s", "SELECT greatest(x, a / b) FROM s",
+    "SELECT x FROM s UNION ALL SELECT a / b FROM s", "SELECT a / b FROM s UNION SELECT x FROM s", "SELECT x FROM s EXCEPT SELECT a / b FROM s",
+    "SELECT unnest(ARRAY[x, a / b]) FROM s", "SELECT max(coalesce(x, a / b)) FROM s", "SELECT coalesce(x, a / b) FROM s GROUP BY 1 ORDER BY 1",
+    "SELECT min(coalesce(x, a / b)) OVER () FROM s", "SELECT abs(-coalesce(x, sqrt(b))) * 1 FROM s", "SELECT x + (a - 1) / b FROM s",
+    "SELECT x::numeric(38, 18) + (a - 1) / b FROM s", "SELECT coalesce(x, a / b)::numeric FROM s", "SELECT x * a FROM s",
+    "SELECT coalesce('{x}', a / b) FROM s", "VALUES ('{x}'::text::numeric), (1 / 3.0)", "SELECT coalesce(max(x), var_pop(a)) FROM s",
+    "SELECT * FROM (WITH RECURSIVE r(v) AS (SELECT x FROM s UNION SELECT v / 3 FROM r WHERE v > 1) TABLE r) AS t"])
+def test_a_given_number_is_not_rounded_like_the_quotient_beside_it(lake, table, query):
+    def insert(given):
+        lake.query(f"""CREATE OR REPLACE TABLE {table}_source AS SELECT '{given}' AS x, 1::numeric AS a, 3::numeric AS b;
+                       INSERT INTO {table} WITH s AS (SELECT x::numeric, a, b FROM {table}_source) {query.format(x=given)}""")
+
+    lake.query(f"CREATE TABLE {table} (v numeric)")
+    with refused():
+        insert(LONG)
+    insert("1.50000000000000000000")
+    assert lake.value(f"SELECT max(v) FROM {table}") == Decimal("1.5")
+
+
+def test_a_quotient_beside_a_given_number_is_still_rounded(lake, table):
+    rows = f"(VALUES ('{LONG}', 1.0), (NULL, 1.0)) AS s(x, a)"
+    values = f"SELECT coalesce(x::numeric, a / 3) AS v FROM {rows}"
+    assert lake.query(f"SELECT v::text, v IN ({LONG}, 2) FROM ({values}) AS t ORDER BY 1") == [("0." + "3" * 20, False), (LONG, True)]
+    lake.query(f"CREATE TABLE {table} AS SELECT v FROM ({values}) AS t WHERE v < 1; INSERT INTO {table} SELECT round(v, 16) FROM ({values}) AS t")
+    assert lake.query(f"SELECT DISTINCT v::text FROM {table} ORDER BY 1") == [("0." + "3" * 16,), ("1",)]
+    lake.query(f"CREATE OR REPLACE TABLE {table} AS SELECT x::numeric(38, 18) + a / 3 AS v FROM {rows}")
+    assert lake.value(f"SELECT max(v) FROM {table}") == Decimal("1.333333333333333334")
