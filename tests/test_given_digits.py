@@ -3,8 +3,12 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pytest
-from lake.files import catalog_of, lake, table, write  # noqa: F401
+from lake import files
+from lake.files import catalog_of, write
 from psycopg.errors import NumericValueOutOfRange
+
+lake = files.lake
+table = files.table
 
 LONG = "1.000000000000000001"
 WRITES_OF_A_QUARTER = [

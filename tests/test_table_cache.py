@@ -119,3 +119,30 @@ def test_a_repeated_lookup_goes_to_the_worker_that_has_its_file(start_cluster, h
     # With no regard for files, every lone task would go to the same idle worker, and fetch as little.
     assert cluster.value("""SELECT count(DISTINCT worker_id) FROM system.tasks JOIN system.queries USING (query_id)
                             WHERE sql LIKE 'SELECT * FROM events%'""") > 1
+
+
+def test_erased_rows_leave_the_cache_of_a_worker_that_was_away(start_cluster):
+    cluster = start_cluster(workers=1)
+    [worker] = cluster.workers
+
+    def cached():
+        return set((worker.dir / "cache").iterdir())
+
+    def stored():
+        return {path for path in cluster.table_files() if path.suffix == ".parquet"}
+
+    for table, restarts in ("control", False), ("people", True):
+        stored_before, cached_before = stored(), cached()
+        cluster.query(f"CREATE TABLE {table} (id int, name text)")
+        cluster.query(f"INSERT INTO {table} VALUES " + ", ".join(f"({n}, 'person {n}')" for n in range(100)))
+        wait_until(lambda: cluster.query(f"TABLE {table}") and cached() - cached_before, "the file to be cached")  # noqa: B023
+        files, entries = stored() - stored_before, cached() - cached_before
+        cluster.query(f"DELETE FROM {table} WHERE id = 0")
+        cluster.query(f"OPTIMIZE {table}")
+        worker.kill()
+        cluster.query(f"CALL expire_versions({table}, 1)")
+        wait_until(lambda: not files & stored(), "the files to leave the store")  # noqa: B023
+        if restarts:
+            cluster.coordinator.restart()
+        cluster.restore()
+        wait_until(lambda: not entries & cached(), f"the worker to forget the erased file of {table}", timeout_s=60)  # noqa: B023

@@ -119,34 +119,6 @@ def test_kn15_damage_to_one_copy_of_another_tools_file_changes_no_answer(start_c
         path.write_bytes(sound)
 
 
-@pytest.mark.xfail(strict=False, reason="kn29 in journal/open-bugs.md")
-def test_kn29_erased_rows_leave_the_cache_of_a_worker_that_was_away(start_cluster):
-    cluster = start_cluster(workers=1)
-    [worker] = cluster.workers
-
-    def cached():
-        return set((worker.dir / "cache").iterdir())
-
-    def stored():
-        return {path for path in cluster.table_files() if path.suffix == ".parquet"}
-
-    for table, restarts in ("control", False), ("people", True):
-        stored_before, cached_before = stored(), cached()
-        cluster.query(f"CREATE TABLE {table} (id int, name text)")
-        cluster.query(f"INSERT INTO {table} VALUES " + ", ".join(f"({n}, 'person {n}')" for n in range(100)))
-        wait_until(lambda: cluster.query(f"TABLE {table}") and cached() - cached_before, "the file to be cached")  # noqa: B023
-        files, entries = stored() - stored_before, cached() - cached_before
-        cluster.query(f"DELETE FROM {table} WHERE id = 0")
-        cluster.query(f"OPTIMIZE {table}")
-        worker.kill()
-        cluster.query(f"CALL expire_versions({table}, 1)")
-        wait_until(lambda: not files & stored(), "the files to leave the store")  # noqa: B023
-        if restarts:
-            cluster.coordinator.restart()
-        cluster.restore()
-        wait_until(lambda: not entries & cached(), f"the worker to forget the erased file of {table}", timeout_s=60)  # noqa: B023
-
-
 @pytest.mark.xfail(strict=False, reason="kn59 in journal/open-bugs.md")
 def test_kn59_a_query_after_a_restart_waits_for_a_bucket_that_has_answered_before(start_cluster, seaweedfs):
     cluster = start_cluster(workers=1)

@@ -1,9 +1,7 @@
 """Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
-import time
 from contextlib import suppress
 
 import psycopg
-import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import Running, wait_until
@@ -61,20 +59,6 @@ REPLACE = "UPDATE a SET x = 60; CREATE OR REPLACE TABLE b AS SELECT 40 AS x"
 SWAP = "UPDATE a SET x = 60; CREATE TABLE b_new AS SELECT 40 AS x; ALTER TABLE b RENAME TO b_old; ALTER TABLE b_new RENAME TO b"
 
 
-@pytest.mark.xfail(strict=False, reason="tb4 in journal/open-bugs.md")
-def test_tb4_erasure_does_not_wait_in_silence_for_another_tools_earlier_expiry(small):
-    for name in "control", "expired":
-        word = f"erase-{name}"
-        run(small, f"CREATE TABLE {name} (id int, note text)", f"INSERT INTO {name} VALUES (1, 'a')")
-        if name == "expired":
-            table = iceberg_table(small, name)
-            table.maintenance.expire_snapshots().by_id(table.current_snapshot().parent_snapshot_id).commit()
-        run(small, f"INSERT INTO {name} VALUES (2, '{word}'), (3, 'z')")
-        assert files_holding(small, word)
-        warnings = run(small, f"DELETE FROM {name} WHERE id = 2", f"CALL expire_versions({name}, 1)")
-        wait_until(lambda: warnings or not files_holding(small, word), f"the row of {name} to be erased", timeout_s=60, interval_s=0.5)  # noqa: B023
-
-
 def crash_twice_during(cluster, change):
     """Kills the coordinator while `change` of the table `t` writes its new rows, resumes it, and does that again.
     Returns the queries that the last coordinator offers to resume."""
@@ -112,25 +96,6 @@ def test_tb8_one_update_can_be_resumed_only_once(small):
     assert small.query("SELECT DISTINCT v FROM t") == [(1,)]
 
 
-@pytest.mark.xfail(strict=False, reason="tb10 in journal/open-bugs.md")
-def test_tb10_the_history_counts_the_rows_of_a_file_that_another_tool_rewrote(small):
-    for name in "control", "deleted_from":
-        run(small, f"CREATE TABLE {name} AS SELECT n::int AS id FROM generate_series(1, 100) AS g(n)")
-        if name != "control":
-            run(small, f"DELETE FROM {name} WHERE id <= 20")
-        iceberg_table(small, name).delete("id = 50")
-        total = small.value("SELECT total_rows FROM system.table_versions WHERE table_name = %s ORDER BY version DESC LIMIT 1", [name])
-        assert total in (None, small.value(f"SELECT count(*) FROM {name}")), name
-
-
-@pytest.mark.xfail(strict=True, reason="tb11 in journal/open-bugs.md")
-def test_tb11_an_overwrite_replaces_the_partition_of_nan(small):
-    for name, nan in ("control", "'NaN'::float8"), ("computed", "'Infinity'::float8 - 'Infinity'::float8"):
-        run(small, f"CREATE TABLE {name} (x float8, v int) PARTITION BY (x)", f"INSERT INTO {name} VALUES ('NaN', 1)")
-        run(small, f"INSERT OVERWRITE {name} SELECT {nan}, 2")
-        assert small.query(f"SELECT v FROM {name} WHERE x = 'NaN'") == [(2,)], name
-
-
 def resume_a_reader_of(cluster, table, prepare):
     """Returns the connection, which is idle and has read the whole result."""
     Running(cluster, f"SELECT (SELECT max(note) FROM {table}), count(*) FROM {SLOW}", SMALL_TASKS)
@@ -148,16 +113,3 @@ def test_tb12_a_resumed_query_that_has_ended_keeps_no_erased_row(small):
         with resume_a_reader_of(small, name, prepare):
             run(small, f"DELETE FROM {name}", f"CALL expire_versions({name}, 1)")
             wait_until(lambda: not files_holding(small, f"erase-{name}"), f"the row of {name} to be erased", timeout_s=65, interval_s=1)  # noqa: B023
-
-
-@pytest.mark.xfail(strict=False, reason="tb14 in journal/open-bugs.md")
-def test_tb14_keep_versions_does_not_turn_on_the_compaction_of_another_tools_table(small):
-    for name in "control", "theirs":
-        iceberg_catalog(small).create_table(f"public.{name}", pa.schema([("id", pa.int32())]))
-    run(small, "ALTER TABLE theirs SET (keep_versions = 500)", "CREATE TABLE ours (id int)")
-    for name in "control", "theirs", "ours":
-        run(small, *[f"INSERT INTO {name} VALUES ({id})" for id in range(70)])
-    compacted = "SELECT DISTINCT table_name FROM system.table_versions WHERE operation = 'replace'"
-    wait_until(lambda: ("ours",) in small.query(compacted), "our own table to be compacted")
-    time.sleep(3)
-    assert small.query(compacted) == [("ours",)]

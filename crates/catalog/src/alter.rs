@@ -15,6 +15,7 @@ use crate::layout::{
     NewColumn, built, changing, children_of, columns_of, name_mapping, partition_spec_by_ids, schema_of,
     with_name_mapping, with_structs_marked,
 };
+use crate::origin::{is_created_here, with_creator};
 use crate::types::{from_iceberg, to_iceberg};
 use crate::{column_types, past_types};
 
@@ -82,6 +83,7 @@ impl TableChange {
         let mut fields = metadata.current_schema().as_struct().fields().to_vec();
         let mut properties = HashMap::new();
         let mut removed = Vec::new();
+        let is_ours = is_created_here(&metadata);
         match self {
             Self::AddColumn(column) if column.not_null => {
                 let message = "an added column is null in older rows, so it cannot be NOT NULL";
@@ -107,10 +109,11 @@ impl TableChange {
             Self::Property { key, value: Some(value) } => {
                 check_length(value)?;
                 let property = HashMap::from([(key.clone(), value.clone())]);
-                return built(changing(metadata, None)?.set_properties(property));
+                return with_creator(built(changing(metadata, None)?.set_properties(property))?, is_ours);
             }
             Self::Property { key, value: None } => {
-                return built(changing(metadata, None)?.remove_properties(std::slice::from_ref(key)));
+                let changed = built(changing(metadata, None)?.remove_properties(std::slice::from_ref(key)))?;
+                return with_creator(changed, is_ours);
             }
             Self::Partitioning(keys) => return with_partitioning(metadata, keys),
             Self::SortOrder(keys) => return crate::sort_order::with_keys(metadata, keys),

@@ -91,6 +91,11 @@ impl Archive {
         self.0.iter().filter_map(|segment| segment.newest_version).max().unwrap_or(unknown)
     }
 
+    /// Whether a segment dates from Iceberg's format version 1, whose snapshots have no sequence numbers.
+    pub fn lacks_versions(&self) -> bool {
+        self.0.iter().any(|segment| segment.newest_version == Some(0))
+    }
+
     /// Whether it has segments, and each is another file in `table_folder`.
     pub fn lies_in(&self, table_folder: &str) -> bool {
         let is_inside =

@@ -79,6 +79,22 @@ impl Expired {
         })
     }
 
+    /// Leaves out what [`Self::find`] must read for an earlier expiry, which left the metadata at `path`.
+    pub async fn spare_metadata_of(&mut self, files: &Files, path: &str) -> Result<()> {
+        let metadata = files.metadata(path).await?;
+        let snapshots = Vec::from_iter(metadata.snapshots());
+        let (manifests, _) = manifests_of(files, &snapshots).await?;
+        let urls = snapshots
+            .iter()
+            .map(|snapshot| snapshot.manifest_list())
+            .chain(manifests.keys().map(String::as_str));
+        let needed: HashSet<_> = urls.filter_map(|url| files.storage.path_of(url)).collect();
+        self.manifests.retain(|path| !needed.contains(path.as_str()));
+        self.lists.retain(|path| !needed.contains(path.as_str()) && !path.ends_with(METADATA_SUFFIX));
+        self.segments.clear();
+        Ok(())
+    }
+
     pub fn data_files(&self) -> impl Iterator<Item = FileTag> {
         self.data.iter().map(|path| FileTag::of(path))
     }

@@ -110,8 +110,7 @@ impl Catalog {
             let metadata = metadata::encode(&metadata, &Value::Null)?;
             return Ok(ForeignTable { metadata_location: None, metadata, is_stored_here: true });
         }
-        self.add_foreign(&name, &folder, &with_structs_marked(None, metadata)?, &Value::Null, Vec::new())
-            .await
+        self.add_foreign(&name, &folder, &as_new_table(metadata)?, &Value::Null, Vec::new()).await
     }
 
     /// Takes over a table whose metadata is at `url`, in some location. Its files stay where they are, and are
@@ -150,7 +149,7 @@ impl Catalog {
             return Err(ErrorKind::Unsupported
                 .with("a table whose files belong to another of the cluster's cannot be registered"));
         }
-        let marked = with_structs_marked(None, metadata.clone())?;
+        let marked = as_new_table(metadata.clone())?;
         self.add_foreign(name, &new_table_folder(), &marked, &json, Vec::new()).await
     }
 
@@ -240,7 +239,7 @@ impl Catalog {
             format,
             HashMap::new(),
         );
-        let metadata = with_structs_marked(None, with_updates(creating(empty)?, 0, updates)?)?;
+        let metadata = as_new_table(with_updates(creating(empty)?, 0, updates)?)?;
         let folder = self
             .own_folder(&metadata)
             .ok_or_else(|| ErrorKind::Unsupported.with("a table cannot be given a location of its own"))?;
@@ -342,7 +341,7 @@ impl Catalog {
         }
         check_own_properties(&update.before, &after)?;
         check_materialized_view_keeps_its_rows(&update.before, &after)?;
-        with_structs_marked(Some(&update.before), after)
+        with_structs_marked(Some(&update.before), crate::origin::after_foreign_commit(&update.before, after)?)
     }
 
     fn foreign_table(&self, path: &str, mut metadata: Value) -> ForeignTable {
@@ -430,6 +429,11 @@ fn parsed_bytes(byte: u8) -> usize {
         b'[' | b',' | b':' => 128,
         _ => 4,
     }
+}
+
+/// Adds our properties to the first metadata of another tool's table.
+fn as_new_table(metadata: TableMetadata) -> Result<TableMetadata> {
+    with_structs_marked(None, crate::origin::with_creator(metadata, false)?)
 }
 
 /// Only SQL makes a materialized view. Its query runs with its owner's rights, and whoever registers a table or takes one

@@ -19,7 +19,9 @@ use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::past_types::DatedColumns;
 use crate::retention::{Expired, Retention, check_gc_enabled};
 use crate::root::{Pointer, Root};
-use crate::snapshot::TOTAL_POSITION_DELETES;
+use crate::snapshot::stated_rows;
+use crate::table::Table;
+use crate::version::Version;
 use crate::{Catalog, TableChange, Transaction};
 
 /// Gets a new value whenever the main branch is moved to a snapshot that does not descend from the one before.
@@ -73,7 +75,9 @@ impl Transaction {
         check_gc_enabled(&update.before)?;
         let retention = Retention::of_newest(keep);
         let expired = retention.expired(&update.before)?;
-        let outcome = retention.outcome(&update.before, &expired)?;
+        let mut outcome = retention.outcome(&update.before, &expired)?;
+        outcome.follows_another_tool = (catalog.shared.ledger.root().chores.values())
+            .any(|chore| chore.expiry_in(&folder).is_some() && chore.is_in_grace());
         update.expire(catalog, &turn, &expired).await?;
         Ok(outcome)
     }
@@ -105,22 +109,38 @@ impl Catalog {
     pub async fn history(&self, name: &TableRef) -> Result<Vec<PastVersion>> {
         let pointer = self.pointer(name)?;
         let metadata = self.shared.files.metadata(&pointer.metadata).await?;
-        let versions = metadata.snapshots().map(|snapshot| {
+        let mut versions = Vec::new();
+        for snapshot in metadata.snapshots() {
             let count = |name: &str| snapshot.summary().additional_properties.get(name)?.parse().ok();
-            PastVersion {
+            versions.push(PastVersion {
                 number: snapshot.sequence_number(),
                 snapshot_id: snapshot.snapshot_id(),
                 committed: UNIX_EPOCH + Duration::from_millis(snapshot.timestamp_ms().max(0) as u64),
                 operation: snapshot.summary().operation.as_str().to_owned(),
                 added_rows: count("added-records"),
-                total_rows: count("total-records")
-                    .map(|rows: u64| rows.saturating_sub(count(TOTAL_POSITION_DELETES).unwrap_or(0))),
+                total_rows: self.rows_in(&metadata, snapshot).await,
                 total_files: count("total-data-files"),
-            }
-        });
-        let mut versions: Vec<_> = versions.collect();
+            });
+        }
         versions.sort_by_key(|version| (version.number, version.committed));
         Ok(versions)
+    }
+
+    /// `None` if only reading the rows can tell, or if the manifests cannot be read.
+    async fn rows_in(&self, metadata: &TableMetadata, snapshot: &iceberg::spec::SnapshotRef) -> Option<u64> {
+        if let Some(rows) = stated_rows(snapshot) {
+            return Some(rows);
+        }
+        let files = &self.shared.files;
+        let version =
+            Version::of_snapshot(files, metadata, Some(snapshot), metadata.current_schema()).await.ok()?;
+        let table = Table::new(Arc::new(version), files.clone(), Arc::new(()));
+        table
+            .data_files(None)
+            .await
+            .ok()?
+            .iter()
+            .try_fold(0, |rows, file| file.live_rows()?.checked_add(rows))
     }
 
     pub(crate) fn pointer(&self, name: &TableRef) -> Result<Arc<Pointer>> {

@@ -59,6 +59,7 @@ mod manifest_schema;
 mod manifest_writer;
 mod metadata;
 mod names;
+mod origin;
 mod outline;
 mod partitions;
 mod past_types;
@@ -110,7 +111,7 @@ pub use continuity::{Footprint, Inheritance, Milestone, Receipt, StatementScope}
 pub use crossdock_commit::errors::may_have_landed;
 use crossdock_datafile::{Cache, Reader};
 use crossdock_plan::{AsOf, TableRef};
-use crossdock_protocol::{Checkpoint, ClusterId, Epoch, FileTag, Result};
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Result};
 use crossdock_resources::{AbortOnDropHandle, essential};
 use crossdock_storage::Storage;
 pub use crossdock_storage::TABLES_FOLDER;
@@ -121,8 +122,8 @@ use files::Files;
 pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
 use foreign_files::FileSet;
 pub use foreign_files::PARTS_FOLDER;
+use futures::FutureExt;
 use futures::future::{BoxFuture, join};
-use futures::{FutureExt, Stream};
 pub use history::PastVersion;
 pub use interruption::commit_unless;
 pub use layout::{NewColumn, TableDefinition};
@@ -313,11 +314,6 @@ impl Catalog {
     /// would otherwise do that a moment later, when a backup may already be on its way into the bucket.
     pub async fn finish_deletions(&self) -> Result<()> {
         sweep::Sweeper::new(self.shared.clone()).finish_deletions().await
-    }
-
-    /// The data files that have been deleted lately, and those that are deleted from now on.
-    pub fn deleted_files(&self) -> impl Stream<Item = Vec<FileTag>> + use<> {
-        self.shared.deleted_files.follow()
     }
 
     /// A small value that is kept with the catalog, from memory.

@@ -15,8 +15,8 @@ use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{FormatVersion, TableMetadata};
 use tokio::sync::watch;
 
-use crate::retention::{KEEP_VERSIONS, Retention};
-use crate::snapshot::is_ours;
+use crate::origin::is_all_ours;
+use crate::retention::Retention;
 use crate::{Catalog, Transaction};
 
 /// The property that turns maintenance of a table `on` or `off`.
@@ -179,8 +179,6 @@ impl Catalog {
 /// write cannot claim the table, and might fail.
 pub(crate) fn is_maintained(metadata: &TableMetadata) -> bool {
     let properties = metadata.properties();
-    let is_all_ours =
-        || properties.contains_key(KEEP_VERSIONS) && metadata.snapshots().all(|snapshot| is_ours(snapshot));
     metadata.format_version() != FormatVersion::V1
-        && properties.get(MAINTENANCE).map_or_else(is_all_ours, |setting| setting == "on")
+        && properties.get(MAINTENANCE).map_or_else(|| is_all_ours(metadata), |setting| setting == "on")
 }

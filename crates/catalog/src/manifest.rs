@@ -394,7 +394,10 @@ fn partition_key(entry: &RawEntry, types: &[Option<Type>]) -> Box<[u8]> {
                 i64::from(i32::from_le_bytes(int)).to_le_bytes().to_vec()
             }
             (Some(PrimitiveType::Float | PrimitiveType::Double), Ok(float)) => {
-                f64::from(f32::from_le_bytes(float)).to_le_bytes().to_vec()
+                float_key(f32::from_le_bytes(float).into())
+            }
+            (Some(PrimitiveType::Double), _) if let Ok(double) = <[u8; 8]>::try_from(&**value) => {
+                float_key(f64::from_le_bytes(double))
             }
             (Some(PrimitiveType::Decimal { .. }), _) => {
                 let sign = if value.first().is_some_and(|&first| first >= 0x80) { 0xff } else { 0 };
@@ -406,4 +409,9 @@ fn partition_key(entry: &RawEntry, types: &[Option<Type>]) -> Box<[u8]> {
         key.extend(widened);
     }
     key.into()
+}
+
+/// All NaNs are one partition. As in Iceberg, the two zeros are not.
+fn float_key(value: f64) -> Vec<u8> {
+    if value.is_nan() { f64::NAN } else { value }.to_le_bytes().to_vec()
 }

@@ -38,6 +38,8 @@ pub struct Expired {
     pub keeps_deleted_rows: bool,
     /// The tags and branches that keep further versions, sorted by name.
     pub kept_by: Vec<String>,
+    /// Whether the files of another tool's expiry are still being kept for it.
+    pub follows_another_tool: bool,
 }
 
 /// How much of its history a branch asks for. It keeps a snapshot that meets either condition.
@@ -97,8 +99,10 @@ impl Retention {
         let mut archive = Archive::of(previous)?;
         let mut has_waste = false;
         let may_expire = may_expire && is_gc_enabled(&metadata);
-        // A segment does not tell which branches its snapshots are on.
-        let needs_whole_history = may_expire && !archive.is_empty() && self.depends_on_branches(previous)?;
+        // A segment does not tell which branches its snapshots are on. Nor can it be ordered without sequence numbers.
+        let is_unordered = metadata.last_sequence_number() == 0 || archive.lacks_versions();
+        let needs_whole_history =
+            may_expire && !archive.is_empty() && (is_unordered || self.depends_on_branches(previous)?);
         if may_expire && archive.is_empty() {
             // Finding their files means reading the lists of all that stay, so they go in batches of a quarter as many.
             let expired = self.expired(&metadata)?;
@@ -241,6 +245,7 @@ impl Retention {
             versions: expired.len(),
             keeps_deleted_rows: !newest.is_subset(&subsets),
             kept_by: kept_by.sorted().collect(),
+            follows_another_tool: false,
         })
     }
 

@@ -27,6 +27,9 @@ const EXCLUSIVE: &str = "crossdock.exclusive";
 /// Other tools' snapshots lack it. For them it is a property too, followed by `/` and the last sequence number that it covers.
 const LAST_EXCLUSIVE: &str = "crossdock.last-exclusive";
 
+/// In the summary of a snapshot whose position deletes are all our own, so that each has removed one row that is counted.
+const EXACT_DELETES: &str = "crossdock.exact-deletes";
+
 pub(crate) struct NewSnapshot<'a> {
     files: &'a Files,
     pub snapshot: Snapshot,
@@ -169,6 +172,18 @@ fn last_exclusive(metadata: &TableMetadata) -> i64 {
     (1..=metadata.last_sequence_number()).rev().find_map(known_at).unwrap_or(0)
 }
 
+/// How many rows a snapshot shows, if its summary proves that. Another tool's counts also the deletes of files that
+/// are gone, and cannot say how many rows an equality delete removes.
+pub(crate) fn stated_rows(snapshot: &Snapshot) -> Option<u64> {
+    let summary = &snapshot.summary().additional_properties;
+    let count = |name: &str| summary.get(name)?.parse::<u64>().ok();
+    let rows = count("total-records")?;
+    if summary.contains_key(EXACT_DELETES) {
+        return rows.checked_sub(count(TOTAL_POSITION_DELETES)?);
+    }
+    (count("total-delete-files")? == 0).then_some(rows)
+}
+
 pub(crate) fn is_ours(snapshot: &Snapshot) -> bool {
     [EXCLUSIVE, LAST_EXCLUSIVE].iter().any(|key| snapshot.summary().additional_properties.contains_key(*key))
 }
@@ -230,6 +245,10 @@ fn summary_of(
 
 fn add_own_marks(summary: &mut Summary, removals: &Removals, base: &TableMetadata) {
     let marks = &mut summary.additional_properties;
+    let has_deletes = marks.get(TOTAL_POSITION_DELETES).is_some_and(|count| count != "0");
+    if has_deletes && base.current_snapshot().is_none_or(|parent| stated_rows(parent).is_some()) {
+        marks.insert(EXACT_DELETES.to_owned(), "true".to_owned());
+    }
     if removals.is_maintenance {
         marks.insert(BY_MAINTENANCE.to_owned(), "true".to_owned());
     }

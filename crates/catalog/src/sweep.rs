@@ -79,6 +79,12 @@ impl Chore {
         }
     }
 
+    /// Whether its files are still being kept for another tool that may read them.
+    pub fn is_in_grace(&self) -> bool {
+        matches!(self, Self::Expired { not_before, .. } | Self::Unregistered { not_before, .. }
+            if *not_before > milliseconds_of(clock::earliest()))
+    }
+
     pub fn folder_opened_for(&self, name: &TableRef) -> Option<&str> {
         match self {
             Self::Open { table, table_folder, .. } if table.as_ref() == Some(name) => Some(table_folder),
@@ -181,6 +187,8 @@ fn holds_rows(path: &str) -> bool {
 pub(crate) struct Sweeper {
     shared: Arc<Shared>,
     watched: HashMap<String, Watch>,
+    /// The expiries that have deleted all that they can ahead of an earlier one.
+    partly_swept: parking_lot::Mutex<HashSet<String>>,
     next_look_for_uploads: Instant,
     next_look_for_tombstones: Instant,
 }
@@ -193,7 +201,13 @@ struct Watch {
 impl Sweeper {
     pub fn new(shared: Arc<Shared>) -> Self {
         let now = Instant::now();
-        Self { shared, watched: HashMap::new(), next_look_for_uploads: now, next_look_for_tombstones: now }
+        Self {
+            shared,
+            watched: HashMap::new(),
+            partly_swept: Default::default(),
+            next_look_for_uploads: now,
+            next_look_for_tombstones: now,
+        }
     }
 
     pub async fn pass(&mut self) -> Result<()> {
@@ -207,6 +221,7 @@ impl Sweeper {
         let abandoned = self.abandon_orphans().await;
         let chores = self.shared.ledger.root().chores.clone();
         self.watched.retain(|path, _| chores.contains_key(path));
+        self.partly_swept.get_mut().retain(|path| chores.contains_key(path));
         let now = Instant::now();
         let due = chores.keys().filter(|path| self.watched.get(*path).is_none_or(|watch| watch.due <= now));
         let swept = self.sweep_all(due.collect(), &chores).await;
@@ -309,16 +324,12 @@ impl Sweeper {
 
     /// Whether to start watching the folder.
     async fn sweep(&self, path: &str, chore: &Chore) -> Result<bool> {
-        let Shared { files, ledger, writers, .. } = &*self.shared;
+        let Shared { ledger, writers, .. } = &*self.shared;
         match chore {
             Chore::Open { .. } => return Ok(false),
             _ if writers.is_using(path) => return Ok(false),
             Chore::Dropped { revision } if ledger.is_pinned_before(path, *revision) => return Ok(false),
-            Chore::Expired { not_before, .. } | Chore::Unregistered { not_before, .. }
-                if *not_before > milliseconds_of(clock::earliest()) =>
-            {
-                return Ok(false);
-            }
+            _ if chore.is_in_grace() => return Ok(false),
             Chore::Unregistered { revision, .. } => {
                 let commit = ledger.commit(|root| {
                     if root.chores.get(path) == Some(chore) {
@@ -329,24 +340,44 @@ impl Sweeper {
                 return commit.await;
             }
             Chore::Expired { table_folder, successor, revision, .. } => {
-                // An earlier expiry must still read what a later one deletes.
-                let is_earlier =
-                    |other: &Chore| other.expiry_in(table_folder).is_some_and(|at| at < *revision);
                 if !ledger.is_pinned_before(table_folder, *revision)
                     && !writers.has_committed_before(table_folder, *revision)
-                    && !ledger.root().chores.values().any(is_earlier)
                 {
-                    ledger.confirm_current().await?;
-                    let expired = Expired::find(files, table_folder, path, successor).await?;
-                    self.shared.deleted_files.note(expired.data_files());
-                    expired.delete(files, ledger).await?;
-                    ledger.commit_deletions(|root| Ok(root.chores.remove(path))).await?;
+                    self.sweep_expiry(table_folder, path, successor, *revision).await?;
                 }
                 return Ok(false);
             }
             Chore::Abandoned | Chore::Dropped { .. } | Chore::Committed { .. } => {}
         }
         delete_waste_in(&self.shared, path, chore).await.map(|()| true)
+    }
+
+    /// An earlier expiry may be waiting for an hour, and must then read some of what this one deletes. So this one
+    /// deletes all else now, and is run again after that one.
+    async fn sweep_expiry(&self, table_folder: &str, before: &str, after: &str, revision: u64) -> Result<()> {
+        let Shared { files, ledger, .. } = &*self.shared;
+        let root = ledger.root();
+        let is_earlier = |other: &&Chore| other.expiry_in(table_folder).is_some_and(|at| at < revision);
+        let earlier: Vec<_> = root.chores.values().filter(is_earlier).collect();
+        let overtakes =
+            earlier.iter().any(|other| other.is_in_grace()) && !self.partly_swept.lock().contains(before);
+        if !earlier.is_empty() && !overtakes {
+            return Ok(());
+        }
+        ledger.confirm_current().await?;
+        let mut expired = Expired::find(files, table_folder, before, after).await?;
+        for other in earlier {
+            if let Chore::Expired { successor, .. } = other {
+                expired.spare_metadata_of(files, successor).await?;
+            }
+        }
+        self.shared.deleted_files.note(expired.data_files());
+        expired.delete(files, ledger).await?;
+        if overtakes {
+            self.partly_swept.lock().insert(before.to_owned());
+            return Ok(());
+        }
+        ledger.commit_deletions(|root| Ok(root.chores.remove(before))).await.map(drop)
     }
 
     /// Those of `paths` that have been watched for long enough, or are crowded out by the later ones.

@@ -286,6 +286,7 @@ impl Host {
             return self.doubt_the_stores(remembered, refusal);
         }
         let name = registration.name.clone();
+        let has_served = registration.checkpoint.is_some();
         // Another machine's loopback address would lead to our own, whose refusal says nothing of that worker.
         let address = registration
             .witness_address
@@ -306,7 +307,7 @@ impl Host {
         tracing::info!(%worker, %peer, "a worker joined");
         let reason = tokio::select! {
             error = self.converse(worker, connection, outbox.clone(), outgoing, reconnections) => error,
-            () = tell_of_deleted_files(&self.catalog, outbox.clone()) => expulsion(),
+            () = tell_of_deleted_files(&self.catalog, has_served, outbox.clone()) => expulsion(),
             () = tell_of_commits(leadership.notices(), outbox) => expulsion(),
             () = expelled.cancelled() => expulsion(),
         };
@@ -341,10 +342,10 @@ async fn tell_of_commits(mut notices: watch::Receiver<Notice>, outbox: mpsc::Sen
     }
 }
 
-async fn tell_of_deleted_files(catalog: &Catalog, outbox: mpsc::Sender<Outgoing>) {
+async fn tell_of_deleted_files(catalog: &Catalog, has_served: bool, outbox: mpsc::Sender<Outgoing>) {
     /// Each message makes the worker go through its caches.
     const INTERVAL: Duration = Duration::from_secs(1);
-    let mut deleted = std::pin::pin!(catalog.deleted_files());
+    let mut deleted = std::pin::pin!(catalog.deleted_files(has_served));
     while let Some(files) = futures::StreamExt::next(&mut deleted).await {
         outbox.send(Outgoing::Message(ToWorker::DeletedFiles(files))).await.ok();
         tokio::time::sleep(INTERVAL).await;

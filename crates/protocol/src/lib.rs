@@ -22,7 +22,7 @@ pub use exchange::{
     CopyOrder, CopyTarget, Holder, Holding, HomeChanges, Input, Layout, Near, Producers, Relay, Selection,
     Winner, WinnerSet,
 };
-pub use file_tag::FileTag;
+pub use file_tag::{Deletion, FileTag};
 pub use files::{Access, FileId, FileVersion, Grant};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
 pub use manifest::{Fingerprint, Location, Manifest, Stray};

@@ -180,7 +180,7 @@ pub enum ToWorker {
     /// The positions of the stores that are excluded from now on. It comes before any task that must not trust them.
     ExcludedStores(Vec<usize>),
     /// These files have been deleted from the store, so no cache may keep their rows.
-    DeletedFiles(Vec<crate::FileTag>),
+    DeletedFiles(crate::Deletion),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

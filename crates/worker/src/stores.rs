@@ -6,7 +6,7 @@ use std::time::Duration;
 use crossdock_datafile::Reader;
 use crossdock_exchange::Exchange;
 use crossdock_protocol::messages::{self, Welcome};
-use crossdock_protocol::{FileTag, Result};
+use crossdock_protocol::{Deletion, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_storage::{Priority, Storage};
 
@@ -71,11 +71,10 @@ impl Stores {
 
 impl Worker {
     /// Drops deleted files from every cache, on a thread that may wait for the disk.
-    pub(crate) fn forget_files(&self, files: Vec<FileTag>) {
+    pub(crate) fn forget_files(&self, files: Deletion) {
         let cache = self.cache.clone();
         let columns = self.column_cache.clone();
         self.io.spawn_blocking(move || {
-            let files = files.into_iter().collect();
             cache.forget_files(&files);
             columns.forget_files(&files);
         });

@@ -4,11 +4,11 @@
 //! earliest, so a cold scan pays nothing, and by the same [`Ranking`] as on the disk, so a large scan cannot flush the rest.
 //! The memory is only lent. `journal/the-column-cache.md` has the alternatives and the measurements.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::FileTag;
+use crossdock_protocol::Deletion;
 use parking_lot::Mutex;
 
 use super::ranking::Ranking;
@@ -129,7 +129,7 @@ impl ColumnCache {
     }
 
     /// Drops the columns of files that have been deleted.
-    pub fn forget_files(&self, files: &HashSet<FileTag>) {
+    pub fn forget_files(&self, files: &Deletion) {
         let state = &mut *self.state.lock();
         for (key, _) in state.ranking.forget_files(files) {
             state.chunks.remove(&key);
@@ -196,7 +196,7 @@ mod tests {
     #[test]
     fn giving_way_does_not_wait_for_a_thread_that_waits_for_memory() {
         let cache = ColumnCache::new(1 << 20);
-        let key = Key([0; 16], FileTag::default());
+        let key = Key([0; 16], Default::default());
         cache.find(key, 1, ScanKind::Short);
         cache.offer(key, &Arc::default(), ScanKind::Short);
         let held_by_an_attempt = cache.state.lock();

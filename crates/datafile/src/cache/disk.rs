@@ -8,7 +8,6 @@
 //! That thread also watches the disk's free space, and evicts entries when spill files, exchange data or
 //! other programs need the room.
 
-use std::collections::HashSet;
 use std::collections::hash_map::{Entry, HashMap};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -19,7 +18,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use crossdock_protocol::FileTag;
+use crossdock_protocol::{Deletion, FileTag};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -170,7 +169,7 @@ impl Disk {
         true
     }
 
-    pub fn forget_files(&self, files: &HashSet<FileTag>) {
+    pub fn forget_files(&self, files: &Deletion) {
         let _no_write = self.writing.lock();
         let mut ranking = self.ranking.lock();
         let forgotten = ranking.forget_files(files);

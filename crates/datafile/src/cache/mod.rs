@@ -14,7 +14,6 @@ mod disk;
 mod lru;
 mod ranking;
 
-use std::collections::HashSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,7 +21,7 @@ use std::sync::Arc;
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use crossdock_plan::TableColumn;
-use crossdock_protocol::{FileId, FileTag};
+use crossdock_protocol::{Deletion, FileId, FileTag};
 
 pub use self::columns::ColumnCache;
 pub(crate) use self::columns::Lookup;
@@ -163,8 +162,8 @@ impl TableCache {
     }
 
     /// Drops all that is kept of files which have been deleted. It blocks on the disk.
-    pub fn forget_files(&self, files: &HashSet<FileTag>) {
-        self.footers.remove_where(|file| FileTag::of(&file.url).is_among(files));
+    pub fn forget_files(&self, files: &Deletion) {
+        self.footers.remove_where(|file| files.includes(FileTag::of(&file.url)));
         self.memory.remove_where(|key| key.is_of(files));
         if let Some(disk) = &self.disk {
             disk.forget_files(files);
@@ -180,8 +179,8 @@ impl TableCache {
 }
 
 impl Key {
-    fn is_of(&self, files: &HashSet<FileTag>) -> bool {
-        self.1.is_among(files)
+    fn is_of(&self, files: &Deletion) -> bool {
+        files.includes(self.1)
     }
 
     /// The bytes of a file in `range`.

@@ -8,10 +8,10 @@
 //! All scores decay at the same rate, so their order never changes while nothing is read. An entry's
 //! *rank* is the logarithm of its score plus the number of half-lives so far, which needs no updating.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use crossdock_protocol::FileTag;
+use crossdock_protocol::Deletion;
 
 use super::{Key, ScanKind};
 
@@ -136,7 +136,7 @@ impl Ranking {
 
     /// Forgets entries and ghosts alike, so that a write which is still queued is refused too. Returns the cached ones
     /// with their sizes.
-    pub fn forget_files(&mut self, files: &HashSet<FileTag>) -> Vec<(Key, u32)> {
+    pub fn forget_files(&mut self, files: &Deletion) -> Vec<(Key, u32)> {
         let keys: Vec<_> = self.entries.keys().filter(|key| key.is_of(files)).copied().collect();
         keys.into_iter().filter_map(|key| Some((key, self.take(key)?.bytes?))).collect()
     }
@@ -186,7 +186,7 @@ mod tests {
         /// Returns how many of the reads were hits.
         fn read(&mut self, numbers: std::ops::Range<u128>, kind: ScanKind) -> usize {
             numbers
-                .filter(|number| self.read_one(Key(number.to_le_bytes(), FileTag::default()), kind))
+                .filter(|number| self.read_one(Key(number.to_le_bytes(), Default::default()), kind))
                 .count()
         }
 

@@ -72,6 +72,11 @@ impl Session {
         } else if expired.versions == 0 {
             self.warnings.push("there was no version to expire".into());
         }
+        if expired.follows_another_tool {
+            let warning = "another tool has lately expired versions of this table; the files that it let go of, \
+                and the manifests of that time, stay in the store for an hour after that";
+            self.warnings.push(warning.into());
+        }
         if !expired.kept_by.is_empty() {
             let names = expired.kept_by.join(", ");
             self.warnings.push(format!(
