@@ -256,3 +256,25 @@ def test_a_drill_does_not_stop_a_live_coordinator_whose_second_store_is_away(sta
     drill.restore()
     time.sleep(8)
     assert rows_or_error(live, "TABLE t") == [(1,)], end_of_log(live.coordinator)
+
+
+def test_a_coordinator_starts_though_a_store_is_too_full_to_catch_up(start_cluster, small_disk):
+    cluster = start_cluster(start=False, workers=1, stores=3)
+    third = cluster.stores[2]
+    third.dir = small_disk / "store"
+    cluster.restore()
+    for table, rows in ("fits", 1000), ("large", 3_000_000):
+        third.kill()
+        # With so many files, the third store's share does not depend on chance.
+        cluster.query(f"CREATE TABLE {table} PARTITION BY (p) AS SELECT n % 96 AS p, md5(n::text) AS a, md5((-n)::text) AS b "
+                      f"FROM generate_series(1, {rows}) AS s(n)")
+        third.start()
+        time.sleep(5)
+        assert cluster.value(f"SELECT count(*) FROM {table}") == rows
+        stop(cluster.coordinator)
+        cluster.coordinator.start()
+        assert serves_or_exits(cluster), end_of_log(cluster.coordinator)
+        assert cluster.value(f"SELECT count(*) FROM {table} WHERE a <> b") == rows
+        assert table == "fits" or not is_ready(cluster)
+        cluster.query(f"DROP TABLE {table}")
+        wait_until(lambda: is_ready(cluster), "/ready")

@@ -1,14 +1,16 @@
-# One full store of several keeps the coordinator from starting
+# No coordinator starts while a store is too full to catch up
 
-Crash. Fixed.
+The cluster stayed down. Fixed.
 
-**How it showed.** A batch of the audit trail reached one store and not its full neighbour. Every later start failed as it copied that
-file, so no table could be dropped to make room.
+**How it showed.** The third store missed more than it had room for. A restarted coordinator exited, so nothing could be dropped to make room.
 
-**Cause.** A takeover took any failure to copy the trail as final.
+**Cause.** Catching up had to make every copy before the coordinator served.
 
-**Fix.** A full disk is logged there, and the start goes on. The copy is made after the next restart of a store or the coordinator.
+**Fix.** It first deletes what may be outdated, so that the store has the right file or none. It then makes the copies that fit, and leaves the marks in doubt. The comparison that follows each start goes on trying, and holds `/ready` at 503.
+Keeping the store absent was the other way. It would not help an old or smaller disk, or the root's two stores.
 
-**Test.** `tests/test_store_faults.py::test_a_coordinator_starts_though_a_full_store_lacks_a_file_of_the_audit_trail`
+**Cost.** The cluster serves while some files have one copy, and lists the stores every 16 s until they have two. If the other copy's disk is lost meanwhile, those tables give XX001.
 
-**Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.
+**Test.** `tests/test_store_upkeep.py::test_a_coordinator_starts_though_a_store_is_too_full_to_catch_up`.
+
+**Found by** the outside test of backups at a3f88f76.

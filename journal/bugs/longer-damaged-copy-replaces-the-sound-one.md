@@ -4,12 +4,12 @@ Lost data. Fixed.
 
 **How it showed.** After a move of a store, both copies of a file were zeros.
 
-**Cause.** Catching up took the longer copy for the whole one.
+**Cause.** Catching up took the longer copy for the whole one. It also wrote over an old disk's files of other tools, and deleted third copies, without reading the copies that stayed.
 
-**Fix.** A copy that passes its checksums is kept, and the file goes to repair. A reusable name on a store that is behind is still replaced unchecked, since it may hold an earlier file.
+**Fix.** One module, `soundness`, reads a copy and ranks it. Catching up, repair and the deletion of surplus copies all ask it: see [the list of proofs](../deleting-on-proof.md).
 
-**Cost.** One more lookup for each copy, and a full read where lengths differ.
+**Cost.** One more lookup for each copy, a full read of both where they differ, and a full read of both holders' copies before a third is deleted.
 
-**Test.** `tests/test_store_upkeep.py::test_a_damaged_copy_never_replaces_the_sound_one`.
+**Test.** `tests/test_store_upkeep.py::test_a_damaged_copy_never_replaces_the_sound_one`, and in `tests/test_sound_copies.py` those of an old disk and of a third copy.
 
 **Found by** the outside test of backups at a3f88f76.

@@ -4,9 +4,8 @@ import time
 from contextlib import suppress
 
 import psycopg
-import pyarrow as pa
 from harness import wait_until
-from lake.files import REFUSED, answer, catalog_of
+from lake.files import answer
 from lake.parties import Place
 from lake.proxy import s3_error
 
@@ -97,26 +96,6 @@ def test_kn3_a_commit_with_no_worker_connected_is_not_lost_unnoticed(start_clust
         for node, snapshot in zip(machine, snapshots):
             node.restore_snapshot(snapshot).start()
         assert not is_acknowledged or version_served(cluster) in (None, 2), f"{is_worker_away=}"
-
-
-@pytest.mark.xfail(strict=False, reason="kn15 in journal/open-bugs.md")
-def test_kn15_damage_to_one_copy_of_another_tools_file_changes_no_answer(start_cluster, monkeypatch):
-    """PyIceberg appends through our own catalog, with its default settings, and the other store's copy stays sound."""
-    monkeypatch.setenv("no_proxy", "*")
-    cluster = start_cluster(workers=1, stores=2)
-    number = 0x1234567890ABCDEF
-    cluster.query("CREATE TABLE t (n bigint)")
-    catalog_of(cluster).load_table("public.t").append(pa.table({"n": [0, number, 2 * number]}))
-    expected = [(0,), (number,), (2 * number,)]
-    assert cluster.query("SELECT n FROM t ORDER BY n") == expected
-    for path in sorted(path for path in cluster.table_files() if path.suffix == ".parquet"):
-        sound = path.read_bytes()
-        place = sound.index(number.to_bytes(8, "little"))
-        path.write_bytes(sound[:place] + bytes([sound[place] ^ 1]) + sound[place + 1:])
-        cluster.coordinator.restart()
-        cluster.workers[0].restart(wipe_disk=True)
-        assert answer(cluster.restore(), "SELECT n FROM t ORDER BY n") in (expected, REFUSED)
-        path.write_bytes(sound)
 
 
 @pytest.mark.xfail(strict=False, reason="kn59 in journal/open-bugs.md")

@@ -17,9 +17,8 @@ use crossdock_storage::{HISTORY_FOLDER, MAX_PLACES, Storage, TABLES_FOLDER};
 use tokio::time::{sleep, timeout};
 
 use crate::Shared;
-use crate::copies::{
-    Freshness, copy_if_there_is_room, delete_stand_ins, list_each, missing_copies, spare_copies,
-};
+use crate::copies::{Freshness, copy_all, list_each, missing_copies};
+use crate::surplus_copies::{delete_stand_ins, spare_copies};
 use crate::sweep::TICK;
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(60 * 60);
@@ -94,7 +93,7 @@ async fn compare_folder(shared: &Shared, storage: &Storage, folder: &str) -> Res
     sleep(TICK).await;
     let mut missing = Vec::new();
     for copy in suspected {
-        if storage.store(copy.to).find(copy.path).await?.is_none_or(|file| file.bytes < copy.bytes) {
+        if copy.is_still_missing(storage).await? {
             missing.push(copy);
         }
     }
@@ -105,7 +104,6 @@ async fn compare_folder(shared: &Shared, storage: &Storage, folder: &str) -> Res
     }
     // A successor's deletions do not wait for us.
     ledger.confirm_current().await?;
-    let is_complete = copy_if_there_is_room(storage, &missing).await?;
-    delete_stand_ins(storage, &[folder], |_| true, ledger.confirm_current()).await?;
-    Ok(is_complete)
+    let is_complete = copy_all(storage, &missing).await?.is_ok();
+    Ok(delete_stand_ins(storage, &[folder], |_| true, ledger.confirm_current()).await? && is_complete)
 }

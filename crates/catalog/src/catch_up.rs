@@ -6,6 +6,9 @@
 //!
 //! If a store that is not behind has a mark that is in doubt, as after a restore, any store may lack files. Each is then
 //! given those that only its neighbours have, but for the waste on a store that is behind.
+//!
+//! A copy that finds no room, or no sound source, does not keep the cluster down. The marks then stay in doubt, and
+//! [`crate::anti_entropy`] goes on trying while the cluster serves and is not ready.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,16 +18,14 @@ use crossdock_protocol::{Epoch, ErrorKind, Result};
 use crossdock_storage::{HISTORY_FOLDER, MAX_PLACES, Storage, TABLES_FOLDER};
 
 use crate::copies::Freshness::{self, Current, GoneBack, WasAbsent};
-use crate::copies::{
-    COPIED_FOLDERS, Listing, MissingCopy, copy_all, copy_if_there_is_room, delete_stand_ins, list_each,
-    missing_copies,
-};
+use crate::copies::{COPIED_FOLDERS, Listing, MissingCopy, copy_all, list_each, missing_copies};
 use crate::expiry::unless_gone;
 use crate::files::{Files, METADATA_SUFFIX};
 use crate::foreign_files::FileSet;
 use crate::root::Root;
 use crate::root_store::RootStore;
 use crate::stores::{self, Mark, Marks, Sequence};
+use crate::surplus_copies::{delete_outdated, delete_stand_ins};
 use crate::sweep::Chore;
 use crate::{Catalog, Shared, outline, reused_names};
 
@@ -43,7 +44,7 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
             Some((_, version)) => version.clone(),
             None => {
                 Mark::new(position, count, None, root.checkpoint())
-                    .write(&storage.store(position), None)
+                    .write_first(&storage.store(position))
                     .await?
             }
         };
@@ -51,6 +52,7 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
     }
     let confirm = || async { RootStore::new(storage).check_still_stored(root).await };
     copy_history(storage).await?;
+    let mut is_complete = true;
     if count > 1 && !pending.is_empty() {
         let before = Marks::read(storage).await?;
         let check_unchanged = async || {
@@ -75,24 +77,24 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
                 && freshness[copy.from] != freshness[copy.to]
                 && !listings[copy.to].contains_key(copy.path)
         });
-        copy_all(storage, &needed).await?;
+        delete_outdated(storage, &needed, confirm()).await?;
+        is_complete &= copy_all(storage, &needed).await?.is_ok();
         let unmatched = unvouched.iter().map(|copy| (copy.from, copy.path)).collect();
         delete_waste(storage, root, unmatched, confirm()).await?;
-        copy_all(storage, &unvouched).await?;
+        is_complete &= copy_all(storage, &unvouched).await?.is_ok();
         if count >= MAX_PLACES {
             // An old disk's stand-ins may be of earlier files, so they must go before its mark vouches for them.
             delete_stand_ins(storage, COPIED_FOLDERS, is_behind, confirm()).await?;
         }
-        if !copy_if_there_is_room(storage, &others).await? {
-            pending.retain(|&(position, _)| is_behind(position));
-        }
+        is_complete &= copy_all(storage, &others).await?.is_ok();
         check_unchanged().await?;
     }
     let caught_up = Sequence::first_of(root.epoch);
     // The first new mark forgets the absences. If the run ended there, an absent store would seem to have an old disk.
     pending.sort_by_key(|&(position, _)| freshness[position] != WasAbsent);
     for (position, version) in pending {
-        let mark = Mark::new(position, count, Some(caught_up), root.checkpoint()).compared(&version);
+        let mark = Mark::new(position, count, Some(caught_up), root.checkpoint());
+        let mark = if is_complete { mark.compared(&version) } else { mark };
         mark.write(&storage.store(position), Some(&version)).await?;
     }
     if had_absences {
@@ -171,7 +173,7 @@ impl Catalog {
         if live.is_some_and(|live| live.is_none_or(|live| !live.contains(&storage.url_of(path)))) {
             return Ok(false);
         }
-        Ok(storage.store(missing.to).find(path).await?.is_none_or(|file| file.bytes < missing.bytes))
+        missing.is_still_missing(storage).await
     }
 }
 
@@ -199,7 +201,7 @@ pub(crate) async fn copy_history(storage: &Storage) -> Result<()> {
     }
     let listings = list_each(storage, HISTORY_FOLDER).await?;
     let copies = missing_copies(storage, &listings, |_| Current);
-    copy_if_there_is_room(storage, &copies).await.map(drop)
+    copy_all(storage, &copies).await.map(drop)
 }
 
 /// An earlier version kept one copy of each file, and cannot open the root once we have taken it over. So the second
@@ -208,7 +210,7 @@ pub(crate) async fn make_second_copies(storage: &Storage) -> Result<()> {
     let listings = list_each(storage, TABLES_FOLDER).await?;
     let mut copies = missing_copies(storage, &listings, |_| Current);
     copies.retain(|copy| !listings[copy.to].contains_key(copy.path));
-    match copy_all(storage, &copies).await {
+    match copy_all(storage, &copies).await? {
         Err(error) if error.kind == ErrorKind::DiskFull => {
             let is_still_earlier =
                 RootStore::new(storage).read_first().await?.is_some_and(|root| root.sequence.is_none());
@@ -221,7 +223,7 @@ pub(crate) async fn make_second_copies(storage: &Storage) -> Result<()> {
                 "The catalog is unchanged. Start the earlier version, and make room by dropping tables or with larger disks.",
             ))
         }
-        outcome => outcome,
+        _ => Ok(()),
     }
 }
 

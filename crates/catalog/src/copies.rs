@@ -9,14 +9,12 @@ use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER, may_be_reused};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
-use crate::expiry::unless_gone;
-use crate::repair::is_proved_whole;
-use crate::reused_names;
+use crate::soundness::{Examined, Soundness, is_unsound, unless_unsound, were_written_alike};
 
 /// The folders whose files have two copies.
 pub(crate) const COPIED_FOLDERS: &[&str] = &[TABLES_FOLDER, HISTORY_FOLDER];
 /// Each holds up to about 15 MiB.
-const CONCURRENT_COPIES: usize = 16;
+pub(crate) const CONCURRENT_COPIES: usize = 16;
 
 /// The size of each file in a folder of one store, by path.
 pub(crate) type Listing = HashMap<String, u64>;
@@ -38,7 +36,7 @@ pub(crate) struct MissingCopy<'a> {
     pub path: &'a str,
     pub bytes: u64,
     /// Whether the store at `to` may hold an earlier file of this name, which must go even if it is whole.
-    may_be_outdated: bool,
+    pub may_be_outdated: bool,
 }
 
 /// A copy that was cut short is left out, as if it were missing. So is all that an excluded store holds.
@@ -61,11 +59,38 @@ pub(crate) async fn list_each(storage: &Storage, folder: &str) -> Result<Vec<Lis
     for (from, to, path) in shorter {
         let Some(&bytes) = listings[to].get(&path) else { continue };
         // Otherwise, they may be two files that have had the same name.
-        if unless_gone(storage.begin_alike(from, to, &path, bytes).await)? == Some(true) {
+        if begin_alike(storage, from, to, &path, bytes).await? {
             listings[to].remove(&path);
         }
     }
     Ok(listings)
+}
+
+/// Whether the stores at two positions were given the same first `bytes` bytes for `path`.
+pub(crate) async fn begin_alike(
+    storage: &Storage,
+    one: usize,
+    other: usize,
+    path: &str,
+    bytes: u64,
+) -> Result<bool> {
+    if were_written_alike(storage, one, other, path).await? {
+        return Ok(true);
+    }
+    let are_alike = storage.store(one).begins_like(&storage.store(other), path, bytes).await;
+    Ok(unless_unsound(are_alike)? == Some(true))
+}
+
+impl MissingCopy<'_> {
+    /// Whether the store at `to` still lacks the file, or its end.
+    pub async fn is_still_missing(&self, storage: &Storage) -> Result<bool> {
+        let store = storage.store(self.to);
+        if store.find(self.path).await?.is_none() {
+            return Ok(true);
+        }
+        let last_byte = store.get_range(self.path, self.bytes.saturating_sub(1)..self.bytes).await;
+        Ok(unless_unsound(last_byte)?.is_none())
+    }
 }
 
 /// A store that is behind may hold an earlier file under a reusable name, so the source is the freshest store that has it.
@@ -94,7 +119,7 @@ pub(crate) fn missing_copies<'a>(
         let is_needed_by = |&to: &usize| match listings[to].get(path) {
             None => true,
             Some(_) if may_be_reused(path) => freshness(to) < freshness(from) && may_be_outdated(to),
-            // Our own files never change, so one of the two is damaged. `copy` keeps the shorter if that is whole.
+            // Our own files never change, so one of the two is damaged. `copy` finds out which.
             Some(&held_bytes) => held_bytes < bytes,
         };
         let targets = storage.holders_of(path).filter(is_needed_by);
@@ -109,62 +134,46 @@ pub(crate) fn missing_copies<'a>(
     copies
 }
 
-/// The store and the path of each copy that lies on its file's third place, although both holders have the file.
-pub(crate) fn spare_copies<'a>(storage: &Storage, listings: &'a [Listing]) -> Vec<(usize, &'a str)> {
-    let mut spares = Vec::new();
-    for (position, listing) in listings.iter().enumerate() {
-        let is_spare = |path: &&String| match storage.places_of(path)[..] {
-            [home, second, third] => {
-                third == position
-                    && listings[home].contains_key(*path)
-                    && listings[second].contains_key(*path)
-            }
-            _ => false,
-        };
-        spares.extend(listing.keys().filter(is_spare).map(|path| (position, path.as_str())));
-    }
-    spares
-}
-
-/// Deletes the [spare copies](spare_copies) in `folders` from each store that `is_chosen`.
-/// `confirm` must fail if we have been replaced.
-pub(crate) async fn delete_stand_ins(
-    storage: &Storage,
-    folders: &[&str],
-    is_chosen: impl Fn(usize) -> bool,
-    confirm: impl Future<Output = Result<()>>,
-) -> Result<()> {
-    let _pause = storage.pause_deletions().await;
-    let mut stand_ins = Vec::new();
-    for folder in folders {
-        let listings = list_each(storage, folder).await?;
-        let spares =
-            spare_copies(storage, &listings).into_iter().filter(|&(position, _)| is_chosen(position));
-        stand_ins.extend(spares.map(|(position, path)| (storage.store(position), path.to_owned())));
-    }
-    reused_names::delete(stand_ins, confirm).await.map(drop)
-}
-
+/// Makes all the `copies` that can be made. If a store is full, or a source is damaged, it goes on with the others, and
+/// the inner result says so. Only a coordinator that serves can make room, or drop a damaged table.
+///
 /// A store leaves more room free beside large files than beside small ones, so the largest go first. An unfinished
 /// upload takes room too, so a copy that finds none among others is tried again alone. None is then still under way,
 /// to land after the caller has taken them back.
-pub(crate) async fn copy_all(storage: &Storage, copies: &[MissingCopy<'_>]) -> Result<()> {
+pub(crate) async fn copy_all(storage: &Storage, copies: &[MissingCopy<'_>]) -> Result<Result<()>> {
     if !copies.is_empty() {
         tracing::warn!(files = copies.len(), "copying files to the stores that lack them");
     }
     let mut copies: Vec<_> = copies.iter().collect();
     copies.sort_by_key(|missing| Reverse(missing.bytes));
+    let mut full_stores = HashSet::new();
+    let mut shortfall = Ok(());
     for group in copies.chunks(CONCURRENT_COPIES) {
+        let mut group = group.to_vec();
+        group.retain(|missing| !full_stores.contains(&missing.to));
         let _pause = storage.pause_deletions().await;
         let outcomes = join_all(group.iter().map(|missing| copy(storage, missing))).await;
-        for (missing, outcome) in group.iter().zip(outcomes) {
-            match outcome {
-                Err(error) if error.kind == ErrorKind::DiskFull => copy_alone(storage, missing).await?,
-                outcome => outcome?,
+        for (missing, mut outcome) in group.iter().zip(outcomes) {
+            if lacks_room(&outcome) && !full_stores.contains(&missing.to) {
+                outcome = copy_alone(storage, missing).await;
+            }
+            let Err(error) = outcome else { continue };
+            if error.kind == ErrorKind::DiskFull {
+                full_stores.insert(missing.to);
+            } else if !is_unsound(&error) {
+                return Err(error);
+            }
+            tracing::warn!(%error, path = missing.path, "some files have only one copy");
+            if !lacks_room(&shortfall) {
+                shortfall = Err(error);
             }
         }
     }
-    Ok(())
+    Ok(shortfall)
+}
+
+pub(crate) fn lacks_room(outcome: &Result<()>) -> bool {
+    outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull)
 }
 
 /// The parts of uploads that were refused are removed in the background, so room may yet appear.
@@ -178,30 +187,36 @@ async fn copy_alone(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> 
     copy(storage, missing).await
 }
 
-/// Returns whether there was. Only a coordinator that serves can make room.
-pub(crate) async fn copy_if_there_is_room(storage: &Storage, copies: &[MissingCopy<'_>]) -> Result<bool> {
-    match copy_all(storage, copies).await {
-        Err(error) if error.kind == ErrorKind::DiskFull => {
-            tracing::warn!(%error, "some files have only one copy");
-            Ok(false)
-        }
-        outcome => outcome.map(|()| true),
+/// Fills an absence. A copy that is there already is replaced only on proof.
+async fn copy(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> {
+    let outcome = Box::pin(try_to_copy(storage, missing)).await;
+    if outcome.as_ref().is_err_and(is_unsound) {
+        // The repair looks at every place of the file.
+        storage.add_suspects([missing.path.to_owned()]);
     }
+    outcome
 }
 
-async fn copy(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> {
-    let &MissingCopy { from, to, path, may_be_outdated, .. } = missing;
-    if !may_be_outdated && Box::pin(is_proved_whole(&storage.store(to), path)).await? {
-        // Damage can lengthen a file too, so it may be the source that needs repair.
-        storage.add_suspects([path.to_owned()]);
-        return Ok(());
+async fn try_to_copy(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> {
+    let &MissingCopy { from, to, path, .. } = missing;
+    if storage.store(to).find(path).await?.is_some() {
+        let source = Examined::read(storage, from, path).await?;
+        let held = Examined::read(storage, to, path).await?;
+        if source.soundness != Soundness::Missing && held.may_replace(&source).await? {
+            return Err(ErrorKind::Corrupt.with(format!("{path} is damaged on store {}", from + 1)));
+        }
+        if !source.may_replace(&held).await? {
+            return Ok(());
+        }
     }
-    match storage.copy_between(from, to, path).await.map(drop) {
-        // Something is missing: either the file, which was waste that is being swept, or our unfinished upload.
-        Err(error) if error.kind == ErrorKind::Corrupt => match storage.store(from).find(path).await? {
-            None => Ok(()),
-            Some(_) => Err(ErrorKind::Conflict.with(format!("the copy of {path} was cut short: {error}"))),
+    match storage.copy_between(from, to, path).await {
+        Err(error) if is_unsound(&error) => match Examined::read(storage, from, path).await?.soundness {
+            // It was waste, and is being swept.
+            Soundness::Missing => Ok(()),
+            Soundness::Refused => Err(error),
+            // Our unfinished upload has gone.
+            _ => Err(ErrorKind::Conflict.with(format!("the copy of {path} was cut short: {error}"))),
         },
-        outcome => outcome,
+        outcome => outcome.map(drop),
     }
 }

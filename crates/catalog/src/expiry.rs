@@ -8,6 +8,7 @@ use iceberg::spec::{ManifestFile, SnapshotRef};
 
 use crate::archive::Archive;
 use crate::files::{Files, METADATA_SUFFIX, beside};
+use crate::foreign_files::name_of;
 use crate::foreign_snapshots::is_in;
 use crate::ledger::Ledger;
 use crate::outline;
@@ -66,8 +67,9 @@ impl Expired {
                 break;
             }
             for manifest in try_join_all(group.iter().map(|listed| files.manifest(listed))).await? {
-                let paths = manifest.files.iter().filter_map(|file| files.storage.path_of(&file.url));
-                paths.for_each(|path| _ = data.remove(path));
+                for file in manifest.files.iter() {
+                    data.remove(files.storage.path_of(&file.url).unwrap_or_else(|| name_of(&file.url)));
+                }
             }
         }
         lists.retain(|path| is_in(path, table_folder));

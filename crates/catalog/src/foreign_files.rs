@@ -7,7 +7,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use crossdock_protocol::Result;
+use crossdock_storage::TABLES_FOLDER;
 use futures::future::try_join_all;
+use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::archive::Archive;
@@ -20,7 +22,7 @@ use crate::{Catalog, reused_names};
 /// In each table's folder, for the parts of unfinished uploads. Those can be replaced and deleted at any time.
 pub const PARTS_FOLDER: &str = "uploads";
 
-/// Hashes of files' names.
+/// Hashes of files' [names](name_of).
 pub(crate) struct FileSet(HashSet<u64>);
 
 impl Catalog {
@@ -78,7 +80,7 @@ impl Catalog {
 
 impl FileSet {
     pub fn of<'a>(names: impl Iterator<Item = &'a str>) -> Self {
-        Self(names.map(|name| xxh3_64(name.as_bytes())).collect())
+        Self(names.map(hash_of).collect())
     }
 
     /// The URLs of every file that some version of a table needs.
@@ -109,14 +111,29 @@ impl FileSet {
     }
 
     fn insert(&mut self, url: &str) -> bool {
-        self.0.insert(xxh3_64(url.as_bytes()))
+        self.0.insert(hash_of(url))
     }
 
     pub fn contains(&self, url: &str) -> bool {
-        self.0.contains(&xxh3_64(url.as_bytes()))
+        self.0.contains(&hash_of(url))
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.0.capacity() * (size_of::<u64>() + 1)
     }
+}
+
+fn hash_of(url: &str) -> u64 {
+    xxh3_64(name_of(url).as_bytes())
+}
+
+/// A file's URL from its table's folder on. A file that is needed must be known under any URL, whichever bucket or
+/// scheme that has, and whatever the list of stores is now.
+pub(crate) fn name_of(url: &str) -> &str {
+    let mut tails = url.match_indices(TABLES_FOLDER).map(|(start, _)| &url[start..]);
+    let begins_with_a_table = |tail: &&str| {
+        let mut parts = tail.split('/');
+        parts.next() == Some(TABLES_FOLDER) && parts.next().is_some_and(|id| Uuid::try_parse(id).is_ok())
+    };
+    tails.find(begins_with_a_table).unwrap_or(url)
 }

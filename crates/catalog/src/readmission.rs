@@ -17,7 +17,8 @@ use crossdock_storage::TABLES_FOLDER;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use crate::copies::{COPIED_FOLDERS, Freshness, copy_all, delete_stand_ins, list_each, missing_copies};
+use crate::copies::{COPIED_FOLDERS, Freshness, copy_all, lacks_room, list_each, missing_copies};
+use crate::surplus_copies::delete_stand_ins;
 use crate::sweep::TICK;
 use crate::{Shared, catch_up, reused_names};
 
@@ -71,7 +72,14 @@ async fn readmit(shared: &Shared, position: usize) -> Result<()> {
     let listings = list_each(storage, TABLES_FOLDER).await?;
     let mut missing = missing_copies(storage, &listings, |_| Freshness::Current);
     missing.retain(|copy| copy.to == position || copy.from == position);
-    copy_all(storage, &missing).await?;
+    let copied = copy_all(storage, &missing).await?;
+    if lacks_room(&copied) {
+        return copied;
+    }
+    // A damaged file must not keep the store out for good.
+    if copied.is_err() {
+        ledger.stores.ask_for_comparison();
+    }
     catch_up::copy_history(storage).await?;
     ledger.stores.end_absence(position, ledger.root().checkpoint()).await?;
     // From this commit on, a disk that lacks the new copies counts as behind.

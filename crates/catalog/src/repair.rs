@@ -1,21 +1,19 @@
-//! Replaces a copy of a file that some node's read has found damaged or missing.
+//! Replaces a copy of a file that some node's read has found damaged, unreadable or missing.
 //!
-//! The source must pass its checksums as it is copied. A file without checksums of ours is left as it is, since nothing
-//! can tell which of its copies is right. A deleted file cannot come back: our own deletions wait for the repair, and
-//! the write replaces only the very copy that was found damaged.
+//! The source must be [proved right](crate::soundness), and is checked again as it is copied. A deleted file cannot come
+//! back: our own deletions wait for the repair, and the write replaces only the very copy that was found damaged.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_storage::{Storage, Upload};
+use crossdock_storage::Storage;
 use tokio::time::{Instant, sleep};
 
-use crate::expiry::unless_gone;
-use crate::files::LARGEST_METADATA_BYTES;
+use crate::Shared;
+use crate::soundness::{Examined, Soundness};
 use crate::sweep::TICK;
-use crate::{Shared, checksum, outline};
 
 /// A file that cannot be repaired is reported by every read, and a repair reads all of it.
 const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_secs(60);
@@ -29,7 +27,7 @@ pub(crate) async fn keep_repairing(shared: Arc<Shared>) {
         failures.retain(|_, failed_at| failed_at.elapsed() < PAUSE_AFTER_A_FAILURE);
         for path in storage.take_suspects() {
             if !failures.contains_key(&path)
-                && let Err(error) = repair(&shared, &storage, &path).await
+                && let Err(error) = Box::pin(repair(&shared, &storage, &path)).await
             {
                 tracing::warn!(%error, path, "cannot repair a copy of a file");
                 failures.insert(path, Instant::now());
@@ -40,40 +38,42 @@ pub(crate) async fn keep_repairing(shared: Arc<Shared>) {
 
 async fn repair(shared: &Shared, storage: &Storage, path: &str) -> Result<()> {
     let _pause = storage.pause_deletions().await;
-    let mut sound = None;
-    let mut faulty = None;
-    for holder in storage.holders_of(path) {
-        let store = storage.store(holder);
-        let replacement = store.replacement(path).await?;
-        match unless_gone(verify(&store, path, None).await)? {
-            Some(()) => sound = Some(store),
-            None => faulty = Some((holder, replacement)),
+    let holders: Vec<_> = storage.holders_of(path).collect();
+    let mut replacements = Vec::new();
+    let mut copies = Vec::new();
+    for &holder in &holders {
+        replacements.push(storage.store(holder).replacement(path).await?);
+        copies.push(Examined::read(storage, holder, path).await?);
+    }
+    let is_spare = |place: &usize| !holders.contains(place) && !storage.is_excluded(*place);
+    if copies.iter().all(|copy| copy.soundness < Soundness::Whole)
+        && let Some(third) = storage.places_of(path).into_iter().find(is_spare)
+    {
+        let stand_in = Examined::read(storage, third, path).await?;
+        if copies.iter().any(|copy| copy.is_same_file(&stand_in)) {
+            copies.push(stand_in);
         }
     }
-    let Some((holder, mut replacement)) = faulty else { return Ok(()) };
-    let source = sound.ok_or_else(|| ErrorKind::Corrupt.with("no copy can be proved whole"))?;
-    verify(&source, path, Some(&mut replacement)).await?;
-    // A successor's deletions do not wait for us.
-    shared.ledger.confirm_current().await?;
-    replacement.finish().await?;
-    tracing::warn!(path, store = holder + 1, "repaired a damaged or missing copy");
-    Ok(())
+    // A read may have met the damage just before an earlier repair.
+    let mut is_settled = copies.iter().take(holders.len()).all(|copy| copy.agrees_with(&copies[0]));
+    for ((holder, mut replacement), copy) in holders.into_iter().zip(replacements).zip(&copies) {
+        if let Some(source) = source_for(copy, &copies).await? {
+            source.send_to(&mut replacement).await?;
+            // A successor's deletions do not wait for us.
+            shared.ledger.confirm_current().await?;
+            replacement.finish().await?;
+            tracing::warn!(path, store = holder + 1, "repaired a damaged or missing copy");
+            is_settled = true;
+        }
+    }
+    is_settled.then_some(()).ok_or_else(|| ErrorKind::Corrupt.with("no copy can be proved whole"))
 }
 
-/// Whether the store has a copy that passes its checksums.
-pub(crate) async fn is_proved_whole(store: &Storage, path: &str) -> Result<bool> {
-    Ok(store.find(path).await?.is_some() && unless_gone(verify(store, path, None).await)?.is_some())
-}
-
-/// Fails with `Corrupt` unless the store's copy is proved whole. The bytes that were checked go to `output`.
-async fn verify(store: &Storage, path: &str, output: Option<&mut Upload>) -> Result<()> {
-    if path.ends_with(".parquet") {
-        return crossdock_datafile::verify_whole(store, path, output).await;
+async fn source_for<'a>(copy: &Examined<'a>, copies: &'a [Examined<'a>]) -> Result<Option<&'a Examined<'a>>> {
+    for source in copies {
+        if source.may_replace(copy).await? {
+            return Ok(Some(source));
+        }
     }
-    let bytes = store.get_decoded(path, LARGEST_METADATA_BYTES, |bytes| async { Ok(bytes) }).await?;
-    if !checksum::proves_whole(bytes.clone()) && outline::decode(&bytes).is_none() {
-        return Err(ErrorKind::Corrupt.with(format!("{path} fails its checksum, or has none")));
-    }
-    let Some(output) = output else { return Ok(()) };
-    output.write(bytes).await
+    Ok(None)
 }

@@ -15,6 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::ledger::Ledger;
 use crate::root::Root;
+use crate::soundness::{Examined, Soundness, is_unsound};
 
 const CONCURRENT_REQUESTS: usize = 16;
 /// A crash leaves at most so many names listed.
@@ -82,11 +83,24 @@ pub(crate) async fn set_aside(store: &Storage) -> Result<()> {
         );
     }
     for file in files {
-        let upload = store.upload(&format!("{SET_ASIDE_FOLDER}/{}", file.path))?;
-        store.copy_into(&file.path, file.bytes, upload).await?;
+        copy_aside(store, &file.path).await?;
         store.delete(&file.path).await?;
     }
     Ok(())
+}
+
+/// Saves a file that is about to be deleted, although it may be the last sound copy of one that a table needs.
+pub(crate) async fn copy_aside(store: &Storage, path: &str) -> Result<()> {
+    let Some(file) = store.find(path).await? else { return Ok(()) };
+    let upload = store.upload(&format!("{SET_ASIDE_FOLDER}/{path}"))?;
+    match store.copy_into(path, file.bytes, upload).await {
+        Err(error)
+            if is_unsound(&error) && Examined::read(store, 0, path).await?.soundness < Soundness::Served =>
+        {
+            Ok(())
+        }
+        outcome => outcome,
+    }
 }
 
 pub(crate) fn check_not_being_deleted(root: &Root, paths: &[&str]) -> Result<()> {

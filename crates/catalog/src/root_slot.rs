@@ -122,7 +122,8 @@ impl RootSlot {
     async fn scrub(&self) -> Result<usize> {
         let known_base = || self.known.lock().as_ref()?.base.clone();
         let Some(base) = known_base() else { return Ok(0) };
-        let stored = self.store.get_versioned(&base.path).await?.map(|(bytes, _)| bytes).unwrap_or_default();
+        let stored =
+            self.store.get_again(&base.path, None).await?.map(|(bytes, _)| bytes).unwrap_or_default();
         if checksum::proves_whole(stored.clone()) {
             return Ok(stored.len());
         }
@@ -175,7 +176,7 @@ impl RootSlot {
 
     async fn read_base(&self, path: &str) -> Result<Undamaged<Base>> {
         let missing = || ErrorKind::Corrupt.with(format!("{path} is missing, and {} needs it", self.path));
-        let found = self.store.get_versioned(path).await?.ok_or_else(missing);
+        let found = self.store.get_again(path, None).await?.ok_or_else(missing);
         Ok(found.and_then(|(bytes, _)| Base::decode(path, bytes)).map_err(Damage))
     }
 }

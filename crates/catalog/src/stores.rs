@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use bytes::Bytes;
 use crossdock_commit::errors::{foreign, is_worth_repeating, lost, wrong_stores};
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::wire::Restart;
@@ -112,11 +113,27 @@ impl Mark {
         }
     }
 
+    /// Writes the mark of a store that has none, or a damaged one.
+    pub async fn write_first(&self, store: &Storage) -> Result<Version> {
+        let damaged = store.get_again(PATH, None).await?.filter(|(bytes, _)| Self::decode(bytes).is_err());
+        self.write(store, damaged.as_ref().map(|(_, version)| version)).await
+    }
+
+    /// A damaged mark counts as none if there are other stores, from which this one then catches up.
     async fn read(store: &Storage) -> Result<Option<(Self, Version)>> {
-        let Some((bytes, version)) = store.get_versioned(PATH).await? else { return Ok(None) };
-        let mark = serde_json::from_slice(&checksum::verify(PATH, bytes)?);
-        let mark = mark.map_err(|error| ErrorKind::Corrupt.with(format!("{PATH} is damaged: {error}")))?;
-        Ok(Some((mark, version)))
+        let Some((bytes, version)) = store.get_again(PATH, None).await? else { return Ok(None) };
+        match Self::decode(&bytes) {
+            Err(error) if store.is_replicated() && !checksum::proves_whole(bytes) => {
+                tracing::warn!(%error, store = store.urls().next(), "a store's mark cannot be read");
+                Ok(None)
+            }
+            mark => Ok(Some((mark?, version))),
+        }
+    }
+
+    fn decode(bytes: &Bytes) -> Result<Self> {
+        let mark = serde_json::from_slice(&checksum::verify(PATH, bytes.clone())?);
+        mark.map_err(|error| ErrorKind::Corrupt.with(format!("{PATH} is damaged: {error}")))
     }
 
     fn check_place(&self, cluster: ClusterId, position: usize, stores: usize) -> Result<()> {
@@ -293,9 +310,14 @@ impl Stores {
             self.moved.lock().insert(position, found);
         }
         if known != Some(found) {
-            self.restarts.send_modify(|restarts| *restarts += 1);
+            self.ask_for_comparison();
             self.has_restarted.notify_one();
         }
+    }
+
+    /// Has the stores' files compared, as after a restart.
+    pub fn ask_for_comparison(&self) {
+        self.restarts.send_modify(|restarts| *restarts += 1);
     }
 
     pub fn has_absences(&self) -> bool {

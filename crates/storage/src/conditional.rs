@@ -8,6 +8,7 @@
 //! **Rival writers must never write identical bytes**; a random token in the object ensures that.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
@@ -17,8 +18,12 @@ use http::header::IF_MATCH;
 use object_store::client::HttpRequestBody;
 use object_store::{ObjectStoreExt, PutMode, UpdateVersion};
 
+use crate::retry::Demand;
 use crate::shard::Shard;
 use crate::{Storage, parse};
+
+const REREADS: usize = 2;
+const REREAD_PAUSE: Duration = Duration::from_millis(20);
 
 /// Identifies one write of an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -124,14 +129,39 @@ impl Storage {
 
     /// `None` if there is no such object.
     pub async fn get_versioned(&self, path: &str) -> Result<Option<(Bytes, Version)>> {
-        self.get_again(path, None).await
+        self.get_unless_known(path, None, Demand { has_other_copies: false, ..self.read(0) }).await
     }
 
-    /// Like [`Self::get_versioned`], but the store sends no bytes if it still has the `known` version.
+    /// Like [`Self::get_versioned`], for an object that has a checksum, and a copy on any second store. One that the disk
+    /// fails to read time after time comes back empty, so that it is replaced like a damaged one.
+    /// The store sends no bytes if it still has the `known` version.
     pub async fn get_again(
         &self,
         path: &str,
         known: Option<&(Bytes, Version)>,
+    ) -> Result<Option<(Bytes, Version)>> {
+        let mut versions = Vec::new();
+        loop {
+            match self.get_unless_known(path, known, self.read(0)).await {
+                Err(error) if error.kind == ErrorKind::Io => {}
+                outcome => return outcome,
+            }
+            let Some(found) = self.find(path).await? else { return Ok(None) };
+            let version = Version(UpdateVersion { e_tag: found.e_tag, version: None });
+            versions.retain(|earlier| *earlier == version);
+            if versions.len() == REREADS {
+                return Ok(Some((Bytes::new(), version)));
+            }
+            versions.push(version);
+            tokio::time::sleep(REREAD_PAUSE).await;
+        }
+    }
+
+    async fn get_unless_known(
+        &self,
+        path: &str,
+        known: Option<&(Bytes, Version)>,
+        demand: Demand,
     ) -> Result<Option<(Bytes, Version)>> {
         let (shard, location) = self.locate(path)?;
         let read = || async {
@@ -145,7 +175,7 @@ impl Storage {
             let version = UpdateVersion { e_tag: object.meta.e_tag.clone(), version: None };
             Ok(Some((object.bytes().await?, Version(version))))
         };
-        shard.retry(self.read(0), path, read).await
+        shard.retry(demand, path, read).await
     }
 
     pub async fn put_if_absent(&self, path: &str, bytes: Bytes) -> Result<Version> {

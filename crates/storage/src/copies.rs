@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 
 use crossdock_protocol::Result;
 use futures::future::try_join_all;
+use object_store::{Attribute, GetOptions};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use crate::wire::FINGERPRINT_METADATA;
 use crate::{Storage, Upload};
 
 const COPY_BYTES: u64 = 4 << 20;
@@ -68,12 +70,26 @@ impl Storage {
         }
     }
 
-    /// Whether the first `bytes` bytes of a file are the same on the stores at two positions.
-    pub async fn begin_alike(&self, one: usize, other: usize, path: &str, bytes: u64) -> Result<bool> {
-        let (one, other) = (self.store(one), self.store(other));
+    /// Identifies the bytes that a single store was given for a table file, whatever has become of them since.
+    /// `None` if the store lacks the file, or keeps no checksums of it.
+    pub async fn fingerprint(&self, path: &str) -> Result<Option<String>> {
+        let (shard, location) = self.locate(path)?;
+        let head = || async {
+            let object = match shard.objects.get_opts(&location, GetOptions::new().with_head(true)).await {
+                Err(object_store::Error::NotFound { .. }) => return Ok(None),
+                found => found?,
+            };
+            let value = object.attributes.get(&Attribute::Metadata(FINGERPRINT_METADATA.into()));
+            Ok(value.map(|value| value.to_string()))
+        };
+        shard.retry(self.read(0), path, head).await
+    }
+
+    /// Whether the first `bytes` bytes of a file are the same on this single store and on an `other`.
+    pub async fn begins_like(&self, other: &Self, path: &str, bytes: u64) -> Result<bool> {
         for start in (0..bytes).step_by(COPY_BYTES as usize) {
             let range = start..bytes.min(start + COPY_BYTES);
-            if one.get_range(path, range.clone()).await? != other.get_range(path, range).await? {
+            if self.get_range(path, range.clone()).await? != other.get_range(path, range).await? {
                 return Ok(false);
             }
         }
@@ -91,10 +107,16 @@ impl Storage {
 
     /// Writes a file of `bytes` bytes to an `upload`, and finishes that.
     pub async fn copy_into(&self, path: &str, bytes: u64, mut upload: Upload) -> Result<()> {
+        self.send_to(path, bytes, &mut upload).await?;
+        upload.finish().await.map(drop)
+    }
+
+    /// The same, but the upload is left unfinished.
+    pub async fn send_to(&self, path: &str, bytes: u64, upload: &mut Upload) -> Result<()> {
         for start in (0..bytes).step_by(COPY_BYTES as usize) {
             upload.write(self.get_range(path, start..bytes.min(start + COPY_BYTES)).await?).await?;
         }
-        upload.finish().await.map(drop)
+        Ok(())
     }
 
     /// Gives a new file to each of its [holders](Self::holders_of) that lacks it. Its writer may have found one of them

@@ -70,7 +70,11 @@ impl Storage {
                     failure.get_or_insert(error);
                 }
                 // An object is not called damaged while a store that may have it whole is away.
-                Err(error) if matches!(error.kind, StoreUnavailable | StoreLostData | Io) => {
+                Err(mut error) if matches!(error.kind, StoreUnavailable | StoreLostData | Io) => {
+                    if error.kind == Io {
+                        faulty.push(position);
+                        error.kind = StoreUnavailable;
+                    }
                     failure = failure.filter(|first| first.kind != Corrupt).or(Some(error));
                 }
                 Err(error) => return Err(error),

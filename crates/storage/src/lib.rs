@@ -5,6 +5,7 @@
 //! caller: `StoreUnavailable` after the retries, `Corrupt` for an object that is missing or too
 //! short, `Conflict` for a lost race, `DiskFull`, `StoreLostData`, or `Configuration`. Whatever is written
 //! is on disk before it is acknowledged. This crate does not know what the objects hold.
+//! A handle for one of several stores also gives `Io`, for a copy that its disk cannot read.
 //!
 //! Calls queue for their turn (see `limiter`), so a call that has begun must be polled or dropped, never set aside.
 
@@ -60,6 +61,7 @@ pub use urls::{HISTORY_FOLDER, ListedFile, TABLES_FOLDER, canonical_url, split_u
 #[derive(Clone, Debug)]
 pub struct Storage {
     shards: Arc<[Arc<Shard>]>,
+    is_replicated: bool,
     priority: Priority,
     lost_store_patience: Option<Duration>,
     /// Bounds the requests of reads that span several stores.
@@ -118,6 +120,7 @@ impl Storage {
 
     fn of(shards: Arc<[Arc<Shard>]>, secret: Secret) -> Self {
         Self {
+            is_replicated: shards.len() > 1,
             shards,
             priority: Priority::default(),
             lost_store_patience: None,
@@ -141,6 +144,11 @@ impl Storage {
 
     pub fn store_count(&self) -> usize {
         self.shards.len()
+    }
+
+    /// Whether the cluster has several stores, even if this handle is for one of them.
+    pub fn is_replicated(&self) -> bool {
+        self.is_replicated
     }
 
     /// Whether [`Self::get_ranges`] takes one request for each store, and not one for each range.

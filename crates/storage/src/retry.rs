@@ -36,6 +36,8 @@ pub(crate) struct Demand {
     pub bytes: u64,
     /// See [`Storage::giving_up_on_lost_stores`].
     pub lost_store_patience: Option<Duration>,
+    /// Whether an object that one of our stores cannot read fails at once, with `Io`. Otherwise it is waited for.
+    pub has_other_copies: bool,
 }
 
 impl Storage {
@@ -62,6 +64,7 @@ impl Storage {
             is_write: false,
             bytes,
             lost_store_patience: self.lost_store_patience,
+            has_other_copies: self.is_replicated,
         }
     }
 
@@ -154,8 +157,15 @@ impl Shard {
             // A store is rightly silent during a long upload, and nobody is waiting for one in the background.
             let expects_answer = demand.priority != Priority::Background || self.bulk.is_some();
             let waiting = expects_answer.then(|| self.contact.wait());
-            let outcome = window::follow(place.as_ref(), request()).await;
+            let mut outcome = window::follow(place.as_ref(), request()).await;
             drop(waiting);
+            if let Err(error) = &mut outcome
+                && error.kind == ErrorKind::Io
+                && self.bulk.is_some()
+                && !demand.has_other_copies
+            {
+                error.kind = ErrorKind::StoreUnavailable;
+            }
             match outcome {
                 Ok(answer) => {
                     self.contact.note_served();

@@ -20,7 +20,9 @@ use crate::clock::{self, Reading};
 use crate::hedge::Hedger;
 use crate::paced_client::PacedClient;
 use crate::watch::Contact;
-use crate::wire::{IDENTITY_HEADER, unproven, wrong_credentials, wrong_identity};
+use crate::wire::{
+    DAMAGED_CODE, IDENTITY_HEADER, UNREADABLE_CODE, unproven, wrong_credentials, wrong_identity,
+};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long sent data or a keep-alive may go unacknowledged.
@@ -243,6 +245,8 @@ fn refusal(status: StatusCode, body: &str, is_ours: bool) -> Option<Error> {
         StatusCode::NOT_FOUND if code != "NoSuchBucket" => return None,
         StatusCode::PRECONDITION_FAILED => return None,
         StatusCode::GONE if is_ours => wrong_identity(),
+        _ if is_ours && code == DAMAGED_CODE => ErrorKind::Corrupt.with(detail),
+        _ if is_ours && code == UNREADABLE_CODE => ErrorKind::Io.with(detail),
         StatusCode::INSUFFICIENT_STORAGE => ErrorKind::DiskFull.with(detail),
         StatusCode::RANGE_NOT_SATISFIABLE => ErrorKind::Corrupt.with("the object is shorter than expected"),
         // Nothing is wrong with the settings. Other nodes can do this one's work until its clock is put right.

@@ -33,8 +33,13 @@ const BACKGROUND_PARTS_AT_ONCE: usize = 2;
 /// Writing the last possible part, empty and never used, is such a touch.
 const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
 const TOUCHED_PART: usize = 9999;
-const SMALL_WRITE: Demand =
-    Demand { priority: Priority::Bulk, is_write: true, bytes: 0, lost_store_patience: None };
+const SMALL_WRITE: Demand = Demand {
+    priority: Priority::Bulk,
+    is_write: true,
+    bytes: 0,
+    lost_store_patience: None,
+    has_other_copies: false,
+};
 
 /// Nothing is visible before [`Self::finish`], and dropping the upload removes its parts. It holds
 /// about 10 MiB: one part being filled and one being sent. In the background it sends two at once.

@@ -38,6 +38,13 @@ pub const SPOOL: &str = "spool";
 /// another, so one that comes back empty is neither read nor written.
 pub const IDENTITY_HEADER: &str = "x-crossdock-store";
 
+/// The S3 error code for an object that fails the store's checksums. Its kind is `Corrupt`.
+pub const DAMAGED_CODE: &str = "ObjectDamaged";
+/// The same for one that the disk cannot read. Its kind is `Io`: it is neither gone nor known to be damaged.
+pub const UNREADABLE_CODE: &str = "ObjectUnreadable";
+/// The user metadata in which a `HEAD` gives [`crate::Storage::fingerprint`].
+pub const FINGERPRINT_METADATA: &str = "crossdock-fingerprint";
+
 /// The most that an HTTP port takes for a request's line and headers, which it holds before it knows who sent them.
 pub const MAX_HEADER_BYTES: usize = 16 << 10;
 

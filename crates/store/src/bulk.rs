@@ -3,11 +3,9 @@
 //! Each has a thread, which blocks on its socket and on the disk alike. So a request wakes one
 //! thread once, however many ranges it has, and a slow disk holds up nobody else.
 
-use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::net::{Shutdown, TcpStream};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use aws_lc_rs::hmac;
@@ -20,7 +18,7 @@ use tokio_rustls::rustls::ServerConnection;
 use tokio_rustls::server::TlsStream;
 
 use crate::channel::Channel;
-use crate::disk::{Condition, Disk, Failure, Key, Outcome};
+use crate::disk::{Condition, Disk, Failure, Key, OpenObject, Outcome};
 use crate::server::CLIENT_PATIENCE;
 use crate::traffic::Traffic;
 
@@ -134,7 +132,7 @@ fn write(disk: &Disk, channel: &mut Channel, path: String, mut remaining: u64) -
         let bytes = &mut buffer[..remaining.min(BUFFER_BYTES as u64) as usize];
         channel.receive(bytes)?;
         remaining -= bytes.len() as u64;
-        draft = draft.and_then(|mut draft| Ok(draft.file.write_all(bytes).map(|()| draft)?));
+        draft = draft.and_then(|draft| draft.append(bytes));
     }
     Ok(draft.and_then(|draft| disk.publish(draft, &Condition::Always)).map(drop))
 }
@@ -153,10 +151,11 @@ fn read(
         .ok_or_else(|| io::Error::other("the ranges are invalid"))?;
     traffic.count_read(ranges.len(), owed);
     let mut answer = Answer::begin(channel, owed)?;
+    let mut buffer = Vec::new();
     for (path, range) in ranges {
-        let sent = match Key::parse(path.clone()).and_then(|key| disk.read(&key)) {
-            Ok((_, stamp)) if stamp.bytes < range.end => Err(Failure::TooShort),
-            Ok((file, _)) => answer.send(&file, range)?,
+        let sent = match Key::parse(path.clone()).and_then(|key| disk.read(key)) {
+            Ok(object) if object.stamp.bytes < range.end => Err(Failure::TooShort),
+            Ok(object) => answer.send(&object, range, &mut buffer)?,
             Err(failure) => Err(failure),
         };
         if let Err(failure) = sent {
@@ -181,9 +180,17 @@ impl<'a, 'socket> Answer<'a, 'socket> {
         Ok(Self { channel, unsent: Vec::new(), owed })
     }
 
-    fn send(&mut self, file: &File, mut range: Range<u64>) -> io::Result<Outcome<()>> {
+    fn send(
+        &mut self,
+        object: &OpenObject,
+        mut range: Range<u64>,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<Outcome<()>> {
         #[cfg(target_os = "linux")]
-        if range.end - range.start >= MIN_SENDFILE_BYTES && self.channel.tls.is_none() {
+        if range.end - range.start >= MIN_SENDFILE_BYTES
+            && self.channel.tls.is_none()
+            && let Some(file) = object.unchecked_file()
+        {
             self.flush()?;
             // If this fails, copying finds out whether the socket or the disk is at fault.
             while let length @ 1.. = (range.end - range.start) as usize
@@ -194,15 +201,16 @@ impl<'a, 'socket> Answer<'a, 'socket> {
             }
         }
         while !range.is_empty() {
-            let (start, length) = (self.unsent.len(), (range.end - range.start).min(BUFFER_BYTES as u64));
-            self.unsent.resize(start + length as usize, 0);
-            self.owed -= length;
-            if let Err(error) = file.read_exact_at(&mut self.unsent[start..], range.start) {
-                return Ok(Err(error.into()));
-            }
-            range.start += length;
-            if self.unsent.len() >= BUFFER_BYTES / 2 {
+            let piece = match object.read_piece(&mut range, buffer) {
+                Ok(piece) => piece,
+                Err(failure) => return Ok(Err(failure)),
+            };
+            self.owed -= piece.len() as u64;
+            if self.unsent.len() + piece.len() < BUFFER_BYTES / 2 {
+                self.unsent.extend_from_slice(piece);
+            } else {
                 self.flush()?;
+                self.channel.send(piece)?;
             }
         }
         Ok(Ok(()))

@@ -1,24 +1,24 @@
 //! The S3 operations, as translations to and from the disk's. `s3s` parses the requests and checks
 //! their signatures, and answers `NotImplemented` to any operation that is not here.
 
-use std::fs::File;
-use std::io::{Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use crossdock_storage::wire::BUCKET;
+use crossdock_storage::wire::{BUCKET, DAMAGED_CODE, FINGERPRINT_METADATA, UNREADABLE_CODE};
 use futures::{StreamExt, stream};
 use http::StatusCode;
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::disk::{Condition, Disk, Draft, Entry, Failure, Key, Outcome, Stamp, blocking};
+use crate::disk::{Condition, Disk, Draft, Entry, Failure, Key, OpenObject, Outcome, Stamp, blocking};
 use crate::server::CLIENT_PATIENCE;
 
-const READ_BYTES: u64 = 512 << 10;
+/// Damage that is found once an answer has begun can only break the connection, which clients take for an outage. So
+/// this much is read beforehand, which covers the largest metadata file.
+const BYTES_CHECKED_FIRST: u64 = 256 << 20;
 const MAX_KEYS: i32 = 1000;
 const MAX_PARTS: i32 = 10_000;
 
@@ -37,9 +37,10 @@ impl S3 for Bucket {
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Answer<HeadObjectOutput> {
         let key = key_of(&request.input.bucket, request.input.key)?;
-        let (_, stamp) = self.disk.run(move |disk| disk.read(&key)).await?;
+        let (stamp, fingerprint) = self.disk.run(move |disk| disk.describe(&key)).await?;
         check_read_conditions(&stamp, request.input.if_match, request.input.if_none_match)?;
         answer(HeadObjectOutput {
+            metadata: fingerprint.map(|value| [(FINGERPRINT_METADATA.to_owned(), value)].into()),
             content_length: Some(stamp.bytes as i64),
             last_modified: Some(stamp.modified.into()),
             e_tag: Some(ETag::Strong(stamp.tag)),
@@ -50,7 +51,8 @@ impl S3 for Bucket {
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Answer<GetObjectOutput> {
         let input = request.input;
         let key = key_of(&input.bucket, input.key)?;
-        let (file, stamp) = self.disk.run(move |disk| disk.read(&key)).await?;
+        let object = self.disk.run(move |disk| disk.read(key)).await?;
+        let stamp = object.stamp.clone();
         check_read_conditions(&stamp, input.if_match, input.if_none_match)?;
         let asked = input.range.map(|range| range.check(stamp.bytes)).transpose()?;
         let content_range =
@@ -61,7 +63,7 @@ impl S3 for Bucket {
             content_range,
             last_modified: Some(stamp.modified.into()),
             e_tag: Some(ETag::Strong(stamp.tag)),
-            body: Some(body_of(file, range)),
+            body: Some(body_of(object, range).await?),
             ..Default::default()
         })
     }
@@ -228,7 +230,7 @@ impl Bucket {
             received += bytes.len() as u64;
             inspect(&bytes);
             draft = match draft {
-                Ok(mut draft) => blocking(move || Ok(draft.file.write_all(&bytes).map(|()| draft)?)).await,
+                Ok(draft) => blocking(move || draft.append(&bytes)).await,
                 refused => refused,
             };
         }
@@ -242,19 +244,16 @@ async fn next_bytes(body: &mut Option<StreamingBlob>) -> Outcome<Option<Bytes>> 
     next.transpose().map_err(|_| Failure::Incomplete)
 }
 
-fn body_of(file: File, range: Range<u64>) -> StreamingBlob {
-    let read = |mut file: File, range: Range<u64>| {
-        let length = (range.end - range.start).min(READ_BYTES);
-        let mut bytes = Vec::with_capacity(length as usize);
-        file.seek(SeekFrom::Start(range.start))?;
-        if (&file).take(length).read_to_end(&mut bytes)? as u64 != length {
-            return Err(Failure::TooShort);
-        }
-        Ok(Some((Bytes::from(bytes), (file, range.start + length..range.end))))
+async fn body_of(object: OpenObject, range: Range<u64>) -> Outcome<StreamingBlob> {
+    let first = range.start..range.end.min(range.start + BYTES_CHECKED_FIRST);
+    let object = blocking(move || object.read_through(first, |_| {}).map(|()| object)).await?;
+    let read = |object: OpenObject, mut range: Range<u64>| {
+        let piece = Bytes::copy_from_slice(object.read_piece(&mut range, &mut Vec::new())?);
+        Ok(Some((piece, (object, range))))
     };
-    StreamingBlob::wrap(stream::try_unfold((file, range), move |(file, range)| async move {
-        if range.is_empty() { Ok(None) } else { blocking(move || read(file, range)).await }
-    }))
+    Ok(StreamingBlob::wrap(stream::try_unfold((object, range), move |(object, range)| async move {
+        if range.is_empty() { Ok(None) } else { blocking(move || read(object, range)).await }
+    })))
 }
 
 fn listing_of(entries: Vec<Entry>) -> ListObjectsV2Output {
@@ -326,6 +325,8 @@ impl From<Failure> for S3Error {
         let code = match failure {
             Failure::NoSuchKey => S3ErrorCode::NoSuchKey,
             Failure::TooShort => S3ErrorCode::InvalidRange,
+            Failure::Damaged => S3ErrorCode::Custom(DAMAGED_CODE.into()),
+            Failure::Unreadable(_) => S3ErrorCode::Custom(UNREADABLE_CODE.into()),
             Failure::NoSuchUpload => S3ErrorCode::NoSuchUpload,
             Failure::BadPart => S3ErrorCode::InvalidPart,
             Failure::ConditionFailed => S3ErrorCode::PreconditionFailed,
@@ -337,6 +338,9 @@ impl From<Failure> for S3Error {
         let mut error = S3Error::with_message(code, failure.to_string());
         match failure {
             Failure::Full(_) => error.set_status_code(StatusCode::INSUFFICIENT_STORAGE),
+            Failure::Damaged | Failure::Unreadable(_) => {
+                error.set_status_code(StatusCode::INTERNAL_SERVER_ERROR)
+            }
             Failure::Io(error) => tracing::warn!(%error, "the disk failed"),
             _ => {}
         }

@@ -85,6 +85,7 @@ impl Server {
         crossdock_link::bulk::send_unpaced(&listener);
         let mut tasks = JoinSet::new();
         tasks.spawn(essential(tidy(self.disk.clone(), self.was_reached.clone())));
+        tasks.spawn(add_missing_checksums(self.disk.clone()));
         tasks.spawn(essential(self.bulk.traffic.clone().report()));
         loop {
             tokio::select! {
@@ -194,6 +195,12 @@ pub(crate) fn tune(socket: &TcpStream) -> std::io::Result<()> {
     socket.set_tcp_keepalive(
         &TcpKeepalive::new().with_time(CLIENT_PATIENCE / 2).with_interval(CLIENT_PATIENCE / 4),
     )
+}
+
+async fn add_missing_checksums(disk: Arc<Disk>) {
+    if let Err(error) = disk.add_missing_checksums().await {
+        tracing::warn!(%error, "some table files are served without a check by the store");
+    }
 }
 
 async fn tidy(disk: Arc<Disk>, was_reached: Arc<AtomicBool>) {

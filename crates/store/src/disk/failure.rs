@@ -12,6 +12,10 @@ pub enum Failure {
     NoSuchKey,
     #[error("the object is shorter than expected")]
     TooShort,
+    #[error("the object is damaged: it fails its checksum")]
+    Damaged,
+    #[error("the disk cannot read the object: {0}")]
+    Unreadable(io::Error),
     #[error("there is no such upload")]
     NoSuchUpload,
     #[error("a part of the upload is missing or damaged")]
@@ -31,7 +35,10 @@ pub enum Failure {
 impl Failure {
     pub fn into_error(self) -> Error {
         let kind = match self {
-            Self::NoSuchKey | Self::TooShort | Self::NoSuchUpload | Self::BadPart => ErrorKind::Corrupt,
+            Self::NoSuchKey | Self::TooShort | Self::Damaged | Self::NoSuchUpload | Self::BadPart => {
+                ErrorKind::Corrupt
+            }
+            Self::Unreadable(_) => ErrorKind::Io,
             Self::ConditionFailed => ErrorKind::Conflict,
             Self::Invalid(_) => ErrorKind::Configuration,
             Self::Full(_) => ErrorKind::DiskFull,

@@ -1,5 +1,6 @@
 //! Names that are safe to use as paths.
 
+use crossdock_storage::TABLES_FOLDER;
 use crossdock_storage::wire::SPOOL;
 
 use super::{Failure, Outcome};
@@ -37,6 +38,10 @@ impl Key {
     /// Whether it is one of the few objects that are replaced, by conditional writes.
     pub fn is_mutable(&self) -> bool {
         self.0.starts_with("catalog/")
+    }
+
+    pub fn is_of_a_table(&self) -> bool {
+        self.0.split('/').next() == Some(TABLES_FOLDER)
     }
 
     pub fn is_spooled(&self) -> bool {

@@ -8,16 +8,18 @@
 //! identity         a random number, chosen when the folder is first used
 //! ```
 
+mod checksums;
 mod failure;
 mod folder;
 mod key;
 mod listing;
 mod multipart;
+mod reading;
 mod space;
 
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata, TryLockError};
-use std::io::{self, ErrorKind::*};
+use std::io::{self, ErrorKind::*, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,6 +30,7 @@ pub use failure::{Failure, Outcome};
 pub use key::Key;
 pub use listing::Entry;
 use parking_lot::{Mutex, MutexGuard, RwLock};
+pub use reading::OpenObject;
 use space::{Claim, Space};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
@@ -56,6 +59,7 @@ pub struct Disk {
 }
 
 /// One version of an object.
+#[derive(Clone)]
 pub struct Stamp {
     pub bytes: u64,
     pub modified: SystemTime,
@@ -71,9 +75,20 @@ pub enum Condition {
 
 /// An object that nobody can see yet. Dropping it removes it.
 pub struct Draft {
-    pub file: NamedTempFile,
+    file: NamedTempFile,
     key: Key,
     claim: Claim,
+    checksums: Option<checksums::Builder>,
+}
+
+impl Draft {
+    pub fn append(mut self, bytes: &[u8]) -> Outcome<Self> {
+        self.file.write_all(bytes)?;
+        if let Some(checksums) = &mut self.checksums {
+            checksums.add(bytes);
+        }
+        Ok(self)
+    }
 }
 
 impl Disk {
@@ -118,17 +133,6 @@ impl Disk {
         blocking(move || work(&disk)).await
     }
 
-    /// The file goes on holding this version, whatever happens to the key.
-    pub fn read(&self, key: &Key) -> Outcome<(File, Stamp)> {
-        let file = ignore_missing(File::open(self.path_of(key)))?.ok_or(Failure::NoSuchKey)?;
-        let metadata = file.metadata()?;
-        if metadata.is_file() {
-            Ok((file, self.tagged(key, Stamp::of(&metadata))))
-        } else {
-            Err(Failure::NoSuchKey)
-        }
-    }
-
     /// Begins an object that will take `bytes`.
     pub fn draft(&self, key: Key, bytes: u64) -> Outcome<Draft> {
         let claim = self.space.claim(&key, bytes)?;
@@ -136,11 +140,19 @@ impl Disk {
         if key.is_catalog() {
             self.space.allocate(file.as_file(), bytes)?;
         }
-        Ok(Draft { file, key, claim })
+        let checksums = key.is_of_a_table().then(|| checksums::Builder::new(bytes));
+        Ok(Draft { file, key, claim, checksums })
     }
 
     pub fn publish(&self, draft: Draft, condition: &Condition) -> Outcome<Stamp> {
-        let Draft { file, key, claim } = draft;
+        let Draft { file, key, claim, checksums } = draft;
+        if let Some(checksums) = checksums {
+            match checksums.finish().attach_to(file.as_file()).map_err(Failure::from) {
+                // Room is made by writing these files, which have a checksum inside.
+                Err(Failure::Full(_)) if key.is_catalog() => {}
+                outcome => _ = outcome?,
+            }
+        }
         file.as_file().set_modified(self.next_write_time())?;
         file.as_file().sync_all()?;
         let (stamp, path) = (self.tagged(&key, Stamp::of(&file.as_file().metadata()?)), self.path_of(&key));

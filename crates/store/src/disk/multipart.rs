@@ -4,7 +4,7 @@
 //! parts are joined, so one that a power cut damaged cannot get into an object.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -90,7 +90,7 @@ impl Disk {
             let mut hash = Xxh3Default::new();
             while let length @ 1.. = part.read(&mut buffer)? {
                 hash.update(&buffer[..length]);
-                draft.file.write_all(&buffer[..length])?;
+                draft = draft.append(&buffer[..length])?;
             }
             if part_tag(&hash) != *tag {
                 return Err(Failure::BadPart);

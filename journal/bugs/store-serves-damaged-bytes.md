@@ -1,0 +1,22 @@
+# A store serves damaged bytes
+
+Wrong answer. Fixed on our own stores.
+
+**How it showed.** PyIceberg appended through our catalog, on two stores. One flipped bit in one copy changed a number in the answer. Other tools got any damaged file's bytes as they were.
+
+**Cause.** The only checksums were inside the files that we wrote, and only our own reader looked at them.
+
+**Fix.** A store computes a CRC-32 of each block of a table file as it arrives, and checks every block that it sends. They lie in an extended attribute, so the one rename and sync publish both.
+A `HEAD` gives the length as written and a hash of the checksums, by which a repair knows that two stores were given the same file. Files without the attribute get it after the store's next start.
+
+**Rejected.** A trailer would make the files on disk unreadable for Parquet tools and for earlier builds. A second file would double the inodes and the syncs, and could not be replaced together with the first.
+Skipping the check for our own files would keep `sendfile`, but the coordinator reads for other tools and for copies by the same request.
+
+**Not covered.** Copies that nobody reads, damage from before a file got its checksums, file systems without extended attributes, and other parties' buckets.
+
+**Cost.** Table files are no longer sent by `sendfile`. Ten scans of a table of 322 MB took the store 0.69 s of CPU for each GB, against 0.37 s: one run each over loopback on a busy machine, a development build against the earlier release build.
+A read is widened to blocks of 16 KiB, or to about a 768th of a file over 12 MiB. An HTTP `GET` reads its range twice, so that damage is an error and no broken connection. On ext4, all but small files take 4 KiB more.
+
+**Test.** `tests/test_sound_copies.py`: the first three.
+
+**Found by** the outside review of the known issues at a3f88f76.

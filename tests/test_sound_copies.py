@@ -1,0 +1,147 @@
+"""Our stores serve no damaged bytes, whoever wrote or reads them, and a sound copy never gives way to a damaged one."""
+import json
+import os
+import shutil
+
+import psycopg
+import pyarrow as pa
+import pytest
+from harness import wait_until
+from lake.files import catalog_of
+from test_damage import flip
+from test_iceberg_commits import bucket_of
+from test_lost_store import CREATE, SQUARES, exclude, has_two_copies_of_each_file
+from test_store_upkeep import NO_CACHE, Service, data_files, is_ready, serves_or_exits, stop, write_many_files
+
+NUMBER = 0x1234567890ABCDEF
+ROWS = [(0,), (NUMBER,), (2 * NUMBER,)]
+READ = "SELECT n FROM t ORDER BY n"
+ATTRIBUTE = "user.crossdock.checksums"
+
+
+@pytest.fixture(autouse=True)
+def without_a_proxy(monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+
+
+def with_a_foreign_file(cluster):
+    """PyIceberg's default settings give the file no checksum."""
+    cluster.query("CREATE TABLE t (n bigint)")
+    catalog_of(cluster).load_table("public.t").append(pa.table({"n": [n for n, in ROWS]}))
+    return cluster
+
+
+def change_a_number(file):
+    flip(file, 8 * file.read_bytes().index(NUMBER.to_bytes(8, "little")))
+
+
+def cut_short(file):
+    os.truncate(file, 100)
+
+
+def lengthen(file):
+    os.truncate(file, file.stat().st_size + 512)
+
+
+def restart(cluster):
+    stop(cluster.coordinator, *cluster.workers)
+    return cluster.restore()
+
+
+@pytest.mark.parametrize("harm", [change_a_number, cut_short, lengthen])
+def test_a_damaged_copy_of_another_tools_file_changes_no_answer_and_is_repaired(start_cluster, harm):
+    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
+    for store in cluster.stores:
+        [file] = data_files(store)
+        sound = file.read_bytes()
+        harm(file)
+        assert restart(cluster).query(READ) == ROWS
+        # A listing shows a wrong length. Other damage is found only in the copy that is read first.
+        if harm is change_a_number and "fails its checksums" not in store.log():
+            file.write_bytes(sound)
+        wait_until(lambda file=file, sound=sound: file.read_bytes() == sound, "the repair")
+    assert any("fails its checksums" in store.log() for store in cluster.stores)
+
+
+def test_a_file_from_before_the_stores_checksums_is_given_them(start_cluster):
+    cluster = with_a_foreign_file(start_cluster(workers=1, worker_options=NO_CACHE))
+    [file] = data_files(cluster.stores[0])
+    os.removexattr(file, ATTRIBUTE)
+    assert restart(cluster).query(READ) == ROWS
+    cluster.stores[0].restart()
+    wait_until(lambda: ATTRIBUTE in os.listxattr(file), "the checksums")
+    change_a_number(file)
+    with pytest.raises(psycopg.errors.DataCorrupted, match=file.name):
+        restart(cluster).query(READ)
+
+
+def test_another_tool_is_given_no_damaged_byte(start_cluster):
+    """The file is sent in parts, and its blocks are larger than the least."""
+    cluster = start_cluster(workers=1, stores=2, worker_options=NO_CACHE)
+    cluster.query("CREATE TABLE t (n bigint)")
+    client, folder = bucket_of(catalog_of(cluster).load_table("public.t"))
+    place, sound = {"Bucket": "crossdock", "Key": f"{folder}/data/large.parquet"}, os.urandom(13_000_001)
+    client.put_object(Body=sound, **place)
+    for store in cluster.stores:
+        [file] = data_files(store)
+        flip(file, 8 * 9_000_000)
+        assert client.get_object(Range="bytes=8999990-9000009", **place)["Body"].read() == sound[8_999_990:9_000_010]
+        assert client.get_object(**place)["Body"].read() == sound
+        if "fails its checksums" not in store.log():
+            file.write_bytes(sound)
+        wait_until(lambda file=file: file.read_bytes() == sound, "the repair")
+    assert any("fails its checksums" in store.log() for store in cluster.stores)
+
+
+def test_an_old_disks_sound_copy_repairs_the_current_disks_damaged_one(start_cluster, tmp_path):
+    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
+    current, old = cluster.stores
+    [file] = data_files(current)
+    snapshot = old.copy_disk(tmp_path / "old")
+    cluster.query("CREATE TABLE later AS SELECT 1 AS a")
+    stop(cluster.coordinator)
+    sound = file.read_bytes()
+    change_a_number(file)
+    old.swap_disk(snapshot)
+    assert restart(cluster).query(READ) == ROWS
+    wait_until(lambda: file.read_bytes() == sound, "the repair")
+
+
+def test_a_third_copy_stays_until_both_others_are_sound(start_cluster):
+    cluster = start_cluster(workers=1, stores=3, worker_options=NO_CACHE)
+    cluster.query(CREATE)
+    exclude(cluster, cluster.stores[2].kill)
+    stop(cluster.coordinator)
+    name = data_files(cluster.stores[2])[0].relative_to(cluster.stores[2].dir)
+    third, *held = sorted((store.dir / name for store in cluster.stores), key=lambda file: file.exists())
+    third.parent.mkdir(parents=True, exist_ok=True)
+    shutil.copy2(held[0], third)
+    sound = third.read_bytes()
+    for file in held:
+        flip(file, 100)
+    cluster.restore()
+    wait_until(lambda: is_ready(cluster) and has_two_copies_of_each_file(cluster.stores), "the third copy to go")
+    assert [file.read_bytes() for file in held] == [sound, sound]
+    assert cluster.value(SQUARES) == 650
+
+
+def test_catching_up_under_another_list_of_buckets_deletes_no_needed_file(start_cluster, moto):
+    """An earlier version's root does not record the second bucket's URL, so the list is accepted."""
+    service = Service(moto)
+    first, second, copy = (service.new_bucket() for _ in range(3))
+    cluster = start_cluster(workers=1, store_urls=[f"s3://{first}/c", f"s3://{second}/c"], environment=service.environment)
+    write_many_files(cluster)
+    stop(cluster.coordinator)
+    for key in service.keys(second, "c/tables/"):
+        service.client.copy_object(Bucket=copy, Key=key, CopySource={"Bucket": second, "Key": key})
+    root = json.load(service.client.get_object(Bucket=first, Key="c/catalog/root.json")["Body"])
+    del root["crossdock-crc32"]
+    root.pop("other_locations", None)
+    service.client.put_object(Bucket=first, Key="c/catalog/root.json", Body=json.dumps(root))
+    files = {key for key in service.keys(first, "c/tables/") if key.endswith(".parquet")}
+    for key in files:
+        service.client.delete_object(Bucket=first, Key=key)
+    cluster.coordinator.options[1] = f"s3://{first}/c,s3://{copy}/c"
+    cluster.coordinator.start()
+    assert serves_or_exits(cluster)
+    assert len(files) == 49 and files <= service.keys(copy) and files <= service.keys(first)
