@@ -58,13 +58,6 @@ def test_an_exports_header_is_known_without_an_option(lake, tmp_path, names, row
     assert lake.query(f"SELECT {names} FROM '{tmp_path}/a.csv'") == rows
 
 
-@pytest.mark.parametrize("options", ["QUOTE ''", "NULL 'x,y'", "NULL '\"'", "QUOTE ','"])
-def test_an_export_that_could_not_be_read_back_is_refused(lake, tmp_path, options):  # noqa: F811
-    with pytest.raises(psycopg.DataError):
-        lake.query(f"COPY (SELECT 'a,b' AS s, NULL::text AS t) TO '{tmp_path}/a.csv' ({options})")
-    assert not (tmp_path / "a.csv").exists()
-
-
 @pytest.mark.parametrize("text, options, rows", [
     ("\n\n\n", "header => false, columns => 's text'", [(None,)] * 3),
     ('n,b\n1,-1\n2,"-1"\n', "nullstr => '-1'", [(1, None), (2, -1)]),

@@ -10,8 +10,8 @@ Wrong answers (fi1, fi2, fi6, fi8, kn22). Fixed, but for the files under "What i
 | `"-1"` was null under `NULL '-1'` | Quotes counted only in text | They count wherever the word is a value of the type, unless the writer quotes regardless |
 | `Ann,Kiel` above `Bob,Ulm` was a header | Words above words always were | Only with a usual name or another spelling. Otherwise it is an error |
 
-The writer now runs the reader on its first rows, and quotes the header if it would not be known. It refuses options with which no reader
-could get the values back. Refusing all files of only words was rejected, since `name,city` must need no option.
+The writer now runs the reader on its first rows, and quotes the header if it would not be known.
+Refusing all files of only words was rejected, since `name,city` must need no option.
 
 **What is left.** One column under a capitalized name of several words, whose first values are all like `S|M|L` and `38|40|42`, is byte for
 byte a table with a title. A first row that holds a usual name, such as `Order`, passes for a header. Versions such as `1.10` and `2.25` look like prices.

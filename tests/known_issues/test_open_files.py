@@ -14,3 +14,12 @@ def test_r16_a_key_with_two_slashes_does_not_fail_a_query_of_another_partition(p
     place.put("events/day=2/b.csv", b"n\n2\n")
     place.proxy.always(lambda request: "list-type" in request.path, double_a_slash)
     assert place.cluster.query(f"SELECT n FROM '{place.url}/events/**/b.csv'") == [(2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fi1 and kn22 in journal/open-bugs.md")
+@pytest.mark.parametrize("text, values", [
+    ("Shirt sizes\nS|M|L\n38|40|42\n", ["S|M|L", "38|40|42"]), ("release\n1.10\n2.25\n", ["1.10", "2.25"]),
+])
+def test_fi1_kn22_text_that_looks_like_a_titled_table_or_like_prices_stays_text(place, text, values):  # noqa: F811
+    place.put("a.csv", text.encode())
+    assert place.cluster.query(f"SELECT * FROM '{place.url}/a.csv'") == [(value,) for value in values]

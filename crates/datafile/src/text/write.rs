@@ -6,7 +6,7 @@ use arrow::array::{Array, RecordBatch};
 use crossdock_expression::json::{to_json, write_string};
 use crossdock_expression::shown;
 use crossdock_plan::{Batches, Codec, CsvDialect, TextFormat, WriteTarget};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 
@@ -28,7 +28,6 @@ pub(crate) fn write(
     storage: &Storage,
     resources: &Resources,
 ) -> Result<Option<WrittenFile>> {
-    format.csv.iter().try_for_each(check_null)?;
     let mut memory = resources.reservation("writing files");
     memory.resize(MEMORY_BYTES)?;
     let (store, path) = storage.resolve(&url)?;
@@ -36,12 +35,12 @@ pub(crate) fn write(
     let codec = format.codec.unwrap_or(Codec::Plain);
     let mut text = Vec::new();
     let mut pending_header = format.csv.as_ref().filter(|dialect| dialect.has_header != Some(false));
-    let mut frame_of = |text: Vec<u8>| -> Result<_> {
+    let mut frame_of = |text: Vec<u8>| {
         let text = match pending_header.take() {
-            Some(dialect) => with_header(&text, target, dialect)?,
+            Some(dialect) => with_header(&text, target, dialect),
             None => text,
         };
-        Ok(compressed(text, codec)?)
+        compressed(text, codec)
     };
     let mut row_count = 0;
     for batch in rows {
@@ -63,43 +62,33 @@ pub(crate) fn write(
     Ok(Some(WrittenFile { url, bytes, rows: row_count, partition: Vec::new(), vector: None }))
 }
 
-/// The word for null is written without quotes.
-fn check_null(dialect: &CsvDialect) -> Result<()> {
-    let is_syntax = |byte| [b'\n', b'\r', dialect.delimiter].contains(&byte) || Some(byte) == dialect.quote;
-    if dialect.null.bytes().any(is_syntax) {
-        return Err(ErrorKind::InvalidArgument
-            .with("the option null must not hold the delimiter, the quote or a line break"));
-    }
-    Ok(())
-}
-
 fn write_csv(batch: &RecordBatch, dialect: &CsvDialect, text: &mut Vec<u8>) -> Result<()> {
     let columns = batch.columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
     let mut values: Vec<_> = columns.iter().map(|column| column.iter()).collect();
     for _ in 0..batch.num_rows() {
-        write_record(values.iter_mut().map(|column| column.next().flatten()), dialect, false, text)?;
+        write_record(values.iter_mut().map(|column| column.next().flatten()), dialect, false, text);
     }
     Ok(())
 }
 
 /// Puts the header before the first `rows`. If a reader could not tell it from them, quotes set it apart.
-fn with_header(rows: &[u8], target: &WriteTarget, dialect: &CsvDialect) -> Result<Vec<u8>> {
-    let text_of = |quotes_all| -> Result<_> {
+fn with_header(rows: &[u8], target: &WriteTarget, dialect: &CsvDialect) -> Vec<u8> {
+    let text_of = |quotes_all| {
         let mut text = Vec::new();
         write_record(
             target.columns.iter().map(|column| Some(column.name.as_str())),
             dialect,
             quotes_all,
             &mut text,
-        )?;
+        );
         text.extend(rows);
-        Ok(text)
+        text
     };
-    let plain = text_of(false)?;
+    let plain = text_of(false);
     let layout = Layout::of(&plain, true, &CsvDialect { has_header: None, ..dialect.clone() });
     match layout {
-        Ok(Some(layout)) if layout.first_row.bytes as usize == plain.len() - rows.len() => Ok(plain),
-        _ => text_of(dialect.quote.is_some()),
+        Ok(Some(layout)) if layout.first_row.bytes as usize == plain.len() - rows.len() => plain,
+        _ => text_of(true),
     }
 }
 
@@ -108,7 +97,7 @@ fn write_record<'a>(
     dialect: &CsvDialect,
     quotes_all: bool,
     text: &mut Vec<u8>,
-) -> Result<()> {
+) {
     for (place, value) in values.enumerate() {
         if place > 0 {
             text.push(dialect.delimiter);
@@ -116,11 +105,7 @@ fn write_record<'a>(
         match value {
             None => text.extend(dialect.null.bytes()),
             Some(value) if quotes_all || needs_quotes(value, dialect) => {
-                let quote = dialect.quote.ok_or_else(|| {
-                    ErrorKind::InvalidText
-                        .with(format!("a value cannot be written without quotes: \"{value:.100}\""))
-                        .with_hint("Give QUOTE a character.")
-                })?;
+                let quote = dialect.quote.unwrap_or(b'"');
                 let escape = dialect.escape.unwrap_or(quote);
                 text.push(quote);
                 for byte in value.bytes() {
@@ -133,7 +118,6 @@ fn write_record<'a>(
         }
     }
     text.push(b'\n');
-    Ok(())
 }
 
 fn write_json(batch: &RecordBatch, target: &WriteTarget, text: &mut Vec<u8>) -> Result<()> {

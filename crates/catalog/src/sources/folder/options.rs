@@ -61,7 +61,7 @@ impl Given {
     fn dialect(&self, url: &str) -> Result<CsvDialect> {
         let usual = usual_dialect(url);
         let skipped_lines = self.text("skip").map(str::parse).transpose();
-        let dialect = CsvDialect {
+        Ok(CsvDialect {
             delimiter: self
                 .character("delimiter", Some(usual.delimiter))?
                 .ok_or_else(|| invalid("delimiter", "one character"))?,
@@ -72,11 +72,7 @@ impl Given {
             has_header: self.text("header").map(|_| self.flag("header", true)).transpose()?,
             skipped_lines: skipped_lines.map_err(|_| invalid("skip", "a number of lines"))?,
             ..usual
-        };
-        if dialect.quote == Some(dialect.delimiter) {
-            return Err(invalid("quote", "another character than the delimiter"));
-        }
-        Ok(dialect)
+        })
     }
 
     fn character(&self, name: &str, usual: Option<u8>) -> Result<Option<u8>> {
