@@ -6,9 +6,10 @@ Crash. Fixed.
 
 **Cause.** A recovered root kept the addresses of the original's coordinators.
 
-**Fix.** A claim after `recover` or a restore forgets them.
+**Fix.** The live coordinator sees from the caller's id that it [runs on a copy](drill-worker-stops-the-live-coordinator.md), and only logs the call.
+A first fix had a recovered coordinator call nobody. But then the original's log no longer showed that a copy was running, which an existing test requires.
 
-**Cost.** An earlier coordinator that still runs is not called, and must learn it from the stores.
+**Cost.** None.
 
 **Test.** `tests/test_store_upkeep.py::test_a_drill_does_not_stop_a_live_coordinator_whose_second_store_is_away`.
 

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 import pytest
 from harness import BINARY
 from harness.cluster import base_environment
-from test_store_upkeep import back_up, end_of_log, rows_or_error, start_drill, stop, with_small_files
+from test_store_upkeep import back_up, rows_or_error, start_drill, stop
 
 # It takes a few seconds, so that a backup finds it under way.
 SLOW = "SELECT n FROM source WHERE md5(repeat(n::text, 3000)) <> ''"
@@ -82,21 +82,6 @@ def test_op7_restore_revision_that_is_left_in_place_gives_up_nothing_more(start_
             worker.start()
         time.sleep(3)
         assert rows_or_error(cluster, "TABLE t", 5) != [(1,)], "the row 3 was given up, though both listed workers remember it"
-
-
-@pytest.mark.xfail(strict=False, reason="op10 in journal/open-bugs.md")
-def test_op10_a_worker_that_served_a_drill_does_not_stop_the_live_cluster(start_cluster, tmp_path):
-    live = start_cluster(workers=2)
-    backup = back_up(live, tmp_path / "backup")
-    with_small_files(live)
-    drill = start_drill(start_cluster, live, backup)
-    stop(*drill.nodes)
-    assert live.value("SELECT count(*) FROM t") == 8
-    [spare] = drill.workers
-    spare.options = live.workers[0].options
-    spare.start().should_run = live.coordinator.should_run = False
-    time.sleep(5)
-    assert rows_or_error(live, "SELECT count(*) FROM t") == [(8,)], end_of_log(live.coordinator)
 
 
 @contextmanager

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crossdock_commit::errors::is_worth_repeating;
-use crossdock_commit::{Candidate, Claim, CopyStep, Decision, Leader, Obstacle, Restore, Slot, copy_step};
+use crossdock_commit::{
+    Branch, Candidate, Claim, CopyStep, Decision, Leader, Obstacle, Restore, Slot, copy_step,
+};
 use crossdock_protocol::messages::Registration;
 use crossdock_protocol::{Checkpoint, Epoch, Error, ErrorKind, Result};
 use crossdock_resources::CheckpointFile;
@@ -184,6 +186,12 @@ impl Campaign<'_> {
             stores::ask_to_yield(storage, last).await.ok();
         }
         let mut root = last.taken_over(claim.head);
+        let mut branch = Branch::of(last.coordinator);
+        if claim.forks {
+            let now = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() as u32);
+            branch = branch.fork(now, survey.first.is_moved);
+        }
+        root.head.coordinator = branch.coordinator_id(root.coordinator);
         root.location = Some(location.clone());
         if last.epoch == Epoch(0) {
             let locations = storage.each_store().map(|store| store.url_of("")).enumerate();

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use crossdock_protocol::{Checkpoint, Error};
 use uuid::Uuid;
 
+use crate::branch::is_of_a_later_copy;
 use crate::errors::{self, Obstacle};
 use crate::head::{Head, Predecessor, Recovery};
 use crate::lineage::Lineage;
@@ -88,6 +89,8 @@ pub struct Claim {
     pub head: Head,
     /// Whether remembered commits are given up.
     pub is_restore: bool,
+    /// Whether the driver is to begin a new [`crate::Branch`].
+    pub forks: bool,
 }
 
 pub struct Candidate {
@@ -185,8 +188,22 @@ impl Candidate {
         }
     }
 
-    fn memories<'a, R, V>(&'a self, survey: &'a Survey<R, V>) -> impl Iterator<Item = Checkpoint> {
-        let of_workers = self.workers.values().filter_map(|worker| worker.remembered);
+    fn memories<'a, R: AsRef<Head>, V>(
+        &'a self,
+        survey: &'a Survey<R, V>,
+    ) -> impl Iterator<Item = Checkpoint> {
+        // A worker that has served a drill is only a stray, and is refused when it registers.
+        let original = survey
+            .latest()
+            .map(|root| R::as_ref(root))
+            .filter(|_| self.restore.is_none() && !survey.is_recovered());
+        let of_workers = self.workers.iter().filter_map(move |(name, worker)| {
+            let memory = worker.remembered?;
+            let is_stray = |head: &Head| {
+                !head.workers.contains_key(name) && is_of_a_later_copy(memory, head.checkpoint())
+            };
+            (!original.is_some_and(is_stray)).then_some(memory)
+        });
         self.own.iter().chain(&survey.marks).copied().chain(of_workers)
     }
 
@@ -237,8 +254,6 @@ impl Candidate {
         }
         if restore.is_some() || survey.is_recovered() {
             head.predecessors.clear();
-            // If the stores are a copy, these are the addresses of the original's coordinators, which must not be challenged.
-            head.addresses.clear();
             Arc::make_mut(&mut head.workers).retain(|name, _| self.workers.contains_key(name));
         }
         if self.layout == Layout::Bucket {
@@ -251,7 +266,9 @@ impl Candidate {
             head.addresses.push(address.clone());
             head.addresses.drain(..head.addresses.len().saturating_sub(MAX_ADDRESSES));
         }
-        Decision::Claim(Box::new(Claim { head, is_restore: restore.is_some() }))
+        let is_witness = |worker: &Testimony| worker.remembered.is_some() && !worker.has_copied_folder;
+        let forks = (restore.is_some() || survey.is_recovered()) && !self.workers.values().any(is_witness);
+        Decision::Claim(Box::new(Claim { head, is_restore: restore.is_some(), forks }))
     }
 
     /// The writer of the `last` root, unless the compare-and-swap is all the fencing that it can be given.

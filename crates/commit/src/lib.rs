@@ -18,6 +18,7 @@
 //!
 //! This crate knows only the root's [`Head`]. Tables, sources and rights are in the rest, which it passes through.
 
+mod branch;
 mod candidate;
 pub mod errors;
 mod fence;
@@ -27,6 +28,7 @@ mod lineage;
 mod members;
 mod stored;
 
+pub use branch::{Branch, is_of_a_later_copy};
 pub use candidate::{Candidate, Claim, Decision, Restore, Survey};
 pub use errors::Obstacle;
 pub use head::{Head, Member, Predecessor, Recovery, Roster};

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_catalog::Catalog;
-use crossdock_commit::{Member, Notice, PeerEvent};
+use crossdock_commit::{Member, Notice, PeerEvent, is_of_a_later_copy};
 use crossdock_link::{Listener, MAX_PARTS_UNDER_WAY};
 use crossdock_protocol::messages::{
     Assignment, LEASE, Registration, Stores, ToCoordinator, ToWorker, Welcome,
@@ -239,9 +239,13 @@ impl Host {
             }
             Some(ToCoordinator::Announce(theirs)) => {
                 let ours = self.catalog.checkpoint();
-                let is_challenge = theirs.cluster == ours.cluster && theirs.epoch > ours.epoch;
+                let is_later = theirs.cluster == ours.cluster && theirs.epoch > ours.epoch;
+                let is_on_a_copy = is_of_a_later_copy(theirs, ours);
+                if is_later {
+                    tracing::warn!(peer = %connection.peer, is_on_a_copy, "another coordinator says that it has replaced this one");
+                }
+                let is_challenge = is_later && !is_on_a_copy;
                 if is_challenge {
-                    tracing::warn!(peer = %connection.peer, "another coordinator says that it has replaced this one");
                     self.catalog.leadership().note(PeerEvent::Challenged);
                 }
                 connection.sender.send(&ToWorker::Remember { checkpoint: ours, round: 0 }).await.ok();
@@ -317,15 +321,26 @@ impl Host {
     }
 
     async fn check_remembered(&self, remembered: Checkpoint) -> Result<()> {
-        if remembered.cluster != self.catalog.cluster() {
-            return Err(another_cluster(self.catalog.cluster(), remembered.cluster));
-        }
+        self.check_not_a_stray(remembered)?;
         self.catalog.leadership().check_memory(remembered).await
     }
 
-    /// Stops this coordinator, unless the refused worker has only strayed from another cluster.
+    fn check_not_a_stray(&self, remembered: Checkpoint) -> Result<()> {
+        let ours = self.catalog.checkpoint();
+        if remembered.cluster != ours.cluster {
+            return Err(another_cluster(ours.cluster, remembered.cluster));
+        }
+        if is_of_a_later_copy(remembered, ours) {
+            let message = "a worker remembers a cluster that was started from a copy of these stores";
+            let hint = "If that was a drill, empty the worker's folder. If the copy has replaced these stores, stop their coordinator.";
+            return Err(ErrorKind::StoreLostData.with(message).with_hint(hint));
+        }
+        Ok(())
+    }
+
+    /// Stops this coordinator, unless the refused worker has only strayed from another cluster, or from a drill.
     fn doubt_the_stores(&self, remembered: Checkpoint, refusal: Error) {
-        if remembered.cluster == self.catalog.cluster() {
+        if self.check_not_a_stray(remembered).is_ok() {
             self.control.close(refusal);
         }
     }

@@ -22,6 +22,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::worker_calls::WorkerCalls;
 
@@ -59,6 +60,9 @@ struct Document {
     is_released: bool,
     #[serde(default)]
     checkpoint: Option<Checkpoint>,
+    /// A damaged checkpoint would pass for a commit that the stores have lost. Earlier versions wrote no hash.
+    #[serde(default)]
+    checkpoint_hash: Option<u64>,
     /// Whether one of the other stores has not answered the holder.
     #[serde(default)]
     is_cut_off: bool,
@@ -75,9 +79,21 @@ impl Document {
             renewals: 0,
             is_released: false,
             checkpoint: None,
+            checkpoint_hash: None,
             is_cut_off: false,
             lacks_workers: false,
         }
+    }
+
+    fn from_json(bytes: &[u8]) -> Option<Self> {
+        let document: Self = serde_json::from_slice(bytes).ok()?;
+        let is_sound =
+            document.checkpoint_hash.is_none() || document.checkpoint_hash == document.hash_checkpoint();
+        is_sound.then_some(document)
+    }
+
+    fn hash_checkpoint(&self) -> Option<u64> {
+        self.checkpoint.map(|checkpoint| xxh3_64(checkpoint.to_string().as_bytes()))
     }
 
     fn to_json(&self) -> String {
@@ -308,12 +324,13 @@ impl Lease {
     /// The document is `None` if it is damaged. It then expires like any other.
     async fn read(&self) -> Result<Option<(Option<Document>, Version)>> {
         let found = within_time(self.store.get_versioned(PATH)).await?;
-        Ok(found.map(|(bytes, version)| (serde_json::from_slice(&bytes).ok(), version)))
+        Ok(found.map(|(bytes, version)| (Document::from_json(&bytes), version)))
     }
 
     async fn write(&mut self) -> Result<()> {
         self.document.renewals += 1;
         self.document.checkpoint = self.file.latest();
+        self.document.checkpoint_hash = self.document.hash_checkpoint();
         let bytes = self.document.to_json().into();
         self.version = Some(match &self.version {
             Some(version) => within_time(self.store.put_if_unchanged(PATH, bytes, version)).await?,
