@@ -554,6 +554,23 @@ def test_a_key_of_a_json_line_past_the_sample_is_not_left_out_under_a_limit(lake
     assert rows == REFUSED or "kept" in rows[0]
 
 
+@pytest.mark.parametrize("sql", [
+    "WITH x AS (SELECT * FROM '{}') SELECT id FROM x", "SELECT count(*) FROM (SELECT * FROM '{}') x",
+    "SELECT 1 WHERE EXISTS (SELECT * FROM '{}' WHERE id = 1)", """SELECT * EXCLUDE ("Name", "ID") FROM '{}'"""])
+def test_some_columns_of_a_star_over_json_can_be_read(lake, tmp_path, sql):
+    assert lake.query(sql.format(write(tmp_path / "a.json", '{"id": 1, "Name": "x", "ID": 2}\n'))) == [(1,)]
+
+
+def test_a_json_key_past_the_sample_fails_only_a_star_over_an_external_table(lake, table, tmp_path):
+    file = write(tmp_path / "a.json", USUAL_LINES + '{"id": 2, "late": "kept"}\n')
+    lake.query(f"CREATE EXTERNAL TABLE {table} LOCATION '{file}'")
+    assert lake.value(f"SELECT count(*) FROM {table}") == 20_001
+    assert lake.query(f"SELECT max(id), count(items) FROM {table}") == [(2, 20_000)]
+    for star in "*", "* EXCLUDE (items)", "to_json(t)":
+        with pytest.raises(psycopg.errors.InvalidTextRepresentation, match='key "late"'):
+            lake.query(f"SELECT {star} FROM {table} t WHERE id = 2")
+
+
 def test_a_json_key_past_the_sample_does_not_fail_a_query_of_another_member_of_unnested_objects(lake, tmp_path):
     file = write(tmp_path / "a.json", USUAL_LINES + '{"id": 2, "items": [{"n": 1, "late": 2}]}\n')
     assert lake.value(f"SELECT sum((item).n) FROM (SELECT unnest(items) AS item FROM '{file}') unnested") == 20_001

@@ -25,8 +25,8 @@ pub struct TextFormat {
     pub time_zone: Option<String>,
     /// The name of the encoding of files that have no byte order mark. `None` stands for UTF-8.
     pub encoding: Option<String>,
-    /// Whether the query asked for all the columns of JSON, so that a key which the sample lacked is an error.
-    pub refuses_other_keys: bool,
+    /// Given if the query has a `*` over JSON, so that any other key is an error. The scan may read fewer than these.
+    pub sampled_keys: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

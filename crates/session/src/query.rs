@@ -503,6 +503,7 @@ impl Session {
             return Ok(Some(Table::View(View {
                 text: view.query.clone(),
                 zone_of_literals: view.environment.time_zone.clone(),
+                is_external_table: view.is_external_table,
                 restate: |query| pg_catalog::restate(query)?.map_or(Ok(()), |found| found.signals.refuse()),
             })));
         }

@@ -182,13 +182,14 @@ pub struct View {
     pub text: String,
     /// See [`Context::zone_of_literals`].
     pub zone_of_literals: Option<String>,
+    pub is_external_table: bool,
     /// Rewrites, in the parsed query, the syntax that the binder does not know.
     pub restate: fn(&mut Statement) -> Result<()>,
 }
 
 impl View {
     pub fn new(text: String) -> Self {
-        Self { text, zone_of_literals: None, restate: |_| Ok(()) }
+        Self { text, zone_of_literals: None, is_external_table: false, restate: |_| Ok(()) }
     }
 
     /// See [`crate::parse_within`] for `make_room`.

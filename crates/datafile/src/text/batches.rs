@@ -47,7 +47,8 @@ impl BatchReader {
             (Source::Csv { layout, .. }, Some(dialect)) => names_in_query(layout, dialect)?,
             _ => Vec::new(),
         };
-        let reader = Self::new(rows, columns, &names, format.refuses_other_keys);
+        let mut reader = Self::new(rows, columns, &names, format.sampled_keys.is_some());
+        reader.keys.tolerate(format.sampled_keys.iter().flatten());
         Ok(Self { time_zone: format.time_zone.clone(), ..reader })
     }
 

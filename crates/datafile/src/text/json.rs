@@ -7,7 +7,7 @@ use std::io::BufRead;
 use crossdock_expression::json::{self, Kind};
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{ErrorKind, Result};
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 
 use super::faults::{Fault, Position};
 use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK};
@@ -149,6 +149,8 @@ pub(super) struct Keys {
     loose_places: HashMap<String, usize>,
     /// Whether it is an error if a value other than null belongs to no column.
     refuses_others: bool,
+    /// In lower case, keys that need no column.
+    tolerated: HashSet<String>,
 }
 
 impl Keys {
@@ -160,7 +162,14 @@ impl Keys {
             places: stored.map(|(place, column)| (column.name.clone(), place)).collect(),
             loose_places: loose.map(|(place, column)| (column.name.to_ascii_lowercase(), place)).collect(),
             refuses_others,
+            tolerated: HashSet::new(),
         }
+    }
+
+    /// Accepts these keys even if their columns are not read.
+    pub fn tolerate<'a>(&mut self, keys: impl Iterator<Item = &'a String>) {
+        let unread = keys.filter(|key| !self.places.contains_key(*key));
+        self.tolerated.extend(unread.map(|key| key.to_ascii_lowercase()));
     }
 
     /// For each column, the JSON text of its value, if the object has one.
@@ -174,7 +183,9 @@ impl Keys {
             }
         }
         for (key, value) in others {
-            match self.loose_places.get(&key.to_ascii_lowercase()) {
+            let lower_case = key.to_ascii_lowercase();
+            match self.loose_places.get(&lower_case) {
+                _ if self.tolerated.contains(&lower_case) => {}
                 Some(&place) if values[place].is_none() => values[place] = Some(value),
                 _ if self.refuses_others && Kind::of(value) != Kind::Null => {
                     let message = format!("it has a key \"{key:.200}\" that the table does not have");

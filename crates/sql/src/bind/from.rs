@@ -172,6 +172,13 @@ impl Binder<'_> {
                 let values = self.tree.columns.values(&output.columns).into_iter().map(read_stored);
                 Named::without_modifiers(self.tree.columns.project(output.node, values), names)
             }
+            // Its user did not write the `*` in its query, so only a `*` over the table itself counts.
+            Table::View(view) if view.is_external_table => {
+                let starred = std::mem::take(&mut self.starred_scans);
+                let result = self.view(&reference, view);
+                json_scan = std::mem::replace(&mut self.starred_scans, starred).into_iter().next();
+                result?
+            }
             Table::View(view) => self.view(&reference, view)?,
         };
         let item = self.as_from_item(result, None);

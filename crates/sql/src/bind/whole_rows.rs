@@ -80,9 +80,10 @@ impl Binder<'_> {
         self.tree.for_each_operator(&mut |operator| {
             if let Operator::Read { source: Source::Table(table), columns } = operator
                 && columns.first().is_some_and(|(first, _)| self.starred_scans.contains(first))
-                && let FileFormat::Text(format) = &mut Arc::make_mut(table).files.format
+                && let table = Arc::make_mut(table)
+                && let FileFormat::Text(format) = &mut table.files.format
             {
-                format.refuses_other_keys = true;
+                format.sampled_keys = Some(table.columns.iter().map(|column| column.name.clone()).collect());
             }
         });
     }
