@@ -2,6 +2,7 @@
 import datetime
 import io
 import os
+import re
 import secrets
 import shutil
 import subprocess
@@ -70,6 +71,17 @@ def back_up(cluster, to):
         subprocess.run(["cp", "-a", store.dir, to / store.name], check=True)
     cluster.restore()
     return to
+
+
+def restore(cluster, backup):
+    """The manual's three steps."""
+    stop(cluster.coordinator)
+    stop(*cluster.stores)
+    for store in cluster.stores:
+        store.swap_disk(backup / store.name).start()
+    assert cluster.coordinator.start().wait() != 0
+    cluster.coordinator.options += ["--restore-revision", re.findall(r"--restore-revision (\d+)", cluster.coordinator.log())[-1]]
+    return cluster.restore()
 
 
 def start_drill(start_cluster, live, backup):

@@ -2,43 +2,10 @@
 import random
 import time
 
-import psycopg
 import pytest
 
 from harness import Running, wait_until
-from harness.exchange import SMALL_TASKS
-from harness.failover import checkpoints
 from harness.network import shell
-
-ROWS = 600_000
-# It costs some seconds of CPU for the whole table.
-SLOW = "md5(repeat(n::text, 1000))"
-# The way in which tools such as dbt put a new table in the place of an old one.
-SWAP = """BEGIN;
-          CREATE TABLE facts_new AS SELECT n::bigint, 2 AS day FROM generate_series(1, 1000) AS s(n);
-          ALTER TABLE facts RENAME TO facts_old;
-          ALTER TABLE facts_new RENAME TO facts;
-          UPDATE days SET day = 2;
-          COMMIT"""
-
-
-def with_facts(cluster):
-    """At every moment, each row of `facts` has its day in `days`."""
-    cluster.query(f"""SET crossdock.task_bytes = 131072;
-                      CREATE OR REPLACE TABLE facts AS SELECT n::bigint, 1 AS day FROM generate_series(1, {ROWS}) AS s(n);
-                      CREATE OR REPLACE TABLE days AS SELECT 1 AS day""")
-    return cluster
-
-
-def long_query(cluster):
-    """Returns the id of the running query, once it has a checkpoint."""
-    running = lambda: {query for query, in cluster.query("SELECT query_id FROM system.queries WHERE state = 'running'")}  # noqa: E731
-    return wait_until(lambda: running() & set(checkpoints(cluster)), "a checkpoint").pop()
-
-
-def fail_over(cluster):
-    cluster.coordinator.kill()
-    cluster.restore()
 
 
 @pytest.mark.xfail(strict=False, reason="ex3 in journal/open-bugs.md")
@@ -74,18 +41,3 @@ def test_ex3_a_query_does_without_half_of_the_workers_that_reach_only_the_coordi
             node.restart()
         cluster.restore()
         seconds_after_a_cut_from(cluster.stores, limit_s=round(40 + 2 * control_s))
-
-
-@pytest.mark.xfail(strict=False, reason="ex4 in journal/open-bugs.md")
-def test_ex4_a_cancelled_query_cannot_be_resumed(start_cluster):
-    cluster = with_facts(start_cluster(cores=1))
-    for seconds_to_the_crash in 5, 0:
-        Running(cluster, "SELECT count(*) FROM facts WHERE md5(repeat(n::text, 2000)) <> ''", SMALL_TASKS)
-        query = long_query(cluster)
-        cluster.query(f"CANCEL QUERY '{query}'")
-        assert cluster.value("SELECT state FROM system.queries WHERE query_id = %s", [query]) == "cancelled"
-        time.sleep(seconds_to_the_crash)
-        fail_over(cluster)
-        with pytest.raises(psycopg.errors.UndefinedObject):
-            cluster.query(f"RESUME QUERY '{query}'")
-            pytest.fail(f"a query that was cancelled {seconds_to_the_crash} s before the crash was resumed")

@@ -45,16 +45,17 @@ pub async fn bootstrap(storage: &Storage) -> Result<ClusterId> {
 }
 
 /// Tells the coordinator, whether it is waiting already or starts later, to take the stores as they are now. Returns the
-/// head of their root.
-pub async fn recover(storage: &Storage) -> Result<Head> {
+/// head of their root. If that `may_be_backup`, its jobs will write nothing outside the cluster.
+pub async fn recover(storage: &Storage, may_be_backup: bool) -> Result<Head> {
     let roots = RootStore::new(storage);
     let survey = roots.survey(Vec::new()).await?;
-    let Some((root, recovery)) = survey.latest().zip(survey.accepted()) else {
+    let Some((root, mut recovery)) = survey.latest().zip(survey.accepted()) else {
         let hint =
             "If they came back empty, give them their disks. A new cluster is created by crossdock init.";
         return Err(ErrorKind::StoreLostData.with("the stores hold no cluster").with_hint(hint));
     };
     Marks::read(storage).await?.check_places(root.cluster)?;
+    recovery.possible_backup.take_if(|_| !may_be_backup);
     roots.write_recovery(&recovery).await?;
     Ok(root.head.clone())
 }

@@ -12,17 +12,21 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::Result;
+use crossdock_protocol::{Epoch, ErrorKind, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::read_set::{ReadSet, ReadTracker};
 use crate::root::Root;
+use crate::sources::export_receipt::ExportReceipt;
 use crate::sources::staging::Staging;
 use crate::sweep::Chore;
 use crate::writer::Writer;
 use crate::{Catalog, Transaction};
+
+/// The value with this key is the epoch of the last coordinator that started from a backup.
+const RESTORED_EPOCH_KEY: &str = "restored-epoch";
 
 tokio::task_local! {
     static SCOPE: Arc<StatementScope>;
@@ -35,6 +39,9 @@ pub struct Footprint {
     #[serde(flatten)]
     read_set: ReadSet,
     write: Option<Uuid>,
+    /// The first write that a successor could know of, by this statement or one that it goes on from. A statement may have
+    /// several open writes, and each would prove it uncommitted. So of footprints that share this, only one may be inherited.
+    pub first_write: Option<Uuid>,
     /// Whether the statement is one that writes. It may have no open write yet, or any longer.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub stores_rows: bool,
@@ -44,6 +51,7 @@ pub struct Footprint {
 pub struct Inheritance {
     read_set: ReadSet,
     write: Mutex<Option<Write>>,
+    first_write: Option<Uuid>,
     stores_rows: bool,
 }
 
@@ -71,15 +79,30 @@ enum OpenWrite {
 pub enum Milestone {
     /// It is about to run a query on these versions.
     Pinned(ReadSet),
-    /// Its rows may become visible outside the cluster from now on. A write to another catalog has a receipt.
-    Publishing { rows: u64, receipt: Option<Receipt> },
-    /// An export to a folder is complete.
+    /// Its rows may become visible outside the cluster from now on.
+    Publishing { rows: u64, receipt: Receipt },
+    /// An export is complete.
     Exported,
 }
 
-/// Identifies a commit to another catalog. It is stored.
+/// Lets a later try find out whether a write outside the cluster has landed. It is stored.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct Receipt {
+#[serde(untagged)]
+pub enum Receipt {
+    Commit(CommitReceipt),
+    Export(ExportReceipt),
+}
+
+impl Receipt {
+    /// Whether a request that is still on its way could land the write, though [`Catalog::has_landed`] has denied it.
+    pub fn may_land_late(&self) -> bool {
+        !matches!(self, Self::Export(ExportReceipt::Folder { .. }))
+    }
+}
+
+/// Identifies a commit to another catalog.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct CommitReceipt {
     pub(crate) table: TableRef,
     /// It is `None` if the commit creates the table.
     pub(crate) uuid: Option<Uuid>,
@@ -96,16 +119,20 @@ pub struct StatementScope {
     pub(crate) reads: Mutex<ReadTracker>,
     open_write: Mutex<Option<OpenWrite>>,
     inherited_write: Mutex<Option<Write>>,
-    shared_write: Mutex<Option<Uuid>>,
+    /// The statement's writes that a successor may know of, oldest first.
+    pub(crate) shared_writes: Mutex<Vec<Uuid>>,
     pub(crate) hook: Option<MilestoneHook>,
     /// An earlier commit of the same statement, which may still land.
-    pub(crate) earlier_commit: Option<Receipt>,
+    pub(crate) earlier_commit: Option<CommitReceipt>,
+    /// Whether the statement was found in a backup, so that another cluster may have run it.
+    is_from_backup: bool,
 }
 
 impl StatementScope {
     /// For a statement that must commit exactly once, however often it is run.
-    pub fn with_hook(hook: MilestoneHook, earlier_commit: Option<Receipt>) -> Self {
-        Self { hook: Some(hook), earlier_commit, ..Self::default() }
+    pub fn with_hook(hook: MilestoneHook, earlier: Option<Receipt>, is_from_backup: bool) -> Self {
+        let earlier_commit = if let Some(Receipt::Commit(commit)) = earlier { Some(commit) } else { None };
+        Self { hook: Some(hook), earlier_commit, is_from_backup, ..Self::default() }
     }
 
     pub async fn run<T>(self: Arc<Self>, statement: impl Future<Output = T>) -> T {
@@ -120,13 +147,15 @@ impl StatementScope {
     pub fn take_write(&self, inheritance: &Inheritance) -> bool {
         let mut own = self.inherited_write.lock();
         *own = inheritance.write.lock().take();
-        *self.shared_write.lock() = own.as_ref().map(Write::id);
+        if let Some(write) = &*own {
+            self.shared_writes.lock().extend(inheritance.first_write.into_iter().chain([write.id()]));
+        }
         own.is_some()
     }
 
     /// Returns the latest of the statement's writes that a successor may know of, even if it has ended.
     pub fn shared_write(&self) -> Option<Uuid> {
-        *self.shared_write.lock()
+        self.shared_writes.lock().last().copied()
     }
 
     /// Whether the statement was to read what it had read before, and has been found not to.
@@ -144,10 +173,28 @@ impl StatementScope {
             }
             None => None,
         };
-        if write.is_some() {
-            *self.shared_write.lock() = write;
+        let mut shared_writes = self.shared_writes.lock();
+        if write != shared_writes.last().copied() {
+            shared_writes.extend(write);
         }
-        Footprint { read_set: self.reads.lock().read_set.clone(), write, stores_rows: false }
+        let first_write = shared_writes.first().copied();
+        Footprint { read_set: self.reads.lock().read_set.clone(), write, first_write, stores_rows: false }
+    }
+}
+
+/// Every write outside the cluster begins with this.
+pub(crate) fn permit_outside_write() -> Result<()> {
+    if StatementScope::current().is_some_and(|scope| scope.is_from_backup) {
+        return Err(ErrorKind::Io
+            .with("the job writes outside the cluster, and is not run again after a restore from a backup or crossdock recover")
+            .with_hint("It may have taken effect since the backup. Look at its destination before you submit it under another id."));
+    }
+    Ok(())
+}
+
+impl Root {
+    pub(crate) fn note_start_from_backup(&mut self) {
+        self.values.insert(RESTORED_EPOCH_KEY.to_owned(), self.epoch.0.to_string());
     }
 }
 
@@ -199,6 +246,7 @@ impl Catalog {
         };
         Inheritance {
             write: Mutex::new(footprint.write.and_then(inherit)),
+            first_write: footprint.first_write,
             stores_rows: footprint.stores_rows,
             read_set: footprint.read_set,
         }
@@ -209,10 +257,33 @@ impl Catalog {
         let commit = self.shared.ledger.commit(|root| {
             let is_its = |chore: &&mut Chore| matches!(chore, Chore::Open { writer, .. } if *writer == id);
             root.chores.values_mut().filter(is_its).for_each(Chore::abandon_if_open);
+            self.shared.abandon_orphans_in(root);
             root.leftovers.entry(id).and_modify(|record| record.is_publishing = true);
             Ok(())
         });
         commit.await
+    }
+
+    /// Whether the cluster has started from a backup since the coordinator of `epoch` served.
+    pub fn was_restored_since(&self, epoch: Epoch) -> bool {
+        self.value(RESTORED_EPOCH_KEY)
+            .and_then(|restored| restored.parse().ok())
+            .is_some_and(|restored: u64| restored > epoch.0)
+    }
+
+    /// Returns `None` if the write's destination no longer tells.
+    pub async fn has_landed(&self, receipt: &Receipt) -> Result<Option<bool>> {
+        match receipt {
+            Receipt::Commit(commit) => self.has_commit_landed(commit).await,
+            Receipt::Export(export) => export.has_landed(&self.shared).await,
+        }
+    }
+
+    /// Call it before a coordinator that is closing fails its statements. The versions that they hold, and the writes
+    /// that a successor may know of, then never become waste here.
+    pub fn leave_statements_to_successor(&self) {
+        self.shared.ledger.keep_present_pins();
+        self.shared.is_closing.store(true, SeqCst);
     }
 
     /// See [`crate::Takeover::defers_cleaning`].
@@ -260,6 +331,15 @@ impl Inheritance {
 }
 
 impl Transaction {
+    /// Call it once a statement has made its changes. The commit then closes every folder that the statement has not
+    /// used or has finished with, so that none seems to prove it uncommitted.
+    pub fn finish_statement(&self) {
+        let Some(scope) = StatementScope::current() else { return };
+        scope.inherited_write.lock().take();
+        let shared_writes = scope.shared_writes.lock();
+        self.catalog.shared.writers.left_to_successor.lock().retain(|id| !shared_writes.contains(id));
+    }
+
     /// Whether it may read anything that no other session could: a temporary table, or a change that it has not committed.
     pub fn has_changes(&self) -> bool {
         !(self.changes.names.is_empty() && self.changes.drafts.is_empty() && self.changes.schemas.is_empty())

@@ -102,6 +102,8 @@ struct Seen {
     root: Arc<Root>,
     /// Pointers that have left the root, and that queries may still hold.
     retired: Vec<Weak<Pointer>>,
+    /// See [`Ledger::keep_present_pins`].
+    kept: Vec<Arc<Pointer>>,
 }
 
 impl Ledger {
@@ -115,7 +117,7 @@ impl Ledger {
             leadership,
             stores: Stores::new(storage.clone(), reached),
             queue: None.into(),
-            seen: Mutex::new(Seen { root, retired: Vec::new() }),
+            seen: Mutex::new(Seen { root, retired: Vec::new(), kept: Vec::new() }),
             turns: TableLocks::default(),
             has_group: Notify::new(),
             has_new_values: Notify::new(),
@@ -143,6 +145,12 @@ impl Ledger {
         let seen = self.seen.lock();
         let held = seen.retired.iter().filter_map(Weak::upgrade);
         held.chain(crate::ReadSet::pinned_by(&seen.root.values)).any(is_wanted)
+    }
+
+    /// Keeps for good every version that a query may be holding now.
+    pub fn keep_present_pins(&self) {
+        let Seen { root, retired, kept } = &mut *self.seen.lock();
+        kept.extend(retired.iter().filter_map(Weak::upgrade).chain(root.pointers().cloned()));
     }
 
     /// Makes pointers that did not come from this process's root keep their files, for as long as they are held.

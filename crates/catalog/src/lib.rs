@@ -188,6 +188,8 @@ struct Shared {
     deleted_files: deleted_files::DeletedFiles,
     /// Set once all that a predecessor has left is either inherited or waste.
     may_clean: tokio::sync::SetOnce<()>,
+    /// See [`Catalog::leave_statements_to_successor`].
+    is_closing: std::sync::atomic::AtomicBool,
     crowded_out: late_files::CrowdedOut,
     sightings: sources::sightings::Sightings,
     stagings: sources::staging::Stagings,
@@ -224,6 +226,7 @@ impl Catalog {
             expired_files: Cache::new(sizes.file_sets, |files| files.memory_bytes()),
             writers: writer::Writers::default(),
             may_clean,
+            is_closing: false.into(),
             crowded_out: late_files::CrowdedOut::default(),
             deleted_files: Default::default(),
             appends: Default::default(),

@@ -45,7 +45,7 @@ impl RootStore {
         if survey.latest().is_none() {
             return first_damage.or(second_damage).map_or(Ok(survey), Err);
         }
-        if !survey.is_certain() {
+        if !survey.is_certain() || self.layout == Layout::Bucket {
             survey.recovery = self.read_recovery().await?;
         }
         Ok(survey)

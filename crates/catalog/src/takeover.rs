@@ -213,7 +213,10 @@ impl Campaign<'_> {
             }
             // A store that was not put back has deleted files that this root names.
             marks.cast_doubt(storage, last).await?;
+        }
+        if claim.is_from_backup {
             root.leftovers.values_mut().for_each(Leftovers::restore);
+            root.note_start_from_backup();
         }
         Ok(root)
     }

@@ -23,6 +23,8 @@ const MAX_UNLISTED: usize = 10_000;
 pub(crate) struct Writers {
     /// Includes the ids of the `spares`.
     live: Mutex<HashSet<Uuid>>,
+    /// Those that ended because the coordinator is closing. Their folders stay open.
+    pub left_to_successor: Mutex<HashSet<Uuid>>,
     spares: SpareFolders,
     /// Their folders, each with the revision after which it may have been committed, if it may. A cursor over a transaction's own rows holds
     /// its writers, and reads their files, even after the transaction has ended.
@@ -74,8 +76,9 @@ impl Writers {
 
 impl Shared {
     pub(crate) fn is_orphan(&self, chore: &Chore) -> bool {
-        self.may_clean.initialized()
-            && matches!(chore, Chore::Open { writer, .. } if !self.writers.live.lock().contains(writer))
+        let Chore::Open { writer, .. } = chore else { return false };
+        let is_live = self.writers.live.lock().contains(writer);
+        self.may_clean.initialized() && !is_live && !self.writers.left_to_successor.lock().contains(writer)
     }
 
     /// Every commit of a transaction does this too. Otherwise a statement could commit at its second try, while the
@@ -91,6 +94,8 @@ pub(crate) struct Writer {
     pub id: Uuid,
     folder: String,
     discards_on_drop: AtomicBool,
+    /// Whether a successor may learn of the folder, and inherit it.
+    is_shared: AtomicBool,
     /// Whether an earlier coordinator opened the folder.
     pub is_inherited: bool,
 }
@@ -131,6 +136,7 @@ impl Writer {
             id,
             folder: String::new(),
             discards_on_drop: false.into(),
+            is_shared: false.into(),
             is_inherited: false,
         }
     }
@@ -157,6 +163,7 @@ impl Writer {
             id,
             folder,
             discards_on_drop: false.into(),
+            is_shared: true.into(),
             is_inherited: true,
         }))
     }
@@ -164,6 +171,7 @@ impl Writer {
     /// Returns the id by which a successor may inherit the folder. From now on only the root can say that it is waste.
     pub fn share(&self) -> Uuid {
         self.discards_on_drop.store(false, Ordering::Relaxed);
+        self.is_shared.store(true, Ordering::Relaxed);
         self.id
     }
 
@@ -194,6 +202,9 @@ impl Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         let writers = &self.shared.writers;
+        if *self.is_shared.get_mut() && self.shared.is_closing.load(Ordering::SeqCst) {
+            writers.left_to_successor.lock().insert(self.id);
+        }
         writers.live.lock().remove(&self.id);
         writers.folders.lock().remove(&self.folder);
         if *self.discards_on_drop.get_mut() {

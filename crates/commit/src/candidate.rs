@@ -43,7 +43,11 @@ impl<R: AsRef<Head>, V> Survey<R, V> {
     pub fn accepted(&self) -> Option<Recovery> {
         let head = R::as_ref(self.latest()?);
         let stopped = head.predecessors.iter().map(|predecessor| predecessor.coordinator).collect();
-        Some(Recovery { incarnation: self.first.incarnation.or(self.second.incarnation), stopped })
+        Some(Recovery {
+            incarnation: self.first.incarnation.or(self.second.incarnation),
+            stopped,
+            possible_backup: Some(head.revision),
+        })
     }
 
     fn is_recovered(&self) -> bool {
@@ -91,6 +95,8 @@ pub struct Claim {
     pub is_restore: bool,
     /// Whether the driver is to begin a new [`crate::Branch`].
     pub forks: bool,
+    /// Whether there is a sign that another cluster may have gone on from this root. A mere failover gives none.
+    pub is_from_backup: bool,
 }
 
 pub struct Candidate {
@@ -266,9 +272,24 @@ impl Candidate {
             head.addresses.push(address.clone());
             head.addresses.drain(..head.addresses.len().saturating_sub(MAX_ADDRESSES));
         }
-        let is_witness = |worker: &Testimony| worker.remembered.is_some() && !worker.has_copied_folder;
-        let forks = (restore.is_some() || survey.is_recovered()) && !self.workers.values().any(is_witness);
-        Decision::Claim(Box::new(Claim { head, is_restore: restore.is_some(), forks }))
+        let forks = (restore.is_some() || survey.is_recovered()) && !self.has_original_witness();
+        let is_from_backup = restore.is_some() || self.suspects_backup(survey, last);
+        Decision::Claim(Box::new(Claim { head, is_restore: restore.is_some(), forks, is_from_backup }))
+    }
+
+    fn has_original_witness(&self) -> bool {
+        self.workers.values().any(|worker| worker.remembered.is_some() && !worker.has_copied_folder)
+    }
+
+    /// Whether only an operator vouches for the `last` root, or it is in a copied folder for which nobody does.
+    fn suspects_backup<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, last: &Head) -> bool {
+        let is_accepted =
+            survey.recovery.as_ref().is_some_and(|given| given.possible_backup == Some(last.revision));
+        let is_lone_copy = survey.first.is_moved && !self.has_original_witness();
+        match self.layout {
+            Layout::Bucket => is_accepted,
+            _ => !survey.is_certain() && (is_accepted || is_lone_copy),
+        }
     }
 
     /// The writer of the `last` root, unless the compare-and-swap is all the fencing that it can be given.

@@ -65,6 +65,8 @@ pub struct Recovery {
     pub incarnation: Option<u64>,
     /// The coordinators that need no fencing.
     pub stopped: Vec<Uuid>,
+    /// The revision of the root that was accepted, unless that is known not to be from a backup.
+    pub possible_backup: Option<u64>,
 }
 
 impl Head {

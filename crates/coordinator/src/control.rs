@@ -69,7 +69,12 @@ struct State {
 }
 
 impl Control {
-    pub(crate) fn new(epoch: Epoch, peers: Arc<Peers>, storage: Storage, max_queries: usize) -> Self {
+    pub(crate) fn new(
+        catalog: &crossdock_catalog::Catalog,
+        peers: Arc<Peers>,
+        storage: Storage,
+        max_queries: usize,
+    ) -> Self {
         let state = State {
             scheduler: Scheduler::new(Instant::now()).with_compaction(!storage.reads_many_ranges_at_once()),
             peers: BTreeMap::new(),
@@ -79,9 +84,10 @@ impl Control {
             checkpointed: HashSet::new(),
             held_bytes: 0,
         };
+        let epoch = catalog.epoch();
         Self {
             epoch,
-            registry: Registry::new(epoch),
+            registry: Registry::new(catalog.clone()),
             orphans: Orphans::new(epoch),
             checkpoint_endings: AtomicU64::new(0),
             storage,

@@ -172,6 +172,7 @@ impl QueryHandle {
             // If it had already failed, that is the cause, and this error may be only an effect.
             Err(error) => self.end(Err(error.clone())).err().unwrap_or(error),
         };
+        self.coordinator.0.control.forget_if_cancelled(&self.record).await;
         Err(self.coordinator.diagnose(error).await)
     }
 
@@ -297,6 +298,11 @@ impl QueryControl {
     /// Does nothing if the query has already ended.
     pub fn cancel(&self, reason: Error) {
         self.control.end(&self.record, Err(reason));
+    }
+
+    /// Call it before telling the client of a read that it was cancelled, so that no successor offers to resume it.
+    pub async fn forget_if_cancelled(&self) {
+        self.control.forget_if_cancelled(&self.record).await;
     }
 
     /// Resolves once the query has failed or been cancelled, and never if it succeeds.

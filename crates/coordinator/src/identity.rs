@@ -15,8 +15,8 @@ pub async fn init(stores: &[String], secret: &Secret) -> Result<ClusterId> {
 }
 
 /// See [`crossdock_catalog::recover`].
-pub async fn recover(stores: &[String], secret: &Secret) -> Result<Head> {
-    crossdock_catalog::recover(&reach(stores, secret).await?).await
+pub async fn recover(stores: &[String], secret: &Secret, may_be_backup: bool) -> Result<Head> {
+    crossdock_catalog::recover(&reach(stores, secret).await?, may_be_backup).await
 }
 
 async fn reach(stores: &[String], secret: &Secret) -> Result<Storage> {

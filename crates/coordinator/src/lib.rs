@@ -213,7 +213,7 @@ impl Coordinator {
 
         let peers = Peers::new(links, catalog.epoch(), None);
         let exchange = Exchange::new(storage.clone()).with_peers(peers.clone());
-        let control = Arc::new(Control::new(catalog.epoch(), peers, storage.clone(), max_queries));
+        let control = Arc::new(Control::new(&catalog, peers, storage.clone(), max_queries));
         let stores = Stores { urls: stores, identities: storage.identities() };
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
         let host = Arc::new(Host {

@@ -41,6 +41,8 @@ pub(crate) struct Record {
     pub(crate) adopted_run: OnceLock<QueryId>,
     /// See [`crate::Resumable::resumable_write`]. It is kept, since the query can be cancelled again after its end.
     pub(crate) resumable_write: Mutex<Option<uuid::Uuid>>,
+    /// Whether a checkpoint has been sent to the store. It is locked during each save.
+    pub(crate) has_checkpoint: tokio::sync::Mutex<bool>,
     pub(crate) user_id: UserId,
     pub(crate) limits: OnceLock<Limits>,
     pub(crate) is_confidential: AtomicBool,
@@ -89,6 +91,7 @@ impl Record {
             limits: OnceLock::new(),
             adopted_run: OnceLock::new(),
             resumable_write: Mutex::default(),
+            has_checkpoint: false.into(),
             is_confidential: AtomicBool::new(false),
             withholds_error: AtomicBool::new(false),
             may_quote_hidden_rows: AtomicBool::new(false),

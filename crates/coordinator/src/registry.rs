@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use crossdock_catalog::Catalog;
 use crossdock_protocol::{Epoch, Error, QueryId, Result, UserId};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
@@ -16,6 +17,7 @@ const HISTORY_BYTES: usize = 64 << 20;
 
 pub(crate) struct Registry {
     epoch: Epoch,
+    catalog: Catalog,
     entries: Mutex<Entries>,
     close_reason: OnceLock<Error>,
     closed: CancellationToken,
@@ -33,9 +35,10 @@ struct Entries {
 }
 
 impl Registry {
-    pub(crate) fn new(epoch: Epoch) -> Self {
+    pub(crate) fn new(catalog: Catalog) -> Self {
         Self {
-            epoch,
+            epoch: catalog.epoch(),
+            catalog,
             entries: Mutex::default(),
             close_reason: OnceLock::new(),
             closed: CancellationToken::new(),
@@ -107,7 +110,13 @@ impl Registry {
 
     /// Refuses statements from now on, and returns every one that may still be in flight.
     pub(crate) fn close(&self, reason: Error) -> Vec<Arc<Record>> {
-        self.close_reason.get_or_init(|| reason);
+        // The lock keeps a statement from starting over once the folder of its first try is left open.
+        let entries = self.entries.lock();
+        self.close_reason.get_or_init(|| {
+            self.catalog.leave_statements_to_successor();
+            reason
+        });
+        drop(entries);
         self.closed.cancel();
         self.all()
     }

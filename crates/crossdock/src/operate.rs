@@ -25,7 +25,7 @@ pub fn init(stores: Stores) -> Result<()> {
 pub fn recover(stores: Stores) -> Result<()> {
     let secret = settings::secret()?;
     process::start_logging("info", LogFormat::Text)?;
-    let head = Runtime::new()?.block_on(crossdock_coordinator::recover(&stores.store, &secret))?;
+    let head = Runtime::new()?.block_on(crossdock_coordinator::recover(&stores.store, &secret, true))?;
     println!(
         "Cluster {} goes on from revision {}, unless a node in reach remembers a later one.",
         head.cluster, head.revision

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use chrono::{DateTime, Utc};
-use crossdock_catalog::{Footprint, ReadSet, StatementScope, Transaction, may_have_landed};
+use crossdock_catalog::{Footprint, ReadSet, StatementScope, may_have_landed};
 use crossdock_coordinator::{Key, Orphan, QueryHandle, Resumable};
 use crossdock_plan::Literal;
 use crossdock_protocol::messages::GRACE_PERIOD;
@@ -45,21 +45,21 @@ pub(crate) struct Resumption {
     pub parameters: Vec<ScalarValue>,
     pub settings: BTreeMap<String, String>,
     pub times: (DateTime<Utc>, DateTime<Utc>),
-    pub read_set: ReadSet,
     pub source: Source,
 }
 
 pub(crate) enum Source {
-    Query(Arc<Orphan>),
-    Job(crate::jobs::JobRun),
+    /// A prepared statement may last as long as its session, so it must not hold the orphan and its table versions.
+    Query(QueryId),
+    Job(Box<crate::jobs::JobRun>),
 }
 
 /// The statement that a session is executing.
 pub(crate) struct Execution {
     pub facts: Arc<Facts>,
     pub resumption: Option<Arc<Resumption>>,
-    /// It is cleared when the statement starts over after a conflict.
-    pub keeps_versions: bool,
+    /// What the statement read before. It is emptied when the statement starts over after a conflict.
+    pub earlier_reads: ReadSet,
     predecessors: Vec<Arc<Orphan>>,
     queries_begun: AtomicU32,
 }
@@ -132,14 +132,6 @@ impl Execution {
         }
     }
 
-    /// Call it whenever the statement has taken a snapshot in `transaction`.
-    pub fn begin_reading(&self, transaction: &mut Transaction) -> Result<()> {
-        match self.resumption.as_ref().filter(|_| self.keeps_versions) {
-            Some(resumption) => transaction.return_to(&resumption.read_set, &self.facts.scope),
-            None => transaction.return_to(&ReadSet::default(), &self.facts.scope),
-        }
-    }
-
     /// `RESUME QUERY` fails if it cannot read what it read before. A job reads the present instead.
     pub fn may_start_over(&self) -> bool {
         self.facts.job.is_some() || !self.facts.scope.has_left_earlier_state()
@@ -195,8 +187,7 @@ impl Session {
             parameters: parameters.into_iter().map(|literal| literal.0).collect(),
             settings,
             times: (time(times.0), time(times.1)),
-            read_set: orphan.inheritance.read_set().clone(),
-            source: Source::Query(orphan),
+            source: Source::Query(orphan.query),
         };
         self.parse_resumed(sql, resumption).await
     }
@@ -251,7 +242,7 @@ impl Session {
         });
         let mut predecessors = self.orphans_for(statement).await;
         match source {
-            Some(Source::Query(wanted)) => predecessors.retain(|orphan| Arc::ptr_eq(orphan, wanted)),
+            Some(Source::Query(wanted)) => predecessors.retain(|orphan| orphan.query == *wanted),
             Some(Source::Job(_)) => predecessors.retain(|orphan| job_of(orphan) == facts.job),
             None => predecessors.retain(|orphan| {
                 let stored = stored_statement(orphan);
@@ -266,17 +257,16 @@ impl Session {
                 predecessors = Vec::from_iter(uncommitted);
             }
         }
-        if let (Some(Source::Query(orphan)), []) = (source, &predecessors[..]) {
-            let message = format!("query {} can no longer be resumed", orphan.query);
-            return Err(ErrorKind::UndefinedObject.with(message).with_hint(LOOK_FIRST));
-        }
-        Ok(Execution {
-            facts,
-            resumption,
-            keeps_versions: true,
-            predecessors,
-            queries_begun: AtomicU32::new(0),
-        })
+        let earlier_reads = match (source, predecessors.first()) {
+            (Some(Source::Query(_)), Some(orphan)) => orphan.inheritance.read_set().clone(),
+            (Some(Source::Query(id)), None) => {
+                let message = format!("query {id} can no longer be resumed");
+                return Err(ErrorKind::UndefinedObject.with(message).with_hint(LOOK_FIRST));
+            }
+            (Some(Source::Job(job)), _) => job.read_set.clone(),
+            (None, _) => ReadSet::default(),
+        };
+        Ok(Execution { facts, resumption, earlier_reads, predecessors, queries_begun: AtomicU32::new(0) })
     }
 
     /// Holds back the news that a write was cancelled until no successor would resume it.
@@ -289,6 +279,14 @@ impl Session {
             Box::pin(self.database.coordinator().record_cancel(write)).await?;
         }
         outcome
+    }
+
+    /// The same for a read that a protocol has cancelled by dropping its rows.
+    pub async fn forget_cancelled_read(&self) {
+        let query = self.backend.status.lock().query.clone();
+        if let Some(query) = query {
+            query.forget_if_cancelled().await;
+        }
     }
 
     /// The cluster can be watched while a new coordinator is still reading the checkpoints.

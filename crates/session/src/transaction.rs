@@ -179,7 +179,7 @@ impl Session {
         } else {
             self.catalog.take_snapshot();
             if let Some(execution) = &self.execution {
-                execution.begin_reading(&mut self.catalog)?;
+                self.catalog.return_to(&execution.earlier_reads, &execution.facts.scope)?;
             }
         }
         if let Some(block) = &mut self.block {
@@ -313,7 +313,7 @@ impl Session {
     pub(crate) fn prepare_retry(&mut self) {
         self.warnings.clear();
         if let Some(execution) = &mut self.execution {
-            execution.keeps_versions = false;
+            execution.earlier_reads = Default::default();
         }
     }
 

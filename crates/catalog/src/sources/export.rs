@@ -19,6 +19,7 @@ use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::connections::Options;
+use super::export_receipt::{ExportReceipt, FileStamp};
 use super::folder::options::{Given, format_of_name};
 use super::folder::{absolute_url, hive, is_hidden};
 use super::publication::{Publication, delete_hidden, put_empty};
@@ -29,7 +30,7 @@ use crate::interruption::note_sent;
 use crate::root::Root;
 use crate::types::refuse_nested_time_tz;
 use crate::version::CONCURRENT_READS;
-use crate::{Catalog, Transaction};
+use crate::{Catalog, Milestone, Receipt, StatementScope, Transaction};
 
 const OPTIONS: &[&str] =
     &["format", "header", "delimiter", "quote", "escape", "null", "compression", "partition_by", "append"];
@@ -82,7 +83,7 @@ impl Catalog {
         }
         let needs_empty_folder = !is_one_file && !appends;
 
-        let mut staging = Staging::inherited_or_new(&self.shared);
+        let mut staging = Staging::inherited_or_new(&self.shared)?;
         staging.storage = Some(storage.clone());
         let parent =
             destination.rsplit_once('/').filter(|_| is_one_file).map_or(&*destination, |(parent, _)| parent);
@@ -272,7 +273,9 @@ impl Export {
             destination: &self.destination,
         });
         let rows = files.iter().map(|file| file.rows).sum();
-        self.staging.begin_publishing(crate::Milestone::Publishing { rows, receipt: None }).await?;
+        let is_job = StatementScope::current().is_some_and(|scope| scope.hook.is_some());
+        let receipt = Receipt::Export(self.receipt(&files, is_job).await?);
+        self.staging.begin_publishing(Milestone::Publishing { rows, receipt }).await?;
         // In this order, any successor finds that the export has begun.
         if let Some(publication) = &publication {
             publication.begin(files.len()).await?;
@@ -305,13 +308,29 @@ impl Export {
             Leftovers { folder: Some(self.target.folder.clone()), has_lease: true, ..Leftovers::default() };
         let unmarked = Some(self.destination.clone());
         self.staging
-            .record_completion(&Leftovers { unmarked, ..leftovers.clone() })
+            .record_completion(&Leftovers { unmarked, file_count: Some(files.len()), ..leftovers.clone() })
             .await
             .map_err(in_doubt)?;
         mark_success(&self.storage, &self.destination).await.map_err(in_doubt)?;
-        // The export is complete. If this fails, the mark is merely written once more.
+        // The export is complete. If this fails, the cleaner looks whether the mark is still due.
         self.staging.record(&leftovers).await.ok();
         Ok(())
+    }
+
+    /// Only a job keeps its receipt, so no other export looks at the file that it replaces.
+    async fn receipt(&self, files: &[WrittenFile], is_job: bool) -> Result<ExportReceipt> {
+        let destination = self.destination.clone();
+        if !self.target.is_one_file {
+            let hidden_folder = self.target.folder.clone();
+            return Ok(ExportReceipt::Folder {
+                id: self.staging.id,
+                hidden_folder,
+                destination,
+                file_count: files.len(),
+            });
+        }
+        let replaces = if is_job { FileStamp::of(&self.storage, &destination).await? } else { None };
+        Ok(ExportReceipt::File { destination, bytes: files.iter().map(|file| file.bytes).sum(), replaces })
     }
 
     fn name_of(&self, number: usize, file: &WrittenFile) -> Result<String> {

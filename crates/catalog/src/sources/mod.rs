@@ -8,6 +8,7 @@
 
 pub(crate) mod connections;
 pub(crate) mod export;
+pub(crate) mod export_receipt;
 pub(crate) mod folder;
 mod lease;
 pub(crate) mod pins;

@@ -39,6 +39,8 @@ pub(super) struct Publication<'a> {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Progress {
+    /// Its files are hidden, and it has not begun to place them.
+    NotBegun,
     /// Some of the files may be in place, and the export has not been acknowledged.
     Unfinished,
     /// The files are in place, and `_SUCCESS` is not.
@@ -103,9 +105,16 @@ impl Publication<'_> {
             Progress::Unfinished
         } else if !placed.is_empty() && success.is_none() {
             Progress::Unmarked
+        } else if !has_begun && !sources.is_empty() && !is_published {
+            Progress::NotBegun
         } else {
             Progress::AllOrNothing
         })
+    }
+
+    pub async fn count_placed_files(&self) -> Result<usize> {
+        let (store, path) = self.storage.resolve(self.destination)?;
+        Ok(store.list(path).await?.iter().filter(|file| author_of(&file.path) == Some(self.id)).count())
     }
 
     fn publishing_marker(&self, file_count: usize) -> String {

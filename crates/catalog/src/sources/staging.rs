@@ -54,6 +54,9 @@ pub(crate) struct Leftovers {
     pub destination: Option<String>,
     /// The folder of an export that is complete, and may still lack its `_SUCCESS` file.
     pub unmarked: Option<String>,
+    /// How many files that export has, if it is known.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file_count: Option<usize>,
     /// The table in another catalog whose credentials reach the files. Without one, a location's do.
     pub table: Option<TableRef>,
     /// Whether that table is this write's own, under a temporary name, and is to be dropped too.
@@ -121,10 +124,11 @@ pub(crate) struct Staging {
 }
 
 impl Staging {
-    pub fn new(shared: &Arc<Shared>) -> Self {
+    pub fn new(shared: &Arc<Shared>) -> Result<Self> {
+        continuity::permit_outside_write()?;
         let staging = Self::with_id(shared, Uuid::new_v4());
         continuity::note_staging(&staging);
-        staging
+        Ok(staging)
     }
 
     fn with_id(shared: &Arc<Shared>, id: Uuid) -> Self {
@@ -133,8 +137,9 @@ impl Staging {
     }
 
     /// Goes on with the write that the statement has inherited, or else begins one.
-    pub fn inherited_or_new(shared: &Arc<Shared>) -> Self {
-        continuity::take_staging().inspect(continuity::note_staging).unwrap_or_else(|| Self::new(shared))
+    pub fn inherited_or_new(shared: &Arc<Shared>) -> Result<Self> {
+        continuity::permit_outside_write()?;
+        continuity::take_staging().inspect(continuity::note_staging).map_or_else(|| Self::new(shared), Ok)
     }
 
     /// Takes over an earlier coordinator's write, if the root proves that it has published nothing.
@@ -151,11 +156,15 @@ impl Staging {
     pub async fn begin_publishing(&self, milestone: Milestone) -> Result<()> {
         let scope = StatementScope::current();
         let hook = scope.as_ref().and_then(|scope| scope.hook.as_ref());
-        if hook.is_none() && !self.is_shared.load(SeqCst) {
+        let shared_writes =
+            scope.as_ref().map(|scope| scope.shared_writes.lock().clone()).unwrap_or_default();
+        if hook.is_none() && shared_writes.is_empty() {
             return Ok(());
         }
         let commit = self.shared.ledger.commit(|root| {
-            root.leftovers.entry(self.id).and_modify(|record| record.is_publishing = true);
+            for id in shared_writes.iter().chain([&self.id]) {
+                root.leftovers.entry(*id).and_modify(|record| record.is_publishing = true);
+            }
             hook.map_or(Ok(()), |hook| hook(&milestone, &mut root.values))
         });
         commit.await
@@ -205,6 +214,9 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
+        if self.shared.is_closing.load(SeqCst) && self.is_shared.load(SeqCst) {
+            return;
+        }
         let stagings = &self.shared.stagings;
         if self.shared.ledger.root().leftovers.contains_key(&self.id) {
             stagings.storages.lock().extend(self.storage.take().map(|storage| (self.id, storage)));
@@ -237,9 +249,11 @@ async fn settle(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<Le
     let mut settled =
         Leftovers { has_ended: true, may_be_complete: false, may_go_on: false, ..record.clone() };
     match progress {
+        // A job runs again only if its export is sure never to be completed.
+        Progress::NotBegun if record.is_publishing => settled.may_go_on = record.may_be_complete,
         Progress::Unfinished => settled.may_go_on = record.may_be_complete,
         Progress::Unmarked => settled.unmarked = settled.destination.take(),
-        Progress::AllOrNothing => settled.destination = None,
+        Progress::NotBegun | Progress::AllOrNothing => settled.destination = None,
     }
     let commit = shared.ledger.commit(|root| {
         let Some(current) = root.leftovers.get_mut(&id) else { return Ok(Leftovers::default()) };
@@ -397,7 +411,8 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
                 None => storage_for(shared, record, folder).await?,
             };
             if let Some(destination) = &record.unmarked {
-                mark_once(shared, &storage, id, destination).await?;
+                let publication = Publication { storage: &storage, id, hidden_folder: folder, destination };
+                mark_once(shared, &publication, record.file_count).await?;
             }
             delete_waste(shared, &storage, id, record, folder).await?;
             if let Err(error) = abort_uploads(&storage, folder).await {
@@ -424,10 +439,12 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
     }
 }
 
-/// Later cleanings must not bring the mark back, since the folder's owner may have emptied it by then.
-async fn mark_once(shared: &Shared, storage: &Storage, id: Uuid, destination: &str) -> Result<()> {
-    export::mark_success(storage, destination).await?;
-    amend(shared, id, |record| record.unmarked = None).await
+/// The folder's owner may have seen an earlier mark, and taken the files away. It must not get another then.
+async fn mark_once(shared: &Shared, publication: &Publication<'_>, file_count: Option<usize>) -> Result<()> {
+    if publication.count_placed_files().await? >= file_count.unwrap_or(1) {
+        export::mark_success(publication.storage, publication.destination).await?;
+    }
+    amend(shared, publication.id, |record| record.unmarked = None).await
 }
 
 async fn amend(shared: &Shared, id: Uuid, change: fn(&mut Leftovers)) -> Result<()> {
@@ -445,7 +462,7 @@ async fn storage_for(shared: &Arc<Shared>, record: &Leftovers, folder: &str) -> 
     location_of(shared, folder, true)
 }
 
-fn location_of(shared: &Shared, folder: &str, is_for_writing: bool) -> Result<Storage> {
+pub(super) fn location_of(shared: &Shared, folder: &str, is_for_writing: bool) -> Result<Storage> {
     let kind = if is_for_writing { "writable location" } else { "location" };
     let gone = || ErrorKind::Forbidden.with(format!("{folder} is no longer in a {kind}"));
     let grant = shared.connections().grant_for(folder, true, is_for_writing).ok_or_else(gone)?;

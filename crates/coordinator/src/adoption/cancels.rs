@@ -1,8 +1,10 @@
-//! Makes the cancel of a long write final before it is acknowledged.
+//! Makes the cancel of a long query final before it is acknowledged.
 //!
 //! A successor takes a write that is open in the root for one that died uncommitted, and lets its user resume it. So a
 //! cancel closes the write there. Users must also be able to cancel while a store is away. The workers then remember the
 //! cancel instead, and tell each later coordinator when they register.
+//!
+//! A read is forgotten by deleting its checkpoint. If the stores are away, its user may still be able to resume it.
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
@@ -15,10 +17,16 @@ use crossdock_scheduler::{STORE_PATIENCE, TICK};
 use tokio::time::sleep;
 use uuid::Uuid;
 
+use super::saving::sweep;
+use crate::control::Control;
+use crate::record::Record;
 use crate::{Coordinator, Orphan};
 
 /// The workers are told of a cancel that the stores have not recorded within this time.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The cancel of a read waits this long for its checkpoint to be deleted.
+const DELETE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Coordinator {
     /// Ends a query with `reason`, or gives up the orphan that it has left. Returns whether it could still have gone on.
@@ -41,7 +49,10 @@ impl Coordinator {
                 self.record_cancel(write).await
             }
             (Some(_), Err(error)) if error.kind == ErrorKind::Superseded => Err(error),
-            _ => Ok(()),
+            _ => {
+                self.0.control.forget_if_cancelled(&record).await;
+                Ok(())
+            }
         }
     }
 
@@ -51,8 +62,9 @@ impl Coordinator {
             return Ok(false);
         }
         self.give_up(orphan);
-        if let Some(write) = write {
-            self.record_cancel(write).await?;
+        match write {
+            Some(write) => self.record_cancel(write).await?,
+            None => _ = timeout_unpaused(DELETE_TIMEOUT, sweep(&self.0.control)).await,
         }
         Ok(true)
     }
@@ -103,6 +115,21 @@ impl Coordinator {
         };
         while Instant::now() < self.0.started + LEASE && !are_back() {
             sleep(TICK).await;
+        }
+    }
+}
+
+impl Control {
+    /// Deletes the checkpoints of a read that has been cancelled, once any save that is in flight has ended.
+    pub(crate) async fn forget_if_cancelled(&self, record: &Record) {
+        let forget = async {
+            if *record.has_checkpoint.lock().await || record.run_id() != record.id {
+                sweep(self).await.ok();
+            }
+        };
+        let is_read = record.resumable_write.lock().is_none();
+        if is_read && record.check().is_err_and(|error| error.kind == ErrorKind::Cancelled) {
+            Box::pin(timeout_unpaused(DELETE_TIMEOUT, forget)).await;
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Writes, reads and deletes checkpoints. No query waits for a write, and a failure costs only the work that it would have saved.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -62,7 +62,15 @@ async fn read_all(control: &Control, found: &mut Vec<(Head, Option<Progress>)>) 
 fn add_orphans(control: &Control, catalog: &Catalog, mut found: Vec<(Head, Option<Progress>)>) {
     found.retain(|(head, _)| head.query.epoch < control.epoch);
     found.sort_by_key(|(head, _)| std::cmp::Reverse(head.query));
+    // A statement leaves one orphan, or it could commit once for each. Earlier builds named no first write, but a
+    // statement's description holds the microsecond at which it began.
+    let statement_of =
+        |head: &Head| head.footprint.first_write.ok_or_else(|| (head.user_id, head.statement.to_string()));
+    let mut writes = HashSet::new();
     for (head, progress) in found.into_iter().unique_by(|(head, _)| head.run) {
+        if head.footprint.stores_rows && !writes.insert(statement_of(&head)) {
+            continue;
+        }
         let Head { query, run, user, user_id, shown_sql, ordinal, footprint, statement, .. } = head;
         let inheritance = catalog.inherit(footprint);
         // A checkpoint outlasts its statement for a moment, so it does not prove that the statement failed.
@@ -93,7 +101,8 @@ async fn keep_saving_run(control: Arc<Control>, run: QueryId) {
     let began = Instant::now();
     let mut saved_checksum = None;
     while let Some(snapshot) = control.snapshot(run) {
-        let query = snapshot.record.id;
+        let record = snapshot.record.clone();
+        let query = record.id;
         let tasks = snapshot.winner_count();
         let Ok(chunks) = blocking(move || snapshot.encode())
             .await
@@ -104,6 +113,11 @@ async fn keep_saving_run(control: Arc<Control>, run: QueryId) {
         let bytes: usize = chunks.iter().map(bytes::Bytes::len).sum();
         let checksum = chunks.first().cloned();
         if checksum != saved_checksum {
+            let mut has_checkpoint = record.has_checkpoint.lock().await;
+            if record.check().is_err_and(|error| error.kind == ErrorKind::Cancelled) {
+                return;
+            }
+            *has_checkpoint = true;
             match control.storage.put_chunks(&checkpoint::path_of(query), chunks).await {
                 Ok(()) if saved_checksum.is_none() => {
                     tracing::info!(%query, tasks, bytes, "saved a query's first checkpoint");
@@ -138,14 +152,7 @@ async fn keep_sweeping(control: &Control, may_have_garbage: bool) {
             sweep_until = Some(Instant::now() + LATE_WRITE_MARGIN);
         }
         if let Some(end) = sweep_until {
-            let choose = |mut paths: Vec<String>| {
-                paths.retain(|path| match checkpoint::query_at(path) {
-                    Some(query) => !control.needs_checkpoint(query),
-                    None => path == FIRST_SEEN_PATH && control.orphans.all().is_empty(),
-                });
-                std::future::ready(Ok(paths))
-            };
-            match control.storage.delete_chosen(FOLDER, choose).await {
+            match sweep(control).await {
                 Ok(()) if Instant::now() >= end => sweep_until = None,
                 Ok(()) => {}
                 Err(error) => tracing::warn!(%error, "cannot sweep the checkpoints"),
@@ -153,6 +160,18 @@ async fn keep_sweeping(control: &Control, may_have_garbage: bool) {
         }
         sleep(SWEEP_INTERVAL).await;
     }
+}
+
+/// Deletes the checkpoints that no query needs.
+pub(super) async fn sweep(control: &Control) -> Result<()> {
+    let choose = |mut paths: Vec<String>| {
+        paths.retain(|path| match checkpoint::query_at(path) {
+            Some(query) => !control.needs_checkpoint(query),
+            None => path == FIRST_SEEN_PATH && control.orphans.all().is_empty(),
+        });
+        std::future::ready(Ok(paths))
+    };
+    control.storage.delete_chosen(FOLDER, choose).await
 }
 
 #[cfg(test)]

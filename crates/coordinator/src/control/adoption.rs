@@ -167,7 +167,7 @@ impl Control {
 
     pub(crate) fn needs_checkpoint(&self, query: QueryId) -> bool {
         let state = self.state.lock();
-        let mut live = state.runs.values().filter(|run| !run.is_stopped());
+        let mut live = state.runs.values().filter(|run| !run.record.has_ended());
         query.epoch > self.epoch
             || self.registry.is_closed()
             || self.orphans.all().iter().any(|orphan| orphan.query == query)

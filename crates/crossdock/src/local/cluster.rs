@@ -217,7 +217,7 @@ async fn vouch_for(stores: &[String], secret: &Secret, is_new: bool) -> Result<(
     if !is_new {
         // The last start may have had more workers. All share one disk, so none can remember more than the store.
         // If this fails, the coordinator's log has the better explanation.
-        crossdock_coordinator::recover(stores, secret).await.ok();
+        crossdock_coordinator::recover(stores, secret, false).await.ok();
         return Ok(());
     }
     // An earlier start may have created the cluster, and then been interrupted.

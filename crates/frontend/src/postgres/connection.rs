@@ -145,6 +145,9 @@ impl Connection {
                 let outcome = self.answer_with_rows_received(request, input, cancels).await?;
                 if let Err(error) = &outcome {
                     self.fail(error)?;
+                    if error.kind == ErrorKind::Cancelled {
+                        self.session.forget_cancelled_read().await;
+                    }
                     progress.skipping_to_sync = !simple;
                 }
                 if simple {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use crossdock_catalog::{ReadSet, Receipt};
-use crossdock_protocol::{Error, ErrorKind, Result, UserId};
+use crossdock_protocol::{Epoch, Error, ErrorKind, Result, UserId};
 use serde::{Deserialize, Serialize};
 
 pub(super) type Values = BTreeMap<String, String>;
@@ -49,7 +49,9 @@ pub struct Job {
     /// The command tag, such as `INSERT 0 12`. It holds only once the job has succeeded.
     pub(super) tag: Option<String>,
     pub(super) error: Option<StoredError>,
-    /// Set once a commit may have been sent to another catalog.
+    /// That of the coordinator to which it was submitted. Earlier versions kept none.
+    pub(super) epoch: Option<Epoch>,
+    /// Set once its rows may have become visible outside the cluster. Earlier versions kept none for an export.
     pub(super) receipt: Option<Receipt>,
 }
 
@@ -206,6 +208,7 @@ impl Job {
             ended: Some(SystemTime::now()),
             sql: shorten(masked.as_deref().unwrap_or(&self.sql)),
             settings: BTreeMap::new(),
+            epoch: None,
             receipt: None,
             ..self
         }

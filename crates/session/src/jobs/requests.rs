@@ -155,6 +155,7 @@ impl Session {
             ended: None,
             tag: None,
             error: None,
+            epoch: Some(self.catalog.outside().epoch()),
             receipt: None,
         };
         self.catalog.outside().change_values(|values| job.submit(values)).await?;

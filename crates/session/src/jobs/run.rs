@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crossdock_catalog::{Milestone, Receipt, StatementScope};
+use crossdock_catalog::{Milestone, ReadSet, Receipt, StatementScope};
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
@@ -14,7 +14,9 @@ use crate::{Outcome, Session, Statement};
 pub(crate) struct JobRun {
     pub id: String,
     /// See [`Job::receipt`].
-    pub(super) earlier_commit: Option<Receipt>,
+    pub(super) receipt: Option<Receipt>,
+    pub(super) is_from_backup: bool,
+    pub read_set: ReadSet,
 }
 
 impl JobRun {
@@ -40,7 +42,7 @@ impl JobRun {
                 Milestone::Publishing { rows, receipt } => Job {
                     state: JobState::Committing,
                     tag: Some(format!("{command} {rows}")),
-                    receipt: receipt.clone(),
+                    receipt: Some(receipt.clone()),
                     ..job
                 },
                 Milestone::Exported => {
@@ -50,7 +52,7 @@ impl JobRun {
             };
             job.save(values)
         };
-        StatementScope::with_hook(Box::new(hook), self.earlier_commit.clone())
+        StatementScope::with_hook(Box::new(hook), self.receipt.clone(), self.is_from_backup)
     }
 }
 

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_catalog::{ReadSet, may_have_landed};
-use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
+use crossdock_catalog::{ReadSet, Receipt, may_have_landed};
+use crossdock_protocol::{Epoch, Error, ErrorKind, QueryId, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -110,14 +110,18 @@ impl Runner {
         let catalog = database.coordinator().catalog();
         catalog.settle().await?;
         let job = catalog.with_values(|values| Job::find(values, id))?.unless_ended()?;
-        if let Some(receipt) = &job.receipt {
-            let unknown = || {
-                let message = "the other catalog no longer shows whether the job's commit has landed";
-                ErrorKind::Io.with(message).with_hint("Look at the table before you run the statement again.")
-            };
-            if catalog.has_landed(receipt).await?.ok_or_else(unknown)? {
-                return Ok(job.tag.unwrap_or_default());
-            }
+        let has_landed = match &job.receipt {
+            Some(receipt) => catalog.has_landed(receipt).await?,
+            None => (job.state == JobState::Running).then_some(false),
+        };
+        if has_landed.ok_or_else(|| unknown_outcome(&job))? {
+            return Ok(job.tag.unwrap_or_default());
+        }
+        if job.receipt.as_ref().is_some_and(|receipt| !receipt.may_land_late()) {
+            let reopen = |job: Job| Job { state: JobState::Running, receipt: None, ..job };
+            catalog
+                .change_values(|values| reopen(Job::find(values, id)?.unless_ended()?).save(values))
+                .await?;
         }
         let user = database.users().find(&job.user).filter(|user| user.id == job.user_id);
         let user =
@@ -131,19 +135,38 @@ impl Runner {
             parameters: Vec::new(),
             settings: job.settings,
             times: (job.submitted.into(), job.submitted.into()),
-            read_set: pins.and_then(|json| serde_json::from_str::<ReadSet>(&json).ok()).unwrap_or_default(),
-            source: Source::Job(JobRun { id: job.id, earlier_commit: job.receipt.clone() }),
+            source: Source::Job(Box::new(JobRun {
+                id: job.id,
+                receipt: job.receipt.clone(),
+                is_from_backup: catalog.was_restored_since(job.epoch.unwrap_or(Epoch(0))),
+                read_set: pins
+                    .and_then(|json| serde_json::from_str::<ReadSet>(&json).ok())
+                    .unwrap_or_default(),
+            })),
         };
         let statement = session.parse_resumed(job.sql, resumption).await?;
         match (session.execute(&statement, Vec::new()).await, &job.receipt) {
             (Ok(Outcome::Done(tag)), _) => Ok(tag),
             // The earlier commit may have landed late, and taken the new table's name.
-            (Err(_), Some(receipt)) if catalog.has_landed(receipt).await? == Some(true) => {
+            (Err(_), Some(receipt @ Receipt::Commit(_)))
+                if catalog.has_landed(receipt).await? == Some(true) =>
+            {
                 Ok(job.tag.unwrap_or_default())
             }
             (Err(error), _) => Err(error),
             _ => Err(ErrorKind::Internal.with("a job's statement has returned rows")),
         }
+    }
+}
+
+fn unknown_outcome(job: &Job) -> Error {
+    match job.receipt {
+        Some(Receipt::Commit(_)) => ErrorKind::Io
+            .with("the other catalog no longer shows whether the job's commit has landed")
+            .with_hint("Look at the table before you run the statement again."),
+        _ => ErrorKind::Io
+            .with("the destination no longer shows whether the job's export has landed")
+            .with_hint("Look at the files before you run the statement again."),
     }
 }
 

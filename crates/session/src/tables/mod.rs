@@ -104,6 +104,7 @@ impl Session {
             (_, Some(syntax)) => self.change_by_syntax(statement, syntax, parameters).await?,
             (_, None) => return Err(unsupported("this statement")),
         };
+        self.catalog.finish_statement();
         // A batch of inserts would fill the log.
         if !statement.inserts_only_values() {
             tracing::info!(user = %self.user.name, change = tag, "changed the catalog");

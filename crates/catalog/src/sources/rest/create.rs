@@ -45,7 +45,7 @@ impl AttachedCatalog {
         if self.load(name).await?.is_some() {
             return Err(already_exists(name));
         }
-        let staging = Staging::new(&self.shared);
+        let staging = Staging::new(&self.shared)?;
         let (target, loaded, creation) = match self.stage(name, &layout).await? {
             Some(staged) => (name.clone(), staged, Creation::Staged),
             None if is_complete_at_once => {

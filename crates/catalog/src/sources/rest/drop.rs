@@ -29,7 +29,7 @@ impl Transaction {
         let uuid = catalog.uuid_of(name).await?.ok_or_else(|| missing(name))?;
         self.check_attached_is_as_read(name).await?;
 
-        let staging = Staging::new(&catalog.shared);
+        let staging = Staging::new(&catalog.shared)?;
         let aside = TableRef { name: format!("{ASIDE_PREFIX}{}", staging.id.simple()), ..name.clone() };
         // The record outlasts even a drop that succeeds, since a second copy of the rename may land late.
         let record =

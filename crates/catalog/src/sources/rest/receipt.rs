@@ -6,11 +6,12 @@ use crossdock_plan::Origin;
 use crossdock_protocol::Result;
 use iceberg::spec::FormatVersion;
 
-use crate::{Catalog, Receipt};
+use crate::Catalog;
+use crate::continuity::CommitReceipt;
 
 impl Catalog {
     /// Returns `None` if the table's history no longer tells.
-    pub async fn has_landed(&self, receipt: &Receipt) -> Result<Option<bool>> {
+    pub(crate) async fn has_commit_landed(&self, receipt: &CommitReceipt) -> Result<Option<bool>> {
         let Origin::Catalog(catalog) = &receipt.table.origin else { return Ok(None) };
         let Some(table) = self.attached(catalog)?.current_metadata(&receipt.table).await? else {
             return Ok(receipt.uuid.is_none().then_some(false));

@@ -26,7 +26,7 @@ use super::rewind::is_unchanged_since;
 use super::updates::{alteration, creation_of, marker_of, marking, requirements_of};
 use super::vending::Renewal;
 use super::{AttachedCatalog, Loaded, OpenTable, in_doubt};
-use crate::continuity::{Milestone, Receipt, StatementScope};
+use crate::continuity::{CommitReceipt, Milestone, Receipt, StatementScope};
 use crate::draft::{Batch, Draft};
 use crate::file_changes::NewFiles;
 use crate::layout::{built, changing, columns_of};
@@ -124,13 +124,13 @@ impl AttachedCatalog {
             loaded,
             Creation::None,
             HashMap::new(),
-            Staging::inherited_or_new(&self.shared),
+            Staging::inherited_or_new(&self.shared)?,
         )
         .await
     }
 }
 
-fn earlier_commit() -> Option<Receipt> {
+fn earlier_commit() -> Option<CommitReceipt> {
     StatementScope::current()?.earlier_commit.clone()
 }
 
@@ -229,7 +229,7 @@ impl AttachedWrite {
             return Ok(());
         }
         self.staging
-            .begin_publishing(Milestone::Publishing { rows: count, receipt: Some(self.receipt()) })
+            .begin_publishing(Milestone::Publishing { rows: count, receipt: Receipt::Commit(self.receipt()) })
             .await?;
         if draft.only_appends() {
             self.write_manifests(&draft).await?;
@@ -259,8 +259,8 @@ impl AttachedWrite {
         }
     }
 
-    fn receipt(&self) -> Receipt {
-        earlier_commit().unwrap_or_else(|| Receipt {
+    fn receipt(&self) -> CommitReceipt {
+        earlier_commit().unwrap_or_else(|| CommitReceipt {
             table: if let Creation::Renamed(name) = &self.creation {
                 name.clone()
             } else {

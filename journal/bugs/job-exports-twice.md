@@ -1,0 +1,17 @@
+# A job's export is done twice if the coordinator dies as it ends
+
+Wrong answer. Fixed.
+
+**Who found it.** The outside test of connectors at a3f88f76 (lk4).
+
+**How it showed.** On S3, the coordinator was killed just after an export's `_published` marker. The job succeeded, and the folder had every row twice.
+
+**Cause.** The successor kept the files, since the export was complete. But only a commit to another catalog left a receipt in its job, so the job ran again. An export to one file was likewise written again, over whatever had come since.
+
+**Fix.** Every write outside leaves a receipt, and a job runs again only if that shows that it has not landed. For a folder, the job waits until the cleaner has decided for good
+whether the files stay. For one file, it compares the file's size and date with those from before. If the destination no longer tells, the job fails and says so.
+
+**Cost.** One `HEAD` for a job's export to one file. On S3, a job that died while it placed its files waits 15 s for its lease.
+A new file that was taken away before the successor looked cannot be told from one that never landed, and is written again.
+
+**Test.** tests/test_jobs_once.py kills the coordinator after each step of each kind of job.

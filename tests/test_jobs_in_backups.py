@@ -1,0 +1,67 @@
+"""A cluster that starts from a backup runs no job that writes outside, since the original may have finished it."""
+import shutil
+
+import psycopg
+import pytest
+from test_store_upkeep import Service, back_up, restore, start_drill, stop
+
+ROWS = "SELECT n::bigint FROM generate_series(1, 3) AS s(n)"
+
+
+def with_waiting_jobs(cluster, folder):
+    """The jobs cannot end until the cluster has its worker again."""
+    folder.mkdir()
+    cluster.query(f"CREATE LOCATION exports '{folder}' WITH (writable)")
+    cluster.workers[0].kill()
+    cluster.query(f"SUBMIT JOB 'file' AS COPY (SELECT 'monday' AS day) TO '{folder}/report.csv'")
+    cluster.query(f"SUBMIT JOB 'folder' AS COPY ({ROWS}) TO '{folder}/rows' (APPEND)")
+    cluster.query(f"SUBMIT JOB 'own' AS CREATE TABLE own AS {ROWS}")
+    return cluster
+
+
+def wait_for_jobs(cluster):
+    for job, in cluster.query("SELECT job_id FROM system.jobs"):
+        cluster.query(f"WAIT FOR JOB '{job}'")
+
+
+def assert_only_own_job_runs(cluster):
+    for job, in cluster.query("SELECT job_id FROM system.jobs WHERE job_id <> 'own'"):
+        with pytest.raises(psycopg.errors.IoError, match="not run again after a restore"):
+            cluster.query(f"WAIT FOR JOB '{job}'")
+    cluster.query("WAIT FOR JOB 'own'")
+    assert cluster.value("SELECT count(*) FROM own") == 3
+
+
+@pytest.mark.parametrize("way", ["drill", "restore"])
+def test_a_backups_jobs_write_nothing_outside_the_cluster(start_cluster, lake, tmp_path, way):
+    lake.make([0])
+    live = with_waiting_jobs(lake.cluster, folder := tmp_path / "exports")
+    live.query(f"SUBMIT JOB 'attached' AS INSERT INTO lake.sales.t {ROWS}")
+    backup = back_up(live, tmp_path / "backup")
+    wait_for_jobs(live)
+    live.query(f"COPY (SELECT 'tuesday' AS day) TO '{folder}/report.csv'")
+    assert_only_own_job_runs(copy := start_drill(start_cluster, live, backup) if way == "drill" else restore(live, backup))
+    assert "tuesday" in (folder / "report.csv").read_text()
+    assert live.value(f"SELECT count(*) FROM '{folder}/rows'") == 3
+    assert lake.their_numbers() == [0, 1, 2, 3]
+    copy.query(f"SUBMIT JOB 'later' AS COPY ({ROWS}) TO '{folder}/later.csv'")
+    copy.query("WAIT FOR JOB 'later'")
+
+
+def test_recover_stops_those_jobs_on_a_bucket_too(start_cluster, moto, tmp_path):
+    service = Service(moto)
+    cluster = start_cluster(workers=1, store_urls=[f"s3://{service.new_bucket()}/c"], environment=service.environment)
+    stop(with_waiting_jobs(cluster, tmp_path / "exports").coordinator)
+    cluster.recover()
+    assert_only_own_job_runs(cluster.restore())
+
+
+@pytest.mark.parametrize("moves_store", [False, True], ids=["power cut", "new disk"])
+def test_jobs_go_on_if_the_workers_vouch_for_a_store_that_has_restarted(start_cluster, tmp_path, moves_store):
+    cluster = with_waiting_jobs(start_cluster(workers=1), folder := tmp_path / "exports")
+    for node in cluster.coordinator, *cluster.stores:
+        node.kill()
+    for store in cluster.stores * moves_store:
+        store.swap_disk(shutil.copytree(store.dir, tmp_path / f"copy-of-{store.name}"))
+    wait_for_jobs(cluster.restore())
+    assert cluster.value(f"SELECT count(*) FROM '{folder}/rows'") == 3

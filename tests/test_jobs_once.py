@@ -1,0 +1,120 @@
+"""A job takes effect once, whichever of its requests is its coordinator's last."""
+import itertools
+import re
+import secrets
+import threading
+
+import pytest
+from harness import wait_until
+from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
+from lake.parties import Lake, Place, error_of
+from lake.proxy import Proxy
+
+ROWS = "SELECT n::bigint FROM generate_series(1, 3) AS s(n)"
+# What prepares the job, its statement, and the relation that then has the numbers 1 to 3.
+JOBS = {
+    "insert": ("CREATE TABLE {t} (n bigint)", f"INSERT INTO {{t}} {ROWS}", "{t}"),
+    "update": (f"CREATE TABLE {{t}} AS SELECT n - 1 AS n FROM ({ROWS}) AS r", "UPDATE {t} SET n = n + 1", "{t}"),
+    "create": ("SELECT", f"CREATE TABLE {{t}} AS {ROWS}", "{t}"),
+    "attached insert": ("CREATE TABLE lake.sales.{t} (n bigint)", f"INSERT INTO lake.sales.{{t}} {ROWS}", "lake.sales.{t}"),
+    "attached update": (f"CREATE TABLE lake.sales.{{t}} AS SELECT n - 1 AS n FROM ({ROWS}) AS r", "UPDATE lake.sales.{t} SET n = n + 1",
+                        "lake.sales.{t}"),
+    "attached create": ("SELECT", f"CREATE TABLE lake.sales.{{t}} AS {ROWS}", "lake.sales.{t}"),
+    "folder": ("SELECT", f"COPY ({ROWS}) TO '{{url}}/{{t}}' (APPEND)", "'{url}/{t}'"),
+    "file": ("SELECT", f"COPY ({ROWS}) TO '{{url}}/{{t}}.parquet'", "'{url}/{t}.parquet'"),
+}
+
+
+@pytest.fixture
+def store(seaweedfs):
+    """The proxy through which a cluster reaches its own bucket."""
+    proxy = Proxy(seaweedfs.url)
+    yield proxy
+    proxy.stop()
+
+
+@pytest.fixture
+def place(start_cluster, seaweedfs, store, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    seaweedfs.client.create_bucket(Bucket=(bucket := f"store-{secrets.token_hex(4)}"))
+    keys = {"AWS_ENDPOINT_URL": store.url, "AWS_ACCESS_KEY_ID": ACCESS_KEY, "AWS_SECRET_ACCESS_KEY": SECRET_KEY, "AWS_REGION": REGION}
+    place = Place(start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=keys), seaweedfs.client, seaweedfs.url)
+    yield place
+    place.proxy.stop()
+
+
+class Crash:
+    """Kills the coordinator once the server has carried out the request with this `number`, of those that match."""
+
+    def __init__(self, cluster, proxies, matches, number=0):
+        self.cluster, self.proxies, self.has_happened, self._lock, counter = cluster, proxies, False, threading.Lock(), itertools.count()
+        self._is_armed = True
+        for proxy in proxies:
+            proxy.once(lambda request: matches(request) and next(counter) == number, self._kill)
+
+    def _kill(self, request):
+        answer = request.forward()
+        with self._lock:
+            if self._is_armed:
+                self.cluster.coordinator.kill()
+                self.has_happened = True
+        return answer
+
+    def during(self, sql):
+        """Returns whether the crash came before `sql` had ended."""
+        error = None
+        for statement in sql:
+            error = error or error_of(self.cluster, statement)
+        with self._lock:
+            self._is_armed = False
+        for proxy in self.proxies:
+            proxy.rules.clear()
+        assert self.has_happened or not error, error
+        return self.has_happened
+
+
+def is_step(request):
+    """Whether it changes the root or another party's data. Nothing can depend on a new file of the cluster's own."""
+    return request.method in ("PUT", "POST", "DELETE") and not re.match(r"/store-\w+(?!\w|/c/catalog/)", request.path)
+
+
+@pytest.mark.parametrize("kind", JOBS)
+def test_a_job_takes_effect_once_after_a_crash_at_any_step(place, store, seaweedfs, kind):
+    cluster, lake = place.cluster, Lake(place.cluster, seaweedfs)
+    for step in itertools.count():
+        name = f"t{step}"
+        prepare, statement, result = (text.format(t=name, url=place.url) for text in JOBS[kind])
+        cluster.query(prepare)
+        job = [f"SUBMIT JOB '{name}' AS {statement}", f"WAIT FOR JOB '{name}'"]
+        has_crashed = Crash(cluster, [store, place.proxy, lake.catalog, lake.files], is_step, step).during(job)
+        for sql in job:
+            cluster.restore().query(sql)
+        assert cluster.query(f"SELECT n FROM {result} ORDER BY n") == [(1,), (2,), (3,)], f"after a crash at step {step}"
+        if kind == "file":
+            assert place.proxy.seen.count(("PUT", f"/{place.bucket}/{name}.parquet", 200)) == 1, f"after a crash at step {step}"
+        if not has_crashed:
+            break
+    lake.stop()
+    assert step >= 2
+
+
+def test_a_successor_does_not_mark_an_emptied_folder_as_a_complete_export(place):
+    crash = Crash(place.cluster, [place.proxy], lambda request: request.method == "PUT" and request.path.endswith("/_SUCCESS"))
+    assert crash.during([f"COPY ({ROWS}) TO '{place.url}/out'"])
+    [export] = {id for _, path, _ in place.proxy.seen for id in re.findall(r"_temporary-([0-9a-f-]{36})", path)}
+    for key in place.keys() + ["out/_SUCCESS"]:
+        place.client.delete_object(Bucket=place.bucket, Key=key)
+    # The cleaner deletes this only after it has decided about the mark.
+    place.put(f"out/_temporary-{export}/late", b"late")
+    place.cluster.restore()
+    wait_until(lambda: not place.keys(), "the successor to clean up")
+    assert not place.client.list_objects_v2(Bucket=place.bucket, Prefix="out/_SUCCESS").get("Contents")
+
+
+def test_a_job_whose_export_was_taken_away_during_the_crash_fails_and_says_why(place):
+    crash = Crash(place.cluster, [place.proxy], lambda request: request.method == "PUT" and request.path.endswith("/_published"))
+    assert crash.during([f"SUBMIT JOB 'out' AS COPY ({ROWS}) TO '{place.url}/out' (APPEND)", "WAIT FOR JOB 'out'"])
+    for key in place.visible():
+        place.client.delete_object(Bucket=place.bucket, Key=key)
+    assert "no longer shows whether" in str(error_of(place.cluster.restore(), "WAIT FOR JOB 'out'"))
+    assert not place.visible()
