@@ -118,3 +118,12 @@ def test_listings_and_the_console_show_only_what_the_user_has_a_right_on(lake):
         assert connection.execute("SELECT table_name FROM information_schema.columns WHERE table_schema = 'sales'").fetchall() == [("t",)]
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             connection.execute("DESCRIBE sales.closed")
+
+
+def test_the_size_of_a_table_that_was_only_listed_is_null(lake):
+    lake.make([1], "sales.a")
+    with connect(lake) as connection:
+        cursor = connection.execute("SELECT * FROM pg_class WHERE relname = 'a'")
+        row = dict(zip([column.name for column in cursor.description], cursor.fetchone()))
+        assert [row["reltuples"], row["relnatts"], row["relhasindex"]] == [None] * 3
+        assert connection.execute("SELECT reltuples, relnatts FROM pg_class WHERE relname = 'a'").fetchone() == (1, 1)

@@ -130,9 +130,11 @@ def test_tags_on_old_versions_do_not_push_out_the_newest(cluster, t, are_removed
 
 @pytest.mark.parametrize("change, is_refused", [
     ("ALTER note TYPE varchar", False), ("ALTER code TYPE varchar(9)", False), ("ALTER code TYPE text", False), ("ADD more int", False),
-    ("ALTER small TYPE bigint", False), ("ALTER price TYPE numeric(9, 1)", False), ("ALTER note TYPE varchar(3)", True), ("ALTER code TYPE varchar(2)", True)])
+    ("ALTER small TYPE bigint", False), ("ALTER price TYPE numeric(9, 1)", False),
+    ("ALTER at TYPE timestamp(6)", False), ("ALTER wide TYPE numeric(38, 16)", False), ("ALTER note TYPE varchar(3)", True), ("ALTER code TYPE varchar(2)", True)])
 def test_a_rollback_is_refused_only_past_a_change_to_a_narrower_type(cluster, t, change, is_refused):
-    cluster.query(f"CREATE OR REPLACE TABLE {t} AS SELECT 'long' AS note, 'HAM'::varchar(3) AS code, 1::smallint AS small, 1.5 AS price")
+    cluster.query(f"""CREATE OR REPLACE TABLE {t} AS SELECT 'long' AS note, 'HAM'::varchar(3) AS code, 1::smallint AS small, 1.5 AS price,
+                      now()::timestamp AS at, 1::numeric(20, 16) AS wide""")
     for statement in f"DELETE FROM {t}", f"ALTER TABLE {t} {change}":
         cluster.query(statement)
     with pytest.raises(psycopg.errors.FeatureNotSupported) if is_refused else nullcontext():

@@ -47,6 +47,7 @@ def test_the_history_counts_the_rows_of_a_file_that_another_tool_rewrote(small):
     catalog_of(small).load_table("public.t").delete("id = 50")
     warnings_of(small, "INSERT INTO t VALUES (0), (1)", "DELETE FROM t WHERE id > 95")
     assert small.query("SELECT total_rows FROM system.table_versions ORDER BY version") == [(100,), (80,), (79,), (81,), (76,)]
+    assert small.value("SELECT reltuples FROM pg_class WHERE relname = 't'") == 76
 
 
 @pytest.mark.parametrize("kind", ["real", "float8"])

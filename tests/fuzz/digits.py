@@ -1,6 +1,7 @@
 """Random queries over exact numbers, whose answers must be PostgreSQL's to the last digit and trailing zero.
 
 Values crowd around powers of ten and the limits of 64, 80 and 128 bits, where one kernel hands over to the next.
+Whole powers have had other places since PostgreSQL 16, so `test_postgresql_17.py` has recorded answers for them.
 """
 import random
 
@@ -39,7 +40,7 @@ def expression(draw, depth):
         f"({a} + {b})", f"({a} - {b})", f"({a} * {b})", f"({a} / nullif({b}, 0))", f"({a} / nullif({b}, 0))",
         f"mod({a}, nullif({b}, 0))", f"div({a}, nullif({b}, 0))", f"(- {a})", f"abs({a})", f"sign({a})", f"floor({a})", f"ceil({a})",
         f"round({a}, {places})", f"trunc({a}, {places})", f"sqrt(abs({a}))", f"ln(nullif(abs({a}), 0))", f"log(nullif(abs({a}), 0))",
-        f"exp(mod({a}, 90))", f"power(mod(abs({a}), 50) + 1, mod({b}, 8))", f"log(abs({a}) + 2, nullif(abs({b}), 0))",
+        f"exp(mod({a}, 90))", f"power(mod(abs({a}), 50) + 1, nullif(mod({b}, 8), trunc(mod({b}, 8))))", f"log(abs({a}) + 2, nullif(abs({b}), 0))",
         f"coalesce({a}, {b})", f"CASE WHEN {a} < {b} THEN {a} ELSE {b} END", f"(ARRAY[{a}, {b}])[k]", f"{a}::float8::numeric",
     ])
 

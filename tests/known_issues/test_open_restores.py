@@ -5,7 +5,6 @@ import subprocess
 import pytest
 from harness import BINARY, crossdock
 from harness.cluster import base_environment
-from test_store_upkeep import rows_or_error
 
 
 def up_and_ask(home, sql):
@@ -48,15 +47,3 @@ def test_t3d_up_takes_the_option_that_its_hint_names(tmp_path):
     said = up_and_ask(home, "TABLE t")
     assert "older copy" in said
     assert "CROSSDOCK_RESTORE_REVISION" in said or "--restore-revision" in crossdock("up", "--help").stdout
-
-
-@pytest.mark.xfail(strict=False, reason="t3e in journal/open-bugs.md")
-@pytest.mark.parametrize("expression, in_postgresql_17", [
-    ("power(1.5, 2)", "2.2500000000000000"),  # The control.
-    ("power(1234.5678, 3)", "1881675960.2665586"),
-    ("0.5 ^ 10", "0.0009765625000000000"),
-    ("width_bucket(0.3::float8, 0, 0.9, 3)", "2"),
-    ("'1_000'::int", "1000"),
-])
-def test_t3e_answers_are_those_of_postgresql_17(start_cluster, expression, in_postgresql_17):
-    assert rows_or_error(start_cluster(workers=1), f"SELECT ({expression})::text") == [(in_postgresql_17,)]

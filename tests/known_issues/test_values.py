@@ -3,6 +3,7 @@ import os
 
 import pyarrow as pa
 import pytest
+from harness.clients import flight
 from lake.files import REFUSED, answer, lake, table, write  # noqa: F401
 
 
@@ -27,3 +28,26 @@ def test_a_file_of_uuids_can_be_read_outside_a_sample_of_their_exports(lake, tmp
 def test_a_stored_result_equals_the_same_result_computed_again(lake, table, value):
     lake.query(f"CREATE TABLE {table} (v numeric, result numeric); INSERT INTO {table} VALUES (1.000000001); UPDATE {table} SET result = {value}")
     assert lake.value(f"SELECT result = {value} FROM {table}")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Arrow column has one scale")
+def test_flight_sends_every_digit_of_a_quotient(lake):
+    with flight(lake) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT 1 / 3.0")
+        assert cursor.fetchall() == lake.query("SELECT 1 / 3.0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the statement's start")
+def test_clock_timestamp_moves_during_a_statement(lake):
+    assert lake.value("SELECT max(clock_timestamp()) > statement_timestamp() FROM generate_series(1, 100000)")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="keys are only recorded")
+def test_a_primary_key_refuses_a_duplicate(lake, table):
+    assert answer(lake, f"CREATE TABLE {table} (id int PRIMARY KEY); INSERT INTO {table} VALUES (1), (1)") == REFUSED
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a view outlives its tables, so pg_depend is empty")
+def test_pg_depend_lists_the_views_of_a_table(lake, table):
+    lake.query(f"CREATE TABLE {table} (id int); CREATE VIEW {table}_view AS TABLE {table}")
+    assert lake.query(f"SELECT objid FROM pg_depend WHERE refobjid = '{table}'::regclass")

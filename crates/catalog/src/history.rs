@@ -134,13 +134,7 @@ impl Catalog {
         let files = &self.shared.files;
         let version =
             Version::of_snapshot(files, metadata, Some(snapshot), metadata.current_schema()).await.ok()?;
-        let table = Table::new(Arc::new(version), files.clone(), Arc::new(()));
-        table
-            .data_files(None)
-            .await
-            .ok()?
-            .iter()
-            .try_fold(0, |rows, file| file.live_rows()?.checked_add(rows))
+        Table::new(Arc::new(version), files.clone(), Arc::new(())).counted_rows().await
     }
 
     pub(crate) fn pointer(&self, name: &TableRef) -> Result<Arc<Pointer>> {

@@ -103,6 +103,15 @@ impl Table {
         }
     }
 
+    /// How many rows the table shows. `None` if only a scan can tell, or if its manifests cannot be read.
+    pub async fn counted_rows(&self) -> Option<u64> {
+        if !self.version.has_estimated_rows {
+            return Some(self.version.statistics.rows);
+        }
+        let files = self.data_files(None).await.ok()?;
+        files.iter().try_fold(0, |rows, file| file.live_rows()?.checked_add(rows))
+    }
+
     /// The files that may hold rows for `scan`, or all.
     pub async fn data_files(&self, scan: Option<&Scan>) -> Result<Vec<DataFile>> {
         let everything = self.scan_of_no_columns();

@@ -35,6 +35,8 @@ pub(crate) struct Version {
     /// See [`crate::Table::version_serial`].
     pub serial: std::sync::OnceLock<u64>,
     pub snapshot_id: Option<i64>,
+    /// Whether the rows in `statistics` rest on another tool's count of deletes.
+    pub has_estimated_rows: bool,
     pub schema_id: i32,
     pub format: FileFormat,
     pub has_row_lineage: bool,
@@ -150,6 +152,8 @@ impl Version {
         }
         Ok(Self {
             snapshot_id: snapshot.map(|snapshot| snapshot.snapshot_id()),
+            has_estimated_rows: !deletes.is_empty()
+                && snapshot.is_some_and(|snapshot| crate::snapshot::stated_rows(snapshot).is_none()),
             data: data_list,
             deletes: list_of(&deletes)?,
             key_columns: if deletes.is_empty() { HashMap::new() } else { key_columns(metadata, schema)? },

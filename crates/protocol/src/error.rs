@@ -91,6 +91,8 @@ pub enum ErrorKind {
     ActiveTransaction,
     /// Text is longer than its column allows.
     TextTooLong,
+    InvalidEscape,
+    ArrayDimensions,
 }
 
 impl ErrorKind {
@@ -119,6 +121,8 @@ impl ErrorKind {
             Self::DatetimeOverflow => "22008",
             Self::InvalidLogarithm => "2201E",
             Self::InvalidPower => "2201F",
+            Self::InvalidEscape => "22025",
+            Self::ArrayDimensions => "2202E",
             Self::InvalidSubstring => "22011",
             Self::InvalidPattern => "2201B",
             Self::InvalidArgument => "22023",
@@ -184,12 +188,12 @@ impl ErrorKind {
             Syntax | UndefinedTable | UndefinedColumn | UndefinedFunction | UndefinedObject
             | AmbiguousColumn | AlreadyExists | Grouping | TypeMismatch | TooComplex | Unsupported
             | DivisionByZero | OutOfRange | InvalidText | InvalidDatetime | DatetimeOverflow
-            | InvalidLogarithm | InvalidPower | InvalidSubstring | InvalidPattern | InvalidArgument
-            | Cardinality | BadFile | Authentication | Forbidden | Protocol | Cancelled
-            | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase | UndefinedStatement
-            | UndefinedCursor | ActiveTransaction | FailedTransaction | ReadOnlyTransaction
-            | DuplicateColumn | WrongObjectType | HasDependents | NotNull | Superseded | StoreLostData
-            | Configuration | CannotConnectNow | TextTooLong | Internal => false,
+            | InvalidLogarithm | InvalidPower | InvalidEscape | ArrayDimensions | InvalidSubstring
+            | InvalidPattern | InvalidArgument | Cardinality | BadFile | Authentication | Forbidden
+            | Protocol | Cancelled | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase
+            | UndefinedStatement | UndefinedCursor | ActiveTransaction | FailedTransaction
+            | ReadOnlyTransaction | DuplicateColumn | WrongObjectType | HasDependents | NotNull
+            | Superseded | StoreLostData | Configuration | CannotConnectNow | TextTooLong | Internal => false,
         }
     }
 }

@@ -225,7 +225,8 @@ impl Session {
         });
         relation.columns = columns.collect();
         let size = table.statistics();
-        relation.kind = RelationKind::Table { rows: size.rows, files: size.files, bytes: size.bytes };
+        let rows = table.counted_rows().await.unwrap_or(size.rows);
+        relation.kind = RelationKind::Table { rows, files: size.files, bytes: size.bytes };
         Ok(())
     }
 

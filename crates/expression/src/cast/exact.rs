@@ -124,7 +124,9 @@ fn first_cut_text(texts: &StringViewArray, converted: &ArrayRef, may_round: bool
     };
     let target = converted.data_type();
     Ok(match *target {
-        DataType::Decimal128(_, scale) if !may_round => first(&|_, text| fits_scale(text, scale)),
+        DataType::Decimal128(_, scale) if !may_round => {
+            first(&|_, text| fits_scale(&super::plain_spelling(text), scale))
+        }
         // Nearly every fraction is rounded to become a float, but an integer may well be an id.
         DataType::Float32 | DataType::Float64 => {
             let doubles = cast(converted, &DataType::Float64)?;

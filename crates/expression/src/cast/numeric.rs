@@ -11,7 +11,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
 use super::number::{decimal_to_float, in_scientific_form, leading_digits};
-use super::{OnFailure, convert, parse, text, unfit, unwrapped, wrapped};
+use super::{OnFailure, convert, parse, plain_spelling, text, unfit, unwrapped, wrapped};
 use crate::kernels::decimal::Shape;
 use crate::kernels::numeric::{collect, map_values};
 use crate::kernels::{given_places, out_of_range};
@@ -99,7 +99,8 @@ pub(super) fn to_numeric(array: &ArrayRef, numeric: Numeric, on_failure: OnFailu
         DataType::Utf8View => {
             let texts = array.as_string_view();
             let quick = |row| parse::parse_short_number(texts.value(row));
-            let numbers = read_each(array, numeric, quick, |row| Number::parse(texts.value(row)));
+            let numbers =
+                read_each(array, numeric, quick, |row| Number::parse(&plain_spelling(texts.value(row))));
             return on_failure
                 .check(array, numbers, |row| parse::invalid(texts.value(row).trim_ascii(), target));
         }
@@ -173,8 +174,8 @@ pub(super) fn first_cut_number(
 
 /// A constant with every digit of `text`. It is a decimal if that can hold them.
 pub fn parse_numeric(text: &str) -> Result<ScalarValue> {
-    let number =
-        Number::parse(text).ok_or_else(|| parse::invalid(text.trim_ascii(), &Numeric::EXACT.data_type()))?;
+    let number = Number::parse(&plain_spelling(text))
+        .ok_or_else(|| parse::invalid(text.trim_ascii(), &Numeric::EXACT.data_type()))?;
     if let Some(Small { units, scale }) = number.small()
         && let precision @ ..=38 = scale.max(units.unsigned_abs().checked_ilog10().unwrap_or(0) + 1)
     {

@@ -13,7 +13,7 @@ use crossdock_plan::{is_decimal_or_numeric, is_number, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::moment::{Failure, Reading, parse_interval, parse_time, parse_timestamp};
-use super::{OnFailure, by_arrow, convert};
+use super::{OnFailure, by_arrow, convert, plain_spelling};
 use crate::kernels::decimal::Shape;
 use crate::kernels::temporal::DAY_MICROSECONDS;
 
@@ -62,6 +62,10 @@ pub(super) fn from_text(
             trimmed().for_each(|text| lists.append_option(text.and_then(parse_list)));
             convert(&(Arc::new(lists.finish()) as ArrayRef), target, on_failure)?
         }
+        _ if target.is_integer() => {
+            let plain: StringViewArray = trimmed().map(|text| text.map(plain_spelling)).collect();
+            by_arrow(&plain, target, OnFailure::Null)?
+        }
         _ => by_arrow(&trimmed().collect::<StringViewArray>(), target, OnFailure::Null)?,
     };
     on_failure.check(text, parsed, |row| invalid(text.value(row).trim_ascii(), target))
@@ -89,11 +93,13 @@ pub(super) fn invalid(text: &str, target: &DataType) -> Error {
         return ErrorKind::Unsupported
             .with(format!("the value \"{text:.200}\" is not supported for type {}", type_name(target)));
     }
-    let digits = text.trim_start_matches(['+', '-']);
+    let plain = plain_spelling(text);
+    let digits = plain.trim_start_matches(['+', '-']);
     let is_well_formed = match target {
         integer if integer.is_integer() => {
             !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())
         }
+        exact if is_decimal_or_numeric(exact) => plain.parse::<f64>().is_ok(),
         number if is_number(number) => text.parse::<f64>().is_ok(),
         _ => failure == Some(Failure::OutOfRange),
     };
@@ -157,6 +163,7 @@ pub(super) fn parse_decimal(text: &str, shape: Shape) -> Option<i128> {
     {
         return Some(short.units).filter(|&units| shape.holds(units));
     }
+    let text = &*plain_spelling(text);
     let (number, exponent) = match text.split_once(['e', 'E']) {
         Some((number, exponent)) => (number, exponent.parse::<i16>().ok()?),
         None => (text, 0),

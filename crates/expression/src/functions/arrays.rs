@@ -19,6 +19,7 @@ use super::arguments::Arguments;
 use super::signature::Parameter::{Any, Integer, List, Rest, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use crate::cast::shown;
+use crate::kernels::rectangular::rectangular;
 use crate::kernels::{self, Room};
 use crate::stop;
 use crate::value::Value;
@@ -138,6 +139,7 @@ fn make(arguments: &Arguments) -> Result<ArrayRef> {
         }
         Ok(true)
     })
+    .and_then(rectangular)
 }
 
 fn fill(arguments: &Arguments) -> Result<ArrayRef> {
@@ -236,6 +238,7 @@ fn concatenate(arguments: &Arguments) -> Result<ArrayRef> {
         }
         Ok(sides.iter().any(|side| side.array.is_valid(side.index(row))))
     })
+    .and_then(rectangular)
 }
 
 /// Puts the third argument, or nothing if there is none, in the place of each that equals the second.

@@ -428,14 +428,22 @@ fn width_bucket(arguments: &Arguments) -> Result<ArrayRef> {
     let ([value, low, high], count) =
         ([0, 1, 2].map(|index| arguments.read::<Float64Type>(index)), arguments.read::<Int64Type>(3));
     arguments.map::<Int32Type>(|row| {
-        let (width, count) = (high(row) - low(row), count(row));
-        if !(1..i64::from(i32::MAX)).contains(&count)
-            || width == 0.0
-            || !width.is_finite()
-            || value(row).is_nan()
+        let count = count(row);
+        // Halves keep the distance between two finite bounds finite.
+        let factor = if (high(row) - low(row)).is_finite() { 1.0 } else { 0.5 };
+        let [value, low, high] = [value(row), low(row), high(row)].map(|number| number * factor);
+        let width = high - low;
+        if !(1..i64::from(i32::MAX)).contains(&count) || width == 0.0 || !width.is_finite() || value.is_nan()
         {
             return Err(invalid_buckets());
         }
-        Ok(((value(row) - low(row)) * count as f64 / width).floor().clamp(-1.0, count as f64) as i32 + 1)
+        let precedes = |bound| if width > 0.0 { value < bound } else { value > bound };
+        let count = count as i32;
+        Ok(match (precedes(low), precedes(high)) {
+            (true, _) => 0,
+            // The quotient may be rounded up to one.
+            (false, true) => ((f64::from(count) * ((value - low) / width)) as i32 + 1).min(count),
+            (false, false) => count + 1,
+        })
     })
 }

@@ -2,6 +2,7 @@
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use crossdock_plan::Numeric;
 use crossdock_plan::number::{Numbers, Rounding};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -318,10 +319,11 @@ pub(super) fn format(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
-/// The template's own scale, if it is a constant.
+/// Each value has the places that were read. A column of them has the template's, if that is a constant.
 pub(super) fn parsed_type(_: &[DataType], constants: &[Option<&ScalarValue>]) -> DataType {
     let template = constants[1].and_then(|source| Template::parse(source.try_as_str()??).ok());
-    DataType::Decimal128(38, template.map_or(16, |template| template.scale() as i8))
+    let scale = template.map_or(Numeric::EXACT.scale, |template| template.scale().min(38) as i8);
+    Numeric { scale, ..Numeric::EXACT }.data_type()
 }
 
 pub(super) fn parse(arguments: &Arguments) -> Result<ArrayRef> {

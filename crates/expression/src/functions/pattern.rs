@@ -482,7 +482,10 @@ pub(super) fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
     let spell = |(character, is_escaped)| {
         (is_escaped || character == '\\').then_some('\\').into_iter().chain([character])
     };
-    Ok(characters(pattern, escape)?.into_iter().flat_map(spell).collect())
+    let last_escapes = pattern.chars().rev().take_while(|&character| escape.starts_with(character)).count();
+    let unfinished = pattern.strip_suffix(escape).filter(|_| last_escapes % 2 == 1);
+    let spelled = characters(unfinished.unwrap_or(pattern), escape)?.into_iter().flat_map(spell);
+    Ok(spelled.chain(unfinished.map(|_| '\\')).collect())
 }
 
 /// The regular expression that a `SIMILAR TO` pattern stands for. Its only group is the part

@@ -59,30 +59,46 @@ pub(super) fn power(base: &Number, exponent: &Number) -> Result<Number> {
         return Err(ErrorKind::InvalidPower
             .with("a negative number raised to a non-integer power yields a complex result"));
     }
-    // PostgreSQL 15 gives a whole power this scale however small it is. Here none is rounded to zero.
-    let usual_scale = scale_for(0, base.scale);
+    let least_scale = base.scale.max(exponent.scale);
     let narrow_times = times.as_ref().and_then(|times| i32::try_from(times).ok());
-    if let Some(times @ 0..) = narrow_times
+    let size_of_whole = narrow_times.map(|times| size_of_whole_power(leading_digits(base), times));
+    if let Some((times @ 0.., size)) = narrow_times.zip(size_of_whole)
         && u64::from(length_bits(base)) * times as u64 <= MAX_PRODUCT_BITS
     {
         let product = Number { units: base.units.pow(times as u32), scale: base.scale * times as u32 };
-        let rounded = product.rounded(usual_scale.into(), Rounding::Nearest);
-        if !rounded.is_zero() || base.is_zero() {
-            return Ok(rounded);
-        }
+        return Ok(product.rounded(scale_for(size, least_scale).into(), Rounding::Nearest));
     }
     if base.is_zero() {
         return Ok(Number { units: BigInt::ZERO, scale: scale_for(0, 0) });
     }
     let of_e =
         |precision: Precision| Ok((precision.ln(&base.abs())? * precision.of(exponent)) >> precision.bits);
-    let scale = |size| match size {
-        -15.. if narrow_times.is_some() => usual_scale,
-        _ => scale_for(size, base.scale.max(exponent.scale)),
-    };
-    let Number { units, scale } = power_of_e([base, exponent], of_e, scale)?;
+    let size = size_of_whole.map_or_else(|| size_of_power(&base.abs(), exponent), Ok)?;
+    let Number { units, scale } = power_of_e([base, exponent], of_e, |_| scale_for(size, least_scale))?;
     let is_negative = base.sign() < 0 && times.is_some_and(|times| times.bit(0));
     Ok(Number { units: if is_negative { -units } else { units }, scale })
+}
+
+/// The first four digits in base 10,000 of a value's magnitude, and the power of ten of the last.
+fn leading_digits(value: &Number) -> (u64, i64) {
+    let power = 4 * (value.first_digit().0 - 3);
+    let leading =
+        shifted(&value.abs().units, 16) / shifted(&1.into(), (i64::from(value.scale) + power + 16) as u32);
+    (u64::try_from(leading).unwrap_or(0), power)
+}
+
+/// PostgreSQL's estimate of the power of ten of a whole power, from the [`leading_digits`] of its base.
+fn size_of_whole_power((leading, power): (u64, i64), times: i32) -> i64 {
+    if leading == 0 { 0 } else { (f64::from(times) * ((leading as f64).log10() + power as f64)) as i64 }
+}
+
+/// PostgreSQL's estimate for any other power. It takes a logarithm of about eight digits.
+fn size_of_power(base: &Number, exponent: &Number) -> Result<i64> {
+    let places = (8 - size_of_logarithm(base)).max(0);
+    let precision = Precision::for_operands([base, exponent], 0);
+    let logarithm = precision.number(&precision.ln(base)?, places as u32);
+    let of_e = logarithm.times(exponent).rounded(places, Rounding::Nearest);
+    Ok((of_e.to_string().parse::<f64>().unwrap_or_default() * LOG10_E) as i64)
 }
 
 /// `scale` is told the power of ten that the result is near.

@@ -80,38 +80,42 @@ pub(super) fn log(base: Small, value: Small) -> Option<Small> {
 
 pub(super) fn exp(value: Small) -> Option<Small> {
     let exponent = times_ratio(ONE as i128, value.units, power_of_ten(value.scale as i32)?)?;
-    power_of_e(exponent, 1, |size| Some(scale_for(size, value.scale)))
+    power_of_e(exponent, 1, |size| scale_for(size, value.scale))
 }
 
 pub(super) fn power(base: Small, exponent: Small) -> Option<Small> {
     let whole = Some(exponent.trimmed()?).filter(|whole| whole.scale == 0);
     let times = whole.map(|whole| i32::try_from(whole.units)).transpose().ok()?;
-    let usual_scale = scale_for(0, base.scale);
+    let scale = |size| scale_for(size, base.scale.max(exponent.scale));
     if let Some(times @ 0..128) = times
         && let Some(units) = base.units.checked_pow(times as u32)
     {
         let product = Small { units, scale: base.scale * times as u32 };
-        return product.rounded(usual_scale.into(), Rounding::Nearest).filter(|rounded| rounded.units != 0);
+        let size = f64::from(times) * ((base.units.unsigned_abs() as f64).log10() - f64::from(base.scale));
+        let size = if base.units == 0 { 0 } else { certain_size(size)? };
+        return product.rounded(scale(size).into(), Rounding::Nearest);
     }
     let sign = if base.units < 0 && times? % 2 != 0 { -1 } else { 1 };
     let unit = power_of_ten(exponent.scale as i32)?;
     let logarithm = fixed_ln(Small { units: base.units.checked_abs()?, ..base })?;
     let error = u128::from(u32::try_from((exponent.units / unit).unsigned_abs() + 2).ok()?) * LN_ERROR;
-    let scale = |size| match times {
-        Some(_) => (size > -15).then_some(usual_scale),
-        None => Some(scale_for(size, base.scale.max(exponent.scale))),
-    };
     let magnitude = power_of_e(times_ratio(logarithm, exponent.units, unit)?, error, scale)?;
     Some(Small { units: magnitude.units * sign, ..magnitude })
 }
 
+/// The whole part of a result's power of ten. `None` if PostgreSQL's rough estimate of it might have another.
+fn certain_size(size: f64) -> Option<i64> {
+    const MARGIN: f64 = 1e-4;
+    ((size - MARGIN) as i64 == (size + MARGIN) as i64).then_some(size as i64)
+}
+
 /// `exponent` is off by at most `error`. `scale` is told the power of ten that the result is near.
-fn power_of_e(exponent: i128, error: u128, scale: impl Fn(i64) -> Option<u32>) -> Option<Small> {
+fn power_of_e(exponent: i128, error: u128, scale: impl Fn(i64) -> u32) -> Option<Small> {
     let size = (exponent >> 64) as i64 as f64 / (ONE >> 64) as f64 * LOG10_E;
-    if exponent.unsigned_abs() > MAX_EXPONENT * ONE || (size - 1e-9) as i64 != (size + 1e-9) as i64 {
+    if exponent.unsigned_abs() > MAX_EXPONENT * ONE {
         return None;
     }
-    let scale = scale(size as i64)?;
+    let scale = scale(certain_size(size)?);
     let tables = &*TABLES;
     let doublings = exponent.div_euclid(tables.ln_2);
     let rest = (exponent - doublings * tables.ln_2) as u128;

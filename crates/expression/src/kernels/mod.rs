@@ -12,6 +12,7 @@ pub mod narrow;
 pub mod numeric;
 pub mod places;
 pub mod quotients;
+pub mod rectangular;
 mod substrings;
 pub mod temporal;
 pub mod text;

@@ -107,6 +107,9 @@ fn join<T: ByteViewType, Joined: Default + AsRef<T::Native>>(
 pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
     let text = text.map(|array| cast(array, &DataType::Utf8View))?;
     let pattern = pattern.map(|array| cast(array, &DataType::Utf8View))?;
+    if pattern.array.as_string_view().iter().flatten().any(ends_in_escape) {
+        return like_with_last_escapes(&text, &pattern, ignore_case);
+    }
     // Libraries fold case, which makes more letters equal than PostgreSQL does by lowering it. In ASCII the two agree.
     let is_ascii = || [&text, &pattern].iter().all(|side| side.array.as_string_view().is_ascii());
     let is_quicker_lowered = || {
@@ -140,6 +143,29 @@ pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
         };
         Ok(Value { array: Arc::new(matches), constant: text.constant && pattern.constant })
     })
+}
+
+fn ends_in_escape(pattern: &str) -> bool {
+    pattern.bytes().rev().take_while(|&byte| byte == b'\\').count() % 2 == 1
+}
+
+/// As in PostgreSQL, a pattern that ends in its escape character matches nothing, and fails if a text goes on past the rest.
+fn like_with_last_escapes(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
+    let patterns = pattern.array.as_string_view();
+    let opened = |written: &str| match ends_in_escape(written) {
+        true => format!("{}_%", &written[..written.len() - 1]),
+        false => written.to_owned(),
+    };
+    let open: StringViewArray = patterns.iter().map(|written| written.map(opened)).collect();
+    let matches = like(text, &Value { array: Arc::new(open), constant: pattern.constant }, ignore_case)?;
+    let mut rows = matches.array.as_boolean().iter().enumerate();
+    if rows
+        .any(|(row, is_match)| is_match == Some(true) && ends_in_escape(patterns.value(pattern.index(row))))
+    {
+        return Err(crossdock_protocol::ErrorKind::InvalidEscape
+            .with("LIKE pattern must not end with escape character"));
+    }
+    Ok(matches)
 }
 
 /// The longest text that every match contains, if the pattern could start anywhere and does more than test the end.

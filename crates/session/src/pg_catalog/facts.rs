@@ -244,6 +244,7 @@ fn relations(relations: &[(u64, Relation)], session: &Session) -> Result<RecordB
         .text("_privileges", |(_, relation)| roles::privileges_on_relation(relation, session))
         .boolean("_is_visible", |(_, relation)| is_visible(relation))
         .text("_shortest_name", |(_, relation)| shortest_name(relation))
+        .boolean("_is_described", |(_, relation)| !relation.columns.is_empty() || relation.view.is_some())
         .boolean("_has_index", |(_, relation)| has_index(relation))
         .integer("_columns", |(_, relation)| relation.columns.len())
         .integer("_rows", |(_, relation)| size(relation).0)

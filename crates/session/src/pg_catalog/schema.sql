@@ -102,7 +102,9 @@ SELECT r._oid AS oid, r._name AS relname, s._oid AS relnamespace, 0 AS reltype, 
     'd' AS relreplident, false AS relispartition, CAST(NULL AS text[]) AS relacl,
     CAST(NULL AS text[]) AS reloptions, CAST(NULL AS text) AS relpartbound
 FROM (
-    SELECT _oid, _schema, _name, _kind, _rows, _columns, _has_index, _owner FROM pg_catalog._relations
+    SELECT _oid, _schema, _name, _kind, CASE WHEN _is_described THEN _rows END AS _rows,
+        CASE WHEN _is_described THEN _columns END AS _columns, CASE WHEN _is_described THEN _has_index END AS _has_index, _owner
+    FROM pg_catalog._relations
     UNION ALL
     SELECT _index, k._schema, k._name, 'i', 0, cardinality(k._columns), false, _owner
     FROM pg_catalog._keys k JOIN pg_catalog._relations t ON t._oid = k._relation WHERE k._kind <> 'f'

@@ -309,6 +309,13 @@ impl<'a> Lexer<'a> {
     }
 
     fn number(&mut self) -> Result<Token> {
+        if let [b'0', b'x' | b'X' | b'o' | b'O' | b'b' | b'B', ..] = self.rest.as_bytes() {
+            let written = self.take_while(|character| character.is_ascii_digit() || starts_word(character));
+            return match crossdock_expression::plain_spelling(written) {
+                plain if plain != written => Ok(Token::Number(plain.into_owned(), false)),
+                _ => Err(invalid("trailing junk after numeric literal")),
+            };
+        }
         let start = self.rest;
         self.digits();
         if !self.rest.starts_with("..") && self.eat(".") {

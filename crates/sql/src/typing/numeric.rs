@@ -67,14 +67,16 @@ fn keeping_given_places(result: Numeric, sources: [Numeric; 2]) -> Numeric {
     }
 }
 
-/// Gives decimals and integers one scale, for a use in which their own cannot be seen.
+/// Gives decimals and integers one scale, for a use in which their own cannot be seen, if one decimal holds them all.
 pub fn with_one_scale(values: Vec<Expression>) -> Vec<Expression> {
     let typed = values.iter().filter(|value| !value.data_type.is_null());
     let widest = typed
         .map(|value| digits(&value.data_type))
         .try_fold((0, 0), |(whole, scale), next| Some((whole_digits(next?).max(whole), next?.1.max(scale))));
-    match widest.filter(|&(_, scale)| scale > 0).and_then(|(whole, scale)| roomy_decimal(whole, scale)) {
-        Some(common) => values.into_iter().map(|value| scalar::cast(value, &common)).collect(),
+    match widest.filter(|&(whole, scale)| scale > 0 && whole + i32::from(scale) <= MAX_DIGITS.into()) {
+        Some((whole, scale)) => {
+            values.into_iter().map(|value| scalar::cast(value, &decimal(whole, scale))).collect()
+        }
         None => values,
     }
 }
