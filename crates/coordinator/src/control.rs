@@ -26,6 +26,7 @@ use tokio::sync::watch;
 
 use self::workers::Peer;
 use crate::Floor;
+use crate::Redactor;
 use crate::adoption::orphans::{Orphans, advice};
 use crate::assignment::Start;
 use crate::connections::Outgoing;
@@ -74,6 +75,7 @@ impl Control {
         peers: Arc<Peers>,
         storage: Storage,
         max_queries: usize,
+        redactor: Redactor,
     ) -> Self {
         let state = State {
             scheduler: Scheduler::new(Instant::now()).with_compaction(!storage.reads_many_ranges_at_once()),
@@ -87,7 +89,7 @@ impl Control {
         let epoch = catalog.epoch();
         Self {
             epoch,
-            registry: Registry::new(catalog.clone()),
+            registry: Registry::new(catalog.clone(), redactor),
             orphans: Orphans::new(epoch),
             checkpoint_endings: AtomicU64::new(0),
             storage,

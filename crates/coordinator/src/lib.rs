@@ -33,6 +33,7 @@ mod footers;
 mod handle;
 mod identity;
 mod janitor;
+mod lasting;
 mod limits;
 mod load;
 mod local;
@@ -80,6 +81,7 @@ use futures::future::BoxFuture;
 pub use handle::{CannotFail, QueryControl, QueryHandle, Results};
 pub use identity::{init, recover};
 use janitor::Janitor;
+pub use lasting::{LastingText, Redactor};
 pub use limits::{Floor, Limits, Permits, Seat};
 pub use load::Load;
 pub use meter::Meter;
@@ -116,6 +118,8 @@ pub struct CoordinatorConfig {
     pub max_queries: usize,
     /// What the setting `result_cache` is, unless a session changes it.
     pub reuses_results: bool,
+    /// For the log and the audit trail.
+    pub redactor: Redactor,
     /// The latest revision that is given up, because the stores were put back to a backup.
     pub restore_revision: Option<u64>,
     /// By which other coordinators reach this one. It is the host of `address`, unless that stands for all.
@@ -147,6 +151,7 @@ struct Parts {
     admission: admission::Admission,
     client_memory: Arc<allowance::Pool>,
     reuses_results: bool,
+    redactor: Redactor,
     shared_runs: reuse::shared_runs::SharedRuns<reuse::results::Outcome>,
     control: Arc<Control>,
     scratch: Arc<Scratch>,
@@ -178,6 +183,7 @@ impl Coordinator {
             client_memory_bytes,
             max_queries,
             reuses_results,
+            redactor,
             restore_revision,
             host_name,
         } = config;
@@ -213,7 +219,7 @@ impl Coordinator {
 
         let peers = Peers::new(links, catalog.epoch(), None);
         let exchange = Exchange::new(storage.clone()).with_peers(peers.clone());
-        let control = Arc::new(Control::new(&catalog, peers, storage.clone(), max_queries));
+        let control = Arc::new(Control::new(&catalog, peers, storage.clone(), max_queries, redactor));
         let stores = Stores { urls: stores, identities: storage.identities() };
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
         let host = Arc::new(Host {
@@ -254,6 +260,7 @@ impl Coordinator {
             admission: admission::Admission::new(),
             client_memory: allowance::Pool::new(client_memory_bytes),
             reuses_results,
+            redactor,
             shared_runs: reuse::shared_runs::SharedRuns::new(),
             control,
             scratch: Scratch::new(folder, local::SPILL_BYTES),
@@ -358,6 +365,10 @@ impl Coordinator {
 
     pub fn cache(&self) -> &Cache {
         &self.0.client_memory.cache
+    }
+
+    pub fn redactor(&self) -> Redactor {
+        self.0.redactor
     }
 
     /// See [`CoordinatorConfig::reuses_results`].

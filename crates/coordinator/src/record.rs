@@ -13,6 +13,7 @@ use crossdock_scheduler::{AttemptCause, AttemptState};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::Redactor;
 use crate::stage_run::spooled_bytes;
 use crate::{
     AttemptStatus, CannotFail, Floor, Limits, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus,
@@ -44,6 +45,7 @@ pub(crate) struct Record {
     /// Whether a checkpoint has been sent to the store. It is locked during each save.
     pub(crate) has_checkpoint: tokio::sync::Mutex<bool>,
     pub(crate) user_id: UserId,
+    redactor: Redactor,
     pub(crate) limits: OnceLock<Limits>,
     pub(crate) is_confidential: AtomicBool,
     pub(crate) withholds_error: AtomicBool,
@@ -83,8 +85,9 @@ struct Progress {
 }
 
 impl Record {
-    pub(crate) fn new(id: QueryId, user: &str, user_id: UserId, sql: &str) -> Self {
+    pub(crate) fn new(id: QueryId, user: &str, user_id: UserId, sql: &str, redactor: Redactor) -> Self {
         Self {
+            redactor,
             id,
             user: user.into(),
             user_id,
@@ -151,6 +154,7 @@ impl Record {
     /// The history ends with this process, and this line does not.
     fn log(&self) {
         let status = self.status();
+        let lasting = (self.redactor)(&status.sql, MAX_LOGGED_BYTES);
         tracing::info!(
             query = %status.id,
             user = &*status.user,
@@ -159,8 +163,8 @@ impl Record {
             rows = status.result_rows,
             tasks = status.tasks,
             attempts = status.attempts,
-            error = status.error.as_ref().map(|error| shortened(&error.without_value().message, MAX_LOGGED_BYTES).to_owned()),
-            sql = shortened(&status.sql, MAX_LOGGED_BYTES),
+            error = status.error.as_ref().map(|error| shortened(&lasting.error(error).message, MAX_LOGGED_BYTES).to_owned()),
+            sql = shortened(&lasting.text, MAX_LOGGED_BYTES),
             "a query ended"
         );
     }

@@ -9,6 +9,7 @@ use crossdock_protocol::{Epoch, Error, QueryId, Result, UserId};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::Redactor;
 use crate::Totals;
 use crate::record::Record;
 
@@ -17,6 +18,7 @@ const HISTORY_BYTES: usize = 64 << 20;
 
 pub(crate) struct Registry {
     epoch: Epoch,
+    redactor: Redactor,
     catalog: Catalog,
     entries: Mutex<Entries>,
     close_reason: OnceLock<Error>,
@@ -35,8 +37,9 @@ struct Entries {
 }
 
 impl Registry {
-    pub(crate) fn new(catalog: Catalog) -> Self {
+    pub(crate) fn new(catalog: Catalog, redactor: Redactor) -> Self {
         Self {
+            redactor,
             epoch: catalog.epoch(),
             catalog,
             entries: Mutex::default(),
@@ -51,15 +54,20 @@ impl Registry {
             return Err(reason.clone());
         }
         entries.begun += 1;
-        let record =
-            Arc::new(Record::new(QueryId { epoch: self.epoch, number: entries.begun }, user, user_id, sql));
+        let record = Arc::new(Record::new(
+            QueryId { epoch: self.epoch, number: entries.begun },
+            user,
+            user_id,
+            sql,
+            self.redactor,
+        ));
         entries.records.insert(record.id, record.clone());
         Ok(record)
     }
 
     /// Enters a query of an earlier coordinator in the history.
     pub(crate) fn add_failed(&self, id: QueryId, user: &str, user_id: UserId, sql: &str, error: Error) {
-        let record = Arc::new(Record::new(id, user, user_id, sql));
+        let record = Arc::new(Record::new(id, user, user_id, sql, self.redactor));
         self.entries.lock().records.insert(id, record.clone());
         self.end(&record, Err(error));
     }

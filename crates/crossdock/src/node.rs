@@ -116,6 +116,11 @@ pub struct CoordinatorOptions {
     /// How long the audit trail and the history of queries are kept
     #[arg(long, env = "CROSSDOCK_HISTORY_DAYS", value_name = "DAYS", default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..))]
     history_days: u32,
+    // Lets statements be run again from the history. Off because a literal may be a secret, or a value that is later
+    // erased. Turn it on where neither matters. See journal/bugs/literals-that-last.md.
+    /// Keep statements' strings and numbers in the audit trail and the log, but for marked secrets and those of an INSERT
+    #[arg(long, env = "CROSSDOCK_RECORD_LITERALS")]
+    record_literals: bool,
     // Lets a backup be served, which is no gain to measure. Off because it gives up acknowledged writes. Give
     // it only for the first start after a restore. See
     // journal/bugs/restore-option-excuses-a-later-accident.md.
@@ -191,6 +196,10 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         secret: node.secret.clone(),
         max_queries: options.max_queries as usize,
         reuses_results: options.result_cache,
+        redactor: match options.record_literals {
+            true => crossdock_frontend::without_inserted_values,
+            false => crossdock_frontend::without_literals,
+        },
         spool_limit_bytes: options.spool_limit,
         restore_revision: options.restore_revision,
         host_name: coordinate::host_name(host),

@@ -21,6 +21,7 @@ use std::net::{IpAddr, SocketAddr};
 use crossdock_coordinator::Coordinator;
 use crossdock_protocol::{Result, Secret};
 use crossdock_session::Database;
+pub use crossdock_session::{without_inserted_values, without_literals};
 use futures::future::BoxFuture;
 pub use handover::Handover;
 pub use sockets::Tls;

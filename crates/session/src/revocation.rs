@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use crossdock_coordinator::Coordinator;
-use crossdock_protocol::{Error, ErrorKind};
+use crossdock_protocol::Error;
 use parking_lot::Mutex;
 
 use crate::activity::Backends;
@@ -46,8 +46,7 @@ impl Revoker {
     }
 
     fn revoke(&self, user: &User, reason: &Error, latest: &Directory) {
-        let message = format!("canceling statement because the login of {} has been revoked", user.name);
-        let cancellation = ErrorKind::Cancelled.with(message);
+        let cancellation = user.revoked();
         for query in self.coordinator.queries().iter().filter(|query| query.user_id == user.id) {
             self.coordinator.cancel(query.id, cancellation.clone());
         }

@@ -90,6 +90,21 @@ impl User {
         self.token_expiry() - Utc::now().timestamp()
     }
 
+    /// Tells the password with which they logged in from every other that they have had, or will have.
+    pub(crate) fn login_mark(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(self.verifier.as_ref().map_or("", Secret::reveal).as_bytes())
+    }
+
+    /// For a statement that goes on under another coordinator. A new password has cancelled it, even if no record says so.
+    pub(crate) fn check_login_mark(&self, mark: Option<u64>) -> Result<()> {
+        if mark.is_some_and(|mark| mark != self.login_mark()) { Err(self.revoked()) } else { Ok(()) }
+    }
+
+    pub(crate) fn revoked(&self) -> Error {
+        ErrorKind::Cancelled
+            .with(format!("canceling statement because the login of {} has been revoked", self.name))
+    }
+
     fn token_expiry(&self) -> i64 {
         self.expiry.unwrap_or_else(|| Utc::now().timestamp() + TOKEN_SECONDS)
     }

@@ -34,11 +34,11 @@ pub use syntax::{
     job_literal, submission,
 };
 pub use syntax::{
-    Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within,
+    Masked, Script, parse_name, split, with_literals_masked, with_numbered_parameters, with_secrets_masked,
+    with_urls_masked, without_comments,
 };
 pub use syntax::{
-    Script, parse_name, split, with_inserted_values_masked, with_numbered_parameters, with_secrets_masked,
-    with_urls_masked, without_comments,
+    Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within,
 };
 pub use syntax::{default_placeholder, position_of_default, written_text};
 pub use tree::safety::cannot_fail;

@@ -17,7 +17,7 @@ use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Object, Table, Transaction};
-use crossdock_coordinator::{Coordinator, QueryDetail, StageStatus};
+use crossdock_coordinator::{Coordinator, LastingText, QueryDetail, StageStatus};
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 use futures::{StreamExt, stream};
@@ -86,7 +86,7 @@ struct Draft {
     details: Details,
     /// Those on which a right has been required.
     touched: Arc<Mutex<BTreeSet<Object>>>,
-    /// Whether the statement has values that its recorded text lacks: its parameters, or those of an `INSERT`.
+    /// Whether the statement has values that its recorded text lacks: its parameters or literals.
     has_hidden_values: bool,
 }
 
@@ -175,9 +175,8 @@ impl Entry {
     }
 
     fn set_sql(&self, text: &str) {
-        let masked = crossdock_sql::with_inserted_values_masked(text, MAX_TEXT_BYTES);
-        self.draft.lock().has_hidden_values |= masked.is_some();
-        let text = masked.as_deref().unwrap_or(text);
+        let LastingText { text, hides_values } = &self.audit.coordinator.redactor()(text, MAX_TEXT_BYTES);
+        self.draft.lock().has_hidden_values |= hides_values;
         // Comments must not push what the statement does out of the part that is kept.
         let squeezed =
             (text.len() > MAX_TEXT_BYTES).then(|| crossdock_sql::without_comments(text, MAX_TEXT_BYTES));
@@ -265,11 +264,9 @@ impl Draft {
                 event.error = status.error.map(|error| error.kind.with(recorded(&error.message)));
             }
         }
-        // A constant can be quoted by errors of more kinds than a row can, since it is bound and folded too.
-        event.error = event.error.map(|error| match self.has_hidden_values && error.kind.may_quote_a_row() {
-            true => error.withheld().without_value(),
-            false => error.without_value(),
-        });
+        let sql =
+            LastingText { text: event.sql.clone().unwrap_or_default(), hides_values: self.has_hidden_values };
+        event.error = event.error.map(|error| sql.error(&error));
         event
     }
 }

@@ -37,7 +37,9 @@ pub struct Job {
     pub id: String,
     pub user: String,
     pub(super) user_id: UserId,
-    /// Once the job has ended, it is cut short and has no values of an `INSERT`.
+    /// See [`crate::User::login_mark`]. Jobs of a3f88f76 have none.
+    pub(super) login: Option<u64>,
+    /// Once the job has ended, it is cut short and has no literals.
     pub sql: String,
     /// A digest of the whole text.
     pub(super) digest: String,
@@ -189,8 +191,8 @@ impl Job {
     pub(super) fn end(mut self, outcome: Result<String>) -> Self {
         let shorten = |text: &str| text[..text.floor_char_boundary(ENDED_TEXT_BYTES)].to_owned();
         // The record outlasts the erasure of rows.
-        let masked = crossdock_sql::with_inserted_values_masked(&self.sql, ENDED_TEXT_BYTES);
-        let outcome = if masked.is_some() { outcome.map_err(|error| error.without_value()) } else { outcome };
+        let lasting = crate::without_literals(&self.sql, usize::MAX);
+        let outcome = outcome.map_err(|error| lasting.error(&error));
         self.state = match &outcome {
             Ok(_) => JobState::Succeeded,
             Err(error) if error.kind == ErrorKind::Cancelled && self.state == JobState::Running => {
@@ -206,7 +208,7 @@ impl Job {
         Self {
             tag: outcome.ok(),
             ended: Some(SystemTime::now()),
-            sql: shorten(masked.as_deref().unwrap_or(&self.sql)),
+            sql: shorten(&lasting.text),
             settings: BTreeMap::new(),
             epoch: None,
             receipt: None,

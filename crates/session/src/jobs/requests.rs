@@ -147,6 +147,7 @@ impl Session {
             id: id.to_owned(),
             user: self.user.name.to_string(),
             user_id: self.user.id,
+            login: Some(self.user.login_mark()),
             sql: sql.to_owned(),
             digest: format!("{:032x}", xxh3_128(sql.as_bytes())),
             settings: self.settings.chosen(),

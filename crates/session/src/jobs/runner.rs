@@ -126,6 +126,7 @@ impl Runner {
         let user = database.users().find(&job.user).filter(|user| user.id == job.user_id);
         let user =
             user.ok_or_else(|| ErrorKind::Forbidden.with(format!("user \"{}\" has been dropped", job.user)))?;
+        user.check_login_mark(job.login)?;
         let mut session = database.session(user);
         if let Some(task) = self.tasks.lock().get_mut(id) {
             task.session = Some(session.backend().clone());

@@ -1,5 +1,4 @@
-"""Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
-import pytest
+"""No value outlasts its statement, and no statement its user's password."""
 import time
 from contextlib import suppress
 
@@ -11,8 +10,7 @@ def places_that_keep(cluster, word, tables=("audit", "jobs", "queries")):
     return [table for table in tables if word in str(cluster.query(f"TABLE system.{table}"))]
 
 
-@pytest.mark.xfail(strict=True, reason="se2 in journal/open-bugs.md")
-def test_se2_a_marked_secret_is_masked_to_its_end(start_cluster):
+def test_a_marked_secret_is_masked_to_its_end(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query("SELECT 'host=h password=Ab1Control9'")
     cluster.query("SELECT 'host=h password=Ab1&Remainder9'")
@@ -21,8 +19,7 @@ def test_se2_a_marked_secret_is_masked_to_its_end(start_cluster):
     assert "Remainder9" not in cluster.coordinator.log()
 
 
-@pytest.mark.xfail(strict=True, reason="se3 in journal/open-bugs.md")
-def test_se3_an_ended_insert_job_keeps_no_value_in_its_error(start_cluster):
+def test_an_ended_insert_job_keeps_no_value_in_its_error(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE t (a text)")
     for job, value in ("control", "'Control9'::int"), ("trigger", "'Private9'::regclass"):
@@ -52,8 +49,42 @@ def rows_after_a_new_password(cluster, name, crash, job="INSERT INTO t TABLE sou
     return cluster.value("SELECT count(*) FROM t")
 
 
-@pytest.mark.xfail(strict=False, reason="se1 in journal/open-bugs.md")
-def test_se1_no_job_outlasts_a_new_password(start_cluster):
+def test_no_job_outlasts_a_new_password(start_cluster):
     cluster = start_cluster(workers=1)
     assert rows_after_a_new_password(cluster, "control", crash=False) == 0, "control"
     assert rows_after_a_new_password(cluster, "nightly", crash=True) == 0, "jobs committed after the new password"
+
+
+WITH_VALUES = [
+    "SELECT 'Private9' FROM t",
+    "SELECT 'user=u,password=Private9'",
+    "SELECT a FROM t -- WHERE a = 'Private9'\n LIMIT 1",
+    "SELECT 'Private9'::regclass",
+    "UPDATE t SET a = $$Private9$$",
+    "DELETE FROM t WHERE a = e'Private9' OR length(a) = 987654321",
+    "INSERT INTO t SELECT 'Private9'",
+    "SET application_name = 'Private9'",
+    "SUBMIT JOB 'j' AS CREATE TABLE u AS SELECT a::int FROM t WHERE a = 'Private9'",
+    "WAIT FOR JOB 'j'",
+]
+
+
+def test_no_literal_is_kept_in_anything_that_lasts(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 'x' AS a")
+    for sql in WITH_VALUES:
+        with suppress(psycopg.Error):
+            cluster.query(sql)
+    assert cluster.query("SELECT state, sqlstate FROM system.jobs") == [("failed", "22P02")]
+    kept = f"{cluster.query('TABLE system.audit')} {cluster.query('TABLE system.jobs')} {cluster.coordinator.log()} {cluster.workers[0].log()}"
+    assert "DELETE FROM t WHERE a = ... OR length(a) = ..." in kept
+    assert "private9" not in kept.lower()
+    assert "987654321" not in kept
+
+
+def test_an_operator_can_have_literals_recorded(start_cluster):
+    cluster = start_cluster(workers=1, coordinator_options=["--record-literals"])
+    cluster.query("CREATE TABLE t AS SELECT 'Shown9' AS a; INSERT INTO t VALUES ('Private9')")
+    kept = str(cluster.query("TABLE system.audit"))
+    assert "Shown9" in kept
+    assert "Private9" not in kept + cluster.coordinator.log()

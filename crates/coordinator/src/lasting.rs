@@ -1,0 +1,31 @@
+//! What may be kept of a statement and its error in a record that outlasts the erasure of rows.
+
+use crossdock_protocol::{Error, ErrorKind};
+
+/// Takes a statement's text, and the length beyond which it will be cut.
+pub type Redactor = fn(&str, usize) -> LastingText;
+
+#[derive(Clone, Default)]
+pub struct LastingText {
+    pub text: String,
+    /// Whether the statement has literals or parameters that `text` lacks.
+    pub hides_values: bool,
+}
+
+impl LastingText {
+    /// The error without its message, if that may quote a value which the text does not show.
+    pub fn error(&self, error: &Error) -> Error {
+        // A constant can be quoted by errors of more kinds than a row can, since it is bound and folded too.
+        match self.hides_values && error.kind.may_quote_a_row() && !self.shows_missing_name(error) {
+            true => error.withheld().without_value(),
+            false => error.without_value(),
+        }
+    }
+
+    fn shows_missing_name(&self, error: &Error) -> bool {
+        let text = self.text.to_lowercase();
+        let mut names = error.message.split('"').skip(1).step_by(2);
+        matches!(error.kind, ErrorKind::UndefinedTable | ErrorKind::UndefinedColumn)
+            && names.all(|name| text.contains(&name.to_lowercase()))
+    }
+}

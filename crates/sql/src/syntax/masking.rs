@@ -1,0 +1,81 @@
+//! A statement's text without its literals, any of which may be a secret or a value that is later erased.
+
+use sqlparser::tokenizer::Token;
+
+use super::lexer;
+use super::secrets::{MASK, secrets_in_string};
+
+#[derive(Default)]
+pub struct Masked {
+    pub text: String,
+    pub has_literals: bool,
+    pub is_insert: bool,
+}
+
+/// Only the strings that name a job, a query, or files that are read or exported are kept.
+/// It reads no more tokens than would fill `enough_bytes`, and cuts the text there.
+pub fn with_literals_masked(text: &str, enough_bytes: usize) -> Masked {
+    let mut masked = Masked::default();
+    let (mut previous, mut end) = (["", ""], 0);
+    for (number, (token, bytes)) in lexer::tokens_with_bytes(text).enumerate() {
+        if number >= enough_bytes {
+            return Masked { has_literals: true, ..masked };
+        }
+        let written = &text[bytes.clone()];
+        let is_string = !matches!(token, Token::Word(_)) && written.ends_with(['\'', '$']);
+        let is_id = number == 2
+            && is_one_of(previous[0], &["submit", "show", "cancel", "resume"])
+            && is_one_of(previous[1], &["job", "query"])
+            || number == 3 && is_one_of(previous[0], &["for"]) && is_one_of(previous[1], &["job"]);
+        let names_files = is_one_of(previous[1], &["from", "join", "table", "to"])
+            && !is_one_of(previous[0], &["distinct", "similar"])
+            && ["'s3://", "'file://"].iter().any(|scheme| written.starts_with(scheme));
+        let is_literal = is_string && !is_id && !names_files || matches!(token, Token::Number(..));
+        masked.text.extend([comments(&text[end..bytes.start]), if is_literal { MASK } else { written }]);
+        masked.has_literals |= is_literal;
+        masked.is_insert |= is_one_of(previous[1], &["insert"]) && is_one_of(written, &["into", "overwrite"]);
+        (previous, end) = ([previous[1], written], bytes.end);
+    }
+    masked.text += comments(&text[end..]);
+    masked
+}
+
+fn is_one_of(written: &str, keywords: &[&str]) -> bool {
+    keywords.iter().any(|keyword| written.eq_ignore_ascii_case(keyword))
+}
+
+/// Tools tag their statements with comments, so those stay unless they hold a string or a marked secret.
+fn comments(between_tokens: &str) -> &str {
+    let may_hold_a_value = between_tokens.contains(['\'', '$'])
+        || between_tokens.len() > 1
+            && secrets_in_string(&between_tokens.to_ascii_lowercase()).next().is_some();
+    if may_hold_a_value { " /* ... */ " } else { between_tokens }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_names_and_tags_are_left() {
+        for (text, expected) in [
+            (
+                "/* a */ insert into \"t'\" VALUES (-1.5e3, 'a''b', e'c', $$d$$, $1, NULL)",
+                "/* a */ insert into \"t'\" VALUES (-..., ..., ..., ..., $1, NULL)",
+            ),
+            ("DELETE FROM t WHERE a = 7 -- or b = 'c'", "DELETE FROM t WHERE a = ... /* ... */ "),
+            ("SELECT job 'a' /* password=b */, x'ff'", "SELECT job ... /* ... */ , ..."),
+            (
+                "SUBMIT JOB 'j' AS COPY (SELECT 's3://a') TO 's3://b/'",
+                "SUBMIT JOB 'j' AS COPY (SELECT ...) TO 's3://b/'",
+            ),
+            ("WAIT FOR JOB 'j' -- tag", "WAIT FOR JOB 'j' -- tag"),
+            ("SELECT 'cut sho", "SELECT /* ... */ "),
+        ] {
+            assert_eq!(with_literals_masked(text, 100).text, expected);
+        }
+        assert_eq!(with_literals_masked("INSERT INTO t VALUES (1, 2)", 6).text, "INSERT INTO t VALUES (...");
+        assert!(with_literals_masked("WITH v AS (SELECT 'a') INSERT INTO t TABLE v", 100).is_insert);
+        assert!(!with_literals_masked("WITH v AS (SELECT 'insert into') TABLE v", 100).is_insert);
+    }
+}
