@@ -24,7 +24,8 @@ services:
 
   coordinator:
     <<: *node
-    command: [coordinator, --store, "http://store:9000"]
+    # Its ports are published only on this machine's loopback, but clients reach it from the bridge's address.
+    command: [coordinator, --store, "http://store:9000", --plain-passwords]
     environment:
       CROSSDOCK_SECRET: ${CROSSDOCK_SECRET:?}
       CROSSDOCK_PASSWORD: ${CROSSDOCK_PASSWORD:?}

@@ -5,6 +5,7 @@
 #   kubectl apply --filename packaging/kubernetes.yaml
 #   kubectl exec crossdock-coordinator-0 -- crossdock init --store s3://YOUR-BUCKET/crossdock
 # The last line creates the cluster. Run it only once, by hand, so that an emptied bucket is never taken for a new one.
+# For HTTP and Flight clients, give the coordinator --tls-certificate and --tls-key, or --plain-passwords behind a proxy that ends TLS.
 
 # For clients. Only the coordinator that serves is ready, so they reach that one.
 apiVersion: v1

@@ -111,8 +111,8 @@ def test_a_coordinator_that_stops_saves_the_trail_with_what_is_under_way(start_c
         else:
             cluster.stores[1].restart(wipe_disk=True)
             wait_until(lambda: "restarting, so that the stores are checked" in coordinator.log(), "the loss to be noticed")
-    check_saved(cluster, "SELECT sqlstate IS NULL FROM system.audit WHERE sql IN (%s, 'CREATE ROLE latest') ORDER BY started_at", [sql],
-                [(False,), (True,)])
+    check_saved(cluster, "SELECT sqlstate IS NULL FROM system.audit WHERE sql IN (%s, 'CREATE ROLE latest') ORDER BY started_at",
+                [sql.replace("* 2", "* ...").replace("(1, 5000000)", "(..., ...)")], [(False,), (True,)])
 
 
 def test_the_trail_has_what_happened_while_a_store_was_away_whose_disk_is_then_replaced(start_cluster):
@@ -181,7 +181,7 @@ def test_the_trail_has_what_is_refused_before_it_runs(cluster):
             with pytest.raises(psycopg.Error):
                 connection.execute(sql, parameters)
     assert cluster.query(f"SELECT objects, sql, sqlstate FROM system.audit WHERE user_name = '{name}' AND sql IS NOT NULL ORDER BY started_at") == [
-        ("public.orders", "SELECT * FROM orders WHERE 'a' = $1", "42501"), ("", "SELECT FROM ...", "42601")]
+        ("public.orders", "SELECT * FROM orders WHERE ... = $1", "42501"), ("", "SELECT FROM ...", "42601")]
 
 
 def test_a_stranger_puts_no_zero_byte_into_the_trail(start_cluster):
@@ -206,10 +206,10 @@ def test_a_password_in_a_query_enters_no_history_and_no_log(cluster):
                 "CREATE LOCATION keyed 's3://key:#@bucket'"):
         with pytest.raises(psycopg.Error):
             cluster.query(sql.replace("#", "open-sesame"))
-    for table in "audit", "queries":
+    for table, arguments in ("audit", "..., ..."), ("queries", "'host=there password=...', 'SELECT 1'"):
         rows = f"SELECT sql FROM system.{table} WHERE concat(sql, error) LIKE %s"
         assert cluster.query(rows, ["%open-sesame%"]) == []
-        assert cluster.query(rows, ["SELECT dblink('host%"]) == [("SELECT dblink('host=there password=...', 'SELECT 1')",)]
+        assert (f"SELECT dblink({arguments})",) in cluster.query(rows, ["SELECT dblink(%"])
     assert "open-sesame" not in cluster.coordinator.log()
 
 
@@ -269,11 +269,11 @@ def test_a_crash_loses_only_the_last_seconds_and_old_files_expire(start_cluster)
     for path in ancient:
         os.utime(path, (time.time() - 3 * 86400,) * 2)
     cluster.coordinator.restart()
-    cluster.restore().query("SELECT 'recent'")
+    cluster.restore().query("SELECT 'a' /* recent */")
     wait_until(lambda: history_files(cluster) and not history_files(cluster) & ancient, "old files to expire")
-    wait_until(lambda: "'recent'" in str([pyarrow.parquet.read_table(path)["sql"].to_pylist() for path in history_files(cluster)]), "a batch")
+    wait_until(lambda: "/* recent */" in str([pyarrow.parquet.read_table(path)["sql"].to_pylist() for path in history_files(cluster)]), "a batch")
     cluster.coordinator.restart()
-    assert cluster.restore().query("SELECT sql FROM system.history WHERE sql LIKE 'SELECT ''%'") == [("SELECT 'recent'",)]
+    assert cluster.restore().query("SELECT sql FROM system.history WHERE sql LIKE 'SELECT ...%'") == [("SELECT ... /* recent */",)]
 
 
 def test_the_trail_has_both_histories_after_a_backup_was_copied_over_the_store(start_cluster, tmp_path):

@@ -3,7 +3,9 @@ import time
 from contextlib import suppress
 
 import psycopg
-from harness import wait_until
+import pytest
+from harness import Running, wait_until
+from harness.failover import checkpoints
 
 
 def places_that_keep(cluster, word, tables=("audit", "jobs", "queries")):
@@ -88,3 +90,16 @@ def test_an_operator_can_have_literals_recorded(start_cluster):
     kept = str(cluster.query("TABLE system.audit"))
     assert "Shown9" in kept
     assert "Private9" not in kept + cluster.coordinator.log()
+
+
+def test_no_query_is_resumed_under_a_new_password(start_cluster):
+    cluster = start_cluster(workers=1)
+    running = Running(cluster, "SELECT count(*) FROM generate_series(1, 10000000000000) AS s(n) WHERE n % 7 = 9")
+    [query] = running.wait_until(lambda: checkpoints(cluster), "it had a checkpoint")
+    cluster.coordinator.kill()
+    with cluster.restore().connect(options="-c statement_timeout=20s") as connection:
+        connection.execute(f"ALTER USER admin PASSWORD '{cluster.password}'")
+        with pytest.raises(psycopg.errors.QueryCanceled, match="revoked"):
+            connection.execute(f"RESUME QUERY '{query}'")
+    cluster.coordinator.restart()
+    cluster.restore().query(f"CANCEL QUERY '{query}'")

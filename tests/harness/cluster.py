@@ -203,7 +203,8 @@ class Cluster:
         self.cores, self.memory_mib, self.worker_options = cores, memory_mib, worker_options
         self.secret, self.password = secrets.token_hex(24), secrets.token_hex(12)
         self.environment = (base_environment() | {"CROSSDOCK_RESULT_CACHE": "on" if reuse else "off"} | (environment or {})
-                            | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password})
+                            | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password}
+                            | ({"CROSSDOCK_PLAIN_PASSWORDS": "true"} if network else {}))
         self._hosts, self._session, self._spare_connections = network, None, []
         self._network = network.subnet if network else f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"
         self.host = f"{self._network}.1"

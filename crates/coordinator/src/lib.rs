@@ -120,6 +120,8 @@ pub struct CoordinatorConfig {
     pub reuses_results: bool,
     /// For the log and the audit trail.
     pub redactor: Redactor,
+    /// Whether rows may travel between hosts unencrypted, where no store's URL asks for TLS.
+    pub allows_plain_rows: bool,
     /// The latest revision that is given up, because the stores were put back to a backup.
     pub restore_revision: Option<u64>,
     /// By which other coordinators reach this one. It is the host of `address`, unless that stands for all.
@@ -184,11 +186,15 @@ impl Coordinator {
             max_queries,
             reuses_results,
             redactor,
+            allows_plain_rows,
             restore_revision,
             host_name,
         } = config;
         // Nobody else can take over what is done here, so it waits for a store as long as a task may.
         let storage = Storage::connect_with_patience(&stores, &secret, crossdock_scheduler::STORE_PATIENCE)?;
+        // Workers on other hosts cannot reach a coordinator that listens on loopback.
+        let spans_hosts = !address.ip().is_loopback() || storage.has_own_store_across_a_network();
+        let storage = storage.encrypting(spans_hosts && !allows_plain_rows);
         let links = BulkLinks::new(&secret, storage.is_encrypted());
         let threads = ControlThreads::new()?;
         let reception = threads.run(Reception::open(address, secret.clone())).await??;

@@ -52,8 +52,8 @@ pub struct StoreOptions {
     /// The port of the S3 API
     #[arg(long, env = "CROSSDOCK_STORE_PORT", default_value_t = 9000)]
     port: u16,
-    // Hides tables and exchange data from the network. Off because it cost the main job 9% more CPU, and the
-    // store 55%. Turn it on unless the whole network is trusted. See journal/locks-on-the-doors.md.
+    // Keeps plain S3 clients out, whose requests can be replayed. Off because loads and other engines then go through
+    // the coordinator. Turn it on unless the whole network is trusted. See journal/locks-on-the-doors.md.
     /// Refuse unencrypted connections. The coordinator must then name this store as https://IP:PORT
     #[arg(long, env = "CROSSDOCK_REQUIRE_TLS")]
     require_tls: bool,
@@ -88,6 +88,16 @@ pub struct CoordinatorOptions {
     /// The certificate's private key, as PEM
     #[arg(long, env = "CROSSDOCK_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
     tls_key: Option<PathBuf>,
+    // Spares a certificate. Off because passwords can then be overheard. Turn it on behind a proxy that ends TLS, or
+    // if the whole network is trusted. See journal/bugs/plain-by-default.md.
+    /// Without TLS, take passwords and tokens over HTTP and Flight from other hosts too
+    #[arg(long, env = "CROSSDOCK_PLAIN_PASSWORDS")]
+    plain_passwords: bool,
+    // TLS cost the main job 9% more CPU, and the store 55%. Off because rows can then be read and altered on their way.
+    // Turn it on if the whole network is trusted. See journal/bugs/plain-by-default.md.
+    /// Let rows travel unencrypted between hosts, unless a store's URL asks for TLS
+    #[arg(long, env = "CROSSDOCK_PLAIN_ROWS")]
+    plain_rows: bool,
     /// What one query may have in the spool at a time [default: 32 times what it reads, and at least 64GiB and 4GiB for each core]
     #[arg(long, env = "CROSSDOCK_SPOOL_LIMIT", value_name = "SIZE", value_parser = parse_bytes)]
     spool_limit: Option<u64>,
@@ -196,6 +206,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         secret: node.secret.clone(),
         max_queries: options.max_queries as usize,
         reuses_results: options.result_cache,
+        allows_plain_rows: options.plain_rows,
         redactor: match options.record_literals {
             true => crossdock_frontend::without_inserted_values,
             false => crossdock_frontend::without_literals,
@@ -214,6 +225,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         flight_port,
         admin_password,
         tls,
+        allows_plain_passwords: options.plain_passwords,
         token_secret: options.standby.then(|| node.secret.clone()),
         history_retention: Duration::from_hours(24 * u64::from(options.history_days)),
         max_sessions: options.max_sessions as usize,

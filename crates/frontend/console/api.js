@@ -8,7 +8,13 @@ export async function signIn(user, password) {
   sessionStorage.setItem("login", JSON.stringify(answer));
 }
 
-export function signOut() {
+export async function signOut() {
+  const warn = error => login() && alert(`Your token could not be revoked, and lasts up to a day: ${error.message}`);
+  await call("logout", { method: "POST", signal: AbortSignal.timeout(10000) }).catch(warn);
+  forgetLogin();
+}
+
+function forgetLogin() {
   sessionStorage.clear();
   location.reload();
 }
@@ -17,7 +23,7 @@ export function signOut() {
 export async function call(path, options = {}) {
   const headers = { authorization: `Bearer ${login()?.token}` };
   const response = await fetch(`/api/${path}`, { headers, ...options });
-  if (response.status === 401 && login()) signOut();
+  if (response.status === 401 && login()) forgetLogin();
   const answer = await response.json();
   if (!response.ok) throw Object.assign(new Error(), answer.error);
   return answer;

@@ -37,6 +37,8 @@ pub struct FrontendConfig {
     pub tls: Option<Tls>,
     /// Coordinators that share one accept each other's tokens. Without it, tokens end with this process.
     pub token_secret: Option<Secret>,
+    /// Whether other hosts may send passwords and tokens without TLS.
+    pub allows_plain_passwords: bool,
     /// How long the audit trail is kept.
     pub history_retention: std::time::Duration,
     /// How many PostgreSQL clients may be logged in at once.
@@ -56,7 +58,8 @@ pub fn serve(config: FrontendConfig, coordinator: Coordinator) -> BoxFuture<'sta
             config.token_secret.as_ref(),
             config.history_retention,
         )
-        .await?;
+        .await?
+        .taking_remote_passwords(config.tls.is_some() || config.allows_plain_passwords);
         *config.handover.audit.lock() = Some(database.audit().clone());
         let listen = |port| crossdock_link::listen(SocketAddr::new(config.host, port));
         let (postgres, http) = (listen(config.postgres_port).await?, listen(config.http_port).await?);

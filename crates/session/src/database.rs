@@ -30,6 +30,7 @@ pub struct Database {
     job_runner: Arc<Runner>,
     _running_jobs: Option<Arc<AbortOnDropHandle<()>>>,
     started: SystemTime,
+    takes_remote_passwords: bool,
 }
 
 impl Database {
@@ -60,6 +61,7 @@ impl Database {
             maintenance: Arc::default(),
             _maintaining: None,
             started: SystemTime::now(),
+            takes_remote_passwords: false,
         };
         let _upgrading = crate::upgrade::start(database.clone()).await.map(Arc::new);
         let _maintaining = Some(Arc::new(spawn(maintenance::run(database.clone()))));
@@ -115,8 +117,24 @@ impl Database {
         Session::new(self.clone(), user, wanted_pid)
     }
 
+    pub fn taking_remote_passwords(self, takes_remote_passwords: bool) -> Self {
+        Self { takes_remote_passwords, ..self }
+    }
+
+    /// Fails if a password or a token from `address` could be overheard.
+    pub fn check_way_of_password(&self, address: IpAddr) -> Result<()> {
+        if self.takes_remote_passwords || address.to_canonical().is_loopback() {
+            return Ok(());
+        }
+        Err(crossdock_protocol::ErrorKind::Authentication.with(
+            "without TLS, passwords and tokens are taken only from loopback: \
+            start the coordinator with --tls-certificate, or on a trusted network with --plain-passwords",
+        ))
+    }
+
     /// For protocols that send the password itself.
     pub async fn log_in(&self, name: &str, password: Secret, address: IpAddr) -> Result<User> {
+        self.check_way_of_password(address)?;
         let proved = self.users().check_password(name, password).await?;
         self.confirm_login(proved.as_ref()).await?;
         self.users().conclude_login(name, proved, address).await

@@ -7,6 +7,7 @@
 mod activity;
 mod audit;
 mod canceller;
+mod claims;
 mod column_names;
 mod copy;
 mod cursors;

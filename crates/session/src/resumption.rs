@@ -37,6 +37,8 @@ struct StoredStatement {
     settings: BTreeMap<String, String>,
     /// What `now()` and `statement_timestamp()` give, in microseconds.
     times: (i64, i64),
+    /// See [`crate::User::login_mark`].
+    login: Option<u64>,
     job: Option<String>,
 }
 
@@ -73,6 +75,7 @@ pub(crate) struct Facts {
     times: (DateTime<Utc>, DateTime<Utc>),
     stores_rows: bool,
     can_resume: bool,
+    login: u64,
     job: Option<String>,
 }
 
@@ -103,6 +106,7 @@ impl Resumable for Facts {
 
     fn description(&self) -> serde_json::Value {
         let stored = StoredStatement {
+            login: Some(self.login),
             digest: self.digest(),
             sql: self.can_resume.then(|| self.parsed.text().to_owned()),
             parameters: if self.can_resume { self.literals() } else { Vec::new() },
@@ -168,6 +172,7 @@ impl Session {
                 ErrorKind::UndefinedObject.with(format!("query {id} was cancelled, and cannot be resumed"))
             );
         }
+        self.user.check_login_mark(stored_statement(&orphan).login)?;
         let StoredStatement { sql: Some(sql), parameters, settings, times, .. } = stored_statement(&orphan)
         else {
             let message = format!(
@@ -237,6 +242,7 @@ impl Session {
             settings: self.settings.clone(),
             times: resumption.as_ref().map_or_else(|| self.times(), |resumption| resumption.times),
             stores_rows: self.stores_rows,
+            login: self.user.login_mark(),
             can_resume: is_independent && job.is_none() && !statement.has_masked_secrets(),
             job: job.map(|job| job.id.clone()),
         });

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::Audit;
+use crate::claims::{SignIn, SignOuts};
 use crate::groups::{Gates, Limit, Standing, standings_of};
 use crate::throttle::Throttle;
 use crate::{Verifier, blocking};
@@ -25,7 +26,6 @@ const CATALOG_KEY: &str = "users";
 const FIRST_USER: &str = "admin";
 const MAX_USERS: usize = 10_000;
 const MAX_NAME_BYTES: usize = 63;
-const TOKEN_SECONDS: i64 = 24 * 3600;
 
 /// Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,8 +76,8 @@ pub struct User {
     pub address: Option<IpAddr>,
     /// That of the password which they logged in with.
     pub(crate) verifier: Option<Secret>,
-    /// In seconds after 1970, if they logged in with a token or a key. What that buys ends no later.
-    expiry: Option<i64>,
+    /// Present if they logged in with a token or a key. What that buys ends with it.
+    sign_in: Option<SignIn>,
 }
 
 impl User {
@@ -87,7 +87,7 @@ impl User {
 
     /// How long a token or a key that is issued for them now lasts.
     pub fn token_seconds(&self) -> i64 {
-        self.token_expiry() - Utc::now().timestamp()
+        self.sign_in().expiry - Utc::now().timestamp()
     }
 
     /// Tells the password with which they logged in from every other that they have had, or will have.
@@ -105,8 +105,8 @@ impl User {
             .with(format!("canceling statement because the login of {} has been revoked", self.name))
     }
 
-    fn token_expiry(&self) -> i64 {
-        self.expiry.unwrap_or_else(|| Utc::now().timestamp() + TOKEN_SECONDS)
+    fn sign_in(&self) -> SignIn {
+        self.sign_in.unwrap_or_else(SignIn::now)
     }
 
     pub fn require(&self, role: Role) -> Result<()> {
@@ -134,18 +134,12 @@ enum Purpose {
 }
 
 fn new_claim(user: &User) -> String {
-    BASE64_URL_SAFE_NO_PAD.encode(format!("{}:{}", user.token_expiry(), user.name))
+    user.sign_in().claim(&user.name)
 }
 
-/// The expiry and the name, unless that has passed.
-fn read_claim(claim: &str) -> Option<(i64, String)> {
-    parse_claim(claim).filter(|(expiry, _)| Utc::now().timestamp() < *expiry)
-}
-
-fn parse_claim(claim: &str) -> Option<(i64, String)> {
-    let claim = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(claim).ok()?).ok()?;
-    let (expiry, name) = claim.split_once(':')?;
-    Some((expiry.parse().ok()?, name.to_owned()))
+/// With the name, unless it has expired.
+fn read_claim(claim: &str) -> Option<(SignIn, String)> {
+    SignIn::of_claim(claim).filter(|(sign_in, _)| !sign_in.has_expired())
 }
 
 fn expired() -> Error {
@@ -188,6 +182,8 @@ pub(crate) struct Account {
     pub member_of: BTreeSet<UserId>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub limits: BTreeMap<Limit, u32>,
+    #[serde(default, skip_serializing_if = "SignOuts::is_empty")]
+    sign_outs: SignOuts,
     /// A user without one cannot log in.
     pub verifier: Option<String>,
 }
@@ -336,11 +332,11 @@ impl Users {
     /// With the token's expiry, which is not checked.
     fn holder_of(&self, token: &str) -> Option<(User, i64)> {
         let (claim, signature) = token.split_once('.')?;
-        let (expiry, name) = parse_claim(claim)?;
-        let user = User { expiry: Some(expiry), ..self.challenge(&name).0? };
+        let (sign_in, name) = SignIn::of_claim(claim)?;
+        let user = self.still_signed_in(&name, sign_in)?;
         let expected = self.sign(Purpose::Token, claim, &user);
         verify_slices_are_equal(expected.as_bytes(), signature.as_bytes()).ok()?;
-        Some((user, expiry))
+        Some((user, sign_in.expiry))
     }
 
     /// Tells a successor, on a connection that proves the cluster's secret, with which password `user` has logged in.
@@ -385,8 +381,23 @@ impl Users {
 
     /// Whom an unexpired claim names. Nothing is proved yet.
     fn claimant(&self, claim: &str) -> Option<User> {
-        let (expiry, name) = read_claim(claim)?;
-        Some(User { expiry: Some(expiry), ..self.challenge(&name).0? })
+        let (sign_in, name) = read_claim(claim)?;
+        self.still_signed_in(&name, sign_in)
+    }
+
+    fn still_signed_in(&self, name: &str, sign_in: SignIn) -> Option<User> {
+        let user = User { sign_in: Some(sign_in), ..self.challenge(name).0? };
+        (!self.directory().accounts.get(name)?.sign_outs.contains(sign_in)).then_some(user)
+    }
+
+    /// Ends the token with which `user` has logged in, and every token and key of the same sign-in.
+    pub async fn sign_out(&self, user: &User) -> Result<()> {
+        let Some(sign_in) = user.sign_in else { return Ok(()) };
+        self.change(|accounts| {
+            accounts.get_mut(&*user.name).ok_or_else(|| no_user(&user.name))?.sign_outs.add(sign_in);
+            Ok(())
+        })
+        .await
     }
 
     /// The same user with the role that they have now. Fails if they have been dropped, or have another password.
@@ -431,6 +442,7 @@ impl Users {
                 return Err(ErrorKind::TooComplex.with(format!("there may be at most {MAX_USERS} users")));
             }
             let account = Account {
+                sign_outs: SignOuts::default(),
                 id,
                 role,
                 member_of: BTreeSet::new(),
@@ -520,7 +532,7 @@ impl Account {
             role: self.role,
             id: self.id,
             address: None,
-            expiry: None,
+            sign_in: None,
             verifier: self.verifier.as_deref().map(Secret::new),
         }
     }

@@ -7,6 +7,7 @@
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use aws_lc_rs::hmac;
@@ -46,7 +47,9 @@ pub(crate) struct Bulk {
     proof_key: hmac::Key,
     identity: Identity,
     contact: Arc<Contact>,
-    tls: Option<TlsConnector>,
+    tls: TlsConnector,
+    /// Of new connections.
+    pub is_encrypted: AtomicBool,
     reads: Progress,
     writes: Progress,
     last_break: Mutex<Option<Instant>>,
@@ -68,17 +71,15 @@ impl Bulk {
         contact: Arc<Contact>,
         encrypted: bool,
     ) -> Self {
-        let tls = encrypted.then(|| {
-            let mut config = crossdock_link::tls::client_config(secret);
-            Arc::make_mut(&mut config).alpn_protocols = vec![BULK_PROTOCOL.into()];
-            TlsConnector::from(config)
-        });
+        let mut tls = crossdock_link::tls::client_config(secret);
+        Arc::make_mut(&mut tls).alpn_protocols = vec![BULK_PROTOCOL.into()];
         Self {
             address,
             proof_key: wire::proof_key(secret),
             identity,
             contact,
-            tls,
+            tls: tls.into(),
+            is_encrypted: encrypted.into(),
             reads: Progress::new(),
             writes: Progress::new(),
             last_break: Mutex::default(),
@@ -136,10 +137,10 @@ impl Bulk {
         let keepalive = TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL);
         SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
         self.guard(&socket)?;
-        let socket = match &self.tls {
-            None => BulkStream::plain(socket),
-            Some(tls) => {
-                let handshake = tls.connect(ServerName::from(socket.peer_addr()?.ip()), socket);
+        let socket = match self.is_encrypted.load(Relaxed) {
+            false => BulkStream::plain(socket),
+            true => {
+                let handshake = self.tls.connect(ServerName::from(socket.peer_addr()?.ip()), socket);
                 BulkStream::encrypted(
                     timeout(SILENCE_LIMIT, handshake).await.map_err(io::Error::from)??.into(),
                 )

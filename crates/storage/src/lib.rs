@@ -161,6 +161,18 @@ impl Storage {
         self.shards.iter().any(|shard| shard.is_encrypted())
     }
 
+    pub fn has_own_store_across_a_network(&self) -> bool {
+        self.shards.iter().any(|shard| shard.is_ours_across_a_network())
+    }
+
+    /// If `is_wanted`, our stores are reached over TLS whatever their URLs say. Call it before the first request.
+    pub fn encrypting(self, is_wanted: bool) -> Self {
+        for bulk in self.shards.iter().filter_map(|shard| shard.bulk.as_ref()) {
+            bulk.is_encrypted.fetch_or(is_wanted, std::sync::atomic::Ordering::Relaxed);
+        }
+        self
+    }
+
     /// Of each store that is one of ours and has answered.
     pub fn identities(&self) -> Vec<Option<u64>> {
         self.shards.iter().map(|shard| shard.bulk.as_ref()?.identity().get().copied()).collect()

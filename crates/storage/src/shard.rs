@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crossdock_protocol::{ErrorKind, Result, Secret};
@@ -72,8 +73,18 @@ impl Shard {
 
     /// Only for the cluster's own store.
     pub fn is_encrypted(&self) -> bool {
-        self.url.starts_with("https://")
+        self.bulk.as_ref().is_some_and(|bulk| bulk.is_encrypted.load(Relaxed))
             || (self.url.starts_with("s3://") && uses_tls(&AmazonS3Builder::from_env()))
+    }
+
+    /// Whether it is one of ours, at an address other than this machine's loopback.
+    pub fn is_ours_across_a_network(&self) -> bool {
+        let is_loopback = |url: Url| match url.host() {
+            Some(url::Host::Ipv4(address)) => address.is_loopback(),
+            Some(url::Host::Ipv6(address)) => address.is_loopback(),
+            host => host == Some(url::Host::Domain("localhost")),
+        };
+        self.bulk.is_some() && !Url::parse(&self.url).is_ok_and(is_loopback)
     }
 
     pub fn connect(url: &str, secret: &Secret, patience: Duration) -> Result<Self> {

@@ -35,6 +35,7 @@ impl Stores {
         let messages::Stores { urls, identities } = &welcome.stores;
         let _on_io_runtime = worker.io.enter();
         let storage = Storage::connect(urls, &worker.config.secret)?
+            .encrypting(welcome.encrypts_exchange)
             .expecting(identities)
             .giving_up_on_lost_stores(LOST_STORE_PATIENCE);
         let reader = Reader::with_cache(storage.with_priority(Priority::Bulk), worker.cache.clone())

@@ -53,6 +53,7 @@ pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
         client_memory_bytes: 8 << 30,
         max_queries: 1000,
         reuses_results: false,
+        allows_plain_rows: false,
         redactor: |_, _| Default::default(),
         secret: TestStore::secret(),
         spool_limit_bytes: Some(1 << 30),

@@ -129,6 +129,7 @@ async fn attend(socket: Socket, door: Arc<Door>) -> Result<()> {
 impl Door {
     /// Also returns whether their login still holds. One that has run out lasts for the results that it was reading.
     async fn identify(&self, path: &str, headers: &HeaderMap) -> Result<(User, bool)> {
+        self.database.check_way_of_password(self.arrival.client.ip())?;
         let token = bearer_token(headers).filter(|_| path == DO_GET_PATH);
         if let Some((user, expiry)) = token.and_then(|token| self.database.users().holder_of_expired(token))
             && self.parted.has_one_from_before(user.id, expiry)

@@ -96,6 +96,7 @@ impl FromRequestParts<Database> for LoggedIn {
 
 /// Takes a name and password, or a token that was issued for them.
 pub(crate) async fn authenticate(headers: &HeaderMap, peer: IpAddr, database: &Database) -> Result<User> {
+    database.check_way_of_password(peer)?;
     if let Some(token) = bearer_token(headers) {
         let holder = database.users().redeem_token(token, peer);
         database.confirm_token(holder.as_ref().ok()).await?;
@@ -113,6 +114,14 @@ pub(super) async fn issue_token(
     LoggedIn(user): LoggedIn,
 ) -> Result<Json<Value>, HttpError> {
     Ok(Json(json!({"token": database.issue_token(&user).await?, "user": user.name, "role": user.role})))
+}
+
+pub(super) async fn sign_out(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+) -> Result<Json<Value>, HttpError> {
+    database.users().sign_out(&user).await?;
+    Ok(Json(json!({})))
 }
 
 pub(crate) fn bearer_token(headers: &HeaderMap) -> Option<&str> {

@@ -79,6 +79,7 @@ fn router(database: Database, has_tls: bool) -> Router {
         .route("/ready", get(ready))
         .route("/metrics", get(metrics::render))
         .route("/api/login", post(login::issue_token))
+        .route("/api/logout", post(login::sign_out))
         .route("/api/queries", get(status::queries))
         .route("/api/queries/{id}", get(status::query))
         .route("/api/queries/{id}/cancel", post(status::cancel))

@@ -99,6 +99,7 @@ fn coordinator_config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig 
         client_memory_bytes: 1 << 30,
         max_queries: 1000,
         reuses_results: true,
+        allows_plain_rows: false,
         redactor: crossdock_session::without_literals,
         secret: TestStore::secret(),
         spool_limit_bytes: None,
