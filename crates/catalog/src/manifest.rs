@@ -411,6 +411,18 @@ fn partition_key(entry: &RawEntry, types: &[Option<Type>]) -> Box<[u8]> {
     key.into()
 }
 
+/// Takes a [`partition_key`] apart.
+pub(crate) fn values_in_partition_key(mut key: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+    std::iter::from_fn(move || {
+        let (length, rest) = key.split_first_chunk()?;
+        key = rest;
+        match u32::from_le_bytes(*length) {
+            u32::MAX => Some(None),
+            length => key.split_off(..length as usize).map(Some),
+        }
+    })
+}
+
 /// All NaNs are one partition. As in Iceberg, the two zeros are not.
 fn float_key(value: f64) -> Vec<u8> {
     if value.is_nan() { f64::NAN } else { value }.to_le_bytes().to_vec()

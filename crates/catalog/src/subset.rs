@@ -4,15 +4,16 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use crossdock_datafile::WrittenFile;
+use arrow::array::{ArrayRef, AsArray, StringViewArray};
 use crossdock_datafile::prune::Outcomes;
-use crossdock_plan::{DeleteFile, FileSplit, Scan, SourceId, TableRef};
+use crossdock_datafile::{WrittenFile, normalized_text};
+use crossdock_plan::{DeleteFile, FileSplit, PartitionKey, Scan, SourceId, TableRef, Transform};
 use crossdock_protocol::{ErrorKind, FileId, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Table;
 use crate::deletes::{DeleteIndex, DeletedRows};
-use crate::manifest::File;
+use crate::manifest::{File, values_in_partition_key};
 use crate::provenance::Provenance;
 use crate::table::{Entry, entries_for};
 use crate::version::CONCURRENT_READS;
@@ -138,6 +139,22 @@ impl Table {
             }
         }
         Ok(files)
+    }
+
+    /// The values of a [`DataFile::partition`] as queries see them: `'DE '` and `'DE'` are the same `char(3)`.
+    pub fn partition_as_read(&self, partition: &[u8]) -> Vec<Option<Vec<u8>>> {
+        let normalized = |stored: &[u8], key: &PartitionKey| {
+            let column =
+                self.columns()[key.column].verbatim().filter(|_| key.transform == Transform::Identity)?;
+            let text: ArrayRef = Arc::new(StringViewArray::from(vec![str::from_utf8(stored).ok()?]));
+            Some(normalized_text(&text, column.verbatim_of?).ok()?.as_string_view().value(0).into())
+        };
+        values_in_partition_key(partition)
+            .zip(self.partitioning())
+            .map(|(stored, key)| {
+                stored.map(|stored| normalized(stored, key).unwrap_or_else(|| stored.to_vec()))
+            })
+            .collect()
     }
 
     /// Returns the files with these URLs. It fails if the table names one twice, as it does after a writer has repeated

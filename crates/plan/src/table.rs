@@ -98,6 +98,9 @@ pub struct TableColumn {
     /// The value in files that are older than the column. `None` stands for null.
     pub initial_default: Option<Literal>,
     pub scan: ScanOptions,
+    /// Of a [verbatim](Self::verbatim) column, the type that queries give its text.
+    #[serde(default)]
+    pub verbatim_of: Option<Extension>,
 }
 
 /// How a scan treats a column of a folder's files.
@@ -189,10 +192,33 @@ impl TableColumn {
             && self.children.is_empty()
     }
 
-    /// Whether a scan may give other values than a file stores. Other tools, and earlier loads, have written `jsonb`
-    /// and `char(n)` as it came.
+    /// Whether a scan may give other values than a file stores. Other tools, and earlier loads, have written `jsonb`,
+    /// `timetz` and `char(n)` as it came.
     pub fn is_normalized_when_read(&self) -> bool {
-        self.extension() == Some(Extension::Jsonb) || self.drops_padding()
+        matches!(self.extension(), Some(Extension::Jsonb | Extension::TimeTz)) || self.drops_padding()
+    }
+
+    /// The same column, but with plain text wherever a scan or a writer would normalize it. Other tools compare the
+    /// stored bytes, so a value that only moves goes through this column. Returns `None` if it has no such text.
+    pub fn verbatim(&self) -> Option<Self> {
+        let is_normalized = |part: &DataType| {
+            matches!(
+                Extension::of(part),
+                Some(Extension::Jsonb | Extension::TimeTz | Extension::Char(Some(_)))
+            )
+        };
+        if !crate::has_part(&self.sql_type.data_type, &is_normalized) {
+            return None;
+        }
+        let children = self.children.iter().map(|child| child.verbatim().unwrap_or_else(|| child.clone()));
+        let mut column = Self {
+            sql_type: self.data_type.clone().into(),
+            children: children.collect(),
+            verbatim_of: Extension::of(&self.sql_type.data_type),
+            ..self.clone()
+        };
+        column.sql_type.data_type = column.input_type();
+        Some(column)
     }
 
     /// The value that every row of a file must have, for a column that [`FileSplit::in_file`] gave.
@@ -252,6 +278,7 @@ impl TableColumn {
             stored_names,
             children: Vec::new(),
             initial_default: None,
+            verbatim_of: None,
         }
     }
 

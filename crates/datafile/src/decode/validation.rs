@@ -3,6 +3,7 @@
 //! - `crossdock load` once stored the text of a UUID in place of its 16 bytes, and any text as JSON. Tables still hold
 //!   such files.
 //! - Other Iceberg tools take `json`, `jsonb` and `char(n)` for plain strings, and write whatever they are given.
+//!   Our rewrites keep such text as it is, and name its columns in the new file's footer.
 //! - A file in a folder such as `day=1` may hold a column `day` of its own, with other values.
 //! - A file in place may hold local times where its column is a `timestamptz`. The decoders convert those.
 //! - A file in place may hold a type that is [refused](super::unsupported).
@@ -19,7 +20,7 @@ use crossdock_plan::{Extension, TableColumn, has_part};
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::Footer;
-use crate::write::without_padding;
+use crate::write::{foreign_text_key, normalized_text, without_padding};
 
 const UUID_BYTES: usize = 16;
 
@@ -28,8 +29,12 @@ impl Footer {
     pub(crate) fn needs_validation(&self, field: usize, column: &TableColumn) -> bool {
         // Statements write checksums and field ids. Other tools leave out the first, and earlier loads the second.
         // A column without an id may be declared as anything, whoever wrote the file.
-        let is_unchecked =
-            || self.checksums.is_none() || self.field_id(field).is_none() || column.field_id < 0;
+        let is_unchecked = || {
+            self.checksums.is_none()
+                || self.field_id(field).is_none()
+                || column.field_id < 0
+                || self.has_foreign_text(field)
+        };
         match column.extension() {
             _ if self.unsupported_type(field, column).is_some() => true,
             Some(Extension::Uuid) => {
@@ -42,6 +47,11 @@ impl Footer {
                     || column.scan.zone_of_local_times.is_some() && self.has_local_times(field)
             }
         }
+    }
+
+    fn has_foreign_text(&self, field: usize) -> bool {
+        let mut notes = self.arrow.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        notes.any(|note| note.key == foreign_text_key(field))
     }
 
     /// Timestamps of 96 bits name no zone either, but are instants.
@@ -61,10 +71,7 @@ pub(super) fn validated(values: ArrayRef, column: &TableColumn, is_text: bool) -
         Extension::Uuid => {
             (parsed_uuids(&values, is_text), "UPDATE or DELETE its row, by way of other columns.")
         }
-        _ => (
-            cast(&values, &extension.data_type()).and_then(|json| cast(&json, &column.data_type)),
-            "To read it as it is, change the column's type to text.",
-        ),
+        _ => (normalized_text(&values, extension), "To read it as it is, change the column's type to text."),
     };
     stored.map_err(|error| {
         error

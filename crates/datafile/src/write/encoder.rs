@@ -21,6 +21,7 @@ use parquet::basic::LogicalType;
 use parquet::column::page_store::{PageKey, PageStore, PageStoreArgs, PageStoreFactory};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::ParquetError;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
@@ -86,6 +87,10 @@ impl<W: Write + Send> ParquetWriter<W> {
         self.end_row_group()?;
         self.file.finish().map_err(cannot_encode)?;
         Ok(self.file.inner_mut().finish()?)
+    }
+
+    pub(super) fn mark_footer(&mut self, key: String) {
+        self.file.append_key_value_metadata(KeyValue::new(key, true.to_string()));
     }
 
     /// What the row group that is being filled takes.

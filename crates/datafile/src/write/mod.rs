@@ -8,7 +8,7 @@ mod encoder;
 mod partition;
 mod stored;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,8 +24,8 @@ use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 pub use partition::transform;
 use serde::{Deserialize, Serialize};
-pub(crate) use stored::without_padding;
-pub use stored::{as_stored, file_batch, file_schema};
+pub use stored::{as_stored, file_batch, file_schema, normalized_text};
+pub(crate) use stored::{foreign_text_key, without_padding};
 
 const FILE_BYTES: usize = 256 << 20;
 /// Each takes about a kilobyte of its writer's memory, and half as much of every reader's.
@@ -138,6 +138,8 @@ struct File {
     rows: u64,
     codec_bytes: usize,
     upload: Upload,
+    /// The columns that the footer marks with [`foreign_text_key`].
+    with_foreign_text: HashSet<usize>,
 }
 
 impl Writer {
@@ -231,12 +233,25 @@ impl Writer {
                 };
                 let encoder = writer_with(codec, Vec::new(), self.schema.clone())?;
                 let (store, path) = self.storage.resolve(&url)?;
-                none.insert(File { upload: store.upload(path)?, url, encoder, rows: 0, codec_bytes })
+                none.insert(File {
+                    upload: store.upload(path)?,
+                    url,
+                    encoder,
+                    rows: 0,
+                    codec_bytes,
+                    with_foreign_text: HashSet::new(),
+                })
             }
         };
         partition.waiting_bytes = 0;
         for rows in partition.waiting.drain(..) {
             file.rows += rows.num_rows() as u64;
+            for (field, (values, column)) in rows.columns().iter().zip(&self.target.columns).enumerate() {
+                if !file.with_foreign_text.contains(&field) && stored::has_foreign_text(values, column) {
+                    file.with_foreign_text.insert(field);
+                    file.encoder.mark_footer(foreign_text_key(field));
+                }
+            }
             file.encoder.write(&file_batch(&self.schema, rows.columns(), rows.num_rows())?)?;
         }
         file.send(&self.resources)?;

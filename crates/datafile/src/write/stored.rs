@@ -33,6 +33,26 @@ pub fn as_stored(values: &ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
     Ok(stored)
 }
 
+/// Spells the stored `texts` of a column of type `extension` as Crossdock's writers do.
+pub fn normalized_text(texts: &ArrayRef, extension: Extension) -> Result<ArrayRef> {
+    match extension {
+        Extension::Char(Some(_)) => Ok(without_padding(texts)),
+        _ => cast(&cast(texts, &extension.data_type())?, texts.data_type()),
+    }
+}
+
+/// Whether a [verbatim](TableColumn::verbatim) column has a value that scans must normalize, or refuse.
+pub(super) fn has_foreign_text(values: &ArrayRef, column: &TableColumn) -> bool {
+    column
+        .verbatim_of
+        .is_some_and(|extension| !normalized_text(values, extension).is_ok_and(|ours| *ours == **values))
+}
+
+/// The key in a footer's metadata which says that the column at `field` [has such values](has_foreign_text).
+pub(crate) fn foreign_text_key(field: usize) -> String {
+    format!("crossdock.foreign-text.{field}")
+}
+
 pub(crate) fn without_padding(texts: &ArrayRef) -> ArrayRef {
     let trimmed = texts.as_string_view().iter().map(|text| Some(text?.trim_end_matches(' ')));
     Arc::new(trimmed.collect::<StringViewArray>())

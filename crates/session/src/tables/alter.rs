@@ -17,6 +17,7 @@ use super::definition::{self, DeclaredKey, key_columns, no_column};
 use super::drop::reads_a_column;
 use super::kinds::wrong_kind;
 use super::rescale::needs_rescaling;
+use super::rewrite::is_foreign_text;
 use super::{layout, missing, simple_name, unsupported};
 use crate::column_names::{keep_column_histories, untrusted_column_property};
 use crate::statement::PrivateTable;
@@ -59,6 +60,7 @@ impl Session {
                     self.rescale(statement, &name, &table, column).await?;
                     continue;
                 }
+                self.cut_foreign_padding(statement, &name, &table, column, new_type).await?;
             }
             self.cut_trailing_spaces(statement, operation, &name, &table).await?;
             self.catalog.alter_table(&name, changes).await?;
@@ -93,6 +95,26 @@ impl Session {
         Err(ErrorKind::Forbidden
             .with(format!("permission denied: a view reads a column of {name} as \"{}\"", column.name))
             .with_hint("To give a column that name needs SELECT, INSERT and DELETE on the table."))
+    }
+
+    /// Other tools may have stored a `char(n)` with its padding. Updates those values, if `new_type` would show it.
+    async fn cut_foreign_padding(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        table: &Arc<Table>,
+        column: &TableColumn,
+        new_type: &SqlType,
+    ) -> Result<()> {
+        let hides_padding = |of: &SqlType| matches!(of.string_kind(), Some(Extension::Char(Some(_))));
+        let would_show = hides_padding(&column.sql_type) && !hides_padding(new_type);
+        let Some(is_padded) = is_foreign_text(column).filter(|_| would_show) else { return Ok(()) };
+        self.catalog.note_read(name);
+        if self.has_row_where(statement, table, &is_padded).await? {
+            let assignment = format!("{0} = {0} WHERE {is_padded}", quoted(&column.name));
+            self.update_rows(statement, name, &assignment).await?;
+        }
+        Ok(())
     }
 
     /// If `operation` shortens a column, updates the values that are too long. They have been found to be so only

@@ -17,6 +17,7 @@ use crossdock_sql::{DATABASE_NAME, Modifier, any_table_name, default_placeholder
 
 use super::declarations::quoted;
 use super::defaults::fill_default;
+use super::rewrite::verbatim_copy;
 use super::write::positions_of;
 use super::{simple_name, unsupported};
 use crate::statement::{PrivateTable, parse_expression, parse_query};
@@ -125,14 +126,18 @@ impl Session {
         let old_row = target.row_of(&target.qualifier())?;
         let mut assigning_clauses = vec![Vec::new(); old_row.len()];
         for (number, action) in (0..).zip(clauses) {
-            let Action::Write(values) = action else { continue };
-            for ((numbers, value), old) in assigning_clauses.iter_mut().zip(&values).zip(&old_row) {
-                if value != old {
-                    numbers.push(number);
+            let Action::Write(mut values) = action else { continue };
+            for (position, (value, column)) in values.iter_mut().zip(table.columns()).enumerate() {
+                let mut assignment = column.assignment();
+                if *value != old_row[position] {
+                    assigning_clauses[position].push(number);
+                } else if let Some(copy) = verbatim_copy(column) {
+                    *value = parse_expression(&format!("{}.{}", target.qualifier(), quoted(&copy.name)))?;
+                    assignment = copy.assignment();
                 }
+                types.push(assignment);
             }
             select_of(&mut query)?.projection.extend(values.into_iter().map(ast::SelectItem::UnnamedExpr));
-            types.extend(table.columns().iter().map(TableColumn::assignment));
             writing_clauses.push(number);
         }
         if select_of(&mut query)?.distinct.is_some() {
@@ -140,14 +145,9 @@ impl Session {
         }
         query.with = statement.parsed.query().and_then(|whole| whole.with.clone());
         let mut statement = self.with_defaults_of(&table, statement.with_query(query)?).await?;
-        let columns =
-            table.columns().iter().cloned().chain([TableColumn::file_url(), TableColumn::row_position()]);
-        statement.private_tables.push(PrivateTable {
-            name: PrivateTable::TARGET,
-            known_as: Some(name.clone()),
-            columns: columns.collect(),
-            table: table.clone(),
-        });
+        let mut read = PrivateTable::with_verbatim_copies(table.clone());
+        read.columns.extend([TableColumn::file_url(), TableColumn::row_position()]);
+        statement.private_tables.push(PrivateTable { known_as: Some(name.clone()), ..read });
         Ok(Some(ChangeQuery { name, table, statement, types, writing_clauses, assigning_clauses }))
     }
 }

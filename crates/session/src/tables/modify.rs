@@ -28,7 +28,7 @@ use super::changes::ChangeQuery;
 use super::declarations::quoted_list;
 use super::replace::urls_of;
 use super::rewrite::{Mode, Rows, taking_any_value};
-use super::write::{run_for_files, writing};
+use super::write::{converted, run_for_files, writing};
 use crate::statement::{PrivateTable, parse_query};
 use crate::{Session, Statement};
 
@@ -137,6 +137,18 @@ impl Session {
         check.private_tables.push(table);
         let batches: Vec<_> = self.select(&check, Vec::new()).await?.try_collect().await?;
         Ok(batches.iter().any(|batch| batch.num_rows() > 0))
+    }
+
+    /// The `condition` may name the verbatim copies of the columns.
+    pub(super) async fn has_row_where(
+        &self,
+        statement: &Statement,
+        table: &Arc<Table>,
+        condition: &str,
+    ) -> Result<bool> {
+        let target = PrivateTable::sql_name(PrivateTable::TARGET);
+        let query = format!("SELECT 1 FROM {target} WHERE {condition} LIMIT 1");
+        self.finds_rows(statement, &query, PrivateTable::with_verbatim_copies(table.clone())).await
     }
 
     /// Writes the new rows, what is left of the `removed` files, and the deletes of the other touched ones.
@@ -253,7 +265,12 @@ fn scratch_columns(change: &ChangeQuery) -> Vec<TableColumn> {
         columns.extend(change.table.columns().iter().map(|column| {
             let name = if are_numbered { format!("c{}", column.field_id) } else { column.name.clone() };
             // `scratch_values` fits the new values to the column.
-            TableColumn { stored_names: vec![name.clone()], name, ..taking_any_value(column) }
+            TableColumn {
+                stored_names: vec![name.clone()],
+                name,
+                verbatim_of: None,
+                ..taking_any_value(column)
+            }
         }));
     }
     columns
@@ -279,7 +296,11 @@ fn scratch_values(change: &ChangeQuery) -> Vec<Expression> {
     let Some((_, earlier_tests)) = tests.split_last() else { return values };
     let width = change.table.columns().len();
     for (position, own) in change.table.columns().iter().enumerate() {
-        let of_clause = |clause: usize| column(LEADING_COLUMNS + clause * width + position);
+        let of_clause = |clause: usize| {
+            let value = column(LEADING_COLUMNS + clause * width + position);
+            let is_assigned = change.assigning_clauses[position].contains(&change.writing_clauses[clause]);
+            if is_assigned { with_stored_text(value, own) } else { value }
+        };
         let last = of_clause(earlier_tests.len());
         let mut operands: Vec<_> = earlier_tests
             .iter()
@@ -303,6 +324,19 @@ fn scratch_values(change: &ChangeQuery) -> Vec<Expression> {
         });
     }
     values
+}
+
+/// Spells a new value of `column` as its writer would, since the scratch files take text verbatim.
+fn with_stored_text(value: Expression, column: &TableColumn) -> Expression {
+    match column.verbatim() {
+        Some(verbatim) if column.drops_padding() => Expression {
+            kind: ExpressionKind::Call { function: "rtrim".to_owned(), volatile: false },
+            operands: vec![value],
+            data_type: verbatim.data_type,
+        },
+        Some(verbatim) => converted(value, &verbatim.input_type()),
+        None => value,
+    }
 }
 
 /// What the writer of `column` would make of `value`. `None` if it would take it as it is.

@@ -6,13 +6,14 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use crossdock_catalog::{Append, DataFile, QUERY, Rewrite, Table, TableChange, is_sortable};
-use crossdock_plan::{SortKey, TableRef};
+use crossdock_plan::{SortKey, TableRef, Transform};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{Optimize, ast};
 
+use super::declarations::quoted;
 use super::layout::sort_keys;
 use super::modify::lone_scan;
-use super::rewrite::Rows;
+use super::rewrite::{Rows, is_foreign_text};
 use super::unsupported;
 use crate::statement::{PrivateTable, parse_query};
 use crate::{Session, Statement};
@@ -69,6 +70,7 @@ impl Session {
         if append.file_count() == 0 {
             return Ok(0);
         }
+        self.check_rows_are_in_their_partitions(statement, table).await?;
         // Loaded files may hold rows of any partition, so they are cut up first.
         let unpartitioned: Vec<_> = old.iter().filter(|file| file.partition.is_none()).cloned().collect();
         if !unpartitioned.is_empty() {
@@ -78,11 +80,32 @@ impl Session {
         let rows = self.catalog.add(append)?;
         let old_urls = urls_of(&old);
         let all = self.table(name).await?.data_files(None).await?;
+        let partition_of = |file: &DataFile| file.partition.as_ref().map(|key| table.partition_as_read(key));
         let partitions: HashSet<_> =
-            all.iter().filter(|file| !old_urls.contains(&file.url)).map(|file| &file.partition).collect();
-        old.retain(|file| partitions.contains(&file.partition));
+            all.iter().filter(|file| !old_urls.contains(&file.url)).map(partition_of).collect();
+        old.retain(|file| partitions.contains(&partition_of(file)));
         self.catalog.remove(name, urls_of(&old), Rewrite::Exclusive).await?;
         Ok(rows)
+    }
+
+    /// Another tool's spelling of a value may fall into another bucket or prefix than ours, among rows that must stay.
+    async fn check_rows_are_in_their_partitions(&self, statement: &Statement, table: &Table) -> Result<()> {
+        for key in table.partitioning() {
+            let column = &table.columns()[key.column];
+            if matches!(key.transform, Transform::Bucket(_) | Transform::Truncate(_))
+                && let Some(condition) = is_foreign_text(column)
+                && self.has_row_where(statement, &Arc::new(table.clone()), &condition).await?
+            {
+                let column = quoted(&column.name);
+                let message = format!(
+                    "another program has spelled values of column {column} in its own way, so they may be in other partitions than the new rows"
+                );
+                return Err(ErrorKind::Unsupported.with(message).with_hint(format!(
+                    "First run UPDATE ... SET {column} = {column}, or use DELETE and INSERT."
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the number of files that were rewritten.

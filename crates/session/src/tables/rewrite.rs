@@ -82,6 +82,7 @@ impl Session {
         // New values have been checked. Old ones may be another program's, and must stay as they are.
         target.columns = target.columns.iter().map(taking_any_value).collect();
         let mut moved = PrivateTable::target(rows.moved.clone());
+        moved.columns = moved.columns.iter().map(verbatim).collect();
         let mut values = quoted_list(moved.columns.iter().map(|column| &column.name));
         let mut new_values = "*";
         if let Some(lineage) = rows.moved.lineage() {
@@ -157,7 +158,32 @@ fn lineage_values(lineage: Lineage, columns: &mut Vec<TableColumn>) -> String {
     format!(", coalesce({row_id}, {first_row_id} + {position}), coalesce({last_updated}, {sequence})")
 }
 
-/// The same column, whose writer neither checks nor rounds a value.
+/// The same column, whose writer neither checks, rounds nor normalizes a value.
 pub(super) fn taking_any_value(column: &TableColumn) -> TableColumn {
-    TableColumn { sql_type: column.sql_type.data_type.clone().into(), ..column.clone() }
+    let column = verbatim(column);
+    TableColumn { sql_type: column.sql_type.data_type.clone().into(), ..column }
+}
+
+fn verbatim(column: &TableColumn) -> TableColumn {
+    column.verbatim().unwrap_or_else(|| column.clone())
+}
+
+/// The [verbatim](TableColumn::verbatim) column under another name, so that a query can read it beside `column`.
+pub(super) fn verbatim_copy(column: &TableColumn) -> Option<TableColumn> {
+    Some(TableColumn { name: format!("crossdock stored {}", column.field_id), ..column.verbatim()? })
+}
+
+/// SQL that is true where a `char(n)`, `jsonb` or `timetz` is stored in another spelling than Crossdock's.
+/// The table must have the column's [`verbatim_copy`].
+pub(super) fn is_foreign_text(column: &TableColumn) -> Option<String> {
+    let copy = verbatim_copy(column)?;
+    Some(format!("{} IS DISTINCT FROM {}::{}", quoted(&copy.name), quoted(&column.name), copy.sql_type))
+}
+
+impl PrivateTable {
+    pub(super) fn with_verbatim_copies(table: Arc<Table>) -> Self {
+        let mut target = Self::target(table);
+        target.columns.extend(target.table.columns().iter().filter_map(verbatim_copy));
+        target
+    }
 }
