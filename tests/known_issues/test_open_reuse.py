@@ -25,23 +25,6 @@ def register(cluster, folder):
     cluster.query(f"CALL register_table(t, '{table.metadata_location}')")
 
 
-@pytest.mark.xfail(strict=False, reason="ru4 in journal/open-bugs.md")
-def test_ru4_reuse_does_not_take_a_query_over_its_scan_limit(start_cluster):
-    cluster = start_cluster(workers=2, reuse=True)
-    cluster.query("CREATE TABLE events (k int, x bigint); ALTER TABLE events SET (maintenance = 'off')")
-    for _ in range(6):
-        cluster.query("INSERT INTO events SELECT mod(n, 50000), (random() * 9e15)::bigint FROM generate_series(1, 200000) s(n)")
-    # It scans 14 MiB.
-    query = "SELECT k, sum(x) FROM events GROUP BY 1 ORDER BY 2 DESC LIMIT 1"
-    with analyst(cluster) as ann:
-        cluster.query("ALTER ROLE ann SET max_scanned_mib = 17")
-        for result_cache in "off", "on":
-            ann.execute(f"SET result_cache = {result_cache}")
-            for _ in range(3):
-                assert len(ann.execute(query).fetchall()) == 1
-                cluster.query("INSERT INTO events VALUES (1, 1)")
-
-
 @pytest.mark.xfail(strict=False, reason="ru5 in journal/open-bugs.md")
 def test_ru5_states_for_every_value_stay_within_the_clients_memory(start_cluster, tmp_path):
     cluster = start_cluster(workers=2, reuse=True, coordinator_options=["--client-memory", "128MiB"])

@@ -21,6 +21,7 @@ use crate::manifest_fields::avro_name;
 use crate::manifest_schema::ManifestSchema;
 use crate::partitions::PartitionBounds;
 use crate::provenance::{CHECKED_PROPERTY, Provenance, TRUNCATED_BOUND_BYTES, allowing_for_truncation};
+use crate::top::{Top, may_be_first};
 use crate::types::{decode_values, from_iceberg};
 
 pub(crate) struct Manifest {
@@ -175,13 +176,14 @@ impl Manifest {
         self.files.iter().map(|file| file.rows).fold(0, u64::saturating_add)
     }
 
-    /// Which of `files` may hold rows for `scan`.
-    pub fn files_for(&self, scan: &Scan) -> Vec<usize> {
+    /// Which of `files` may hold rows for `scan`. With `tops`, only for the first rows in those orders.
+    pub fn files_for(&self, scan: &Scan, tops: &[Top]) -> Vec<usize> {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
         let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.files.len(), &bounds).may_be_true;
         let wanted =
             self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan, bounds));
-        wanted.set_indices().collect()
+        let first = may_be_first(scan, tops, self.files.len(), |column| self.bounds(column));
+        (&wanted & &first).set_indices().collect()
     }
 
     /// For each file.
@@ -352,6 +354,7 @@ fn column_of(
         max: decode_values(each().map(|metrics| metrics.max), &data_type),
         may_have_nulls: each().map(|metrics| metrics.nulls != Some(0)).collect(),
         may_have_values: entries.iter().map(has_values).collect(),
+        is_checked: files.iter().map(|file| file.provenance == Provenance::Checked).collect(),
     };
     let mut stated = stated.believable(&each().map(|metrics| metrics.nans != Some(0)).collect());
     if files.iter().any(|file| file.provenance != Provenance::Checked) {

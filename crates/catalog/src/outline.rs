@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::files::{Files, LARGEST_METADATA_BYTES, beside, path_of};
 use crate::manifest_list::LiveCounts;
 use crate::manifest_schema::ManifestSchemas;
+use crate::provenance::Provenance;
 use crate::types::{decode_values, encode_value};
 use crate::version::CONCURRENT_READS;
 
@@ -37,6 +38,10 @@ pub(crate) struct Outline {
     pub bytes: u64,
     /// By field id.
     pub columns: BTreeMap<i32, ColumnOutline>,
+    /// Whether the manifest vouches for its bounds. A file has these flags after all its outlines. Those of
+    /// earlier releases have none, and are made again.
+    #[serde(skip)]
+    is_checked: Option<bool>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -76,7 +81,9 @@ pub(crate) async fn of_snapshot(
     cache.storage = cache.storage.giving_up_on_lost_stores(Duration::ZERO);
     for ancestor in lineage {
         let Ok(path) = path(files, ancestor) else { break };
-        if let Some(found) = read(&cache, &path).await {
+        if let Some(found) = read(&cache, &path).await
+            && found.values().all(|outline| outline.is_checked.is_some())
+        {
             (known, is_saved) = (found, ancestor.snapshot_id() == snapshot.snapshot_id());
             break;
         }
@@ -91,7 +98,8 @@ pub(crate) async fn of_snapshot(
     });
     let outlines: Vec<_> =
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await?;
-    if !is_saved && let Ok(mut bytes) = postcard::to_stdvec(&outlines) {
+    let flags: Vec<_> = outlines.iter().map(|(_, outline)| outline.is_checked).collect();
+    if !is_saved && let Ok(mut bytes) = postcard::to_stdvec(&(&outlines, flags)) {
         bytes.extend(xxh3_64_with_seed(&bytes, FORMAT).to_le_bytes());
         if let Err(error) = cache.put(&path(files, snapshot)?, bytes.into()).await {
             tracing::warn!(%error, "cannot save a snapshot's outline");
@@ -122,7 +130,7 @@ async fn of_sample(
         let is_sampled = is_small || index == 0 || index == manifests.len() - 1;
         match LiveCounts::of(listed) {
             LiveCounts { files: Some(files), rows: Some(rows) } if !is_sampled => {
-                Ok(Outline { files, rows, bytes: 0, columns: BTreeMap::new() })
+                Ok(Outline { files, rows, bytes: 0, columns: BTreeMap::new(), is_checked: None })
             }
             _ => Outline::read(files, listed, schemas).await,
         }
@@ -156,6 +164,7 @@ fn gather(outlines: &[Outline], column: &TableColumn, span_of: fn(&ColumnOutline
         max: decode_values(each().map(|found| found?.max.as_deref()), &column.data_type),
         may_have_nulls: each().map(|found| found.is_none_or(|found| found.may_have_nulls)).collect(),
         may_have_values: each().map(|found| found.is_none_or(|found| found.may_have_values)).collect(),
+        is_checked: outlines.iter().map(|outline| outline.is_checked == Some(true)).collect(),
     }
 }
 
@@ -173,6 +182,7 @@ impl Outline {
             rows: manifest.rows(),
             bytes: manifest.files.iter().map(|file| file.bytes).sum(),
             columns: columns.collect(),
+            is_checked: Some(manifest.files.iter().all(|file| file.provenance == Provenance::Checked)),
         })
     }
 }
@@ -195,6 +205,13 @@ fn path(files: &Files, snapshot: &Snapshot) -> Result<String> {
 /// By the manifests' URLs.
 pub(crate) fn decode(bytes: &[u8]) -> Option<HashMap<String, Outline>> {
     let (body, checksum) = bytes.split_last_chunk()?;
-    (xxh3_64_with_seed(body, FORMAT) == u64::from_le_bytes(*checksum))
-        .then(|| postcard::from_bytes(body).ok())?
+    if xxh3_64_with_seed(body, FORMAT) != u64::from_le_bytes(*checksum) {
+        return None;
+    }
+    let (mut outlines, rest) = postcard::take_from_bytes::<Vec<(String, Outline)>>(body).ok()?;
+    let flags: Vec<Option<bool>> = postcard::from_bytes(rest).unwrap_or_default();
+    for ((_, outline), is_checked) in outlines.iter_mut().zip(flags) {
+        outline.is_checked = is_checked;
+    }
+    Some(outlines.into_iter().collect())
 }

@@ -68,6 +68,7 @@ pub(crate) fn of_manifests(
                 .map(|summary| summary.is_none_or(|summary| summary.contains_null))
                 .collect(),
             may_have_values: BooleanBuffer::new_set(manifests.len()),
+            is_checked: BooleanBuffer::new_unset(manifests.len()),
         };
         let may_have_nans =
             summaries().map(|summary| summary.is_none_or(|summary| summary.contains_nan != Some(false)));

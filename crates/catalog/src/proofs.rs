@@ -50,9 +50,7 @@ impl Table {
         let outcomes: Vec<_> = conditions.iter().map(judge).collect();
         let of_split = |split: &FileSplit| {
             let groups = || (0..starts.len()).filter(|&group| split.range.contains(&starts[group]));
-            let is_proven = |outcomes: &Outcomes| {
-                footer.has_checked_statistics() && groups().all(|group| outcomes.is_always_true(group))
-            };
+            let is_proven = |outcomes: &Outcomes| groups().all(|group| outcomes.is_always_true(group));
             outcomes.iter().map(is_proven).collect()
         };
         Ok(splits.iter().map(of_split).collect())

@@ -123,9 +123,8 @@ impl Table {
         for (listed, manifest) in &manifests {
             let bounds = |column: usize| manifest.bounds(&scan.columns[column]);
             let outcomes = Outcomes::of_filter(scan.filter.as_ref(), manifest.files.len(), &bounds);
-            for position in manifest.files_for(scan) {
+            for position in manifest.files_for(scan, &[]) {
                 let file = &manifest.files[position];
-                let can_prove = file.provenance == Provenance::Checked || scan.filter.is_none();
                 files.push(DataFile {
                     url: file.url.clone(),
                     bytes: file.bytes,
@@ -133,7 +132,7 @@ impl Table {
                     partition: (listed.spec_id == self.version.spec_id).then(|| file.partition.clone()),
                     deleted: deletes.deleted_rows(Entry { listed, manifest, position }),
                     may_get_deletes: file.erasure.is_none(),
-                    matches_wholly: can_prove && outcomes.is_always_true(position),
+                    matches_wholly: outcomes.is_always_true(position),
                     is_of_earlier_load: file.provenance == Provenance::EarlierLoad,
                 });
             }
@@ -180,7 +179,7 @@ impl Table {
         let (manifests, delete_manifests) = self.manifests_for(&scan, &mut []).await?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
         let mut splits = Vec::new();
-        for entry in entries_for(&manifests, &scan) {
+        for entry in entries_for(&manifests, &scan, &[]) {
             if chosen.subset.contains(entry.file()) {
                 // The data file is not read, so the range only sizes the tasks.
                 let range = 0..entry.file().bytes.min(DELETE_FILE_WORK_BYTES);

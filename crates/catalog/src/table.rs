@@ -18,7 +18,7 @@ use crate::files::Files;
 use crate::lineage::{self, Lineage};
 use crate::manifest::{File, Manifest};
 use crate::subset::Subset;
-use crate::top::{Containers, Top, narrowed};
+use crate::top::{Containers, Top, may_be_first};
 use crate::version::{CONCURRENT_READS, ListedManifest, ManifestList, Version};
 
 /// Up to this many files, their footers are read and each row group is a split. With more, there
@@ -161,7 +161,7 @@ impl Table {
         let (manifests, delete_manifests) = self.manifests_for(scan, &mut tops).await?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
         tighten_by_files(&mut tops, scan, &manifests, &deletes);
-        let mut entries = entries_for(&manifests, &narrowed(scan, &tops));
+        let mut entries = entries_for(&manifests, scan, &tops);
         entries.retain(|entry| self.subset.contains(entry.file()));
         if entries.len() > MAX_FOOTERS || self.version.format != FileFormat::Parquet {
             let files = entries.iter().map(|&entry| self.whole(entry, scan, &deletes));
@@ -178,10 +178,9 @@ impl Table {
                 .map(|file| containers(scan, file.surviving_rows(), |column| file.bounds(column)));
             top.tighten(scan, groups);
         }
-        let wanted = narrowed(scan, &tops);
         Ok(opened
             .iter()
-            .flat_map(|file| file.groups_for(&wanted).into_iter().map(|group| file.split(group)))
+            .flat_map(|file| file.groups_for(scan, &tops).into_iter().map(|group| file.split(group)))
             .collect())
     }
 
@@ -193,14 +192,14 @@ impl Table {
         }
         let key = &scan.columns[top.key.column];
         let (manifests, delete_manifests) = tokio::try_join!(
-            self.manifests(&self.version.data, scan),
-            self.manifests(&self.version.deletes, scan)
+            self.manifests(&self.version.data, scan, &[]),
+            self.manifests(&self.version.deletes, scan, &[])
         )?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
         let mut ranked = Vec::new();
         for (listed, manifest) in &manifests {
             let bounds = manifest.bounds(key);
-            for position in manifest.files_for(scan) {
+            for position in manifest.files_for(scan, &[]) {
                 ranked.extend(
                     top.last_of(&bounds, position).map(|last| (Entry { listed, manifest, position }, last)),
                 );
@@ -212,7 +211,7 @@ impl Table {
         let mut splits = Vec::new();
         for file in self.open(&entries, scan, std::slice::from_ref(top), &deletes).await? {
             let bounds = file.bounds(key);
-            for group in file.groups_for(scan) {
+            for group in file.groups_for(scan, &[]) {
                 splits.extend(top.last_of(&bounds, group).map(|last| (file.split(group), last)));
             }
         }
@@ -231,8 +230,7 @@ impl Table {
         if !tops.is_empty() {
             tighten_by_files(&mut tops, scan, &manifests, &DeleteIndex::new(self, &delete_manifests)?);
         }
-        let wanted = narrowed(scan, &tops);
-        Ok(manifests.iter().map(|(_, manifest)| manifest.files_for(&wanted).len() as u64).sum())
+        Ok(manifests.iter().map(|(_, manifest)| manifest.files_for(scan, &tops).len() as u64).sum())
     }
 
     /// The manifests of data files, and those of delete files.
@@ -247,12 +245,17 @@ impl Table {
             let rows = listed.manifests.iter().map(|manifest| manifest.surviving_rows).collect();
             top.tighten(scan, [containers(scan, rows, |column| listed.bounds(column))].into_iter());
         }
-        let wanted = narrowed(scan, tops);
-        tokio::try_join!(self.manifests(listed, &wanted), self.manifests(&self.version.deletes, scan))
+        tokio::try_join!(self.manifests(listed, scan, tops), self.manifests(&self.version.deletes, scan, &[]))
     }
 
-    pub(crate) async fn manifests<'a>(&self, list: &'a ManifestList, scan: &Scan) -> Result<Manifests<'a>> {
-        let wanted = list.may_match(scan);
+    pub(crate) async fn manifests<'a>(
+        &self,
+        list: &'a ManifestList,
+        scan: &Scan,
+        tops: &[Top],
+    ) -> Result<Manifests<'a>> {
+        let first = may_be_first(scan, tops, list.manifests.len(), |column| list.bounds(column));
+        let wanted = &list.may_match(scan) & &first;
         let reads = wanted.set_indices().map(|index| async move {
             let listed = &list.manifests[index];
             if let Some(manifest) = &listed.in_memory {
@@ -409,9 +412,10 @@ fn tighten_by_files(tops: &mut [Top], scan: &Scan, manifests: &Manifests, delete
 pub(crate) fn entries_for<'a>(
     manifests: &'a [(&'a ListedManifest, Arc<Manifest>)],
     scan: &Scan,
+    tops: &[Top],
 ) -> Vec<Entry<'a>> {
     let entries = manifests.iter().flat_map(|(listed, manifest)| {
-        manifest.files_for(scan).into_iter().map(|position| Entry { listed, manifest, position })
+        manifest.files_for(scan, tops).into_iter().map(|position| Entry { listed, manifest, position })
     });
     entries.collect()
 }
@@ -441,10 +445,11 @@ impl Opened {
         self.groups.iter().map(|(_, rows)| rows.saturating_sub(self.most_deleted)).collect()
     }
 
-    fn groups_for(&self, scan: &Scan) -> Vec<usize> {
+    fn groups_for(&self, scan: &Scan, tops: &[Top]) -> Vec<usize> {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
         let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.groups.len(), &bounds).may_be_true;
-        wanted.set_indices().filter(|&group| self.groups[group].1 > 0).collect()
+        let first = may_be_first(scan, tops, self.groups.len(), |column| self.bounds(column));
+        (&wanted & &first).set_indices().filter(|&group| self.groups[group].1 > 0).collect()
     }
 
     fn split(&self, group: usize) -> FileSplit {

@@ -3,13 +3,18 @@
 //! If some containers are known to hold enough rows that pass the filter, all at or before some value
 //! in the order, then no row after that value can be among the first. So `ORDER BY time DESC LIMIT 10`
 //! and `max(time)` read the newest row group, not the table.
+//!
+//! Only checked bounds count, both to find that value and to skip by it. Otherwise a false bound would lose rows of
+//! a query that has no filter.
 
 use std::cmp::Ordering;
 
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use crossdock_datafile::prune::{Bounds, BoundsOf, Outcomes};
 use crossdock_plan::{
-    AggregateCall, BinaryOperator, Expression, ExpressionKind, Query, Relation, Scan, SortKey, UnaryOperator,
+    AggregateCall, BinaryOperator, Expression, ExpressionKind, Query, Relation, Scan, SortKey, TableColumn,
+    UnaryOperator,
 };
 use datafusion_common::ScalarValue;
 
@@ -52,6 +57,9 @@ impl Top {
 
     /// A value that none of a container's rows comes after, given the bounds of the key.
     pub(crate) fn last_of(&self, bounds: &Bounds, container: usize) -> Option<ScalarValue> {
+        if !bounds.is_checked.value(container) {
+            return None;
+        }
         let last = ScalarValue::try_from_array(
             if self.key.descending { &bounds.min } else { &bounds.max },
             container,
@@ -102,13 +110,19 @@ impl Top {
     }
 }
 
-/// `scan`, with what `tops` prove added to its filter. It serves only for pruning.
-pub(crate) fn narrowed(scan: &Scan, tops: &[Top]) -> Scan {
+/// Which of `count` containers may hold one of the first rows. Without `tops`, all may.
+pub(crate) fn may_be_first(
+    scan: &Scan,
+    tops: &[Top],
+    count: usize,
+    bounds: impl Fn(&TableColumn) -> Bounds,
+) -> BooleanBuffer {
     let conditions: Vec<_> =
         tops.iter().map(|top| top.condition(scan)).collect::<Option<_>>().unwrap_or_default();
     let wanted =
         conditions.into_iter().reduce(|left, right| Expression::predicate(left, BinaryOperator::Or, right));
-    Scan { filter: Expression::all_of(scan.filter.clone().into_iter().chain(wanted)), ..scan.clone() }
+    Outcomes::of_filter(wanted.as_ref(), count, &|column| bounds(&scan.columns[column]).only_checked())
+        .may_be_true
 }
 
 /// The latest day is that of the latest moment.

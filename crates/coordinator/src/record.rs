@@ -208,6 +208,11 @@ impl Record {
         self.may_reuse() && !self.is_confidential.load(Relaxed)
     }
 
+    /// Whether the query may scan more than it needs, for the sake of later ones. That could take it over its limit.
+    pub(crate) fn may_scan_for_others(&self) -> bool {
+        self.limits.get().is_none_or(|limits| limits.max_scanned_bytes.is_none())
+    }
+
     pub(crate) fn note_reuse(&self, note: impl FnOnce(&mut Reuse)) {
         note(&mut self.progress.lock().reuse);
     }

@@ -52,7 +52,7 @@ pub(crate) async fn open(
     query: Arc<Query>,
     tables: Pinned,
 ) -> Result<Batches> {
-    match Page::of(&query) {
+    match Page::of(&query).filter(|_| handle.record.may_scan_for_others()) {
         Some((page, ranking)) if let Some(plan) = Key::of_plan(&ranking) => {
             Ok(page.cut_from(open_whole(handle, plan, Arc::new(ranking), tables).await?))
         }

@@ -95,6 +95,10 @@ impl Scouts<'_> {
         let missing: Vec<_> = missing.map(|place| tagged(&self.files[&scan.source][place], place)).collect();
         let reused = splits.len() - missing.len();
         if !missing.is_empty() {
+            // The states may turn out too many, and then the query scans these splits again.
+            if !self.driver.record.may_scan_for_others() {
+                return Ok(None);
+            }
             let mut root = decomposition.partial_phase();
             if missing.iter().map(|split| split.rows).sum::<u64>() > SHORT_SCAN_ROWS {
                 root = Relation::Limit { input: Box::new(root), skip: 0, fetch: Some(MAX_STATE_ROWS as u64) };

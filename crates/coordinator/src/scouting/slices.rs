@@ -62,7 +62,9 @@ impl Scouts<'_> {
             return Ok(None);
         }
         for slicing in self.slicings(scan, decomposition).await? {
-            if let Some(states) = self.states_if_in_demand(&slicing) {
+            if let Some(states) = self.states_if_in_demand(&slicing)
+                && (self.driver.record.may_scan_for_others() || states.iter().all(Option::is_some))
+            {
                 return self.slice(scan, &slicing, states).await;
             }
         }

@@ -23,6 +23,8 @@ pub struct Bounds {
     pub may_have_nulls: BooleanBuffer,
     /// Whether any row may be other than null.
     pub may_have_values: BooleanBuffer,
+    /// Whether Crossdock has computed or checked all the above. Otherwise it is another program's word, and proves nothing.
+    pub is_checked: BooleanBuffer,
 }
 
 impl Bounds {
@@ -40,7 +42,8 @@ impl Bounds {
         let valid = values
             .logical_nulls()
             .map_or_else(|| BooleanBuffer::new_set(values.len()), |nulls| nulls.into_inner());
-        Self { min: values.clone(), max: values, may_have_nulls: !&valid, may_have_values: valid }
+        let is_checked = BooleanBuffer::new_set(values.len());
+        Self { min: values.clone(), max: values, may_have_nulls: !&valid, may_have_values: valid, is_checked }
     }
 
     /// Keeps what can be believed of bounds that were read from a file.
@@ -55,7 +58,14 @@ impl Bounds {
             max: without(&self.max, doubted),
             may_have_nulls: &self.may_have_nulls | doubted,
             may_have_values: &self.may_have_values | doubted,
+            ..self
         }
+    }
+
+    /// Forgets what is only another program's word.
+    pub fn only_checked(self) -> Self {
+        let unchecked = !&self.is_checked;
+        self.forgetting(&unchecked)
     }
 
     /// A lower bound above the upper one shows damage, or a writer that sorts in another order.
@@ -112,6 +122,7 @@ impl Bounds {
             max: self.max.slice(container, 1),
             may_have_nulls: self.may_have_nulls.slice(container, 1),
             may_have_values: self.may_have_values.slice(container, 1),
+            is_checked: self.is_checked.slice(container, 1),
         }
     }
 
@@ -130,6 +141,7 @@ impl Bounds {
             max: extreme(&self.max, true).unwrap_or_else(unknown),
             may_have_nulls: any(&self.may_have_nulls),
             may_have_values: any(&self.may_have_values),
+            is_checked: !&any(&!&self.is_checked),
         }
     }
 
@@ -158,11 +170,11 @@ impl Bounds {
 
     pub fn memory_bytes(&self) -> usize {
         /// Arrow does not count the header of each buffer, and no buffer of flags is smaller than 64 bytes.
-        const OVERHEAD_BYTES: usize = 768;
+        const OVERHEAD_BYTES: usize = 896;
         OVERHEAD_BYTES
             + self.min.get_array_memory_size()
             + self.max.get_array_memory_size()
-            + self.min.len() / 4
+            + self.min.len() * 3 / 8
     }
 }
 

@@ -6,6 +6,8 @@
 mod bounds;
 mod monotonic;
 
+use std::cell::RefCell;
+
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::kernels::cmp;
@@ -32,10 +34,19 @@ pub type BoundsOf<'a> = &'a dyn Fn(usize) -> Bounds;
 impl Outcomes {
     /// No filter at all is true of every row.
     pub fn of_filter(filter: Option<&Expression>, count: usize, bounds_of: BoundsOf) -> Self {
-        let judge = Judge { count, bounds_of };
-        judge.outcomes(filter.unwrap_or(&Expression::literal(ScalarValue::from(true))))
+        let unchecked = RefCell::new(BooleanBuffer::new_unset(count));
+        let noting_unchecked = |column| {
+            let bounds = bounds_of(column);
+            *unchecked.borrow_mut() |= &!&bounds.is_checked;
+            bounds
+        };
+        let judge = Judge { count, bounds_of: &noting_unchecked };
+        let mut outcomes = judge.outcomes(filter.unwrap_or(&Expression::literal(ScalarValue::from(true))));
+        outcomes.may_be_false |= &unchecked.into_inner();
+        outcomes
     }
 
+    /// Only [checked](Bounds::is_checked) bounds can prove this.
     pub fn is_always_true(&self, container: usize) -> bool {
         !self.may_be_false.value(container) && !self.may_be_null.value(container)
     }

@@ -158,11 +158,8 @@ impl Job {
                 }
             });
         }
-        // Statistics that nobody has checked may rule rows out, but each row that is returned has passed the test itself.
-        let is_settled = |test: usize, group| {
-            footer.has_checked_statistics()
-                && verdicts[test].as_ref().is_some_and(|known| known.is_always_true(group))
-        };
+        let is_settled =
+            |test: usize, group| verdicts[test].as_ref().is_some_and(|known| known.is_always_true(group));
         let skipped = footer.row_groups_in(&split.range).filter(|&group| !wanted.value(group));
         self.resources.record_skipped(skipped.map(|group| self.stored_bytes(footer, group)).sum());
         let groups = footer.row_groups_in(&split.range).filter(|&group| wanted.value(group));

@@ -78,6 +78,7 @@ impl Footer {
             max: self.rebased(field, stated.max.clone()).ok()?,
             may_have_nulls: each(|counts| counts.nulls != Some(0)),
             may_have_values: each(|counts| !counts.is_all_null),
+            is_checked: BooleanBuffer::collect_bool(stated.counts.len(), |_| self.has_checked_statistics()),
         };
         Some(bounds.believable(&each(|counts| counts.nans != Some(0))))
     }
