@@ -78,6 +78,13 @@ def test_only_the_values_that_a_clause_assigns_get_our_spelling(shared):
     assert shared.stored() == [OURS, FOREIGN, OURS, FOREIGN, OURS]
 
 
+def test_the_row_that_an_update_sees_has_only_the_table_s_columns(shared):
+    shared.query("CREATE TABLE {t} (code char(3), doc jsonb)")
+    shared.query("INSERT INTO {t} VALUES ('USA', '1')")
+    shared.query("UPDATE {t} a SET doc = to_jsonb(a)")
+    assert shared.query("SELECT doc FROM {t}") == [({"code": "USA", "doc": 1},)]
+
+
 def test_text_that_is_no_json_is_still_refused_after_it_has_moved(shared):
     shared.query("CREATE TABLE {t} (doc jsonb, n bigint)")
     shared.append(doc=["{"], n=[1])

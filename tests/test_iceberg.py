@@ -162,6 +162,20 @@ def commit_deletes(table, **description):
     table.catalog.commit_table(table, (), updates)
 
 
+@pytest.mark.parametrize("is_cut_up", [False, True])
+def test_an_equality_delete_of_one_partition_applies_only_to_files_of_its_spec(cluster, tmp_path, is_cut_up):
+    name = f"upserted_{int(is_cut_up)}"
+    cluster.query(f"CREATE TABLE {name} (k bigint, n bigint) PARTITION BY (k); ALTER TABLE {name} SET (maintenance = 'off')")
+    pyarrow.parquet.write_table(pa.table({"k": [1, 2], "n": [7, 7]}), tmp_path / "rows.parquet")
+    cluster.load(name, tmp_path / "rows.parquet")
+    if is_cut_up:
+        cluster.query(f"OPTIMIZE {name}")
+    table = catalog_of(cluster).load_table(f"public.{name}")
+    keys = write_parquet(table, "keys", {("n", 2): pa.array([7])}) | {"partition": Record(1)}
+    commit_deletes(table, content=DataFileContent.EQUALITY_DELETES, equality_ids=[2], **keys)
+    assert cluster.query(f"SELECT k FROM {name} ORDER BY k") == ([(2,)] if is_cut_up else [(1,), (2,)])
+
+
 def test_a_delete_file_that_is_missing_is_an_error_and_never_an_undeleted_row(cluster):
     cluster.query("CREATE TABLE merged_on_read AS SELECT 1 AS n")
     table = catalog_of(cluster).load_table("public.merged_on_read")

@@ -14,6 +14,10 @@ use crate::{
     is_marked_as_uuid,
 };
 
+const FILE_URL_NAME: &str = "crossdock file";
+const ROW_POSITION_NAME: &str = "crossdock position";
+const VERBATIM_PREFIX: &str = "crossdock stored ";
+
 /// A table, by the name under which the query pinned it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TableRef {
@@ -207,7 +211,9 @@ impl TableColumn {
                 Some(Extension::Jsonb | Extension::TimeTz | Extension::Char(Some(_)))
             )
         };
-        if !crate::has_part(&self.sql_type.data_type, &is_normalized) {
+        if self.sql_type.data_type == self.data_type
+            || !crate::has_part(&self.sql_type.data_type, &is_normalized)
+        {
             return None;
         }
         let children = self.children.iter().map(|child| child.verbatim().unwrap_or_else(|| child.clone()));
@@ -219,6 +225,17 @@ impl TableColumn {
         };
         column.sql_type.data_type = column.input_type();
         Some(column)
+    }
+
+    /// The [verbatim](Self::verbatim) column under another name, so that a query can read it beside this one.
+    pub fn verbatim_copy(&self) -> Option<Self> {
+        Some(Self { name: format!("{VERBATIM_PREFIX}{}", self.field_id), ..self.verbatim()? })
+    }
+
+    /// Whether `name` is that of a column which says where or how a row is stored, and is no part of the row.
+    pub fn is_hidden_name(name: &str) -> bool {
+        [FILE_URL_NAME, ROW_POSITION_NAME].contains(&name)
+            || name.strip_prefix(VERBATIM_PREFIX).is_some_and(|id| id.parse::<i32>().is_ok())
     }
 
     /// The value that every row of a file must have, for a column that [`FileSplit::in_file`] gave.
@@ -250,17 +267,14 @@ impl TableColumn {
 
     /// The URL of the file that a row is in.
     pub fn file_url() -> Self {
-        Self {
-            stored_names: Vec::new(),
-            ..Self::new(Self::FILE_URL_ID, "crossdock file", DataType::Utf8View)
-        }
+        Self { stored_names: Vec::new(), ..Self::new(Self::FILE_URL_ID, FILE_URL_NAME, DataType::Utf8View) }
     }
 
     /// A row's number in its file, from 0. Deleted rows count too.
     pub fn row_position() -> Self {
         Self {
             stored_names: Vec::new(),
-            ..Self::new(Self::ROW_POSITION_ID, "crossdock position", DataType::Int64)
+            ..Self::new(Self::ROW_POSITION_ID, ROW_POSITION_NAME, DataType::Int64)
         }
     }
 

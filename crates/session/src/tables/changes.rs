@@ -17,7 +17,6 @@ use crossdock_sql::{DATABASE_NAME, Modifier, any_table_name, default_placeholder
 
 use super::declarations::quoted;
 use super::defaults::fill_default;
-use super::rewrite::verbatim_copy;
 use super::write::positions_of;
 use super::{simple_name, unsupported};
 use crate::statement::{PrivateTable, parse_expression, parse_query};
@@ -131,7 +130,7 @@ impl Session {
                 let mut assignment = column.assignment();
                 if *value != old_row[position] {
                     assigning_clauses[position].push(number);
-                } else if let Some(copy) = verbatim_copy(column) {
+                } else if let Some(copy) = column.verbatim_copy() {
                     *value = parse_expression(&format!("{}.{}", target.qualifier(), quoted(&copy.name)))?;
                     assignment = copy.assignment();
                 }

@@ -168,22 +168,17 @@ fn verbatim(column: &TableColumn) -> TableColumn {
     column.verbatim().unwrap_or_else(|| column.clone())
 }
 
-/// The [verbatim](TableColumn::verbatim) column under another name, so that a query can read it beside `column`.
-pub(super) fn verbatim_copy(column: &TableColumn) -> Option<TableColumn> {
-    Some(TableColumn { name: format!("crossdock stored {}", column.field_id), ..column.verbatim()? })
-}
-
 /// SQL that is true where a `char(n)`, `jsonb` or `timetz` is stored in another spelling than Crossdock's.
-/// The table must have the column's [`verbatim_copy`].
+/// The table must have the column's [`TableColumn::verbatim_copy`].
 pub(super) fn is_foreign_text(column: &TableColumn) -> Option<String> {
-    let copy = verbatim_copy(column)?;
+    let copy = column.verbatim_copy()?;
     Some(format!("{} IS DISTINCT FROM {}::{}", quoted(&copy.name), quoted(&column.name), copy.sql_type))
 }
 
 impl PrivateTable {
     pub(super) fn with_verbatim_copies(table: Arc<Table>) -> Self {
         let mut target = Self::target(table);
-        target.columns.extend(target.table.columns().iter().filter_map(verbatim_copy));
+        target.columns.extend(target.table.columns().iter().filter_map(TableColumn::verbatim_copy));
         target
     }
 }

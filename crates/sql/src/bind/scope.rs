@@ -276,10 +276,9 @@ impl Binder<'_> {
         Ok(fields)
     }
 
-    /// As [`Self::fields_of`], without the two that say where a row is stored.
+    /// As [`Self::fields_of`], without those that say where or how a row is stored.
     pub(super) fn row_of<'a>(&'a self, table: &'a [String]) -> Result<impl Iterator<Item = &'a Field>> {
-        let hidden = [TableColumn::file_url().name, TableColumn::row_position().name];
-        Ok(self.fields_of(table)?.filter(move |field| !hidden.contains(&field.name)))
+        Ok(self.fields_of(table)?.filter(|field| !TableColumn::is_hidden_name(&field.name)))
     }
 
     /// Each field gets a column of its own, even if two are equal, because grouping sets tell them apart.
