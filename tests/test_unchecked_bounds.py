@@ -19,7 +19,8 @@ def write_with_false_maximum(path, values, stated):
 
 
 @pytest.mark.parametrize("source", ["folder", "folder with an export", "manifest"])
-def test_the_first_rows_in_an_order_are_found_behind_a_false_bound(cluster, tmp_path, source):
+def test_the_first_rows_in_an_order_are_found_behind_a_false_bound(start_cluster, tmp_path, source):
+    cluster = start_cluster(workers=1)
     folder = tmp_path / "files"
     folder.mkdir()
     cluster.query(f"CREATE LOCATION files '{tmp_path}' WITH (writable)")
