@@ -22,9 +22,19 @@ use crossdock_protocol::{Error, ErrorKind};
 /// For a change that may have happened. The error must not be taken for a conflict, after which a client may
 /// safely repeat the write.
 fn in_doubt(failure: Error) -> Error {
-    let kind = match failure.kind {
-        ErrorKind::Cancelled | ErrorKind::Superseded => failure.kind,
-        _ => ErrorKind::StoreUnavailable,
-    };
+    let keeps_its_kind = failure.kind == ErrorKind::Cancelled || crossdock_commit::errors::is_fatal(&failure);
+    let kind = if keeps_its_kind { failure.kind } else { ErrorKind::StoreUnavailable };
     kind.with(failure.message).with_hint(crossdock_commit::errors::IN_DOUBT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_in_doubt_still_says_that_a_store_has_lost_data() {
+        let error = in_doubt(ErrorKind::StoreLostData.with("it has come back empty"));
+        assert_eq!(error.kind, ErrorKind::StoreLostData);
+        assert!(crate::may_have_landed(&error));
+    }
 }
