@@ -62,6 +62,17 @@ def test_a_statement_is_not_resumed_if_a_name_leads_elsewhere(start_cluster, com
         cluster.query(f"RESUME QUERY '{query}'")
 
 
+def test_a_resumed_query_is_described_with_the_columns_that_it_had_pinned(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query(TABLES)
+    Running(cluster, f"SELECT * FROM orders WHERE id > ({ENDLESS})")
+    query = long_query(cluster)
+    fail_over(cluster).query("ALTER TABLE orders ADD COLUMN note text")
+    with cluster.connect() as connection:
+        connection.pgconn.prepare(b"resumed", f"RESUME QUERY '{query}'".encode())
+        assert connection.pgconn.describe_prepared(b"resumed").nfields == 1
+
+
 def test_a_job_keeps_its_versions_through_changes_that_leave_its_names_alone(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query(f"{TABLES}; CREATE VIEW of_orders AS SELECT id FROM orders")

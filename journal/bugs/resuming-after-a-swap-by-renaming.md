@@ -18,3 +18,9 @@ A job then starts over, and `RESUME QUERY` gives 40001. Comparing the sets of fo
 **Not covered.** Views, the search path and attached tables needed [a second fix](resuming-reaches-a-table-that-was-not-pinned.md).
 
 **Test.** tests/test_swapped_tables.py.
+
+**The reporter's case of a resumed query** can end in "waited 60 s for a checkpoint". Its query takes 1.8 s here, and a query gets a checkpoint only after 2 s.
+It passes with this patch. Our own test uses a query that never ends.
+
+    -SLOW = "md5(repeat(n::text, 1000))"
+    +SLOW = "md5(repeat(n::text, 20000))"

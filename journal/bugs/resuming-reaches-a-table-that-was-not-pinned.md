@@ -22,7 +22,8 @@ and the session of a view's owner knew of no job.
 `return_to` requires that all of it can be read again, and `confirm_read_set` that binding has added nothing to it. That call also saves a job's set, in whichever session.
 A job that fails either check starts over, and `RESUME QUERY` gives 40001.
 
-Two more were found by reading. A retry after a conflict kept the notes of the earlier snapshot, so each snapshot now begins a new set.
+Three more were found by reading. A prepared `RESUME QUERY` was described with its tables' present columns, and now has the pinned ones.
+A retry after a conflict kept the notes of the earlier snapshot, so each snapshot now begins a new set.
 And a statement that waited for its turn, or retried, kept the schemas that its names had in its first snapshot. That needed no crash. It now looks them up again.
 
 **Not chosen.** Putting a view's old definition back would let a job go on, but would show rows that the view's owner has since hidden.

@@ -212,6 +212,12 @@ impl Session {
         let mut session = self.database.session(self.user.clone());
         session.settings = self.settings.with_chosen(&self.user, &resumption.settings);
         session.shows_exact_numbers = self.shows_exact_numbers;
+        let is_it =
+            |orphan: &Arc<Orphan>| matches!(resumption.source, Source::Query(id) if id == orphan.query);
+        if let Some(orphan) = self.orphans_for(statement).await.into_iter().find(is_it) {
+            session.catalog.take_snapshot();
+            session.catalog.return_to(orphan.inheritance.read_set(), &StatementScope::default())?;
+        }
         let declared = resumption.parameters.iter().map(|value| Some(value.data_type())).collect();
         let description = Box::pin(session.describe_statement(statement, declared)).await?;
         Ok(crate::Description { parameters: Vec::new(), ..description })
