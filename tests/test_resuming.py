@@ -1,6 +1,5 @@
 """What `RESUME QUERY` finds after a coordinator has stopped in good order, has crashed twice, or has acknowledged a cancel."""
 import time
-from contextlib import suppress
 
 import psycopg
 import pytest
@@ -84,40 +83,33 @@ def test_a_write_that_outlasts_a_handover_can_be_resumed_as_its_error_says(start
     assert_goes_on(pair.cluster, query)
 
 
-def crash_twice_during(cluster, change):
-    """Kills the coordinator while `change` of the table `t` writes its new rows, resumes it, and does that again.
-    Returns the queries that the last coordinator offers to resume."""
+def test_one_update_can_be_resumed_only_once(start_cluster):
+    cluster, change = start_cluster(workers=1), f"UPDATE t SET v = v + 1 WHERE {DIGEST} <> ''"
     cluster.query(SETTINGS + """CREATE TABLE t WITH (sorted_by = 's', maintenance = 'off') AS
-                              SELECT n::bigint, 0 AS v, md5(n::text) AS s FROM generate_series(1, 600000) AS g(n)""")
+                                SELECT n::bigint, 0 AS v, md5(n::text) AS s FROM generate_series(1, 2000000) AS g(n)""")
 
     def queries(state):
         return [id for id, in cluster.query("SELECT query_id FROM system.queries WHERE state = %s AND sql = %s", [state, change])]
 
-    def next_checkpoint(earlier=None):
-        """The worker stands still meanwhile, so that the query is a long one on any machine."""
-        query = wait_until(lambda: [id for id in queries("running") if id != earlier], "the next query of the statement")[0]
-        wait_until(lambda: cluster.query("SELECT 1 FROM system.tasks WHERE query_id = %s", [query]) or query in checkpoints(cluster), "a task")
+    def pause_at_checkpoint(earlier=None):
+        """The worker stands still, so that the query is a long one on any machine."""
+        [query] = wait_until(lambda: [id for id in queries("running") if id != earlier], "the next query of the statement")
         cluster.workers[0].pause()
-        wait_until(lambda: query in checkpoints(cluster), "a checkpoint", timeout_s=20)
-        cluster.workers[0].resume()
-        return query
+        return wait_until(lambda: checkpoints(cluster).get(query), "a checkpoint")
 
-    def crash_during(statement):
-        Running(cluster, statement, SMALL_TASKS)
-        next_checkpoint(next_checkpoint())
-        cluster.coordinator.kill()
-        cluster.restore()
-        return wait_until(lambda: queries("failed"), "the successor to list the query")
-
-    [query] = crash_during(change)
-    return crash_during(f"RESUME QUERY '{query}'")
-
-
-def test_one_update_can_be_resumed_only_once(start_cluster):
-    cluster = start_cluster(workers=1)
-    for query in crash_twice_during(cluster, f"UPDATE t SET v = v + 1 WHERE {DIGEST} <> ''"):
-        with suppress(psycopg.errors.UndefinedObject):
-            cluster.query(f"RESUME QUERY '{query}'")
+    Running(cluster, change, SMALL_TASKS)
+    first = pause_at_checkpoint()
+    saved = first.read_bytes()
+    cluster.workers[0].resume()
+    second = pause_at_checkpoint(first.name)
+    cluster.coordinator.kill()
+    cluster.workers[0].resume()
+    # As if the sweep of the first query's checkpoint had been held up.
+    first.parent.mkdir(exist_ok=True)
+    first.write_bytes(saved)
+    cluster.restore().query(f"RESUME QUERY '{second.name}'")
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        cluster.query(f"RESUME QUERY '{first.name}'")
     assert cluster.query("SELECT DISTINCT v FROM t") == [(1,)]
 
 
