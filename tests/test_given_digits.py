@@ -63,7 +63,7 @@ def test_a_scale_of_unknown_origin_refuses_given_digits(lake, unrecorded):
 
 @pytest.mark.parametrize("statement", [
     "UPDATE {t} SET v = v * 1.1", "UPDATE {t} SET v = v + v / 10 WHERE v > 0.25", "INSERT OVERWRITE {t} SELECT sum(v * 1.1) FROM {t}",
-    "MERGE INTO {t} USING (VALUES (1.1)) AS s(x) ON true WHEN MATCHED THEN UPDATE SET v = v * x"])
+    "INSERT OVERWRITE {t} VALUES (34.7 / 3)", "MERGE INTO {t} USING (VALUES (1.1)) AS s(x) ON true WHEN MATCHED THEN UPDATE SET v = v * x"])
 def test_a_scale_of_unknown_origin_rounds_products_and_quotients(lake, unrecorded, statement):
     lake.query(statement.format(t=unrecorded))
     assert lake.value(f"TABLE {unrecorded}") == Decimal("11.6")

@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from harness import wait_until
+from harness.clock import ShiftedClock
 from test_expiry import warnings_of
 from test_iceberg import catalog_of, no_proxy  # noqa: F401
 
@@ -26,7 +27,12 @@ def files_holding(cluster, word):
     return found
 
 
-def test_erasure_does_not_wait_for_another_tools_earlier_expiry(small):
+def test_erasure_does_not_wait_for_another_tools_earlier_expiry(start_cluster, tmp_path):
+    clock = ShiftedClock(tmp_path)
+    small = start_cluster(start=False, workers=1)
+    for node in small.nodes:
+        node.environment |= clock.environment
+    small.restore()
     warnings_of(small, "CREATE TABLE t AS SELECT 'let-go' AS note", "INSERT OVERWRITE t VALUES ('earlier'), ('kept')")
     table = catalog_of(small).load_table("public.t")
     table.maintenance.expire_snapshots().by_id(table.current_snapshot().parent_snapshot_id).commit()
@@ -38,8 +44,12 @@ def test_erasure_does_not_wait_for_another_tools_earlier_expiry(small):
         wait_until(lambda: not files_holding(small, word), "the row to be erased")  # noqa: B023
     assert ".parquet" not in {path.suffix for path in files_holding(small, "earlier")}
     assert ".parquet" in {path.suffix for path in files_holding(small, "let-go")}
-    small.coordinator.restart()
-    assert small.restore().query("TABLE t") == [("kept",)] * 3
+    # After the hour, every expiry finishes.
+    small.coordinator.kill()
+    clock.move_to(minutes=90)
+    small.restore()
+    wait_until(lambda: not files_holding(small, "let-go") + files_holding(small, "earlier"), "the rest to be erased")
+    assert small.query("TABLE t") == [("kept",)] * 3
 
 
 def test_the_history_counts_the_rows_of_a_file_that_another_tool_rewrote(small):

@@ -7,20 +7,31 @@ use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::BinaryOperator::{Divide, Multiply};
-use crossdock_plan::{Expression, ExpressionKind, WindowFunction, has_part, innermost};
+use crossdock_plan::{Assignment, Expression, ExpressionKind, WindowFunction, has_part, innermost};
 
 use crate::tree::{Column, Operator, Output, Scalar, Source, Tree};
 
-/// Whether `column` may have more places than `target`, other than through a product or a quotient.
-pub(super) fn may_exceed(tree: &Tree, result: &Output, column: Column, target: &DataType) -> bool {
+/// How `value` is assigned to `column`. `input` has the columns that the value reads, if there are any.
+pub(super) fn assignment(
+    tree: &Tree,
+    input: Option<&Output>,
+    value: &Expression,
+    column: &Assignment,
+) -> Assignment {
+    let is_computed = column.may_round_computed && !may_exceed(tree, input, value, &column.data_type);
+    Assignment { may_round: column.may_round || is_computed, ..column.clone() }
+}
+
+/// Whether `value` may have more places than `target`, other than through a product or a quotient.
+fn may_exceed(tree: &Tree, input: Option<&Output>, value: &Expression, target: &DataType) -> bool {
     let &DataType::Decimal128(_, scale) = innermost(target) else { return true };
     let has_more_places = |part: &DataType| match *part {
         DataType::Decimal128(_, places) => places > scale,
         DataType::Null | DataType::Boolean | DataType::List(_) => false,
         _ => !part.is_integer(),
     };
-    let mut definitions = definitions(tree, result);
-    let mut pending = vec![tree.columns.value(column)];
+    let mut definitions = input.map(|input| definitions(tree, input)).unwrap_or_default();
+    let mut pending = vec![value.clone()];
     while let Some(value) = pending.pop() {
         let is_computed = matches!(value.kind, ExpressionKind::Binary(Multiply | Divide));
         let is_null = value.as_literal().is_some_and(|literal| literal.is_null());

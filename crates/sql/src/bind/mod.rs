@@ -206,15 +206,9 @@ impl<'a> Binder<'a> {
         let guessed = wanted.map(|_| guessed_doubles::find(&self.tree, &output)).unwrap_or_default();
         let values = (0..names.len()).map(|position| {
             let value = self.tree.columns.value(output.columns[position]);
-            let mut column = wanted.and_then(|types| types.get(position)).cloned();
-            if let Some(column) = column.as_mut().filter(|column| column.may_round_computed) {
-                column.may_round = !given_digits::may_exceed(
-                    &self.tree,
-                    &output,
-                    output.columns[position],
-                    &column.data_type,
-                );
-            }
+            let column = wanted
+                .and_then(|types| types.get(position))
+                .map(|column| given_digits::assignment(&self.tree, Some(&output), &value, column));
             match &column {
                 Some(column) if guessed.contains(&output.columns[position]) => {
                     guessed_doubles::assign(value, column)

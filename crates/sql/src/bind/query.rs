@@ -7,7 +7,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::scope::{Clause, Level};
-use super::{Binder, Named, modifiers, parameters, unsupported};
+use super::{Binder, Named, given_digits, modifiers, parameters, unsupported};
 use crate::sugar::sets;
 use crate::tree::{Node, Output, Source, ascending, scalar};
 use crate::typing;
@@ -133,7 +133,11 @@ impl Binder<'_> {
                     values.iter().for_each(|value| binder.note_whole_item(value));
                     match wanted.and_then(|types| types.get(position)) {
                         Some(column) => {
-                            values.into_iter().map(|value| parameters::assign(value, column)).collect()
+                            let assign = |value| {
+                                let column = given_digits::assignment(&binder.tree, None, &value, column);
+                                parameters::assign(value, &column)
+                            };
+                            values.into_iter().map(assign).collect()
                         }
                         None => {
                             let types = values.iter().zip(written).map(|(value, modifier)| SqlType {
