@@ -330,3 +330,23 @@ def test_a_real_prometheus_scrapes_and_raises_an_alert(start_cluster, tmp_path):
         wait_until(lambda: alerts() == [], "the alert to end")
     finally:
         prometheus.kill()
+
+
+@pytest.mark.parametrize("is_store_away", [False, True])
+def test_a_crash_loses_no_event_of_the_trail_and_repeats_none(start_cluster, is_store_away):
+    cluster = start_cluster(workers=1)
+    with Wire(cluster) as slow_reader:
+        slow_reader.send(message(b"Q", f"{flooding_query()} ORDER BY /* noted */ n"))
+        assert next(slow_reader.until_ready())[0] == "T"
+        cluster.query("CREATE SCHEMA /* noted */ stored")
+        cluster.query("TABLE system.audit")
+        cluster.query("CREATE SCHEMA /* noted */ latest")
+        if is_store_away:
+            cluster.stores[0].pause()
+            time.sleep(6)  # A batch is due, and stays on its way.
+        cluster.coordinator.kill()
+    cluster.stores[0].resume()
+    for _ in range(2):
+        noted = cluster.restore().query("SELECT sqlstate FROM system.audit WHERE sql LIKE '%noted%' ORDER BY started_at")
+        assert noted == [("57P01",), (None,), (None,)]
+        cluster.coordinator.kill()

@@ -154,6 +154,7 @@ struct Parts {
     client_memory: Arc<allowance::Pool>,
     reuses_results: bool,
     redactor: Redactor,
+    folder: PathBuf,
     shared_runs: reuse::shared_runs::SharedRuns<reuse::results::Outcome>,
     control: Arc<Control>,
     scratch: Arc<Scratch>,
@@ -269,7 +270,8 @@ impl Coordinator {
             redactor,
             shared_runs: reuse::shared_runs::SharedRuns::new(),
             control,
-            scratch: Scratch::new(folder, local::SPILL_BYTES),
+            scratch: Scratch::new(folder.clone(), local::SPILL_BYTES),
+            folder,
             local_slots: Arc::new(Semaphore::new(local::SLOTS)),
             _cleaning: crossdock_resources::spawn(essential(janitor.clone().work())),
             _checking: crossdock_resources::spawn(essential(tenure.clone().keep_checking())),
@@ -371,6 +373,10 @@ impl Coordinator {
 
     pub fn cache(&self) -> &Cache {
         &self.0.client_memory.cache
+    }
+
+    pub fn folder(&self) -> &std::path::Path {
+        &self.0.folder
     }
 
     pub fn redactor(&self) -> Redactor {

@@ -1,7 +1,7 @@
 //! The audit trail's Parquet files, under `history/` in the store.
 //!
 //! A file is named `EPOCH-FIRST-LAST-RANDOM.parquet`, after the coordinator and the numbers of the batches that it holds.
-//! Batches are written often, so that a crash loses little, and from time to time those since the last merge are
+//! Batches are written often, so that a lost machine loses little, and from time to time those since the last merge are
 //! written again as one file. A reader skips any file whose batches another one has too, so merging needs no commit.
 
 use std::collections::HashMap;
@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Catalog, Table};
 use crossdock_coordinator::Coordinator;
-use crossdock_protocol::{Epoch, ErrorKind, Result, UserId};
+use crossdock_protocol::{ErrorKind, Result, UserId};
 use crossdock_resources::spawn;
 use crossdock_storage::{HISTORY_FOLDER, Object, Storage};
 use futures::StreamExt;
@@ -22,10 +22,11 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Event;
+use super::ledger::{Author, Ledger};
 use crate::blocking;
 use crate::table_builder::TableBuilder;
 
-/// A crash loses the events of about this long.
+/// The loss of the coordinator's machine loses the events of about this long.
 const BATCH_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a batch waits for its second store once the first has it, and how often missing copies are made after that.
 const SECOND_COPY_PATIENCE: Duration = Duration::from_secs(2);
@@ -43,15 +44,19 @@ const MAX_WAITING_BYTES: usize = 64 << 20;
 const SPARE_BYTES: usize = 16 << 20;
 /// The number of the batch that a coordinator writes as it stops.
 const LAST_BATCH: u64 = u64::MAX;
+/// The number of the batch that is made after a crash, of the events that were in none.
+const RECOVERED_BATCH: u64 = u64::MAX - 1;
+const LEDGER_FOLDER: &str = "audit";
 /// The random number in a name is at least this, so that no date or counter in another program's name passes for one.
 const LEAST_RANDOM: u64 = 1 << 32;
 
 pub(super) struct Files {
     catalog: Catalog,
     storage: Storage,
-    epoch: Epoch,
     /// Caches rely on no path ever having two contents, even in a cluster that was made anew.
-    random: u64,
+    author: Author,
+    /// It is locked after `waiting`.
+    ledger: Mutex<Ledger>,
     retention: Duration,
     waiting: Mutex<Waiting>,
     has_waiting: Notify,
@@ -61,6 +66,7 @@ pub(super) struct Files {
     /// Whether the last write failed.
     is_failing: AtomicBool,
     written: tokio::sync::Mutex<Written>,
+    recovery: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -85,8 +91,7 @@ struct Written {
 
 /// A file in the store, and what its name says.
 struct Listed {
-    /// The epoch and the random number. After a restore, two coordinators may have had the same epoch.
-    author: (u64, u64),
+    author: Author,
     first: u64,
     last: u64,
     object: Object,
@@ -101,11 +106,12 @@ impl Files {
             unmerged: Vec::new(),
             merged_at: None,
         };
+        let author = (coordinator.epoch().0, rand::random_range(LEAST_RANDOM..=u64::MAX));
         Self {
             catalog: coordinator.catalog().clone(),
             storage: coordinator.storage().clone(),
-            epoch: coordinator.epoch(),
-            random: rand::random_range(LEAST_RANDOM..=u64::MAX),
+            author,
+            ledger: Ledger::new(coordinator.folder().join(LEDGER_FOLDER), author).into(),
             retention,
             waiting: Mutex::default(),
             has_waiting: Notify::new(),
@@ -114,16 +120,22 @@ impl Files {
             lacks_a_copy: Notify::new(),
             is_failing: AtomicBool::new(false),
             written: written.into(),
+            recovery: tokio::sync::Mutex::default(),
         }
     }
 
-    pub fn push(&self, event: Event) {
+    pub fn note_start(&self, entry: u64, event: &Event) {
+        self.ledger.lock().note_start(entry, event);
+    }
+
+    pub fn push(&self, entry: u64, event: Event) {
         let mut waiting = self.waiting.lock();
         let spare_bytes = if waiting.has_much_of(event.sender) { 0 } else { SPARE_BYTES };
         if waiting.bytes > MAX_WAITING_BYTES + spare_bytes {
             waiting.dropped += 1;
-            return;
+            return self.ledger.lock().note_end(entry, None);
         }
+        self.ledger.lock().note_end(entry, Some(&event));
         waiting.bytes += event.bytes();
         *waiting.bytes_by_user.entry(event.sender).or_default() += event.bytes();
         waiting.events.push(event);
@@ -147,7 +159,31 @@ impl Files {
 
     /// It makes no request while nothing happens. Merging and copying need every store, so batches do not wait for them.
     pub async fn keep_writing(self: Arc<Self>) {
-        tokio::join!(self.keep_sending(), self.keep_merging(), self.keep_copying());
+        tokio::join!(self.keep_sending(), self.keep_merging(), self.keep_copying(), self.recover_in_time());
+    }
+
+    async fn recover_in_time(&self) {
+        while let Err(error) = self.recover().await {
+            tracing::warn!(%error, "cannot yet add an earlier coordinator's last events to the audit trail");
+            sleep(COPY_INTERVAL).await;
+        }
+    }
+
+    /// Stores what earlier coordinators have left in the ledger's folder.
+    async fn recover(&self) -> Result<()> {
+        let _turn = self.recovery.lock().await;
+        let leftovers = self.ledger.lock().leftovers();
+        for leftover in leftovers {
+            let (path, author, batch) =
+                (leftover.path.clone(), leftover.author, leftover.batch.unwrap_or(RECOVERED_BATCH));
+            let events = blocking(move || Ok(leftover.events()?)).await?;
+            let has_it = |file: &Listed| file.author == author && (file.first..=file.last).contains(&batch);
+            if !events.is_empty() && !self.list().await?.0.iter().any(has_it) {
+                self.put(author, batch, batch, &events).await?;
+            }
+            std::fs::remove_file(path)?;
+        }
+        Ok(())
     }
 
     async fn keep_sending(&self) {
@@ -176,24 +212,28 @@ impl Files {
     pub async fn flush(&self) -> Result<()> {
         let mut written = self.written.lock().await;
         self.send_batch(&mut written).await?;
-        written.unsent = self.take_waiting();
+        written.unsent = self.take_waiting(written.next_batch);
         self.send_batch(&mut written).await
     }
 
     /// Call it at most once. The last batch does not wait behind an earlier one that needs a store which is away,
     /// so the stores that answer get it. Its write goes on even if the caller gives up.
     pub async fn close(self: &Arc<Self>) -> Result<()> {
-        let (files, events) = (self.clone(), self.take_waiting());
+        let (files, events) = (self.clone(), self.take_waiting(LAST_BATCH));
         if events.is_empty() {
             return self.flush().await;
         }
-        let last = spawn(async move { files.put(LAST_BATCH, LAST_BATCH, &events).await }).detach();
+        let last = spawn(async move { files.put_batch(LAST_BATCH, &events).await }).detach();
         let earlier = self.flush().await;
         last.await.map_err(|error| ErrorKind::Internal.with(error.to_string()))?.and(earlier)
     }
 
-    fn take_waiting(&self) -> Vec<Event> {
-        let Waiting { events, dropped, .. } = std::mem::take(&mut *self.waiting.lock());
+    fn take_waiting(&self, batch: u64) -> Vec<Event> {
+        let mut waiting = self.waiting.lock();
+        let Waiting { events, dropped, .. } = std::mem::take(&mut *waiting);
+        if !events.is_empty() {
+            self.ledger.lock().close_batch(batch);
+        }
         if dropped > 0 {
             tracing::error!(
                 dropped,
@@ -205,6 +245,8 @@ impl Files {
 
     /// `None` if there are no files.
     pub async fn table(&self) -> Result<Option<Arc<Table>>> {
+        // A failure is reported, and tried again, in the background.
+        self.recover().await.ok();
         let (live, _) = self.list().await?;
         let files: Vec<_> = live.into_iter().map(|file| file.object).collect();
         if files.is_empty() {
@@ -215,7 +257,7 @@ impl Files {
 
     async fn send_batch(&self, written: &mut Written) -> Result<()> {
         if !written.unsent.is_empty() {
-            let outcome = self.put(written.next_batch, written.next_batch, &written.unsent).await;
+            let outcome = self.put_batch(written.next_batch, &written.unsent).await;
             self.is_failing.store(outcome.is_err(), Relaxed);
             outcome?;
             written.next_batch += 1;
@@ -237,7 +279,7 @@ impl Files {
         written.merged_at = Some(Instant::now());
         drop(written);
         if batches.end - batches.start > 1 {
-            self.put(batches.start, batches.end - 1, &events).await?;
+            self.put(self.author, batches.start, batches.end - 1, &events).await?;
         }
         self.delete_waste().await
     }
@@ -263,7 +305,7 @@ impl Files {
 
     /// No later than when the store took our latest file, so that no one clock can make files look old.
     fn present(&self, live: &[Listed]) -> Option<SystemTime> {
-        let latest = live.iter().rfind(|file| file.author == (self.epoch.0, self.random))?;
+        let latest = live.iter().rfind(|file| file.author == self.author)?;
         Some(latest.object.modified.min(crossdock_storage::clock::earliest()))
     }
 
@@ -283,7 +325,11 @@ impl Files {
         Ok((live, merged))
     }
 
-    async fn put(&self, first: u64, last: u64, events: &[Event]) -> Result<()> {
+    async fn put_batch(&self, batch: u64, events: &[Event]) -> Result<()> {
+        self.put(self.author, batch, batch, events).await.map(|()| self.ledger.lock().forget_batch(batch))
+    }
+
+    async fn put(&self, author: Author, first: u64, last: u64, events: &[Event]) -> Result<()> {
         let events = events.to_vec();
         let encode = move || {
             let batch = batch_of(&events)?;
@@ -292,7 +338,7 @@ impl Files {
             writer.finish()?;
             Ok(std::mem::take(writer.output()))
         };
-        let path = path_of((self.epoch.0, self.random), first, last);
+        let path = path_of(author, first, last);
         let bytes = blocking(encode).await?;
         self.store(&path, &bytes).await
     }
@@ -332,7 +378,7 @@ impl Waiting {
     }
 }
 
-fn path_of((epoch, random): (u64, u64), first: u64, last: u64) -> String {
+fn path_of((epoch, random): Author, first: u64, last: u64) -> String {
     format!("{HISTORY_FOLDER}/{epoch}-{first}-{last}-{random:x}.parquet")
 }
 
@@ -352,7 +398,7 @@ impl Listed {
 pub(super) fn batch_of(events: &[Event]) -> Result<RecordBatch> {
     TableBuilder::new(events)
         .time("started_at", |event| event.started)
-        .text("action", |event| event.action)
+        .text("action", |event| &event.action)
         .text("user_name", |event| &event.user)
         .optional_text("address", |event| event.address)
         .text("objects", |event| event.objects.join(", "))

@@ -1,11 +1,13 @@
 //! The audit trail: who did what, from where, to which objects, and how it ended.
 //!
-//! Recording an [`Event`] only puts it in a queue. `files` writes the queue to the store every few seconds,
+//! Recording an [`Event`] puts it in a queue, of which `ledger` keeps a copy on the local disk.
+//! `files` writes the queue to the store every few seconds,
 //! and `system.audit` reads those files as any table is read, on the workers.
 //!
 //! The trail outlasts the erasure of rows. So an event's error and profile hold no value that its SQL does not show.
 
 mod files;
+mod ledger;
 mod requests;
 
 use std::collections::{BTreeSet, HashMap};
@@ -22,6 +24,7 @@ use crossdock_protocol::{Error, ErrorKind, QueryId, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use self::files::Files;
 use crate::{Outcome, Statement, User};
@@ -38,11 +41,11 @@ const MAX_TEXT_BYTES: usize = 8 << 10;
 const PROFILED_FROM: Duration = Duration::from_secs(1);
 const MAX_PROFILE_BYTES: usize = 64 << 10;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Event {
     started: SystemTime,
     elapsed: Duration,
-    action: &'static str,
+    action: String,
     user: String,
     /// `None` unless they have proved who they are.
     sender: Option<UserId>,
@@ -107,7 +110,7 @@ impl Audit {
         let event = Event {
             started: SystemTime::now(),
             elapsed: Duration::ZERO,
-            action,
+            action: action.into(),
             user: shortened(name),
             sender: None,
             address,
@@ -146,11 +149,9 @@ impl Audit {
     /// under way, such as a query whose client is slow to read.
     pub async fn close(&self) -> Result<()> {
         let drafts = std::mem::take(&mut *self.open.drafts.lock());
-        for draft in drafts.values() {
-            let mut event = draft.lock().finish(&self.coordinator);
-            let message = "the coordinator stopped while this was under way, so its outcome is not known";
-            event.error.get_or_insert_with(|| ErrorKind::Superseded.with(message));
-            self.files.push(event);
+        for (number, draft) in drafts {
+            let event = draft.lock().finish(&self.coordinator);
+            self.files.push(number, event.interrupted());
         }
         self.files.close().await
     }
@@ -181,6 +182,14 @@ impl Entry {
         let squeezed =
             (text.len() > MAX_TEXT_BYTES).then(|| crossdock_sql::without_comments(text, MAX_TEXT_BYTES));
         self.draft.lock().event.sql = Some(shortened(squeezed.as_deref().unwrap_or(text)));
+    }
+
+    /// From here on, a crash leaves the entry in the trail, with an unknown outcome.
+    fn note_start(&self) {
+        let event = self.draft.lock().event.clone();
+        if self.audit.open.drafts.lock().contains_key(&self.number) {
+            self.audit.files.note_start(self.number, &event);
+        }
     }
 
     pub(crate) fn details(&self) -> Details {
@@ -238,7 +247,7 @@ impl Drop for Entry {
         // The lock is held until the event waits to be written, so that `Audit::close` finds it in one place or the other.
         let mut drafts = self.audit.open.drafts.lock();
         if drafts.remove(&self.number).is_some() {
-            self.audit.files.push(event);
+            self.audit.files.push(self.number, event);
         }
     }
 }
@@ -272,6 +281,12 @@ impl Draft {
 }
 
 impl Event {
+    fn interrupted(mut self) -> Self {
+        let message = "the coordinator stopped while this was under way, so its outcome is not known";
+        self.error.get_or_insert_with(|| ErrorKind::Superseded.with(message));
+        self
+    }
+
     fn note_error(&mut self, error: &Error) {
         self.error = Some(error.kind.with(recorded(&error.message)));
     }

@@ -1,0 +1,143 @@
+//! A copy, in the coordinator's folder, of the events that the store does not have yet. It outlasts a crash.
+//!
+//! Lines of JSON are added to `EPOCH-RANDOM-open`. When its events become a batch, the file takes that batch's number,
+//! so the next coordinator in this folder can tell whether the store has them.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::Event;
+
+const OPEN: &str = "open";
+
+/// A coordinator's epoch and random number. After a restore, two may have had the same epoch.
+pub(super) type Author = (u64, u64);
+
+#[derive(Serialize, Deserialize)]
+enum Line<E> {
+    Began(u64, E),
+    Ended(u64, E),
+}
+
+/// A disk that fails stops no statement. The events are then only in memory.
+pub(super) struct Ledger {
+    folder: PathBuf,
+    author: Author,
+    file: Option<File>,
+    /// The line of each entry that has begun and not ended.
+    under_way: BTreeMap<u64, Vec<u8>>,
+    is_failing: bool,
+}
+
+/// A file that an earlier coordinator has left.
+pub(super) struct Leftover {
+    pub path: PathBuf,
+    pub author: Author,
+    /// `None` if its events had not become one.
+    pub batch: Option<u64>,
+}
+
+impl Ledger {
+    pub fn new(folder: PathBuf, author: Author) -> Self {
+        Self { folder, author, file: None, under_way: BTreeMap::new(), is_failing: false }
+    }
+
+    pub fn note_start(&mut self, entry: u64, event: &Event) {
+        let line = encode(&Line::Began(entry, event));
+        self.append(&line);
+        self.under_way.insert(entry, line);
+    }
+
+    /// `event` is `None` if it was dropped.
+    pub fn note_end(&mut self, entry: u64, event: Option<&Event>) {
+        self.under_way.remove(&entry);
+        if let Some(event) = event {
+            self.append(&encode(&Line::Ended(entry, event)));
+        }
+    }
+
+    /// All events that have ended since the last call become this batch.
+    pub fn close_batch(&mut self, batch: u64) {
+        if self.file.take().is_some() {
+            self.report(fs::rename(self.path_of(OPEN), self.path_of(batch)));
+        }
+        if !self.under_way.is_empty() {
+            let lines: Vec<u8> = self.under_way.values().flatten().copied().collect();
+            self.append(&lines);
+        }
+    }
+
+    /// A file that stays does no harm, since the store has its batch.
+    pub fn forget_batch(&self, batch: u64) {
+        fs::remove_file(self.path_of(batch)).ok();
+    }
+
+    pub fn leftovers(&self) -> Vec<Leftover> {
+        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        entries
+            .filter_map(|entry| Leftover::at(&entry.path()))
+            .filter(|file| file.author != self.author)
+            .collect()
+    }
+
+    fn path_of(&self, batch: impl std::fmt::Display) -> PathBuf {
+        self.folder.join(format!("{}-{}-{batch}", self.author.0, self.author.1))
+    }
+
+    fn append(&mut self, lines: &[u8]) {
+        let open = || {
+            fs::create_dir_all(&self.folder)?;
+            File::options().append(true).create(true).open(self.path_of(OPEN))
+        };
+        let outcome = match &self.file {
+            Some(file) => (&*file).write_all(lines),
+            None => open().and_then(|file| self.file.insert(file).write_all(lines)),
+        };
+        self.report(outcome);
+    }
+
+    fn report(&mut self, outcome: io::Result<()>) {
+        if !std::mem::replace(&mut self.is_failing, outcome.is_err())
+            && let Err(error) = outcome
+        {
+            tracing::warn!(%error, "cannot keep the latest events of the audit trail on this disk");
+        }
+    }
+}
+
+/// The line break comes first, so that a write which was cut short spoils no other line.
+fn encode(line: &Line<&Event>) -> Vec<u8> {
+    [b"\n", &serde_json::to_vec(line).unwrap_or_default()[..]].concat()
+}
+
+impl Leftover {
+    fn at(path: &Path) -> Option<Self> {
+        let [epoch, random, batch] = path.file_name()?.to_str()?.split('-').collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        let batch = if batch == OPEN { None } else { Some(batch.parse().ok()?) };
+        Some(Self { path: path.into(), author: (epoch.parse().ok()?, random.parse().ok()?), batch })
+    }
+
+    pub fn events(&self) -> io::Result<Vec<Event>> {
+        let (mut events, mut under_way) = (Vec::new(), BTreeMap::new());
+        for line in fs::read(&self.path)?.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice) {
+            match line {
+                Line::Began(entry, event) => drop(under_way.insert(entry, event)),
+                Line::Ended(entry, event) => {
+                    under_way.remove(&entry);
+                    events.push(event);
+                }
+            }
+        }
+        // What outlasted a batch is in the next file too.
+        if self.batch.is_none() {
+            events.extend(under_way.into_values().map(Event::interrupted));
+        }
+        Ok(events)
+    }
+}

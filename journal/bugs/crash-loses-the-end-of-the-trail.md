@@ -1,0 +1,18 @@
+# A crash loses the audit trail's last seconds
+
+Lost data (kn9). Fixed for a crash of the process, and for a stop while the stores are slow.
+
+**How it showed.** An acknowledged `DELETE` was missing from the trail after the coordinator was killed.
+
+**Cause.** Events waited in memory for up to 5 s, and a statement had none until it ended.
+
+**Fix.** `audit/ledger.rs` adds each statement's start and each event to a local file, which takes the number of its batch. The next coordinator in that folder stores the batches that the store lacks, so none comes twice.
+
+**Cost.** Two small writes for each statement, without a sync.
+
+**Left.** A lost folder or a power cut still loses 5 s, a standby stores its leftovers only once it serves, and an outage still drops what passes 64 MiB.
+Putting a write's event in its commit would close that for writes, and has not been tried.
+
+**Test.** `test_a_crash_loses_no_event_of_the_trail_and_repeats_none` in `tests/test_watching.py`.
+
+**Found by** the outside review of known issues at a3f88f76.
