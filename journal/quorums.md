@@ -22,7 +22,8 @@ A worker that joined after the old disks were taken is on no list. Compare a pow
 return of snapshots while that worker is away. The nodes in reach hold the same bits and hear the same messages, and the first
 case must be served. So no system can refuse the second. Copies of folders differ from snapshots, since their files have new
 inodes. If the store and every listed worker have such copies, the coordinator waits for the command. And if no worker remembers
-anything, it gives an unlisted one 12 s. That is the only timer left that ends a wait, and no promise rests on it.
+anything, it gives an unlisted one 12 s. Otherwise it gives one 1 s. Those are the only timers left that end a wait, and no promise rests on them.
+[Two waits](waits-that-safety-needs.md) may need an operator.
 
 ## A running coordinator
 

@@ -9,13 +9,18 @@ from test_store_upkeep import NO_CACHE, Service, rows_or_error, stop
 
 
 def steps_two_and_three(cluster):
-    """The worker may remember a later revision than the coordinator, so it is stopped while the hint is read."""
-    stop(*cluster.workers)
-    assert cluster.coordinator.start().wait() != 0
-    revision = re.findall(r"--restore-revision (\d+)", cluster.coordinator.log())[-1]
-    cluster.coordinator.environment["CROSSDOCK_RESTORE_REVISION"] = revision
-    cluster.coordinator.start()
-    wait_until(lambda: rows_or_error(cluster, "SELECT 1") == [(1,)], "the restore")
+    """A worker that calls late may remember more than the first hint names. Step 3 then exits with a new hint."""
+    coordinator = cluster.coordinator
+    assert coordinator.start().wait() != 0
+
+    def is_restored():
+        if not coordinator.is_running():
+            revision = re.findall(r"--restore-revision (\d+)", coordinator.log())[-1]
+            coordinator.environment["CROSSDOCK_RESTORE_REVISION"] = revision
+            coordinator.start()
+        return rows_or_error(cluster, "SELECT 1") == [(1,)]
+
+    wait_until(is_restored, "the restore")
     cluster.restore()
 
 

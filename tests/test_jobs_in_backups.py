@@ -12,7 +12,7 @@ def with_waiting_jobs(cluster, folder):
     """The jobs cannot end until the cluster has its worker again."""
     folder.mkdir()
     cluster.query(f"CREATE LOCATION exports '{folder}' WITH (writable)")
-    cluster.workers[0].kill()
+    stop(cluster.workers[0])
     cluster.query(f"SUBMIT JOB 'file' AS COPY (SELECT 'monday' AS day) TO '{folder}/report.csv'")
     cluster.query(f"SUBMIT JOB 'folder' AS COPY ({ROWS}) TO '{folder}/rows' (APPEND)")
     cluster.query(f"SUBMIT JOB 'own' AS CREATE TABLE own AS {ROWS}")

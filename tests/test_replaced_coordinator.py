@@ -538,7 +538,9 @@ def test_a_successor_to_one_that_stopped_in_good_order_takes_writes_without_its_
     cluster.coordinator.terminate()
     cluster.coordinator.wait()
     cluster.workers[0].kill()
-    run_at(start_successor(cluster), cluster, "SET statement_timeout = '10s'; CREATE SCHEMA moved")
+    successor = start_successor(cluster)
+    cluster.add_worker(f"{successor.host}:{cluster.worker_port}").start()
+    run_at(successor, cluster, "SET statement_timeout = '10s'; CREATE SCHEMA moved")
 
 
 def test_a_login_waits_out_an_outage_that_is_longer_than_the_time_to_log_in(start_cluster):

@@ -4,7 +4,6 @@ import time
 from contextlib import suppress
 
 import psycopg
-from harness import wait_until
 from lake.files import answer
 from lake.parties import Place
 from lake.proxy import s3_error
@@ -26,38 +25,6 @@ def version_served(cluster, within_s=20):
         time.sleep(0.2)
 
 
-def contents(bucket):
-    found = {}
-    for key in bucket.keys():
-        with suppress(bucket.client.exceptions.NoSuchKey):
-            found[key] = bucket.client.get_object(Bucket=bucket.name, Key=key)["Body"].read()
-    return found
-
-
-def put_back(bucket, backup):
-    for key in set(bucket.keys()) - set(backup):
-        bucket.client.delete_object(Bucket=bucket.name, Key=key)
-    for key, body in backup.items():
-        bucket.client.put_object(Bucket=bucket.name, Key=key, Body=body)
-
-
-@pytest.mark.xfail(strict=False, reason="kn1 in journal/open-bugs.md")
-def test_kn1_a_bucket_that_was_put_back_is_not_served_while_a_late_worker_remembers_more(start_cluster, bucket):
-    cluster = start_cluster(workers=1, **bucket.cluster_options)
-    coordinator, [worker] = cluster.coordinator, cluster.workers
-    assert set_version(cluster, 1)
-    backup = contents(bucket)
-    assert set_version(cluster, 2)
-    wait_until(lambda: (worker.dir / "cluster-id").read_text() == (coordinator.dir / "cluster-id").read_text(), "the worker to know")
-    coordinator.kill()
-    worker.kill()
-    put_back(bucket, backup)
-    coordinator.start()
-    assert version_served(cluster) is None, "the control: a coordinator that remembers refuses the bucket"
-    coordinator.restart(wipe_disk=True)
-    assert version_served(cluster) in (None, 2)
-
-
 @pytest.mark.xfail(strict=False, reason="kn2 in journal/open-bugs.md")
 def test_kn2_an_old_disk_is_not_served_though_its_only_witness_joined_later(start_cluster, tmp_path):
     """One machine has the store and the coordinator. Both workers keep their latest disks, and the newer one is late."""
@@ -76,26 +43,6 @@ def test_kn2_an_old_disk_is_not_served_though_its_only_witness_joined_later(star
         node.restore_snapshot(snapshot).start()
     first.start()
     assert not is_acknowledged or version_served(cluster) in (None, 2)
-
-
-@pytest.mark.xfail(strict=False, reason="kn3 in journal/open-bugs.md")
-def test_kn3_a_commit_with_no_worker_connected_is_not_lost_unnoticed(start_cluster, tmp_path):
-    """One machine has the store and the coordinator. The worker comes back at once, with its latest disk."""
-    for is_worker_away in False, True:
-        cluster = start_cluster(workers=1)
-        machine, [worker] = [cluster.coordinator, *cluster.stores], cluster.workers
-        assert set_version(cluster, 1)
-        if is_worker_away:
-            worker.kill()
-            cluster.wait_for_workers(0)
-        snapshots = [node.copy_disk(tmp_path / f"{node.name}-{is_worker_away}") for node in machine]
-        is_acknowledged = set_version(cluster, 2)
-        for node in cluster.nodes:
-            node.kill()
-        worker.start()
-        for node, snapshot in zip(machine, snapshots):
-            node.restore_snapshot(snapshot).start()
-        assert not is_acknowledged or version_served(cluster) in (None, 2), f"{is_worker_away=}"
 
 
 @pytest.mark.xfail(strict=False, reason="kn59 in journal/open-bugs.md")

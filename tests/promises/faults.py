@@ -82,7 +82,10 @@ class WorkerFaults(Faults):
 
         def blocks_a_successor():
             since = self.testbed.successor_waits_since
-            return since and time.time() > max(began, since) + OVERLAP_S
+            if not since or time.time() <= max(began, since) + OVERLAP_S:
+                return False
+            # A successor that is slow for any other reason gets no help.
+            return "may not know that it has been replaced" in self.testbed.coordinator.log().rpartition("starting role")[2]
 
         wait_until(lambda: self.has_every_client_finished(began) or blocks_a_successor(), "every statement in flight to end", PATIENCE_S)
         if not self.has_every_client_finished(began):

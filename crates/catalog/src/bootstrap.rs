@@ -1,6 +1,6 @@
 //! What only an operator may do: create a cluster, and have its stores believed without their witnesses.
 
-use crossdock_commit::{Head, Slot};
+use crossdock_commit::{Head, Recovery, Slot};
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::wire::SPOOL;
 use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
@@ -48,16 +48,36 @@ pub async fn bootstrap(storage: &Storage) -> Result<ClusterId> {
 /// head of their root. If that `may_be_backup`, its jobs will write nothing outside the cluster.
 pub async fn recover(storage: &Storage, may_be_backup: bool) -> Result<Head> {
     let roots = RootStore::new(storage);
+    let (head, mut recovery) = accept(&roots).await?;
+    recovery.possible_backup.take_if(|_| !may_be_backup);
+    Marks::read(storage).await?.check_places(head.cluster)?;
+    roots.write_recovery(&recovery).await?;
+    Ok(head)
+}
+
+/// The same with only the `first` store, for a coordinator that serves. This gives up its absent workers and its
+/// predecessors, and vouches for no disk.
+pub async fn recover_without_second_store(first: &Storage) -> Result<Head> {
+    let roots = RootStore::new(first);
+    let (head, recovery) = accept(&roots).await?;
+    let recovery = Recovery {
+        incarnation: None,
+        possible_backup: None,
+        without_second_store: Some(Uuid::new_v4()),
+        ..recovery
+    };
+    roots.write_recovery(&recovery).await?;
+    Ok(head)
+}
+
+async fn accept(roots: &RootStore) -> Result<(Head, Recovery)> {
     let survey = roots.survey(Vec::new()).await?;
-    let Some((root, mut recovery)) = survey.latest().zip(survey.accepted()) else {
+    let Some((root, recovery)) = survey.latest().zip(survey.accepted()) else {
         let hint =
             "If they came back empty, give them their disks. A new cluster is created by crossdock init.";
         return Err(ErrorKind::StoreLostData.with("the stores hold no cluster").with_hint(hint));
     };
-    Marks::read(storage).await?.check_places(root.cluster)?;
-    recovery.possible_backup.take_if(|_| !may_be_backup);
-    roots.write_recovery(&recovery).await?;
-    Ok(root.head.clone())
+    Ok((root.head.clone(), recovery))
 }
 
 fn in_use(message: String) -> Error {

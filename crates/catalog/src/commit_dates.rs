@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::history::now_ms;
+use crate::withdrawal::in_doubt_once_withdrawn;
 
 /// How long after its date a commit can hold up reads. It doubles with each revocation, so a slow commit still lands.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
@@ -90,7 +92,15 @@ struct Registration<'a> {
 
 impl CommitDates {
     /// Makes `attempt` with a date, and again with a new one whenever it fails because a read has revoked that.
-    pub async fn commit<T, Attempt: Future<Output = Result<T>>>(
+    pub fn commit<'a, T: Send + 'a, Attempt: Future<Output = Result<T>> + Send + 'a>(
+        &'a self,
+        tables: BTreeSet<TableKey>,
+        attempt: impl Fn(CommitDate) -> Attempt + Send + 'a,
+    ) -> BoxFuture<'a, Result<T>> {
+        Box::pin(in_doubt_once_withdrawn(self.try_dates(tables, attempt)))
+    }
+
+    async fn try_dates<T, Attempt: Future<Output = Result<T>>>(
         &self,
         tables: BTreeSet<TableKey>,
         attempt: impl Fn(CommitDate) -> Attempt,

@@ -19,8 +19,8 @@ use crate::root_store::RootStore;
 
 /// A check turns to the workers once the stores have left it unproved for this long.
 const TIMER: Duration = Duration::from_millis(100);
-/// A commit fails after waiting this long for a predecessor to be fenced, as it would for a store.
-const FENCING_TIMEOUT: Duration = Duration::from_secs(120);
+/// A commit fails after waiting this long for a witness, or for a predecessor to be fenced, as it would for a store.
+const PEER_TIMEOUT: Duration = Duration::from_secs(120);
 /// A coordinator that waits looks this often for an operator's command.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const FIRST_REMINDER: Duration = Duration::from_millis(500);
@@ -51,6 +51,9 @@ pub struct Leadership {
     proposer: Mutex<Option<oneshot::Sender<Finished>>>,
     notices: watch::Sender<Notice>,
     is_fenced: watch::Sender<bool>,
+    /// Each of its receivers is a commit that needs a witness.
+    lacks_witness: watch::Sender<bool>,
+    call_was_answered: Notify,
     pub(crate) needs_refresh: Notify,
     /// Where this node remembers the latest commit.
     file: tokio::sync::Mutex<Option<CheckpointFile>>,
@@ -75,6 +78,8 @@ impl Leadership {
             proposer: Mutex::default(),
             notices: watch::Sender::new(machine.notice()),
             is_fenced: watch::Sender::new(machine.unfenced_predecessors().is_empty()),
+            lacks_witness: watch::Sender::new(machine.missing_witness().is_some()),
+            call_was_answered: Notify::new(),
             needs_refresh: Notify::new(),
             file: file.into(),
             machine: Mutex::new(machine),
@@ -83,7 +88,18 @@ impl Leadership {
 
     /// Passes on what a worker or another coordinator has done.
     pub fn note(&self, event: PeerEvent) {
+        if matches!(event, PeerEvent::WorkerInformed { .. }) {
+            self.call_was_answered.notify_waiters();
+        }
         self.handle(self.machine.lock(), Event::Peer(event));
+    }
+
+    /// The addresses of the listed workers, if a commit needs one of them and none is connected.
+    pub fn witnesses_to_call(&self) -> Vec<String> {
+        if self.lacks_witness.receiver_count() == 0 || !*self.lacks_witness.borrow() {
+            return Vec::new();
+        }
+        self.machine.lock().next_head().worker_addresses()
     }
 
     /// What every worker is to be told, now and later.
@@ -92,7 +108,10 @@ impl Leadership {
     }
 
     pub fn obstacle(&self) -> Option<Obstacle> {
-        self.machine.lock().obstacle()
+        let machine = self.machine.lock();
+        machine
+            .obstacle()
+            .or_else(|| machine.missing_witness().filter(|_| self.lacks_witness.receiver_count() > 0))
     }
 
     pub fn is_challenged(&self) -> bool {
@@ -141,18 +160,39 @@ impl Leadership {
     pub(crate) async fn until_fenced(&self) -> Result<()> {
         let mut is_fenced = self.is_fenced.subscribe();
         let fencing = async { _ = is_fenced.wait_for(|is_fenced| *is_fenced).await };
-        match timeout_unpaused(FENCING_TIMEOUT, fencing).await {
+        match timeout_unpaused(PEER_TIMEOUT, fencing).await {
             Some(()) => Ok(()),
             None => self.obstacle().map_or(Ok(()), |obstacle| Err(obstacle.to_error())),
         }
     }
 
+    /// Returns once a worker is in reach that could remember a commit, or the cluster has none.
+    pub(crate) async fn until_a_witness_is_in_reach(&self) -> Result<()> {
+        let mut lacks_witness = self.lacks_witness.subscribe();
+        let joining = async {
+            tokio::select! {
+                _ = lacks_witness.wait_for(|is_lacking| !is_lacking) => {}
+                () = self.call_was_answered.notified() => {}
+            }
+        };
+        match timeout_unpaused(PEER_TIMEOUT, joining).await {
+            Some(()) => Ok(()),
+            None => self.machine.lock().missing_witness().map_or(Ok(()), |obstacle| Err(obstacle.to_error())),
+        }
+    }
+
     /// Only one task calls this, and it sees each call through.
     pub(crate) async fn propose(&self, root: Root, is_visible: bool) -> Finished {
-        let (proposer, finished) = oneshot::channel();
+        let _needs_witness = is_visible.then(|| self.lacks_witness.subscribe());
+        let (proposer, mut finished) = oneshot::channel();
         *self.proposer.lock() = Some(proposer);
         self.handle(self.machine.lock(), Event::Propose { root: Arc::new(root), is_visible });
-        finished.await.expect("every proposal finishes")
+        loop {
+            match timeout_unpaused(PEER_TIMEOUT, &mut finished).await {
+                Some(finished) => return finished.expect("every proposal finishes"),
+                None => self.handle(self.machine.lock(), Event::WitnessIsOverdue),
+            }
+        }
     }
 
     /// Withdraws the proposal if it is waiting for the second store. `durable` is the root that it was to replace.
@@ -223,6 +263,9 @@ impl Leadership {
         }
         let is_fenced = machine.unfenced_predecessors().is_empty();
         self.is_fenced.send_if_modified(|was_fenced| std::mem::replace(was_fenced, is_fenced) != is_fenced);
+        let is_lacking = machine.missing_witness().is_some();
+        self.lacks_witness
+            .send_if_modified(|was_lacking| std::mem::replace(was_lacking, is_lacking) != is_lacking);
     }
 
     async fn carry_out(&self, request: Command<Root, Version>) -> Event<Root, Version> {
@@ -243,12 +286,14 @@ impl Leadership {
         let mut reminder = Reminder::new(&self.storage);
         loop {
             sleep(POLL_INTERVAL).await;
-            let Some(obstacle) = self.obstacle() else {
-                reminder.reset();
-                continue;
-            };
-            reminder.log(&obstacle);
-            if let Ok(Some(recovery)) = self.roots.read_recovery().await {
+            let obstacle = self.obstacle();
+            match &obstacle {
+                Some(obstacle) => reminder.log(obstacle),
+                None => reminder.reset(),
+            }
+            // Without the second store no commit makes a word lapse. So it is read at once, and not when more workers have left.
+            let is_wanted = obstacle.is_some() || self.machine.lock().lacks_second_store();
+            if is_wanted && let Ok(Some(recovery)) = self.roots.read_recovery().await {
                 self.handle(self.machine.lock(), Event::Recovered(recovery));
             }
         }

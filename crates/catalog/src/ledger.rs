@@ -21,6 +21,7 @@ use crate::leadership::{Finished, Leadership};
 use crate::locks::{TableLock, TableLocks};
 use crate::root::{Pointer, Root};
 use crate::stores::{Sequence, Stores};
+use crate::withdrawal::{in_doubt_once_withdrawn, note_withdrawn};
 
 /// A swap loses only to a late write of our own, or because the store has restarted.
 const TRIES: usize = 8;
@@ -165,9 +166,18 @@ impl Ledger {
         paths: &[String],
         change: impl Fn(&mut Root) -> Result<T>,
     ) -> Result<T> {
+        self.leadership.until_a_witness_is_in_reach().await?;
         if paths.is_empty() {
             return self.commit(change).await;
         }
+        in_doubt_once_withdrawn(self.commit_unless_lost(paths, change)).await
+    }
+
+    async fn commit_unless_lost<T>(
+        &self,
+        paths: &[String],
+        change: impl Fn(&mut Root) -> Result<T>,
+    ) -> Result<T> {
         for _ in 0..TRIES {
             let before = self.root();
             if let Some(loss) = self.stores.find_loss(paths, before.checkpoint()).await? {
@@ -230,14 +240,20 @@ impl Ledger {
     /// For a change that no client can see, and that a predecessor's answers therefore cannot contradict.
     pub async fn commit_at_once<T>(&self, mut change: impl Fn(&mut Root) -> Result<T>) -> Result<T> {
         self.leadership.roots.wait_for_second_store().await?;
-        for _ in 0..TRIES {
-            match self.try_commit(&mut change).await? {
-                Ok(result) => return Ok(result),
-                Err(Landing::Withdrawn) => self.complete_withdrawal().await.map_err(landed_unsafely)?,
-                Err(_) => {}
+        let tries = async {
+            for _ in 0..TRIES {
+                match self.try_commit(&mut change).await? {
+                    Ok(result) => return Ok(result),
+                    Err(Landing::Withdrawn) => {
+                        note_withdrawn();
+                        self.complete_withdrawal().await?
+                    }
+                    Err(_) => {}
+                }
             }
-        }
-        Err(keeps_changing())
+            Err(keeps_changing())
+        };
+        in_doubt_once_withdrawn(tries).await
     }
 
     /// Once this returns, the second store too has a root without the changes that were withdrawn.

@@ -11,7 +11,7 @@ use crate::root::Root;
 use crate::root_slot::{Damage, RootSlot};
 
 /// The root's path in each slot.
-const PATHS: [&str; 2] = ["catalog/root.json", "catalog/root-copy.json"];
+pub(crate) const PATHS: [&str; 2] = ["catalog/root.json", "catalog/root-copy.json"];
 /// Written only to learn whether the copy could be. It is not empty, since a disk that takes no data may still take that.
 const PROBE_PATH: &str = "catalog/root-probe.json";
 const RECOVERY_PATH: &str = "catalog/recovery.json";
@@ -45,7 +45,7 @@ impl RootStore {
         if survey.latest().is_none() {
             return first_damage.or(second_damage).map_or(Ok(survey), Err);
         }
-        if !survey.is_certain() || self.layout == Layout::Bucket {
+        if !survey.is_certain() || survey.is_on_a_service() {
             survey.recovery = self.read_recovery().await?;
         }
         Ok(survey)
@@ -105,6 +105,10 @@ impl RootStore {
 
     pub async fn write_recovery(&self, recovery: &Recovery) -> Result<()> {
         self.slots[0].store.put(RECOVERY_PATH, serde_json::json!(recovery).to_string().into()).await
+    }
+
+    pub async fn delete_recovery(&self) -> Result<()> {
+        self.slots[0].store.delete(RECOVERY_PATH).await
     }
 
     async fn read_with_damage(&self, slot: Slot) -> Result<(Stored, Option<Error>)> {

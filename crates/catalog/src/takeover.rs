@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crossdock_commit::errors::is_worth_repeating;
 use crossdock_commit::{
-    Branch, Candidate, Claim, CopyStep, Decision, Leader, Obstacle, Restore, Slot, copy_step,
+    Branch, Candidate, Claim, CopyStep, Decision, Leader, Obstacle, Origin, Restore, Slot, Testimony,
+    copy_step,
 };
 use crossdock_protocol::messages::Registration;
 use crossdock_protocol::{Checkpoint, Epoch, Error, ErrorKind, Result};
@@ -14,6 +15,7 @@ use crossdock_resources::CheckpointFile;
 use crossdock_storage::{Storage, Version};
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
@@ -32,8 +34,14 @@ const TABLES_TO_ASK: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// Even stores that need no witness are held against a worker's memory, if one calls within this time.
 const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
+/// Stores that may be old are neither served nor refused before every running worker, listed or not, has had time to call.
+const RUNNING_WORKER_WAIT: Duration = Duration::from_secs(1);
 /// See [`Obstacle::NoWitness`].
 const UNLISTED_WORKER_WAIT: Duration = Duration::from_secs(12);
+
+/// The builds that wrote formats 1 and 2 answer from memory for 1.5 s after a check of their epoch, and count on their
+/// successor to commit nothing until then. The rest allows for clocks that run at different speeds.
+const EARLIER_FORMATS_LEASE: Duration = Duration::from_millis(1600);
 
 /// A coordinator that is about to take over.
 #[derive(Default)]
@@ -43,6 +51,7 @@ pub struct Takeover {
     pub cache_sizes: crate::CacheSizes,
     /// What this node knows to have been saved.
     pub remembered: Option<Checkpoint>,
+    pub origin: Origin,
     /// Each commit is written here before it is acknowledged, unless the disk hangs.
     pub file: Option<CheckpointFile>,
     /// Where its successors can reach it, as `host:port`.
@@ -51,6 +60,8 @@ pub struct Takeover {
     pub restore_revision: Option<u64>,
     /// The workers that call, from when this is first polled. Without it, every wait is an error.
     pub workers: Option<BoxStream<'static, Vec<Registration>>>,
+    /// Is given the addresses of the listed workers that should be called, since they may not know ours.
+    pub workers_to_call: watch::Sender<Vec<String>>,
 }
 
 pub(crate) struct Taken {
@@ -65,30 +76,44 @@ struct Campaign<'a> {
     storage: &'a Storage,
     roots: RootStore,
     candidate: Candidate,
+    /// When workers were first listened for, unless none can call.
+    listening_since: Option<Instant>,
+    workers_to_call: watch::Sender<Vec<String>>,
     lost_races: u32,
     has_made_second_copies: bool,
 }
 
 pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<Taken> {
     storage.store(0).check_conditional_writes().await?;
-    let Takeover { remembered, address, restore_revision, mut workers, .. } = takeover;
+    let Takeover { remembered, origin, address, restore_revision, mut workers, workers_to_call, .. } =
+        takeover;
     // No catalog commits once a microsecond, so no absent node remembers a revision as high as this.
     let fresh_revision =
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as u64);
     let restore = restore_revision.map(|given_up| Restore { given_up, fresh_revision });
     let roots = RootStore::new(storage);
-    let candidate = Candidate::new(roots.layout, address, remembered, restore);
-    let mut campaign = Campaign { storage, roots, candidate, lost_races: 0, has_made_second_copies: false };
-    let mut reminder = Reminder::new(storage);
+    let candidate = Candidate::new(roots.layout, address, remembered, origin, restore);
     let began = Instant::now();
+    let listening_since = workers.is_some().then_some(began);
+    let mut campaign = Campaign {
+        storage,
+        roots,
+        candidate,
+        listening_since,
+        workers_to_call,
+        lost_races: 0,
+        has_made_second_copies: false,
+    };
+    let mut reminder = Reminder::new(storage);
     loop {
         if workers.is_none() || began.elapsed() > UNLISTED_WORKER_WAIT {
             campaign.candidate.stop_awaiting_unlisted_workers();
         }
-        let may_decide =
-            workers.is_none() || campaign.candidate.has_witness() || began.elapsed() > FIRST_WORKER_WAIT;
-        match campaign.step(may_decide).await {
+        match campaign.step().await {
             Ok(Step::Won(root, leader)) => {
+                if root.upgrade_from.is_some() {
+                    tokio::time::sleep(EARLIER_FORMATS_LEASE).await;
+                }
                 let reached = catch_up(storage, &root).await?;
                 return Ok(Taken { reached, root, leader: *leader, roots: campaign.roots });
             }
@@ -102,7 +127,12 @@ pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<T
                 obstacle.inspect(|obstacle| reminder.log(obstacle));
                 for worker in timeout(POLL_INTERVAL, workers.next()).await.ok().flatten().unwrap_or_default()
                 {
-                    campaign.candidate.hear(worker.name, worker.checkpoint, worker.has_copied_folder);
+                    let testimony = Testimony {
+                        process: worker.incarnation,
+                        remembered: worker.checkpoint,
+                        has_copied_folder: worker.has_copied_folder,
+                    };
+                    campaign.candidate.hear(worker.name, testimony);
                 }
             }
             Err(error) => {
@@ -139,17 +169,30 @@ enum Step {
 }
 
 impl Campaign<'_> {
-    async fn step(&mut self, may_decide: bool) -> Result<Step> {
+    fn may_decide(&self) -> bool {
+        let Some(waited) = self.listening_since.map(|began| began.elapsed()) else { return true };
+        match self.candidate.is_in_doubt() {
+            true => waited > RUNNING_WORKER_WAIT,
+            false => waited > FIRST_WORKER_WAIT || self.candidate.has_witness(),
+        }
+    }
+
+    async fn step(&mut self) -> Result<Step> {
         let marks = Marks::read(self.storage).await?;
         if let Some(mark) = marks.checkpoints().next() {
             marks.check_places(mark.cluster)?;
         }
         let survey = self.roots.survey(marks.checkpoints().collect()).await?;
+        // Our own stores may be a copy, whose root lists the workers of the original.
+        if let Some(root) = survey.latest().filter(|_| survey.is_on_a_service()) {
+            check_location(self.storage, root, &self.storage.store(0).url_of("")).await?;
+            self.workers_to_call.send_replace(root.worker_addresses());
+        }
         let claim = match self.candidate.decide(&survey, Uuid::new_v4()) {
             Decision::SurveyAgain => return Err(ErrorKind::Conflict.with("the first store has restarted")),
             Decision::StartOver => return Ok(Step::StartOver),
             Decision::Wait(obstacle) => return Ok(Step::Wait(Some(obstacle))),
-            _ if !may_decide => return Ok(Step::Wait(None)),
+            _ if !self.may_decide() => return Ok(Step::Wait(None)),
             Decision::Refuse(error) => return Err(error),
             Decision::Claim(claim) => *claim,
         };
@@ -158,6 +201,10 @@ impl Campaign<'_> {
             self.roots.write(Slot::First, &root, root.incarnation, survey.first.version.as_ref()).await?;
         if self.storage.store_count() > 1 {
             self.write_copy(&root, survey.second.incarnation).await?;
+        }
+        if survey.is_on_a_service() && survey.recovery.is_some() {
+            // The word would hold again if the same root were put back once more.
+            self.roots.delete_recovery().await?;
         }
         let leader = Leader::new(self.roots.layout, root.clone(), version, survey.second.incarnation);
         Ok(Step::Won(root, Box::new(leader)))

@@ -12,8 +12,7 @@ use uuid::Uuid;
 
 use crate::branch::is_of_a_later_copy;
 use crate::errors::{self, Obstacle};
-use crate::head::{Head, Predecessor, Recovery};
-use crate::lineage::Lineage;
+use crate::head::{Head, Member, Predecessor, Recovery};
 use crate::stored::{Layout, Stored};
 
 /// Each successor tells this many of the latest coordinators that they have been replaced.
@@ -47,12 +46,22 @@ impl<R: AsRef<Head>, V> Survey<R, V> {
             incarnation: self.first.incarnation.or(self.second.incarnation),
             stopped,
             possible_backup: Some(head.revision),
+            commit: Some(head.checkpoint()),
+            without_second_store: None,
         })
     }
 
     fn is_recovered(&self) -> bool {
-        let pair = self.recovery.as_ref().zip(self.accepted());
-        !self.is_certain() && pair.is_some_and(|(given, now)| given.incarnation == now.incarnation)
+        let Some((given, now)) = self.recovery.as_ref().zip(self.accepted()) else { return false };
+        match self.is_on_a_service() {
+            true => given.commit == now.commit && given.without_second_store.is_none(),
+            false => given.incarnation == now.incarnation,
+        }
+    }
+
+    /// Whether the root is in another party's service, which has no incarnations to tell that it was put back.
+    pub fn is_on_a_service(&self) -> bool {
+        self.incarnations() == [None; 2]
     }
 
     fn is_first_behind(&self) -> bool {
@@ -99,11 +108,23 @@ pub struct Claim {
     pub is_from_backup: bool,
 }
 
+/// Where a candidate has its own memory from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Origin {
+    #[default]
+    Folder,
+    /// The folder has been replaced by a copy, which may be as old as a backup of the stores.
+    CopiedFolder,
+    /// This process has watched its predecessor serve.
+    Standby,
+}
+
 pub struct Candidate {
     layout: Layout,
     address: Option<String>,
     /// What this node's own folder remembers.
     own: Option<Checkpoint>,
+    origin: Origin,
     restore: Option<Restore>,
     workers: BTreeMap<String, Testimony>,
     /// The stores' incarnations at the first survey, before any worker was heard.
@@ -111,11 +132,15 @@ pub struct Candidate {
     /// The first store's incarnation at the latest survey.
     first_incarnation: Option<u64>,
     awaits_unlisted_workers: bool,
+    is_in_doubt: bool,
 }
 
-struct Testimony {
-    remembered: Option<Checkpoint>,
-    has_copied_folder: bool,
+/// What a worker tells a candidate.
+pub struct Testimony {
+    /// See [`Member::process`].
+    pub process: u64,
+    pub remembered: Option<Checkpoint>,
+    pub has_copied_folder: bool,
 }
 
 impl Candidate {
@@ -124,24 +149,27 @@ impl Candidate {
         layout: Layout,
         address: Option<String>,
         own: Option<Checkpoint>,
+        origin: Origin,
         restore: Option<Restore>,
     ) -> Self {
         Self {
             layout,
             address,
             own,
+            origin,
             restore,
             workers: BTreeMap::new(),
             surveyed: None,
             first_incarnation: None,
             awaits_unlisted_workers: true,
+            is_in_doubt: false,
         }
     }
 
     /// A worker that speaks before the first [`Self::decide`] is ignored, since it may yet witness what the stores lose.
-    pub fn hear(&mut self, name: String, remembered: Option<Checkpoint>, has_copied_folder: bool) {
+    pub fn hear(&mut self, name: String, testimony: Testimony) {
         if self.surveyed.is_some() {
-            self.workers.insert(name, Testimony { remembered, has_copied_folder });
+            self.workers.insert(name, testimony);
         }
     }
 
@@ -177,20 +205,54 @@ impl Candidate {
         }
         let is_lost = |memory: &Checkpoint| memory.cluster == head.cluster && !head.includes(*memory);
         let lost = self.memories(survey).filter(is_lost).map(|memory| memory.revision).max();
-        let needs_workers = !survey.is_certain() && !survey.is_recovered() && head.revision > 0;
-        let obstacle = self.obstacle(survey, head).filter(|_| needs_workers);
-        match (lost, self.restore, obstacle) {
-            (Some(lost), Some(restore), _) if lost == restore.given_up => {
-                self.claim(survey, head, id, Some(restore))
+        let given_up = self.restore.map(|restore| restore.given_up);
+        let may_be_old = lost.is_some() || !self.is_vouched_for(survey, head);
+        self.is_in_doubt = may_be_old && !survey.is_recovered() && head.revision > 0;
+        // A restore hears the workers too: one of them may remember more than the operator has given up.
+        if self.is_in_doubt && lost <= given_up {
+            if surveyed != survey.incarnations() {
+                return Decision::StartOver;
             }
-            // The node that remembers the operator's revision may not have been heard yet.
-            (Some(lost), Some(restore), Some(obstacle)) if lost < restore.given_up => {
-                Decision::Wait(obstacle)
+            if let Some(obstacle) = self.obstacle(survey, head) {
+                return Decision::Wait(obstacle);
             }
-            (Some(lost), ..) => Decision::Refuse(errors::rolled_back(head.revision, lost)),
-            (None, ..) if needs_workers && surveyed != survey.incarnations() => Decision::StartOver,
-            (None, _, Some(obstacle)) => Decision::Wait(obstacle),
-            (None, _, None) => self.claim(survey, head, id, None),
+        }
+        match lost {
+            None => self.claim(survey, head, id, None),
+            Some(_) if lost == given_up => self.claim(survey, head, id, self.restore),
+            Some(lost) => Decision::Refuse(errors::rolled_back(head.revision, lost)),
+        }
+    }
+
+    /// Whether the latest decision rests on the workers that have been heard, so that one more could change it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.is_in_doubt
+    }
+
+    /// Whether an operator has vouched for stores that nothing else vouches for.
+    fn rests_on_recovery<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>) -> bool {
+        survey.is_recovered()
+            && survey.latest().is_some_and(|root| !self.is_vouched_for(survey, R::as_ref(root)))
+    }
+
+    /// Whether `head` can be taken for the latest without hearing every worker that it lists.
+    ///
+    /// A bucket never shows that it was put back, and this node's folder may have gone back with it. So there this node
+    /// must know the root's writer, and some process must have outlived that writer, unless it stopped in good order.
+    fn is_vouched_for<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, head: &Head) -> bool {
+        if !survey.is_on_a_service() || head.workers.is_empty() || !survey.is_certain() {
+            return survey.is_certain();
+        }
+        let is_still_running = |(name, listed): (&String, &Member)| {
+            self.workers.get(name).is_some_and(|worker| worker.process == listed.process)
+        };
+        match self.origin {
+            Origin::Standby => true,
+            Origin::CopiedFolder => false,
+            Origin::Folder => {
+                self.own.is_some_and(|own| own.coordinator == head.coordinator)
+                    && (head.has_resigned || head.workers.iter().any(is_still_running))
+            }
         }
     }
 
@@ -202,7 +264,7 @@ impl Candidate {
         let original = survey
             .latest()
             .map(|root| R::as_ref(root))
-            .filter(|_| self.restore.is_none() && !survey.is_recovered());
+            .filter(|_| self.restore.is_none() && !self.rests_on_recovery(survey));
         let of_workers = self.workers.iter().filter_map(move |(name, worker)| {
             let memory = worker.remembered?;
             let is_stray = |head: &Head| {
@@ -213,11 +275,12 @@ impl Candidate {
         self.own.iter().chain(&survey.marks).copied().chain(of_workers)
     }
 
-    fn obstacle<R, V>(&self, survey: &Survey<R, V>, head: &Head) -> Option<Obstacle> {
+    fn obstacle<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, head: &Head) -> Option<Obstacle> {
         let absent: Vec<_> =
             head.workers.keys().filter(|name| !self.workers.contains_key(*name)).cloned().collect();
         if !absent.is_empty() {
-            return Some(Obstacle::Restart(absent));
+            let reason = if survey.is_on_a_service() { Obstacle::Bucket } else { Obstacle::Restart };
+            return Some(reason(absent));
         }
         let has_only_copies = self.workers.values().all(|worker| worker.has_copied_folder);
         if survey.first.is_moved && !head.workers.is_empty() && has_only_copies {
@@ -233,22 +296,13 @@ impl Candidate {
         id: Uuid,
         restore: Option<Restore>,
     ) -> Decision {
-        let mut head = Head {
-            coordinator: id,
-            has_resigned: false,
-            incarnation: survey.first.incarnation,
-            ..last.clone()
-        };
-        let lineage = head.lineage.get_or_insert_with(|| Lineage::starting_at(last.revision).into());
-        Arc::make_mut(lineage).end_term(last.checkpoint());
+        let mut head = Head { incarnation: survey.first.incarnation, ..last.succeeded_by(id) };
         if let Some(restore) = restore {
+            Arc::make_mut(head.lineage.get_or_insert_default()).give_up(restore.given_up);
             let ours = self.memories(survey).filter(|memory| memory.cluster == last.cluster);
-            head.epoch = ours.map(|memory| memory.epoch).fold(last.epoch, Ord::max);
-            head.revision = last.revision.max(restore.given_up).max(restore.fresh_revision);
-            head.lineage = Some(Lineage::starting_at(head.revision).into());
+            head.epoch.0 = ours.map(|memory| memory.epoch).fold(last.epoch, Ord::max).0 + 1;
+            head.revision = last.revision.max(restore.given_up).max(restore.fresh_revision) + 1;
         }
-        head.epoch.0 += 1;
-        head.revision += 1;
 
         head.predecessors.extend(self.predecessor(survey, last));
         for predecessor in &mut head.predecessors {
@@ -258,12 +312,13 @@ impl Candidate {
                 .filter(|(name, _)| self.workers.contains_key(*name));
             callers.for_each(|(_, member)| member.address = None);
         }
-        if restore.is_some() || survey.is_recovered() {
+        if restore.is_some() || self.rests_on_recovery(survey) {
             head.predecessors.clear();
             Arc::make_mut(&mut head.workers).retain(|name, _| self.workers.contains_key(name));
         }
-        if self.layout == Layout::Bucket {
-            head.workers = Arc::default();
+        if !survey.is_certain() {
+            // Nor is any listed worker to be called as a witness, until it has joined.
+            Arc::make_mut(&mut head.workers).values_mut().for_each(|member| member.address = None);
         }
         if let Some(address) = &self.address {
             // Whoever listened at our own address has ended.
@@ -272,7 +327,7 @@ impl Candidate {
             head.addresses.push(address.clone());
             head.addresses.drain(..head.addresses.len().saturating_sub(MAX_ADDRESSES));
         }
-        let forks = (restore.is_some() || survey.is_recovered()) && !self.has_original_witness();
+        let forks = (restore.is_some() || self.rests_on_recovery(survey)) && !self.has_original_witness();
         let is_from_backup = restore.is_some() || self.suspects_backup(survey, last);
         Decision::Claim(Box::new(Claim { head, is_restore: restore.is_some(), forks, is_from_backup }))
     }

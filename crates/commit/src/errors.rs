@@ -14,6 +14,10 @@ pub enum Obstacle {
     NoCluster,
     /// The stores that hold the root have restarted, and these listed workers have not answered.
     Restart(Vec<String>),
+    /// Nothing shows that the bucket was not put back, and these listed workers have not answered.
+    Bucket(Vec<String>),
+    /// A commit needs a worker to remember it, and none of these listed ones is connected.
+    NoWorker(Vec<String>),
     /// The stores and every listed worker run on copies of their folders, so all may be from one backup.
     OnlyCopies,
     /// No worker has shown any memory of the cluster. One that is not listed may yet do so.
@@ -31,6 +35,10 @@ impl fmt::Display for Obstacle {
             Self::Restart(absent) => {
                 ("the stores have restarted and their disks may be old".into(), &absent[..])
             }
+            Self::Bucket(absent) => {
+                ("the bucket may have been put back to an older state".into(), &absent[..])
+            }
+            Self::NoWorker(absent) => ("one of them must remember each commit".into(), &absent[..]),
             Self::OnlyCopies => {
                 ("every folder is a copy, and a worker that joined later may remember more".into(), &[][..])
             }
@@ -58,8 +66,14 @@ impl Obstacle {
                 "If they came back empty, give them their disks. If they are new, run: crossdock init --store {stores}"
             ),
             Self::NoWitness => "This wait ends by itself.".into(),
-            Self::SecondStore(_) => "Start that store or those workers.".into(),
-            Self::Restart(_) | Self::OnlyCopies | Self::Predecessor(..) => {
+            Self::SecondStore(_) => format!(
+                "Start that store or those workers. If the workers are gone for good, run: crossdock recover --store {stores}"
+            ),
+            Self::Restart(_)
+            | Self::Bucket(_)
+            | Self::NoWorker(_)
+            | Self::OnlyCopies
+            | Self::Predecessor(..) => {
                 format!("Start them. If they are gone for good, run: crossdock recover --store {stores}")
             }
         }

@@ -67,6 +67,12 @@ pub struct Recovery {
     pub stopped: Vec<Uuid>,
     /// The revision of the root that was accepted, unless that is known not to be from a backup.
     pub possible_backup: Option<u64>,
+    /// The latest commit that the stores showed. A word that no incarnation limits lapses with the next commit.
+    #[serde(default)]
+    pub commit: Option<Checkpoint>,
+    /// Set if the second store was away. No commit is possible then, so this id tells one word from the next.
+    #[serde(default)]
+    pub without_second_store: Option<Uuid>,
 }
 
 impl Head {
@@ -89,6 +95,24 @@ impl Head {
     pub fn checkpoint(&self) -> Checkpoint {
         let Self { cluster, epoch, revision, coordinator, .. } = *self;
         Checkpoint { cluster, epoch, revision, coordinator }
+    }
+
+    /// The first head of the next term, which `coordinator` names.
+    pub fn succeeded_by(&self, coordinator: Uuid) -> Self {
+        let mut lineage = self.lineage.clone().unwrap_or_else(|| Lineage::starting_at(self.revision).into());
+        Arc::make_mut(&mut lineage).end_term(self.checkpoint());
+        Self {
+            epoch: Epoch(self.epoch.0 + 1),
+            revision: self.revision + 1,
+            coordinator,
+            lineage: Some(lineage),
+            has_resigned: false,
+            ..self.clone()
+        }
+    }
+
+    pub fn worker_addresses(&self) -> Vec<String> {
+        self.workers.values().filter_map(|member| member.address.clone()).collect()
     }
 
     /// Whether this root is `commit`, or descends from it.

@@ -5,9 +5,10 @@
 //! what they were given, nothing more is needed.
 //!
 //! But a store may restart with an older disk, or be replaced while it still runs. So the root lists the workers, which
-//! remember the latest commit, and three rules use them:
+//! remember the latest commit. While it lists any, no client's change is acknowledged before one does. Three rules use them:
 //!
 //! 1. If every store that holds the root has restarted, a [`Candidate`] hears every listed worker before it takes over.
+//!    So it does before a restore, and on a bucket that nothing else vouches for.
 //! 2. A [`Leader`] confirms its epoch before each answer. If the stores cannot do that alone, because all have restarted
 //!    or the second is silent, it needs half of the listed worker processes. Workers that have restarted may have
 //!    forgotten, so they count only if every listed worker answers.
@@ -29,7 +30,7 @@ mod members;
 mod stored;
 
 pub use branch::{Branch, is_of_a_later_copy};
-pub use candidate::{Candidate, Claim, Decision, Restore, Survey};
+pub use candidate::{Candidate, Claim, Decision, Origin, Restore, Survey, Testimony};
 pub use errors::Obstacle;
 pub use head::{Head, Member, Predecessor, Recovery, Roster};
 pub use leader::{Command, Event, Landing, Leader, Notice, PeerEvent, Read};

@@ -25,6 +25,11 @@ impl Lineage {
         Self { since: revision, terms: VecDeque::new() }
     }
 
+    /// No memory of a commit up to `revision` counts against the root from now on. That of a later one still does.
+    pub fn give_up(&mut self, revision: u64) {
+        self.since = self.since.max(revision);
+    }
+
     /// `last` is the last commit of the coordinator that is being replaced.
     pub fn end_term(&mut self, last: Checkpoint) {
         self.terms.push_back((last.coordinator, last.revision));

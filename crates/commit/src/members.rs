@@ -13,6 +13,10 @@ pub(crate) struct Members {
     connected: BTreeMap<WorkerId, Connection>,
     /// Listed workers that are gone, but stay listed until there is another.
     gone: BTreeSet<String>,
+    /// The latest round that a worker has answered without having joined.
+    round_of_call: Option<u64>,
+    /// The process, if any, that an operator has let take a listed one's place while the list could not be changed.
+    heirs: BTreeMap<(String, u64), Option<u64>>,
 }
 
 struct Connection {
@@ -24,7 +28,13 @@ struct Connection {
 
 impl Members {
     pub fn new(roster: Arc<Roster>) -> Self {
-        Self { roster, connected: BTreeMap::new(), gone: BTreeSet::new() }
+        Self {
+            roster,
+            connected: BTreeMap::new(),
+            gone: BTreeSet::new(),
+            round_of_call: None,
+            heirs: BTreeMap::new(),
+        }
     }
 
     pub fn join(&mut self, worker: WorkerId, name: String, member: Member) {
@@ -69,25 +79,51 @@ impl Members {
         Some(&connection.name)
     }
 
-    /// Whether a worker has answered `round`, or none is left that could.
+    pub fn note_answer_to_call(&mut self, round: u64) {
+        self.round_of_call = self.round_of_call.max(Some(round));
+    }
+
+    /// Whether a worker has answered `round`, or the cluster has none.
     pub fn is_witnessed(&self, round: u64) -> bool {
-        self.connected.is_empty() || self.answering(round).next().is_some()
+        self.roster.is_empty() || self.round_of_call >= Some(round) || self.answering(round).next().is_some()
+    }
+
+    /// Whether workers are listed, and none is connected.
+    pub fn lacks_witness(&self) -> bool {
+        self.connected.is_empty() && !self.roster.is_empty()
+    }
+
+    /// An operator says that those of the `listed` processes that are not connected have ended.
+    pub fn note_ended<'a>(&mut self, listed: impl Iterator<Item = (&'a String, &'a Member)>) {
+        for (name, member) in listed {
+            let heir = self.connected.values().rfind(|worker| worker.name == *name);
+            self.heirs.insert((name.clone(), member.process), heir.map(|worker| worker.process));
+        }
+    }
+
+    /// The names and processes that a quorum of `roster` is counted among.
+    fn voters<'a>(&self, roster: &'a Roster) -> BTreeMap<&'a String, u64> {
+        let voter =
+            |(name, member): (&'a String, &Member)| match self.heirs.get(&(name.clone(), member.process)) {
+                None => Some((name, member.process)),
+                Some(heir) => heir.map(|process| (name, process)),
+            };
+        roster.iter().filter_map(voter).collect()
     }
 
     /// Whether those that have answered `round` are half of the processes in `roster`, or have every name in it.
     pub fn is_quorum(&self, roster: &Roster, round: u64) -> bool {
-        let is_listed = |worker: &&Connection| {
-            roster.get(&worker.name).is_some_and(|member| member.process == worker.process)
-        };
+        let voters = self.voters(roster);
+        let is_listed = |worker: &&Connection| voters.get(&worker.name) == Some(&worker.process);
         let processes: BTreeSet<_> =
             self.answering(round).filter(is_listed).map(|worker| &worker.name).collect();
-        2 * processes.len() >= roster.len() || self.absent(roster, round).is_empty()
+        2 * processes.len() >= voters.len() || self.absent(roster, round).is_empty()
     }
 
     /// The names in `roster` under which nobody has answered `round`.
     pub fn absent(&self, roster: &Roster, round: u64) -> Vec<String> {
         let present: BTreeSet<_> = self.answering(round).map(|worker| &worker.name).collect();
-        roster.keys().filter(|name| !present.contains(name)).cloned().collect()
+        self.voters(roster).into_keys().filter(|name| !present.contains(name)).cloned().collect()
     }
 
     fn answering(&self, round: u64) -> impl Iterator<Item = &Connection> {

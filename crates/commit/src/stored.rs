@@ -11,7 +11,7 @@ use crate::head::Head;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Layout {
-    /// One bucket of a service that replicates by itself. No rule needs the workers there.
+    /// One bucket of a service that replicates by itself. Its compare-and-swap is all the fencing that is needed.
     Bucket,
     OneStore,
     /// The root is on the first two of several stores.

@@ -43,7 +43,7 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 
 const MESSAGES_AT_ONCE: usize = 16;
 
-type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
+pub(crate) type Connection = crossdock_link::Connection<ToWorker, ToCoordinator>;
 
 /// A registered worker's new connection, with the number of messages that it has received on earlier ones.
 pub(crate) struct Reconnection {
@@ -264,12 +264,10 @@ impl Host {
             worker.checkpoint.ok_or_else(|| ErrorKind::Protocol.with("it remembers no cluster"))?;
         let check = self.check_remembered(remembered).await;
         check.inspect_err(|refusal| self.doubt_the_stores(remembered, refusal.clone()))?;
-        connection
-            .sender
-            .send(&ToWorker::Remember { checkpoint: self.catalog.checkpoint(), round: 0 })
-            .await?;
+        let Notice { checkpoint, round, .. } = *self.catalog.leadership().notices().borrow();
+        connection.sender.send(&ToWorker::Remember { checkpoint, round }).await?;
         connection.receiver.receive().await?;
-        self.catalog.leadership().note(PeerEvent::WorkerInformed { name: worker.name });
+        self.catalog.leadership().note(PeerEvent::WorkerInformed { name: worker.name, round });
         Ok(())
     }
 

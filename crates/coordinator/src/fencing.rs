@@ -7,13 +7,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crossdock_catalog::EarlierRoot;
 use crossdock_commit::PeerEvent;
-use crossdock_protocol::messages::{ToCoordinator, ToWorker};
+use crossdock_protocol::messages::{Registration, ToCoordinator, ToWorker};
 use crossdock_protocol::{ErrorKind, Result, Secret};
-use futures::future::join_all;
+use crossdock_storage::Storage;
+use futures::future::{join_all, select_ok};
+use futures::{Stream, stream};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::connections::Host;
+use crate::connections::{Connection, Host};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
@@ -21,7 +25,38 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A predecessor's workers that have not joined within this time are taken off the root's list.
 const REJOIN_TIME: Duration = Duration::from_secs(5);
 
-/// Silence does not prove that a process has ended, so this may never return.
+/// A coordinator of format 2 that is idle reads the root every 30 s.
+const EARLIER_BUILD_PATIENCE: Duration = Duration::from_secs(40);
+
+/// Has a running coordinator of format 2 exit, so that its workers come to us. No guarantee rests on that, since it
+/// commits nothing after the takeover in any case.
+pub(crate) async fn stop_earlier_build(storage: &Storage, own_address: &str, secret: &Secret) -> Result<()> {
+    let runs_another_build = |address: String| async move {
+        let call = crossdock_link::connect::<ToCoordinator, ToWorker>(&address, secret).await;
+        call.is_err_and(|error| error.kind == ErrorKind::Configuration)
+    };
+    let address = loop {
+        let Some(root) = EarlierRoot::read(storage).await? else { return Ok(()) };
+        let address = root.address().unwrap_or(own_address).to_owned();
+        if address == own_address || !runs_another_build(address.clone()).await {
+            return Ok(());
+        }
+        match root.end_term(storage).await {
+            Err(error) if error.kind == ErrorKind::Conflict => {}
+            outcome => break outcome.map(|()| address)?,
+        }
+    };
+    tracing::info!(address, "waiting for a coordinator of an earlier version to notice that it is replaced");
+    let exit = async {
+        while runs_another_build(address.clone()).await {
+            sleep(FIRST_PAUSE).await;
+        }
+    };
+    timeout(EARLIER_BUILD_PATIENCE, exit).await.ok();
+    Ok(())
+}
+
+/// Silence does not prove that a process has ended, so the calls may never end.
 pub(crate) async fn fence_predecessors(host: Arc<Host>, own_address: String, secret: Secret) {
     let leadership = host.catalog.leadership();
     let coordinators = host.catalog.coordinator_addresses();
@@ -36,7 +71,20 @@ pub(crate) async fn fence_predecessors(host: Arc<Host>, own_address: String, sec
         sleep(REJOIN_TIME).await;
         leadership.note(PeerEvent::UnlistAbsentWorkers);
     };
-    tokio::join!(join_all(calls), unlist);
+    tokio::join!(join_all(calls), unlist, keep_calling_witnesses(&host, &secret));
+}
+
+/// A listed worker can remember a commit although it has not joined, as when it knows only a predecessor's address.
+async fn keep_calling_witnesses(host: &Host, secret: &Secret) {
+    loop {
+        sleep(FIRST_PAUSE).await;
+        let addresses = host.catalog.leadership().witnesses_to_call();
+        let calls: Vec<_> =
+            addresses.iter().map(|address| Box::pin(call(host, address, Peer::Worker, secret))).collect();
+        if !calls.is_empty() {
+            timeout(ANSWER_TIMEOUT, select_ok(calls)).await.ok();
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,10 +112,7 @@ async fn keep_calling(host: &Host, address: &str, peer: Peer, secret: &Secret) {
 
 async fn call(host: &Host, address: &str, peer: Peer, secret: &Secret) -> Result<()> {
     if peer == Peer::Worker {
-        let mut connection = crossdock_link::connect(address, secret).await?;
-        let ToCoordinator::Inquire(worker) = connection.receiver.receive().await? else {
-            return Err(ErrorKind::Protocol.with("a worker did not say what it remembers"));
-        };
+        let (connection, worker) = call_worker(address, secret).await?;
         return host.inform(connection, worker).await;
     }
     let mut connection = crossdock_link::connect::<ToCoordinator, ToWorker>(address, secret).await?;
@@ -75,4 +120,27 @@ async fn call(host: &Host, address: &str, peer: Peer, secret: &Secret) -> Result
     connection.receiver.receive().await?;
     host.catalog.leadership().note(PeerEvent::CoordinatorInformed { address: address.into() });
     Ok(())
+}
+
+async fn call_worker(address: &str, secret: &Secret) -> Result<(Connection, Registration)> {
+    let mut connection: Connection = crossdock_link::connect(address, secret).await?;
+    match connection.receiver.receive().await? {
+        ToCoordinator::Inquire(worker) => Ok((connection, worker)),
+        _ => Err(ErrorKind::Protocol.with("a worker did not say what it remembers")),
+    }
+}
+
+/// Keeps asking the workers at `addresses` what they remember, before a takeover. They are told nothing.
+pub(crate) fn ask_workers(
+    addresses: watch::Receiver<Vec<String>>,
+    secret: Secret,
+) -> impl Stream<Item = Vec<Registration>> {
+    stream::unfold((addresses, secret), |(addresses, secret)| async move {
+        sleep(FIRST_PAUSE).await;
+        let called = addresses.borrow().clone();
+        let calls = called.iter().map(|address| timeout(ANSWER_TIMEOUT, call_worker(address, &secret)));
+        let answers = join_all(calls.collect::<Vec<_>>()).await;
+        let workers = answers.into_iter().flatten().flatten().map(|(_, worker)| worker).collect();
+        Some((workers, (addresses, secret)))
+    })
 }

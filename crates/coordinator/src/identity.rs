@@ -5,7 +5,9 @@ use std::time::Duration;
 use crossdock_commit::Head;
 use crossdock_protocol::{ClusterId, Error, ErrorKind, Result, Secret};
 use crossdock_storage::Storage;
+use tokio::time::timeout;
 
+const SECOND_STORE_PATIENCE: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBES_BETWEEN_REMINDERS: u64 = 200;
 
@@ -14,8 +16,19 @@ pub async fn init(stores: &[String], secret: &Secret) -> Result<ClusterId> {
     crossdock_catalog::bootstrap(&reach(stores, secret).await?).await
 }
 
-/// See [`crossdock_catalog::recover`].
+/// See [`crossdock_catalog::recover`]. No coordinator can start without every store, so the word for a start waits for all.
+/// One that serves without the second store is given its word without that store.
 pub async fn recover(stores: &[String], secret: &Secret, may_be_backup: bool) -> Result<Head> {
+    if let [first, second, ..] = stores {
+        let first = reach(std::slice::from_ref(first), secret).await?;
+        if timeout(SECOND_STORE_PATIENCE, reach(std::slice::from_ref(second), secret)).await.is_err() {
+            tracing::warn!(
+                "the second store does not answer, so this helps only a coordinator that already serves. \
+                 For one that waits to start, run it again once every store is up"
+            );
+            return crossdock_catalog::recover_without_second_store(&first).await;
+        }
+    }
     crossdock_catalog::recover(&reach(stores, secret).await?, may_be_backup).await
 }
 

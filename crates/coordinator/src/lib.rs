@@ -67,6 +67,7 @@ pub use allowance::{Allowance, Charge};
 use connections::{ControlThreads, Host, Reception};
 use control::Control;
 use crossdock_catalog::{Catalog, Table, Takeover};
+use crossdock_commit::{Origin, PeerEvent};
 use crossdock_exchange::{Exchange, Peers};
 use crossdock_link::bulk::BulkLinks;
 use crossdock_plan::TableRef;
@@ -88,7 +89,7 @@ pub use meter::Meter;
 use parking_lot::Mutex;
 pub use planning::{STATEMENT_STACK_BYTES, planning};
 pub use reuse::{Cache, Key, KeyBuilder};
-pub use standby::{ClientAddresses, Lease};
+pub use standby::{ClientAddresses, HolderState, Lease, Observed};
 pub use status::{
     AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus, WorkerStatus,
 };
@@ -176,6 +177,11 @@ impl Coordinator {
     /// Waits for the stores, takes the next epoch, and starts listening for workers. After `StoreUnavailable`,
     /// another start may succeed.
     pub async fn start(config: CoordinatorConfig) -> Result<Self> {
+        Self::start_after(config, Observed::default()).await
+    }
+
+    /// The same for a standby that has acquired the lease.
+    pub async fn start_after(config: CoordinatorConfig, observed: Observed) -> Result<Self> {
         let CoordinatorConfig {
             address,
             folder,
@@ -202,15 +208,26 @@ impl Coordinator {
         let address = reception.address();
         let known_as = format!("{host_name}:{}", address.port());
 
+        let origin = match observed.has_seen_serving {
+            true => Origin::Standby,
+            false if crossdock_resources::is_copied_folder(&folder) => Origin::CopiedFolder,
+            false => Origin::Folder,
+        };
         let open = async {
             identity::wait_for_stores(&storage).await?;
+            // The takeover meets the same trouble with the stores, and knows what to do about it.
+            fencing::stop_earlier_build(&storage, &known_as, &secret).await.ok();
             let open_catalog = |workers| {
+                let (workers_to_call, addresses) = tokio::sync::watch::channel(Vec::new());
+                let called = fencing::ask_workers(addresses, secret.clone());
                 let takeover = Takeover {
+                    origin,
+                    workers_to_call,
                     remembered: file.latest(),
                     file: Some(file),
                     address: Some(known_as.clone()),
                     restore_revision,
-                    workers: Some(workers),
+                    workers: Some(Box::pin(futures::stream::select(workers, called))),
                     defers_cleaning: true,
                     cache_sizes: crossdock_catalog::CacheSizes::within(client_memory_bytes / 2),
                 };
@@ -223,6 +240,13 @@ impl Coordinator {
             Err(error) => return Err(identity::explain_failed_start(&storage, error).await),
         };
         tracing::info!(cluster = %catalog.cluster(), epoch = %catalog.epoch(), %address, "coordinating");
+        // Format 2 could not record a resignation in the root, and its nodes refuse the calls that would fence them.
+        if let Some(coordinator) = observed.released_by.filter(|_| catalog.upgrade_from().is_some()) {
+            catalog.leadership().note(PeerEvent::PredecessorResigned { coordinator });
+        }
+        // A disk that hangs must not hold up the takeover.
+        let own_folder = folder.clone();
+        tokio::task::spawn_blocking(move || crossdock_resources::note_folder_is_current(&own_folder));
 
         let peers = Peers::new(links, catalog.epoch(), None);
         let exchange = Exchange::new(storage.clone()).with_peers(peers.clone());
@@ -502,7 +526,7 @@ impl Coordinator {
     /// Fails the queries in flight, and deletes what they spooled, unless a successor may adopt it.
     pub async fn shut_down(&self) {
         self.0.control.close(ErrorKind::Superseded.with("the coordinator is shutting down"));
-        self.0.catalog.leadership().note(crossdock_commit::PeerEvent::Resigned);
+        self.0.catalog.leadership().note(PeerEvent::Resigned);
         // If this commit fails, a successor fences us as it would after a crash.
         let resign = tokio::time::timeout(LAST_SWEEP, self.0.catalog.commit_head());
         let deletions = tokio::time::timeout(LAST_SWEEP, Box::pin(self.0.catalog.finish_deletions()));

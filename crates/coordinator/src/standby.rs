@@ -68,6 +68,25 @@ struct Document {
     is_cut_off: bool,
     #[serde(default)]
     lacks_workers: bool,
+    /// Whether the holder has yet to take over the catalog.
+    #[serde(default)]
+    is_starting: bool,
+}
+
+/// What the holder says of itself at each renewal.
+#[derive(Default)]
+pub struct HolderState {
+    pub is_serving: AtomicBool,
+    pub lacks_workers: AtomicBool,
+}
+
+/// What a standby has learnt from the lease before it took it.
+#[derive(Clone, Copy, Default)]
+pub struct Observed {
+    /// Whether it saw a coordinator that served renew the lease. One that only stands there may be from a backup.
+    pub(crate) has_seen_serving: bool,
+    /// The coordinator that stopped serving and then released the lease.
+    pub(crate) released_by: Option<Uuid>,
 }
 
 impl Document {
@@ -82,6 +101,7 @@ impl Document {
             checkpoint_hash: None,
             is_cut_off: false,
             lacks_workers: false,
+            is_starting: true,
         }
     }
 
@@ -110,6 +130,9 @@ pub struct Lease {
     document: Document,
     /// Of our latest write that is known to have landed.
     version: Option<Version>,
+    /// The holder of the latest lease that was read, and its number of renewals.
+    last_read: Option<(Uuid, u64)>,
+    pub observed: Observed,
 }
 
 /// What a standby has seen of another's lease.
@@ -153,7 +176,15 @@ impl Lease {
         let connect = || connect_to(&stores[..stores.len().min(1)]);
         let other_stores = stores.chunks(1).skip(1).map(connect_to).collect::<Result<_>>()?;
         let document = Document::new(addresses);
-        let mut lease = Self { store: connect()?, other_stores, file, document, version: None };
+        let mut lease = Self {
+            store: connect()?,
+            other_stores,
+            file,
+            document,
+            version: None,
+            last_read: None,
+            observed: Observed::default(),
+        };
         let mut sighting = None;
         let mut calls = WorkerCalls::new(address_for_workers, secret.clone());
         // For how long we have had every store, and something that the holder lacks.
@@ -224,6 +255,12 @@ impl Lease {
             return Ok(sighting.remaining.is_zero());
         }
         if let Some(seen) = &seen {
+            let before = self.last_read.replace((seen.holder, seen.renewals));
+            let is_renewed =
+                before.is_some_and(|(holder, renewals)| holder == seen.holder && renewals < seen.renewals);
+            self.observed.has_seen_serving |= is_renewed && !seen.is_starting;
+            self.observed.released_by =
+                seen.checkpoint.filter(|_| seen.is_released).map(|last| last.coordinator);
             // A holder that serves less than we remember must be stopped.
             let is_wrong = self.compare_memories(seen.checkpoint).await?;
             if is_wrong || seen.is_released || seen.holder == self.document.holder {
@@ -242,15 +279,17 @@ impl Lease {
     /// Keeps the holder's checkpoint if it says more than our own. Returns whether we alone know that the store has lost writes.
     async fn compare_memories(&self, theirs: Option<Checkpoint>) -> Result<bool> {
         let Some(theirs) = theirs else { return Ok(false) };
+        // A lease that came back with the root is no evidence for that root.
+        let is_live = self.observed.has_seen_serving;
         let is_news = match self.file.latest() {
-            None => true,
+            None => is_live || self.is_lost(theirs).await?,
             Some(ours) if ours.coordinator == theirs.coordinator && ours.revision <= theirs.revision => {
                 ours != theirs
             }
             Some(ours) => match (self.is_lost(theirs).await?, self.is_lost(ours).await?) {
                 (false, true) => return Ok(true),
                 (true, false) => true,
-                _ => ours.cluster == theirs.cluster && ours.revision < theirs.revision,
+                _ => is_live && ours.cluster == theirs.cluster && ours.revision < theirs.revision,
             },
         };
         if is_news {
@@ -268,14 +307,15 @@ impl Lease {
     }
 
     /// Renews the lease until another coordinator is seen to have taken it. A store that is away ends nothing.
-    pub async fn keep(&mut self, lacks_workers: &AtomicBool) -> Error {
+    pub async fn keep(&mut self, state: &HolderState) -> Error {
         let is_cut_off = Arc::new(AtomicBool::new(false));
         let _watching = spawn(watch(self.other_stores.clone(), is_cut_off.clone()));
         let mut pause = RENEWAL_INTERVAL;
         loop {
             sleep(pause).await;
             self.document.is_cut_off = is_cut_off.load(Relaxed);
-            self.document.lacks_workers = lacks_workers.load(Relaxed);
+            self.document.lacks_workers = state.lacks_workers.load(Relaxed);
+            self.document.is_starting = !state.is_serving.load(Relaxed);
             pause = match self.renew().await {
                 Ok(()) => RENEWAL_INTERVAL,
                 Err(error) if error.kind == ErrorKind::Superseded => return error,

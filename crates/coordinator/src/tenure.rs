@@ -133,7 +133,7 @@ impl Tenure {
 
     fn why_unconfirmed(&self) -> Error {
         match self.catalog.leadership().obstacle() {
-            None | Some(Obstacle::Predecessor(..)) => {
+            None | Some(Obstacle::Predecessor(..) | Obstacle::NoWorker(_)) => {
                 ErrorKind::StoreUnavailable.with("the store that holds the catalog does not answer")
             }
             Some(obstacle) => obstacle.to_error(),

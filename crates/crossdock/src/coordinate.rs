@@ -3,11 +3,13 @@
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use crossdock_coordinator::{ClientAddresses, Coordinator, CoordinatorConfig, Lease, WorkerState};
+use crossdock_coordinator::{
+    ClientAddresses, Coordinator, CoordinatorConfig, HolderState, Lease, Observed, WorkerState,
+};
 use crossdock_frontend::{FrontendConfig, Handover};
 use crossdock_protocol::messages::LEASE;
 use crossdock_protocol::{Error, ErrorKind};
@@ -38,8 +40,8 @@ async fn deposed(coordinator: &Coordinator) -> anyhow::Error {
     }
 }
 
-async fn start(config: CoordinatorConfig) -> Result<Coordinator> {
-    Coordinator::start(config).await.map_err(|error| match error.kind {
+async fn start(config: CoordinatorConfig, observed: Observed) -> Result<Coordinator> {
+    Coordinator::start_after(config, observed).await.map_err(|error| match error.kind {
         ErrorKind::StoreUnavailable => anyhow::Error::new(error).context(MustStartAgain),
         _ => error.into(),
     })
@@ -51,7 +53,9 @@ pub async fn alone(
     frontend: FrontendConfig,
     shutdown: &CancellationToken,
 ) -> Result<()> {
-    let Some(coordinator) = shutdown.run_until_cancelled(start(config)).await.transpose()? else {
+    let Some(coordinator) =
+        shutdown.run_until_cancelled(start(config, Observed::default())).await.transpose()?
+    else {
         return Ok(());
     };
     let handover = frontend.handover.clone();
@@ -104,14 +108,17 @@ pub async fn with_standbys(
     };
     let Some(lease) = shutdown.run_until_cancelled(acquire).await else { return Ok(()) };
     let release = CancellationToken::new();
-    let lacks_workers = Arc::<AtomicBool>::default();
-    let holding = essential(hold(lease??, lacks_workers.clone(), release.clone()));
+    let lease = lease??;
+    let observed = lease.observed;
+    let state = Arc::<HolderState>::default();
+    let holding = essential(hold(lease, state.clone(), release.clone()));
     let mut holding = AbortOnDropHandle::new(lease_thread.spawn(holding));
     let coordinator = tokio::select! {
-        coordinator = start(config) => coordinator?,
+        coordinator = start(config, observed) => coordinator?,
         lost = &mut holding => return lost?.map(drop),
         () = shutdown.cancelled() => return Ok(()),
     };
+    state.is_serving.store(true, Relaxed);
 
     let handover = frontend.handover.clone();
     let drain = async {
@@ -135,7 +142,7 @@ pub async fn with_standbys(
                 coordinator.step_down();
                 return lost?.map(drop);
             }
-            never = watch_workers(&coordinator, &lacks_workers) => match never {},
+            never = watch_workers(&coordinator, &state) => match never {},
             () = drain => {}
         }
         coordinator.shut_down().await;
@@ -158,24 +165,24 @@ pub async fn with_standbys(
     Ok(())
 }
 
-async fn watch_workers(coordinator: &Coordinator, lacks_workers: &AtomicBool) -> Infallible {
+async fn watch_workers(coordinator: &Coordinator, state: &HolderState) -> Infallible {
     let mut silent_for = Duration::ZERO;
     loop {
         tokio::time::sleep(WORKER_COUNT_INTERVAL).await;
         let workers = coordinator.workers();
         let are_silent = workers.iter().all(|worker| worker.state == WorkerState::Silent);
         silent_for = if are_silent { silent_for + WORKER_COUNT_INTERVAL } else { Duration::ZERO };
-        lacks_workers.store(workers.is_empty() || silent_for > LEASE, Relaxed);
+        state.lacks_workers.store(workers.is_empty() || silent_for > LEASE, Relaxed);
     }
 }
 
 /// Fails if the lease is lost. Once told to `release` it, returns the addresses of whoever took it.
 async fn hold(
     mut lease: Lease,
-    lacks_workers: Arc<AtomicBool>,
+    state: Arc<HolderState>,
     release: CancellationToken,
 ) -> Result<Option<ClientAddresses>> {
-    match release.run_until_cancelled(lease.keep(&lacks_workers)).await {
+    match release.run_until_cancelled(lease.keep(&state)).await {
         Some(lost) => Err(lost.into()),
         None => Ok(lease.release(SUCCESSOR_PATIENCE).await),
     }

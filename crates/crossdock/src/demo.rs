@@ -38,7 +38,7 @@ pub fn run(options: Options) -> Result<()> {
         let (data, shape) = (DataSet { orders, seed: 1, without_hot_keys: false }, options.shape.resolve());
         ensure!(shape.workers >= 2, "the demo kills a worker, so it needs at least two");
         step(1, &format!("Starting a store, a coordinator and {shape}"));
-        let cluster = LocalCluster::start(&options.home, Purpose::Demo, shape).await?;
+        let cluster = LocalCluster::start(&options.home, Purpose::Demo, shape, None).await?;
 
         let [orders, events] = [orders, data.events()].map(|count| HumanCount(count as u64));
         step(

@@ -9,11 +9,14 @@ use std::time::Duration;
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result};
 use parking_lot::Mutex;
 
-/// A coordinator goes on without its own disk after this long.
+/// A node goes on without its own disk after this long.
 const DISK_PATIENCE: Duration = Duration::from_secs(2);
 
+/// What is done with the file once it is written.
+type Finish = fn(&File) -> std::io::Result<()>;
+
 /// The file is read once, and the checkpoint is then kept in memory too. So a node whose disk fails while it runs forgets
-/// nothing. The file is not synced: an old or missing checkpoint only makes the check against the stores weaker.
+/// nothing.
 #[derive(Clone)]
 pub struct CheckpointFile {
     path: PathBuf,
@@ -49,20 +52,24 @@ impl CheckpointFile {
         Ok(())
     }
 
-    /// Changes only what is in memory, until [`Self::save`].
+    /// Changes only what is in memory, until it is saved.
     pub fn set(&self, checkpoint: Checkpoint) -> &Self {
         *self.latest.lock() = Some(checkpoint);
         self
     }
 
     /// Writes in place, which neither a crash nor a full disk can leave half done. A failure is only logged.
-    pub async fn save(&self) {
+    async fn save(&self, finish: Finish) {
         let turn = self.turn.clone().lock_owned().await;
         let Some(checkpoint) = self.latest() else { return };
         let path = self.path.clone();
         let write = move || {
             let file = File::options().write(true).create(true).truncate(false).open(&path);
-            if let Err(error) = file.and_then(|mut file| file.write_all(encode(checkpoint).as_bytes())) {
+            let saved = file.and_then(|mut file| {
+                file.write_all(encode(checkpoint).as_bytes())?;
+                finish(&file)
+            });
+            if let Err(error) = saved {
                 let revision = checkpoint.revision;
                 tracing::warn!(%error, path = %path.display(), revision, "cannot record the catalog's revision");
             }
@@ -71,10 +78,19 @@ impl CheckpointFile {
         tokio::task::spawn_blocking(write).await.ok();
     }
 
-    /// The same, but it stops waiting for a disk that hangs.
+    /// Saves the checkpoint against a crash of the process. It stops waiting for a disk that hangs.
     pub async fn save_unless_hung(&self) {
-        if tokio::time::timeout(DISK_PATIENCE, self.save()).await.is_err() {
-            tracing::warn!("this coordinator's disk is too slow to record the catalog's revision");
+        self.save_in_time(|_| Ok(())).await
+    }
+
+    /// The same against a loss of power.
+    pub async fn sync_unless_hung(&self) {
+        self.save_in_time(File::sync_data).await
+    }
+
+    async fn save_in_time(&self, finish: Finish) {
+        if tokio::time::timeout(DISK_PATIENCE, self.save(finish)).await.is_err() {
+            tracing::warn!("this node's disk is too slow to record the catalog's revision");
         }
     }
 }

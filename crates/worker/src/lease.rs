@@ -26,7 +26,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use crate::send_queue::SendQueue;
-use crate::witness::Connection;
+use crate::witness::{Connection, OpenRounds};
 use crate::{
     Worker, coordinators, memory, registration::Registered, stages::Stages, stages::Work, stalls::Stalls,
     stores::Stores,
@@ -71,6 +71,7 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
         parts: Vec::new(),
         stages: Stages::new(worker.logs.clone()),
         stalls: Stalls::default(),
+        open_rounds: OpenRounds::default(),
     };
     let mut receiver = connection.receiver;
     let mut outbound = Outbound {
@@ -183,6 +184,7 @@ struct Lease<'a> {
     parts: Vec<u8>,
     stages: Stages,
     stalls: Stalls,
+    open_rounds: OpenRounds,
 }
 
 struct SentHeartbeat {
@@ -209,6 +211,10 @@ impl Lease<'_> {
                 }
                 Some(report) = self.copy_orders.join_next() => {
                     self.send(report.map_err(|error| ErrorKind::Internal.with(error.to_string()))?)?;
+                    continue;
+                }
+                round = self.open_rounds.next_recorded(self.worker) => {
+                    self.send(ToCoordinator::Remembered { round })?;
                     continue;
                 }
                 Some(inquiry) = inquiries.recv() => {
@@ -359,7 +365,7 @@ impl Lease<'_> {
             ToWorker::Saved { stage, winners } => self.mark_saved(stage, winners),
             ToWorker::Remember { checkpoint, round } => {
                 crate::witness::advance(self.worker, checkpoint)?;
-                self.send(ToCoordinator::Remembered { round })?;
+                self.open_rounds.add(round, checkpoint);
             }
             ToWorker::RememberCancel(write) => {
                 self.worker.cancelled_writes.add(write);

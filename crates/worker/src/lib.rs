@@ -114,6 +114,8 @@ struct Worker {
     io: Handle,
     /// The latest state of the catalog that any coordinator has told of.
     checkpoint: watch::Sender<Option<Checkpoint>>,
+    /// The latest of those that the disk has taken, or failed to take.
+    recorded_checkpoint: watch::Sender<Option<Checkpoint>>,
     cancelled_writes: CancelledWrites,
     /// Cancelled when the worker should finish what it has and leave.
     drain: CancellationToken,
@@ -164,6 +166,7 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
         port,
         io,
         checkpoint: watch::Sender::new(None),
+        recorded_checkpoint: watch::Sender::new(None),
         drain: drain.child_token(),
     };
     let _watchdog = watchdog::start(&worker)?;

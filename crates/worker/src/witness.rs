@@ -3,6 +3,7 @@
 //! It takes another coordinator's checkpoint only in place of one that this coordinator has seen and found in its root.
 //! So no evidence of a lost commit is ever overwritten, and a replaced coordinator gets no further answer.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 
@@ -60,7 +61,10 @@ pub(crate) async fn inquire(
     };
     if shown.is_none_or(|shown| shown.coordinator != checkpoint.coordinator) {
         adopt(worker, shown, checkpoint)?;
+    } else {
+        advance(worker, checkpoint)?;
     }
+    until_recorded(worker, checkpoint).await;
     connection.sender.send(&ToCoordinator::Remembered { round }).await
 }
 
@@ -76,7 +80,35 @@ pub(crate) fn adopt(worker: &Worker, shown: Option<Checkpoint>, checkpoint: Chec
 /// Takes a later `checkpoint` of the coordinator that we follow.
 pub(crate) fn advance(worker: &Worker, checkpoint: Checkpoint) -> Result<()> {
     let held = worker.checkpoint.borrow().filter(|held| held.coordinator == checkpoint.coordinator);
-    adopt(worker, held, checkpoint)
+    // A call may have overtaken a notice.
+    adopt(worker, held, held.filter(|held| held.revision > checkpoint.revision).unwrap_or(checkpoint))
+}
+
+/// The rounds that have yet to be answered, oldest first. An answer waits until its commit is on this worker's disk,
+/// since a client may be told of the commit at once, and the power may then fail.
+#[derive(Default)]
+pub(crate) struct OpenRounds(VecDeque<(u64, Checkpoint)>);
+
+impl OpenRounds {
+    pub fn add(&mut self, round: u64, commit: Checkpoint) {
+        self.0.push_back((round, commit));
+    }
+
+    /// Returns the next round that can be answered. It is safe to cancel.
+    pub async fn next_recorded(&mut self, worker: &Worker) -> u64 {
+        let Some(&(round, commit)) = self.0.front() else { return std::future::pending().await };
+        until_recorded(worker, commit).await;
+        self.0.pop_front();
+        round
+    }
+}
+
+async fn until_recorded(worker: &Worker, commit: Checkpoint) {
+    let includes_commit = |recorded: &Option<Checkpoint>| {
+        recorded
+            .is_some_and(|held| held.coordinator == commit.coordinator && held.revision >= commit.revision)
+    };
+    worker.recorded_checkpoint.subscribe().wait_for(includes_commit).await.ok();
 }
 
 /// Resolves once this worker knows of a successor to the coordinator that wrote `current`.
@@ -97,13 +129,17 @@ pub(crate) fn keep_checkpoint_on_disk(worker: &Worker) -> Result<AbortOnDropHand
     let file = CheckpointFile::open(&worker.config.folder)?;
     worker.checkpoint.send_replace(file.latest());
     let mut checkpoints = worker.checkpoint.subscribe();
+    let recorded = worker.recorded_checkpoint.clone();
     let mut folder_to_note = Some(worker.config.folder.clone());
     Ok(crossdock_resources::spawn(async move {
         while checkpoints.changed().await.is_ok() {
             let Some(latest) = *checkpoints.borrow_and_update() else { continue };
-            file.set(latest).save().await;
+            if file.latest() != Some(latest) {
+                file.set(latest).sync_unless_hung().await;
+            }
+            recorded.send_replace(Some(latest));
             if let Some(folder) = folder_to_note.take() {
-                tokio::task::spawn_blocking(move || note_folder_is_current(&folder)).await.ok();
+                tokio::task::spawn_blocking(move || note_folder_is_current(&folder));
             }
         }
     }))

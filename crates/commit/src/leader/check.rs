@@ -41,6 +41,7 @@ pub(super) struct Checks<R, V> {
     /// The incarnation of the first store that an operator has vouched for.
     pub recovered: Option<u64>,
     pub is_challenged: bool,
+    lacks_second_store: bool,
 }
 
 struct Check<R, V> {
@@ -74,6 +75,7 @@ impl<R, V> Checks<R, V> {
             trusted,
             recovered: None,
             is_challenged: false,
+            lacks_second_store: false,
         }
     }
 }
@@ -210,6 +212,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         if self.write.is_none() && (is_head_outdated || is_copy_outdated) {
             self.commands.push(Command::Refresh);
         }
+        self.checks.lacks_second_store = self.layout == Layout::Mirrored && check.found[1].is_none();
         self.checks.trusted = self.checks.seen;
         self.checks.is_challenged = false;
         self.finish_check(index, Ok(()));
@@ -225,15 +228,22 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         Some(if lacks_second { Obstacle::SecondStore(absent) } else { Obstacle::Restart(absent) })
     }
 
-    /// Whether an operator has vouched for the first store's present life.
-    pub(super) fn is_recovered(&self) -> bool {
-        self.checks.recovered.is_some() && self.checks.seen[0] == self.checks.recovered
+    /// Whether the latest check that succeeded had the workers stand in for the second store.
+    pub fn lacks_second_store(&self) -> bool {
+        self.checks.lacks_second_store
+    }
+
+    /// Whether an operator has vouched for a new life of the first store, which no check has accepted yet.
+    pub(super) fn is_restart_recovered(&self) -> bool {
+        let Checks { seen, trusted, recovered, .. } = &self.checks;
+        recovered.is_some() && seen[0] == *recovered && seen[0] != trusted[0]
     }
 
     fn is_proved_by_stores(&self, check: &Check<R, V>) -> bool {
         let Checks { seen, trusted, .. } = &self.checks;
         let has_every_answer = self.layout != Layout::Mirrored || check.found[1].is_some();
-        has_every_answer && (seen[0] == trusted[0] || self.is_recovered() || check.has_continuous_copy())
+        has_every_answer
+            && (seen[0] == trusted[0] || self.is_restart_recovered() || check.has_continuous_copy())
     }
 
     pub(super) fn has_quorum(&self, round: u64) -> bool {
@@ -243,7 +253,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
     }
 
     /// A successor fences us by the list in the root that it took over, which may be one that we only proposed.
-    fn rosters(&self) -> impl Iterator<Item = &Arc<Roster>> {
+    pub(super) fn rosters(&self) -> impl Iterator<Item = &Arc<Roster>> {
         std::iter::once(&self.head().workers).chain(&self.doubt.rosters)
     }
 

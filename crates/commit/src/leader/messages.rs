@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crossdock_protocol::{Checkpoint, Result, WorkerId};
+use uuid::Uuid;
 
 use crate::head::{Member, Recovery};
 use crate::stored::{Slot, Stored};
@@ -30,6 +31,8 @@ pub enum Event<R, V> {
     Timer {
         check: u64,
     },
+    /// A commit that waits for a worker to remember it is to end, with the error that it may have been saved.
+    WitnessIsOverdue,
     Peer(PeerEvent),
     Recovered(Recovery),
 }
@@ -53,13 +56,18 @@ pub enum PeerEvent {
     },
     /// The predecessor's workers have had time to join. Changing the list is a commit like any other, and so always safe.
     UnlistAbsentWorkers,
-    /// A worker that has not joined now remembers this leader.
+    /// A worker that has not joined now remembers this leader, and its [`Notice`] of that round.
     WorkerInformed {
+        round: u64,
         name: String,
     },
     /// The coordinator at this address has been given [`PeerEvent::Challenged`], or is a later process.
     CoordinatorInformed {
         address: String,
+    },
+    /// That coordinator has stopped in good order, though its last root does not say so.
+    PredecessorResigned {
+        coordinator: Uuid,
     },
     /// This coordinator is stopping. It relies on no quorum from now on, and its next root says that it needs no fencing.
     Resigned,
@@ -117,7 +125,7 @@ pub enum Landing {
     Landed,
     /// The write did not land and never can, so its changes are to be made again.
     Overtaken,
-    /// Reads go on without the write. But until a later one lands, the second store may hold it, and a successor whose
-    /// first store was replaced may find it there.
+    /// Reads go on without the write. But the second store may hold it until a later one lands, and so may any older disk.
+    /// Its changes are to be made again, and if that fails, their authors must hear that they may have been saved.
     Withdrawn,
 }

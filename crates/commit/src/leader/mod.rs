@@ -15,7 +15,7 @@ use write::{Doubt, Write};
 
 use crate::errors::{self, Obstacle};
 use crate::fence::Fence;
-use crate::head::{Head, Predecessor};
+use crate::head::{Head, Predecessor, Recovery};
 use crate::members::Members;
 use crate::stored::{Layout, Slot};
 
@@ -39,6 +39,8 @@ pub struct Leader<R, V> {
     /// The latest notice to the workers.
     notice: Notice,
     has_resigned: bool,
+    /// The latest word of an operator. Each is acted on once.
+    recovery: Option<Recovery>,
     /// Why this leader must not serve again.
     deposed: Option<Error>,
     commands: Vec<Command<R, V>>,
@@ -61,6 +63,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             fence: Fence::new(head.predecessors.clone()),
             notice: Notice { checkpoint: head.checkpoint(), round: 0, is_urgent: false },
             has_resigned: false,
+            recovery: None,
             deposed: None,
             commands: Vec::new(),
             known: root,
@@ -82,14 +85,8 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             Event::Written(slot, outcome) => self.note_written(slot, outcome),
             Event::Timer { check } => self.retry_check(check),
             Event::Peer(event) => self.note_peer(event),
-            Event::Recovered(recovery) => {
-                self.fence.note_stopped(&recovery.stopped);
-                if std::mem::replace(&mut self.checks.recovered, recovery.incarnation) != recovery.incarnation
-                    && self.is_recovered()
-                {
-                    self.change_members(Members::give_up_absent);
-                }
-            }
+            Event::WitnessIsOverdue => self.stop_awaiting_witness(),
+            Event::Recovered(recovery) => self.note_recovery(recovery),
         }
         if self.fence.open.len() < open_fences {
             self.commands.push(Command::Refresh);
@@ -114,6 +111,11 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
     /// A change that clients can see may be proposed only once this is empty. It then stays so.
     pub fn unfenced_predecessors(&self) -> &[Predecessor] {
         &self.fence.open
+    }
+
+    /// Why a change that clients can see would land and then wait. One that waits here instead can still fail cleanly.
+    pub fn missing_witness(&self) -> Option<Obstacle> {
+        self.members.lacks_witness().then(|| self.members_as_obstacle())
     }
 
     /// Whether a visible proposal that failed may have landed, or may yet. Any later one that finishes well settles that.
@@ -152,14 +154,41 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         R::as_ref(&self.known)
     }
 
+    fn members_as_obstacle(&self) -> Obstacle {
+        Obstacle::NoWorker(self.members.roster.keys().cloned().collect())
+    }
+
+    fn note_recovery(&mut self, recovery: Recovery) {
+        self.fence.note_stopped(&recovery.stopped);
+        if self.recovery.as_ref() == Some(&recovery) {
+            return;
+        }
+        let head = self.head();
+        let is_current = recovery
+            .commit
+            .is_some_and(|seen| seen.coordinator == head.coordinator && seen.revision >= head.revision);
+        let earlier = std::mem::replace(&mut self.checks.recovered, recovery.incarnation);
+        if is_current || earlier != recovery.incarnation && self.is_restart_recovered() {
+            self.change_members(Members::give_up_absent);
+        }
+        if is_current && recovery.without_second_store.is_some() {
+            let rosters: Vec<_> = self.rosters().cloned().collect();
+            self.members.note_ended(rosters.iter().flat_map(|roster| roster.iter()));
+        }
+        self.recovery = Some(recovery);
+    }
+
     fn note_peer(&mut self, event: PeerEvent) {
         match event {
-            PeerEvent::WorkerJoined { .. } if self.layout == Layout::Bucket => {}
             PeerEvent::WorkerJoined { worker, name, member } => {
                 self.change_members(|members| members.join(worker, name, member))
             }
             PeerEvent::WorkerLeft { worker, is_retiring } => {
-                self.change_members(|members| members.leave(worker, is_retiring))
+                self.change_members(|members| members.leave(worker, is_retiring));
+                if self.members.lacks_witness() {
+                    // After this commit, no word that an operator gave earlier can give that worker up.
+                    self.commands.push(Command::Refresh);
+                }
             }
             PeerEvent::UnlistAbsentWorkers => self.change_members(Members::unlist_absent),
             PeerEvent::WorkerAnswered { worker, round } => {
@@ -167,8 +196,12 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
                     self.fence.note_informed_worker(name);
                 }
             }
-            PeerEvent::WorkerInformed { name } => self.fence.note_informed_worker(&name),
+            PeerEvent::WorkerInformed { name, round } => {
+                self.members.note_answer_to_call(round);
+                self.fence.note_informed_worker(&name);
+            }
             PeerEvent::CoordinatorInformed { address } => self.fence.note_informed_coordinator(&address),
+            PeerEvent::PredecessorResigned { coordinator } => self.fence.note_stopped(&[coordinator]),
             PeerEvent::Resigned => self.has_resigned = true,
             PeerEvent::Challenged => self.challenge(),
         }

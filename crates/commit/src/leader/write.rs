@@ -208,6 +208,14 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         self.advance_withdrawal();
     }
 
+    pub(super) fn stop_awaiting_witness(&mut self) {
+        if let Some(write) = self.write.take_if(|write| matches!(write.stage, Stage::AwaitingWitness { .. }))
+        {
+            let error = errors::landed_unsafely(self.members_as_obstacle().to_error());
+            self.finish_as(Err(error), write);
+        }
+    }
+
     fn advance_withdrawal(&mut self) {
         let Some(Write { withdrawal: Some(Withdrawal::Announced { round }), .. }) = self.write else {
             return;
@@ -216,7 +224,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         let Some(write) = self.write.take_if(|_| is_remembered) else { return };
         // A successor may still find the withdrawn list of workers on the second store.
         let rosters = std::mem::take(&mut self.doubt.rosters);
-        self.finish_as(Landing::Withdrawn, write);
+        self.finish_as(Ok(Landing::Withdrawn), write);
         self.doubt.rosters = rosters;
         self.is_copy_overdue = true;
     }
@@ -242,10 +250,10 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         self.write = Some(write);
     }
 
-    /// If a single disk holds the root, and goes back while this process dies, only a worker can tell. So one must
+    /// If the stores that hold the root go back while this process dies, only a worker can tell. So one must
     /// remember the commit first, unless no client can see it.
     fn tell_workers(&mut self, write: Write<R, V>) {
-        let needs_witness = self.layout == Layout::OneStore && (write.is_visible || self.doubt.is_visible);
+        let needs_witness = write.withdrawal.is_none() && (write.is_visible || self.doubt.is_visible);
         let round = self.notify(R::as_ref(&write.root).checkpoint(), needs_witness);
         match needs_witness {
             true => self.write = Some(Write { stage: Stage::AwaitingWitness { round }, ..write }),
@@ -254,11 +262,15 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
     }
 
     fn finish(&mut self, write: Write<R, V>) {
-        let landing = if write.has_landed() { Landing::Landed } else { Landing::Overtaken };
-        self.finish_as(landing, write);
+        let landing = match write.withdrawal {
+            Some(_) => Landing::Withdrawn,
+            None if write.has_landed() => Landing::Landed,
+            None => Landing::Overtaken,
+        };
+        self.finish_as(Ok(landing), write);
     }
 
-    fn finish_as(&mut self, landing: Landing, write: Write<R, V>) {
+    fn finish_as(&mut self, outcome: Result<Landing>, write: Write<R, V>) {
         let is_new = R::as_ref(&write.root).revision > self.head().revision;
         if write.version != self.version {
             self.doubt = Doubt::default();
@@ -268,8 +280,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         if is_new {
             self.known = write.root;
         }
-        self.commands
-            .push(Command::Finished { durable: is_new.then(|| self.known.clone()), outcome: Ok(landing) });
+        self.commands.push(Command::Finished { durable: is_new.then(|| self.known.clone()), outcome });
     }
 
     fn fail(&mut self, write: Write<R, V>, error: Error) {

@@ -8,6 +8,8 @@ pub enum Violation {
     ForkedWrite,
     /// A write shows although it ended in a plain error, or was to be made again.
     FailedWriteShows,
+    /// A write was acknowledged that no worker had heard of, though the cluster has workers.
+    UnwitnessedWrite,
     NoProgress(&'static str),
 }
 
@@ -15,12 +17,9 @@ pub enum Violation {
 pub struct Checker {
     pub acknowledged: Vec<u64>,
     pub failed: Vec<u64>,
-    /// These writes count as failed for as long as each coordinator's first store has the commit that withdrew them.
+    /// These writes' clients hear that they may have been saved. Even so, they must not show for as long as each
+    /// coordinator has a store with the commit that withdrew them.
     pub withdrawn: Vec<(u64, Checkpoint)>,
-    /// These count as failed until an operator restores a backup, which may be from before their withdrawal.
-    pub withdrawn_from_both: Vec<u64>,
-    /// How many of those an operator has brought back with `recover`.
-    pub recovered: usize,
     pub reads: usize,
     /// The first that was found.
     pub violation: Option<Violation>,
@@ -46,17 +45,12 @@ impl Checker {
         self.judge(began, shown, Violation::ForkedWrite);
     }
 
-    /// An operator has vouched for stores that show these writes. Both may have gone back to before a withdrawal.
-    pub fn accept(&mut self, shown: &[u64]) {
-        self.recovered += self.withdrawn_from_both.extract_if(.., |write| shown.contains(write)).count();
-    }
-
     fn judge(&mut self, began: Moment, shown: &[u64], if_stale: Violation) {
         let is_shown = |write| shown.binary_search(write).is_ok();
         if !self.acknowledged[..began.0].iter().all(is_shown) {
             self.violation.get_or_insert(if_stale);
         }
-        let withdrawn = self.withdrawn.iter().map(|(write, _)| write).chain(&self.withdrawn_from_both);
+        let withdrawn = self.withdrawn.iter().map(|(write, _)| write);
         if self.failed.iter().chain(withdrawn).any(is_shown) {
             self.violation.get_or_insert(Violation::FailedWriteShows);
         }

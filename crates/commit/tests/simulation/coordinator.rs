@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use crossdock_commit::errors::{is_fatal, may_have_landed};
 use crossdock_commit::{
-    Candidate, Command, CopyStep, Decision, Event, Landing, Layout, Leader, Obstacle, PeerEvent, Slot,
-    Stored, Survey, copy_step,
+    Candidate, Command, CopyStep, Decision, Event, Landing, Layout, Leader, Obstacle, Origin, PeerEvent,
+    Slot, Stored, Survey, copy_step,
 };
 use crossdock_protocol::{Checkpoint, ErrorKind, Result};
 use rand::Rng;
 use uuid::Uuid;
 
-use crate::checker::Moment;
+use crate::checker::{Moment, Violation};
 use crate::stores::{Root, Version};
 use crate::world::{Defect, Life, Message, Peer, World};
 
@@ -49,7 +49,6 @@ pub struct Term {
     /// The proposal that is under way, with the client's write that it carries.
     pub proposal: Option<(Option<u64>, Moment)>,
     needs_refresh: bool,
-    has_withdrawn: bool,
 }
 
 pub fn address(machine: usize) -> String {
@@ -72,7 +71,8 @@ impl World {
 
     pub fn start_coordinator(&mut self, machine: usize) {
         let remembered = self.coordinators[machine].remembered;
-        let candidate = Candidate::new(self.layout, Some(address(machine)), remembered, self.restore);
+        let candidate =
+            Candidate::new(self.layout, Some(address(machine)), remembered, Origin::Folder, self.restore);
         self.coordinators[machine] = Coordinator {
             life: self.fresh_number(),
             role: Role::Starting(Box::new(candidate), Stage::ReadSecond),
@@ -149,7 +149,6 @@ impl World {
             Decision::Claim(claim) => {
                 if claim.is_restore {
                     self.marks.insert("a restore");
-                    self.checker.withdrawn_from_both.clear();
                 }
                 let root = survey.latest().unwrap().child(claim.head, None);
                 return Role::Starting(candidate, Stage::WriteFirst(root, Box::new(survey)));
@@ -183,7 +182,6 @@ impl World {
             reads: Vec::new(),
             proposal: None,
             needs_refresh: false,
-            has_withdrawn: false,
         }))
     }
 
@@ -215,7 +213,6 @@ impl World {
                 self.tell_leader(life, Event::Hurry { ticket: number });
             }
         } else if withdraws && let Some(head) = term.leader.withdrawal_head() {
-            term.has_withdrawn = true;
             let root = term.shown.child(head, None);
             self.tell_leader(life, Event::Withdraw(root));
         } else if choice == 1 && !is_fenced {
@@ -280,11 +277,16 @@ impl World {
         }
         let term = self.term(life).unwrap();
         let shown = term.shown.clone();
-        let is_withdrawn = std::mem::take(&mut term.has_withdrawn);
+        let has_workers = !term.leader.next_head().workers.is_empty();
         let (Some(write), began) = term.proposal.take().unwrap() else { return };
         self.trace(format_args!("write {write} ends with {outcome:?} at {shown:?}"));
         match outcome {
-            Ok(Landing::Landed) => self.checker.acknowledge(began, write, &shown.writes),
+            Ok(Landing::Landed) => {
+                if has_workers && !self.witnessed.contains(&shown.head.checkpoint()) {
+                    self.checker.violation.get_or_insert(Violation::UnwitnessedWrite);
+                }
+                self.checker.acknowledge(began, write, &shown.writes)
+            }
             // A session repeats its statement after any conflict.
             Err(error) if may_have_landed(&error) && error.kind != ErrorKind::Conflict => {
                 _ = self.marks.insert("a commit in doubt")
@@ -294,7 +296,6 @@ impl World {
                 self.marks.insert("a withdrawal");
                 self.checker.withdrawn.push((write, shown.head.checkpoint()));
             }
-            Ok(Landing::Overtaken) if is_withdrawn => self.checker.withdrawn_from_both.push(write),
             Ok(Landing::Overtaken) => {
                 self.marks.insert("a commit that was overtaken");
                 self.checker.failed.push(write);

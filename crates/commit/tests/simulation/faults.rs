@@ -255,8 +255,6 @@ impl World {
         if lacks_workers || self.workers.iter().any(|worker| worker.is_gone_for_good) {
             self.marks.insert("a recovery");
             self.recovery = self.survey().accepted();
-            let survey = self.survey();
-            self.checker.accept(&survey.latest().unwrap().writes);
             self.tell_leader(self.life(0), Event::Recovered(self.recovery.clone().unwrap()));
         }
     }

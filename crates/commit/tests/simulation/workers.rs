@@ -1,6 +1,6 @@
 //! Workers that call any coordinator in reach, and the calls by which a leader fences its predecessors.
 
-use crossdock_commit::{Event, Member, PeerEvent};
+use crossdock_commit::{Event, Member, PeerEvent, Testimony};
 use crossdock_protocol::{Checkpoint, WorkerId};
 use rand::Rng;
 
@@ -66,7 +66,9 @@ impl World {
         }
         let Worker { remembered, link, is_registering, .. } = self.workers[worker];
         match &mut self.coordinators[machine].role {
-            Role::Starting(candidate, _) => candidate.hear(name(worker), remembered, false),
+            Role::Starting(candidate, _) => {
+                candidate.hear(name(worker), Testimony { process, remembered, has_copied_folder: false })
+            }
             Role::Leading(_) if link.is_none() && !is_registering => {
                 self.workers[worker].is_registering = true;
                 self.messages.push(Message::Register { to: self.life(machine), worker, process, remembered });
@@ -87,6 +89,7 @@ impl World {
             }
         } else if self.workers[worker].answered_round.replace(notice.round) != Some(notice.round) {
             self.workers[worker].remembered = Some(notice.checkpoint);
+            self.witnessed.push(notice.checkpoint);
             self.messages.push(Message::Event(
                 life,
                 Event::Peer(PeerEvent::WorkerAnswered { worker: id, round: notice.round }),
@@ -158,10 +161,14 @@ impl World {
         }
         let Some(checkpoint) = self.vet(caller, self.workers[worker].remembered) else { return };
         self.workers[worker].remembered = Some(checkpoint);
+        self.witnessed.push(checkpoint);
+        let round = self.term(caller).unwrap().leader.notice().round;
         if self.workers[worker].link.is_some_and(|(life, _)| life != caller) {
             self.disconnect(worker, false);
         }
-        self.messages
-            .push(Message::Event(caller, Event::Peer(PeerEvent::WorkerInformed { name: name(worker) })));
+        self.messages.push(Message::Event(
+            caller,
+            Event::Peer(PeerEvent::WorkerInformed { name: name(worker), round }),
+        ));
     }
 }

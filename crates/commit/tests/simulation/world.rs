@@ -72,6 +72,8 @@ pub struct World {
     pub first_store: usize,
     pub coordinators: Vec<Coordinator>,
     pub workers: Vec<Worker>,
+    /// The commits that a worker has answered for.
+    pub witnessed: Vec<Checkpoint>,
     pub messages: Vec<Message>,
     /// The peers that the coordinator on each machine cannot reach.
     pub cuts: BTreeSet<(usize, Peer)>,
@@ -104,6 +106,7 @@ impl World {
             first_store: 0,
             coordinators: (0..COORDINATORS).map(|_| Coordinator::default()).collect(),
             workers: (0..rng.random_range(1..=5)).map(|_| Worker::default()).collect(),
+            witnessed: Vec::new(),
             messages: Vec::new(),
             cuts: BTreeSet::new(),
             snapshots: Vec::new(),
@@ -144,8 +147,10 @@ impl World {
                 return;
             }
             for coordinator in &self.coordinators {
-                let first = self.stores[coordinator.first_store].disk.as_ref();
-                self.checker.withdrawn.retain(|(_, by)| first.is_some_and(|root| root.ancestry.contains(by)));
+                let roots = [coordinator.first_store, 1].map(|store| self.stores[store].disk.as_ref());
+                self.checker
+                    .withdrawn
+                    .retain(|(_, by)| roots.iter().flatten().any(|root| root.ancestry.contains(by)));
             }
             let machine = self.rng.random_range(0..COORDINATORS);
             let worker = self.rng.random_range(0..self.workers.len());

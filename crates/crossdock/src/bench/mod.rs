@@ -104,7 +104,7 @@ impl Setup {
         let generated = DataSet { orders: self.orders, seed: 1, without_hot_keys: false };
         let data = self.data.as_deref().map_or(Ok(generated), DataSet::of_folder)?;
         println!("{} orders and {} events, on {shape}", data.orders, data.events());
-        let cluster = LocalCluster::start(&self.home, Purpose::Bench, shape).await?;
+        let cluster = LocalCluster::start(&self.home, Purpose::Bench, shape, None).await?;
         MainJob::prepare(cluster, data, self.data).await
     }
 }

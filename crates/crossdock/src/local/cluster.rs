@@ -45,21 +45,30 @@ struct Node {
 
 impl LocalCluster {
     /// Must be called on the main thread: the kernel ends a node when the thread that started it ends.
-    pub async fn start(home: &Home, purpose: Purpose, shape: Shape) -> Result<Self> {
+    pub async fn start(
+        home: &Home,
+        purpose: Purpose,
+        shape: Shape,
+        restore_revision: Option<u64>,
+    ) -> Result<Self> {
         let claim = home.claim(purpose)?;
         let access = Access::prepare(&claim)?;
         let unfinished = claim.folder.join(FIRST_START_FILE);
-        // A cluster whose store is away, as during a restore, is not new: its coordinator's folder is still there.
-        if ["store", "coordinator"].iter().all(|node| !claim.folder.join(node).exists()) {
+        // A cluster whose store is away, as during a restore, is not new: the folder of another node is still there.
+        let earlier_nodes = node_folders(&claim.folder)?;
+        if earlier_nodes.is_empty() {
             File::create(&unfinished)?;
         }
         let Access { postgres_port, http_port, flight_port, worker_port, store_port, .. } = access;
         let mut cluster = Self { nodes: Vec::new(), claim, access, has_generated_password: true };
         cluster.add("store", &format!("store --host {HOST} --port {store_port}"))?;
-        let coordinator = format!(
+        let mut coordinator = format!(
             "coordinator --host {HOST} --store http://{HOST}:{store_port} --postgres-port {postgres_port} \
              --http-port {http_port} --flight-port {flight_port} --worker-port {worker_port}"
         );
+        if let Some(revision) = restore_revision {
+            coordinator += &format!(" --restore-revision {revision}");
+        }
         cluster.add("coordinator", &coordinator)?;
         for number in 1..=shape.workers {
             let (host, cores, mebibytes) =
@@ -71,7 +80,10 @@ impl LocalCluster {
             );
             cluster.add(&format!("worker{number}"), &worker)?;
         }
-        let has_served = CheckpointFile::open(&cluster.nodes[COORDINATOR].folder)?.latest().is_some();
+        let mut has_served = false;
+        for folder in &earlier_nodes {
+            has_served |= CheckpointFile::open(folder)?.latest().is_some();
+        }
         let stores = [format!("http://{HOST}:{store_port}")];
         let secret = Secret::new(&cluster.access.secret);
         tokio::try_join!(cluster.restore(), vouch_for(&stores, &secret, unfinished.exists() && !has_served))?;
@@ -210,6 +222,19 @@ impl Drop for LocalCluster {
             coordinator.terminate();
         }
     }
+}
+
+/// The folders that nodes have left in the cluster's `folder`. An earlier start may have had more workers.
+fn node_folders(folder: &Path) -> Result<Vec<PathBuf>> {
+    let mut folders = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let name = entry.file_name().to_string_lossy().into_owned();
+        if ["store", "coordinator", "worker"].contains(&name.trim_end_matches(char::is_numeric)) {
+            folders.push(entry.path());
+        }
+    }
+    Ok(folders)
 }
 
 /// Does what an operator would.

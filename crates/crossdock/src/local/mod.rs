@@ -64,12 +64,16 @@ pub struct UpOptions {
     shape: ShapeOptions,
     #[command(flatten)]
     home: Home,
+    /// Accept a store that was put back to a backup, and give up later writes. The refusal without it names the revision
+    #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
+    restore_revision: Option<u64>,
 }
 
 pub fn up(options: UpOptions) -> Result<()> {
     let stopped = process::run_until_signal(async {
         let shape = options.shape.resolve();
-        let mut cluster = LocalCluster::start(&options.home, Purpose::Local, shape).await?;
+        let mut cluster =
+            LocalCluster::start(&options.home, Purpose::Local, shape, options.restore_revision).await?;
         say(format!("Crossdock is up: {shape}. Its tables are kept in {}.", cluster.folder().display()));
         serve(&mut cluster, &options.home, Purpose::Local).await
     });

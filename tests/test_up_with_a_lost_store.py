@@ -1,0 +1,52 @@
+"""`crossdock up` while the folder of its store is away, or has been put back to a backup."""
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from harness import BINARY, crossdock
+from harness.cluster import base_environment
+
+
+def up_and_ask(home, sql, *options):
+    """Starts `up`, runs one statement and stops. Returns the answer, or what `up` said if it failed."""
+    command = [BINARY, "up", "--home", home, "--workers", "1", "--memory", "512MiB", *options]
+    output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen(command, env=base_environment(), **output) as process:
+        try:
+            said = ""
+            for line in process.stdout:
+                said += line
+                if "stops it" in line:
+                    return crossdock("sql", "--home", home, sql, timeout=30).stdout
+            return said
+        finally:
+            process.terminate()
+
+
+@pytest.mark.parametrize("is_coordinator_lost", [False, True])
+def test_up_serves_again_once_its_store_is_back(tmp_path, is_coordinator_lost):
+    home, local = tmp_path / "home", tmp_path / "home/local"
+    assert "the row" in (said := up_and_ask(home, "CREATE TABLE t AS SELECT 'the row' AS a; TABLE t")), said
+    (local / "store").rename(tmp_path / "away")
+    if is_coordinator_lost:
+        shutil.rmtree(local / "coordinator")
+    assert "came back empty" in up_and_ask(home, "TABLE t")
+    shutil.rmtree(local / "store")
+    (tmp_path / "away").rename(local / "store")
+    assert "the row" in up_and_ask(home, "TABLE t")
+
+
+@pytest.mark.parametrize("is_coordinator_lost", [False, True])
+def test_up_restores_a_backup_with_the_option_that_its_hint_names(tmp_path, is_coordinator_lost):
+    home, store = tmp_path / "home", tmp_path / "home/local/store"
+    assert "the row" in (said := up_and_ask(home, "CREATE TABLE t AS SELECT 'the row' AS a; TABLE t")), said
+    shutil.copytree(store, tmp_path / "backup")
+    up_and_ask(home, "DROP TABLE t")
+    shutil.rmtree(store)
+    shutil.copytree(tmp_path / "backup", store)
+    if is_coordinator_lost:
+        shutil.rmtree(home / "local/coordinator")
+    option = re.search(r"--restore-revision \d+", up_and_ask(home, "TABLE t"))[0]
+    assert "the row" in up_and_ask(home, "TABLE t", *option.split())

@@ -1,0 +1,246 @@
+"""A write that was confirmed is never undone in silence: a worker remembers it, and that worker is asked."""
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import psycopg
+import pytest
+
+from harness import wait_until
+from harness.cluster import Node, preloading
+from test_commit_dates import cluster_that_loses_the_second_store, has_marker
+from test_old_disks import VERSION, listed_workers, refusal, set_version, this_life_of
+
+
+def wait_for_words(node, words):
+    wait_until(lambda: words in this_life_of(node), f"{node.name} to say '{words}'", timeout_s=30)
+
+
+def start_with_a_new_log(node):
+    node.log_path.unlink()
+    return node.start()
+
+
+def without_its_worker(cluster):
+    set_version(cluster, 1)
+    cluster.workers[0].kill()
+    cluster.wait_for_workers(0)
+    return cluster
+
+
+def assert_waits(connection, sql):
+    connection.execute("SET statement_timeout = '2s'")
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        connection.execute(sql)
+    connection.execute("SET statement_timeout = 0")
+
+
+@pytest.fixture(params=["one store", "two stores", "a bucket"])
+def layout(request):
+    if request.param == "a bucket":
+        return request.getfixturevalue("bucket").cluster_options
+    return {"stores": 1 if request.param == "one store" else 2}
+
+
+def test_a_change_waits_for_a_worker_and_can_be_cancelled_meanwhile(start_cluster, layout):
+    cluster = without_its_worker(start_cluster(workers=1, **layout))
+    with cluster.connect() as connection, ThreadPoolExecutor(1) as pool:
+        assert_waits(connection, "CREATE OR REPLACE VIEW v AS SELECT 2 AS version")
+        change = pool.submit(connection.execute, "CREATE SCHEMA later")
+        cluster.add_worker().start()
+        change.result()
+    assert cluster.value(VERSION) == 1
+
+
+def test_only_a_recovery_after_the_last_worker_was_lost_lets_changes_go_on_without_it(start_cluster, layout):
+    cluster = start_cluster(workers=1, **layout)
+    set_version(cluster, 1)
+    cluster.recover()
+    cluster.workers[0].kill()
+    cluster.wait_for_workers(0)
+    with cluster.connect() as connection:
+        assert_waits(connection, "CREATE SCHEMA s")
+        cluster.recover()
+        connection.execute("CREATE SCHEMA s")
+
+
+SLOW_SYNC = """
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int fdatasync(int descriptor) {
+    char link[64], text[256];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    int file = open(link, O_RDONLY), durable = open(getenv("DURABLE"), O_WRONLY | O_CREAT, 0600);
+    int length = read(file, text, sizeof text);
+    usleep(100000);
+    length -= write(durable, text, length);
+    return close(file), close(durable), length;
+}
+"""
+
+
+def test_a_worker_has_synced_a_commit_before_it_is_acknowledged(start_cluster, tmp_path):
+    """`durable` holds what a loss of power would leave of the worker's record."""
+    cluster = start_cluster(start=False, workers=1)
+    durable = tmp_path / "durable"
+    cluster.workers[0].environment |= preloading(tmp_path, SLOW_SYNC) | {"DURABLE": str(durable)}
+    cluster.restore()
+    for number in range(3):
+        before = (cluster.coordinator.dir / "cluster-id").read_text()
+        set_version(cluster, number)
+        assert durable.read_text() > before
+
+
+def test_a_restore_revision_that_is_left_in_place_gives_up_nothing_more(start_cluster, tmp_path):
+    """The machine of the store and the coordinator goes back to just before the restore."""
+    cluster = start_cluster(workers=2)
+    coordinator, [store] = cluster.coordinator, cluster.stores
+    set_version(cluster, 1)
+    backup = store.copy_disk(tmp_path / "backup")
+    set_version(cluster, 2)
+    coordinator.kill()
+    shutil.copytree(coordinator.dir, tmp_path / "coordinator")
+    store.swap_disk(backup).start()
+    coordinator.options += ["--restore-revision", refusal(coordinator.start())]
+    set_version(cluster.restore(), 3)
+    for node in cluster.nodes:
+        node.kill()
+    store.swap_disk(backup).start()
+    start_with_a_new_log(coordinator.swap_disk(tmp_path / "coordinator"))
+    wait_for_words(coordinator, "(absent: ")
+
+    # Even once they are given up, a worker that remembers more than the option names stops the coordinator.
+    cluster.recover()
+    cluster.wait_for_workers(0)
+    cluster.workers[0].start()
+    assert refusal(coordinator) != coordinator.options[-1]
+
+
+def contents(bucket):
+    found = {}
+    for key in bucket.keys():  # noqa: SIM118
+        with suppress(bucket.client.exceptions.NoSuchKey):
+            found[key] = bucket.client.get_object(Bucket=bucket.name, Key=key)["Body"].read()
+    return found
+
+
+def put_back(bucket, backup):
+    """As `aws s3 sync` does, it leaves later objects where they are."""
+    for key, body in backup.items():
+        bucket.client.put_object(Bucket=bucket.name, Key=key, Body=body)
+
+
+@pytest.mark.parametrize("options", [[], ["--standby"]], ids=["alone", "standby"])
+@pytest.mark.parametrize("folder", ["empty", "a snapshot", "a copy after a stop"])
+def test_a_bucket_that_was_put_back_is_not_served_before_a_late_worker_is_heard(
+    start_cluster, bucket, tmp_path, folder, options
+):
+    cluster = start_cluster(workers=2, coordinator_options=options, **bucket.cluster_options)
+    coordinator, [forgetful, witness] = cluster.coordinator, cluster.workers
+    set_version(cluster, 1)
+    if folder == "a copy after a stop":
+        coordinator.terminate()
+        coordinator.wait()
+    copy = shutil.copytree(coordinator.dir, tmp_path / "coordinator")
+    backup = contents(bucket)
+    cluster.restore()
+    forgetful.kill(wipe_disk=True)
+    set_version(cluster, 2)
+    coordinator.kill(wipe_disk=folder == "empty")
+    witness.kill()
+    put_back(bucket, backup)
+    if folder != "empty":
+        (Node.restore_snapshot if folder == "a snapshot" else Node.swap_disk)(coordinator, copy)
+    forgetful.start()
+    for _ in range(2):
+        coordinator.kill()
+        wait_for_words(start_with_a_new_log(coordinator), "the bucket may have been put back")
+    witness.start()
+    refusal(coordinator)
+    assert "coordinating" not in coordinator.log()
+
+
+def test_a_recovery_of_a_bucket_holds_for_one_start(start_cluster, bucket):
+    cluster = without_its_worker(start_cluster(workers=1, **bucket.cluster_options))
+    coordinator = cluster.coordinator
+    coordinator.kill()
+    backup = contents(bucket)
+    for _ in range(2):
+        coordinator.kill(wipe_disk=True)
+        put_back(bucket, backup)
+        wait_for_words(start_with_a_new_log(coordinator), "the bucket may have been put back")
+        cluster.recover()
+        cluster.wait_for_workers(0)
+        assert cluster.value(VERSION) == 1
+
+
+@pytest.mark.parametrize(("stop", "kept"), [("kill", 1), ("terminate", 0)])
+def test_a_coordinator_of_a_bucket_restarts_without_the_workers_that_are_lost(start_cluster, bucket, stop, kept):
+    cluster = start_cluster(workers=3, **bucket.cluster_options)
+    set_version(cluster, 1)
+    getattr(cluster.coordinator, stop)()
+    cluster.coordinator.wait()
+    for worker in cluster.workers[kept:]:
+        worker.kill()
+    cluster.coordinator.start()
+    cluster.add_worker().start()
+    cluster.wait_for_workers(kept + 1)
+    set_version(cluster, 2)
+    assert cluster.value(VERSION) == 2
+
+
+def test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved(start_cluster):
+    """Both stores have held it, so a disk that an operator accepts later may show it."""
+    cluster, relay = cluster_that_loses_the_second_store(start_cluster, 1)
+
+    def error_of_a_withdrawn_change():
+        """None if it was made again before its rival."""
+        with cluster.connect() as connection, ThreadPoolExecutor(2) as pool:
+            withdrawn = pool.submit(connection.execute, "CREATE SCHEMA marker")
+            wait_until(lambda: relay.is_cut() and not has_marker(cluster, 0), "the withdrawal")
+            pool.submit(cluster.query, "CREATE SCHEMA marker")
+            relay.heal()
+        cluster.query("DROP SCHEMA marker")
+        relay.cut_when(lambda: has_marker(cluster, 1))
+        return withdrawn.exception()
+
+    errors = []
+    wait_until(lambda: errors.append(error_of_a_withdrawn_change()) or errors[-1], "the rival to win", timeout_s=300)
+    assert "may have been saved" in str(errors[-1])
+
+
+def test_recover_lets_reads_go_on_without_the_second_store_after_most_workers_are_replaced(start_cluster):
+    cluster = start_cluster(workers=3, stores=2)
+    set_version(cluster, 1)
+    with cluster.connect() as connection:
+        cluster.stores[1].kill()
+        replacement = cluster.add_worker().start()
+        wait_for_words(replacement, "registered")
+        # The first word does not cover the worker that is lost after it.
+        for lost in cluster.workers[:2], cluster.workers[2:3]:
+            for worker in lost:
+                worker.kill()
+            assert_waits(connection, VERSION)
+            cluster.command("recover", "--store", ",".join(cluster.store_urls), timeout=60, check=True)
+            assert cluster.value(VERSION) == 1
+    cluster.stores[1].start()
+    set_version(cluster, 2)
+    assert listed_workers(cluster) == {f"{replacement.host}:{replacement.dir}"}
+
+
+def test_an_old_disk_is_not_served_while_a_worker_that_joined_later_is_calling(start_cluster, tmp_path):
+    """It is not listed there, and the listed worker may well call first."""
+    cluster = without_its_worker(start_cluster(workers=1))
+    coordinator, [store], [listed] = cluster.coordinator, cluster.stores, cluster.workers
+    backup = store.copy_disk(tmp_path / "backup")
+    cluster.add_worker().start()
+    set_version(cluster, 2)
+    coordinator.kill()
+    store.restore_snapshot(backup).start()
+    listed.start()
+    for _ in range(8):
+        coordinator.kill(wipe_disk=True)
+        refusal(start_with_a_new_log(coordinator))
+        assert "coordinating" not in coordinator.log()
