@@ -111,6 +111,18 @@ impl Files {
         })
     }
 
+    /// Like [`Self::admit`], for a folder that is to be written. Only a writable location counts.
+    pub fn admit_for_writing(&self, folder: &str) -> Result<()> {
+        self.storage.check_access(folder).or_else(|refusal| {
+            let Some(grant) = self.connections.lock().grant_for(folder, false, true) else {
+                return Err(refusal
+                    .with_hint("An administrator can allow it with CREATE LOCATION ... WITH (writable)."));
+            };
+            self.storage.access().add(grant);
+            self.storage.check_access(folder)
+        })
+    }
+
     /// The store that holds `url`, and the path within it. Unlike [`Self::admit`], it gives tasks nothing.
     pub fn resolve<'a>(&self, url: &'a str) -> Result<(Storage, &'a str)> {
         self.storage.resolve(url).or_else(|refusal| {

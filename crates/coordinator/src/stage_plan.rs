@@ -7,7 +7,7 @@ use crossdock_link::MAX_MESSAGE_BYTES;
 use crossdock_plan::Relation;
 use crossdock_planner::Stage;
 use crossdock_protocol::messages::Assignment;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Access, ErrorKind, Grant, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Key;
@@ -72,6 +72,10 @@ impl EncodedStage {
         credentials_of(&self.stage)
     }
 
+    pub(crate) fn renewed_grants(&self) -> Vec<Arc<Grant>> {
+        accesses_of(&self.stage).flat_map(Access::renewed_grants).collect()
+    }
+
     /// Adds the task's portion. It may list very many files, so this is called outside the scheduler's lock.
     pub(crate) fn fill_in(&self, assignment: Assignment, log_bytes: u64) -> Result<Assignment> {
         let portion = sendable(self.stage.portion(assignment.attempt.task.number).encode()?, &self.stage)?;
@@ -82,12 +86,15 @@ impl EncodedStage {
 }
 
 fn credentials_of(stage: &Stage) -> u64 {
-    let accesses = stage.fragment.nodes().filter_map(|node| match node {
+    xxh3_64(&postcard::to_stdvec(&Vec::from_iter(accesses_of(stage))).unwrap_or_default())
+}
+
+fn accesses_of(stage: &Stage) -> impl Iterator<Item = &Access> {
+    stage.fragment.nodes().filter_map(|node| match node {
         Relation::Scan(scan) => Some(&scan.files.access),
         Relation::Write { target, .. } => Some(&target.files.access),
         _ => None,
-    });
-    xxh3_64(&postcard::to_stdvec(&Vec::from_iter(accesses)).unwrap_or_default())
+    })
 }
 
 fn sendable(encoded: Bytes, stage: &Stage) -> Result<Bytes> {

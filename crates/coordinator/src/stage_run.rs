@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use crossdock_exchange::{Log, checksum_of_entry};
 use crossdock_protocol::messages::ToWorker;
-use crossdock_protocol::{AttemptId, HomeChanges, Manifest, Relay, Winner, WorkerId};
+use crossdock_protocol::{AttemptId, Grant, HomeChanges, Manifest, Relay, Winner, WorkerId};
 use crossdock_scheduler::{CatchUp, LogCursors};
 
 use crate::stage_plan::EncodedStage;
@@ -68,6 +68,7 @@ struct Sums {
 struct Told {
     /// The credentials of the plan that the worker has, if it has one.
     plan: Option<u64>,
+    renewed_grants: Vec<Arc<Grant>>,
     homes: Arc<[WorkerId]>,
     /// The size of the plan and the inline outputs.
     bytes: usize,
@@ -178,6 +179,17 @@ impl StageRun {
         told.homes = homes.clone();
         self.homes = homes;
         messages
+    }
+
+    /// Returns the vended keys that a worker's running attempts lack. The caller must send them.
+    pub(crate) fn renewed_keys_for(&mut self, worker: WorkerId) -> Option<ToWorker> {
+        let told = self.told.get_mut(&worker).filter(|told| told.users > 0 && told.plan.is_some())?;
+        let grants = self.encoded.renewed_grants();
+        if told.renewed_grants == grants {
+            return None;
+        }
+        told.renewed_grants.clone_from(&grants);
+        Some(ToWorker::RenewedKeys(grants))
     }
 
     /// Returns what tells a worker of the entries that it lacks, which the caller must send, and the log's version.

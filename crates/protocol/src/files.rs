@@ -51,8 +51,17 @@ pub struct Grant {
     pub exceptions: Vec<String>,
     /// The endpoint, the keys and so on, under the names that the `object_store` crate gives them.
     pub settings: BTreeMap<String, String>,
-    /// Whether the keys came from a catalog, and will be renewed. If they are refused, another attempt may succeed.
-    pub is_vended: bool,
+    /// Set if the keys came from a catalog, and will be renewed. If they are refused, another attempt may succeed.
+    pub vended: Option<KeyVersion>,
+}
+
+/// The place of vended keys among their renewals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyVersion {
+    /// Equal for keys that replace each other.
+    pub series: u128,
+    /// When the coordinator got them. Zero for the first keys of a series.
+    pub renewed_at_ms: i64,
 }
 
 /// Leaves out the settings, which hold secrets.
@@ -66,6 +75,7 @@ impl fmt::Debug for Grant {
 ///
 /// Credentials expire, and a task may be sent out again long after it was planned. So clones share their
 /// grants, the catalog renews them in place, and a task carries those that are current when it is encoded.
+/// Running tasks get later keys by [`RenewedKeys`](crate::messages::ToWorker::RenewedKeys).
 #[derive(Clone, Debug, Default)]
 pub struct Access(Option<Arc<RwLock<Grants>>>);
 
@@ -126,6 +136,12 @@ impl Access {
 
     pub fn covers_history(&self) -> bool {
         self.read(|current| current.covers_history).unwrap_or(false)
+    }
+
+    /// The grants whose vended keys are no longer the first ones.
+    pub fn renewed_grants(&self) -> Vec<Arc<Grant>> {
+        let is_renewed = |grant: &&Arc<Grant>| grant.vended.is_some_and(|keys| keys.renewed_at_ms > 0);
+        self.read(|current| current.grants.iter().filter(is_renewed).cloned().collect()).unwrap_or_default()
     }
 
     /// The most specific grant that covers `url`.

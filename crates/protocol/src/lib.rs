@@ -23,7 +23,7 @@ pub use exchange::{
     Winner, WinnerSet,
 };
 pub use file_tag::{Deletion, FileTag};
-pub use files::{Access, FileId, FileVersion, Grant};
+pub use files::{Access, FileId, FileVersion, Grant, KeyVersion};
 pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
 pub use manifest::{Fingerprint, Location, Manifest, Stray};
 pub use profile::{OperatorUsage, Profile};

@@ -181,6 +181,8 @@ pub enum ToWorker {
     ExcludedStores(Vec<usize>),
     /// These files have been deleted from the store, so no cache may keep their rows.
     DeletedFiles(crate::Deletion),
+    /// A catalog has renewed these grants, which some of the worker's running attempts use.
+    RenewedKeys(Vec<std::sync::Arc<crate::Grant>>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ use crate::shard::{Objects, Shard};
 use crate::transport::Transport;
 use crate::unfinished::Bucket;
 use crate::urls::split_url;
+use crate::vended_keys::RenewedKeys;
 use crate::watch::Contact;
 
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -47,10 +48,14 @@ impl Shard {
 }
 
 #[derive(Default)]
-pub(crate) struct ExternalStores(Mutex<VecDeque<Client>>);
+pub(crate) struct ExternalStores {
+    clients: Mutex<VecDeque<Client>>,
+    pub renewed_keys: Arc<RenewedKeys>,
+}
 
 struct Client {
     settings: Settings,
+    key_series: Option<u128>,
     transport: Transport,
     shard: Arc<Shard>,
 }
@@ -58,21 +63,23 @@ struct Client {
 impl ExternalStores {
     /// It returns none while another thread has the lock, since a heartbeat asks.
     pub fn shards(&self) -> Vec<Arc<Shard>> {
-        let Some(clients) = self.0.try_lock() else { return Vec::new() };
+        let Some(clients) = self.clients.try_lock() else { return Vec::new() };
         clients.iter().map(|client| client.shard.clone()).collect()
     }
 
     pub fn client_for(&self, url: &str, grant: &Grant) -> Result<Arc<Shard>> {
         let (bucket, _) = split_url(url).ok_or_else(|| unusable(url, "it is not a URL"))?;
-        let mut clients = self.0.lock();
+        let mut clients = self.clients.lock();
         let of_bucket = || clients.iter().rev().filter(|client| client.shard.root_url == bucket);
-        if let Some(client) = of_bucket().find(|client| client.settings == grant.settings) {
+        if let Some(client) = of_bucket()
+            .find(|client| client.settings == grant.settings && client.key_series == key_series(grant))
+        {
             return Ok(client.shard.clone());
         }
         // Other credentials for the same bucket can use the same connections.
         let sibling =
             of_bucket().find(|client| client.settings.get("endpoint") == grant.settings.get("endpoint"));
-        let client = Client::connect(bucket, grant, sibling)?;
+        let client = Client::connect(bucket, grant, sibling, &self.renewed_keys)?;
         let shard = client.shard.clone();
         if clients.len() == MAX_CLIENTS {
             clients.pop_front();
@@ -83,7 +90,12 @@ impl ExternalStores {
 }
 
 impl Client {
-    fn connect(bucket: &str, grant: &Grant, sibling: Option<&Client>) -> Result<Self> {
+    fn connect(
+        bucket: &str,
+        grant: &Grant,
+        sibling: Option<&Client>,
+        renewed_keys: &Arc<RenewedKeys>,
+    ) -> Result<Self> {
         let contact =
             sibling.map_or_else(|| Arc::new(Contact::new()), |sibling| sibling.shard.contact.clone());
         let hedger = sibling.map_or_else(|| Arc::new(Hedger::new()), |sibling| sibling.shard.hedger.clone());
@@ -94,7 +106,11 @@ impl Client {
         let (objects, uploads): (Arc<dyn Objects>, _) = match bucket.split_once("://") {
             _ if bucket == local::BUCKET => (Arc::new(LocalFiles::default()), None),
             Some(("s3", name)) => {
-                let builder = s3_builder(&grant.settings)?.with_bucket_name(name).with_retry(no_retries());
+                let mut builder =
+                    s3_builder(&grant.settings)?.with_bucket_name(name).with_retry(no_retries());
+                if let Some(keys) = renewed_keys.provider_for(grant) {
+                    builder = builder.with_credentials(keys);
+                }
                 let client = builder.with_http_connector(transport.clone()).build();
                 let client = client.map_err(|error| unusable(bucket, error))?;
                 (
@@ -114,11 +130,20 @@ impl Client {
             contact,
             hedger,
             patience: PATIENCE,
-            has_expiring_credentials: grant.is_vended,
+            has_expiring_credentials: grant.vended.is_some(),
             ..Shard::in_memory()
         };
-        Ok(Self { settings: grant.settings.clone(), transport, shard: Arc::new(shard) })
+        Ok(Self {
+            settings: grant.settings.clone(),
+            key_series: key_series(grant),
+            transport,
+            shard: Arc::new(shard),
+        })
     }
+}
+
+fn key_series(grant: &Grant) -> Option<u128> {
+    grant.vended.map(|keys| keys.series)
 }
 
 fn no_retries() -> RetryConfig {

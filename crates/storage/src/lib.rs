@@ -31,6 +31,7 @@ mod transport;
 mod unfinished;
 mod upload;
 mod urls;
+mod vended_keys;
 mod watch;
 pub mod window;
 pub mod wire;

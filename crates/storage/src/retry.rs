@@ -187,7 +187,11 @@ impl Shard {
                     backoff.pause_after(error, self.outage_patience()).await?;
                 }
                 Err(error) if error.kind == ErrorKind::Configuration && self.has_expiring_credentials => {
-                    return Err(Error { kind: ErrorKind::StoreUnavailable, ..error });
+                    // The keys may have been renewed while the request was on its way.
+                    refusals += 1;
+                    if refusals > 1 {
+                        return Err(Error { kind: ErrorKind::StoreUnavailable, ..error });
+                    }
                 }
                 Err(error) if error.kind == ErrorKind::Configuration && self.is_own_bucket() => {
                     drop((place, permit));

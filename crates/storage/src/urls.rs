@@ -75,6 +75,11 @@ impl Storage {
         }
     }
 
+    /// From now on, all requests with earlier keys of these grants are signed with theirs, even in uploads that have begun.
+    pub fn renew_keys(&self, grants: &[Arc<Grant>]) {
+        self.external.renewed_keys.add(grants);
+    }
+
     /// A hash of the endpoint through which this handle reaches `url`. A URL names only a bucket and a key.
     pub fn service_of(&self, url: &str) -> u64 {
         let grant = self.access.grant_for(&format!("{}/", canonical_url(url)));

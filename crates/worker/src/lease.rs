@@ -374,6 +374,7 @@ impl Lease<'_> {
             ToWorker::Peers(changes) => self.stores.membership.peers.update(&changes),
             ToWorker::Discard { stages } => self.worker.discard(&stages),
             ToWorker::ExcludedStores(positions) => self.stores.exclude_only(&positions),
+            ToWorker::RenewedKeys(grants) => self.stores.clients().storage.renew_keys(&grants),
             ToWorker::DeletedFiles(files) => self.worker.forget_files(files),
             ToWorker::Refused(error) => return Err(error),
             ToWorker::Welcome(_) | ToWorker::Reconnected { .. } => {

@@ -246,7 +246,7 @@ impl Connections {
         if chosen.has_flag("anonymous") {
             settings.insert("skip_signature".into(), "true".into());
         }
-        Some(Grant { prefix: chosen.url.clone(), exceptions, settings, is_vended: false })
+        Some(Grant { prefix: chosen.url.clone(), exceptions, settings, vended: None })
     }
 
     /// Its own options, and those of the credential that it names.

@@ -161,6 +161,7 @@ impl Control {
         if !stages.is_empty() {
             state.send(worker, Outgoing::Message(ToWorker::Discard { stages }));
         }
+        state.send_renewed_keys(worker, &known_stages);
         state.send_forgets(worker, known_stages);
         for (attempt, bytes) in spooled_bytes {
             state.change_run(attempt.query(), |run| run.attempt_spooled(attempt, bytes));
@@ -241,6 +242,15 @@ impl State {
             return;
         };
         self.send(worker, Outgoing::Messages(news.into_iter().chain([message(version)]).collect()));
+    }
+
+    fn send_renewed_keys(&mut self, worker: WorkerId, known: &[StageId]) {
+        for &stage in known {
+            let run = self.runs.get_mut(&stage.query).filter(|run| !run.is_stopped());
+            if let Some(message) = run.and_then(|run| run.stage_mut(stage).renewed_keys_for(worker)) {
+                self.send(worker, Outgoing::Message(message));
+            }
+        }
     }
 
     /// Each query gets a message of its own, which keeps its place among that query's other messages.

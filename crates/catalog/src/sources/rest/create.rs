@@ -127,16 +127,22 @@ impl AttachedCatalog {
     /// Sends no properties, since ours are named by field id.
     async fn create(&self, name: &TableRef, layout: &TableMetadata, is_staged: bool) -> Result<Loaded> {
         let route = format!("namespaces/{}/tables", self.namespace_route(&name.schema).await?);
-        let request = json!({
+        let mut request = json!({
             "name": name.name, "schema": layout.current_schema(), "partition-spec": layout.default_partition_spec(),
             "write-order": layout.default_sort_order(), "properties": {}, "stage-create": is_staged,
         });
         self.confirm_epoch().await?;
-        self.client.change(Method::POST, &route, Some(&request)).await.map_err(|error| match error.kind {
+        let outcome = self.client.change::<Loaded>(Method::POST, &route, Some(&request)).await;
+        let created = outcome.map_err(|error| match error.kind {
             ErrorKind::StoreUnavailable => in_doubt(error),
             ErrorKind::Conflict => Error { kind: ErrorKind::AlreadyExists, ..error },
             _ => error,
-        })
+        })?;
+        if is_staged {
+            request["location"] = created.metadata["location"].clone();
+            *created.stage_request.lock().await = Some(request);
+        }
+        Ok(created)
     }
 
     pub(crate) async fn rename_table(&self, from: &TableRef, to: &TableRef, uuid: uuid::Uuid) -> Result<()> {

@@ -30,7 +30,7 @@ use rewind::{Rewound, rewind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use uuid::Uuid;
-use vending::{Renewal, Vended, Vendor};
+use vending::{Renewal, StageRequest, Vended, Vendor};
 pub use write::AttachedWrite;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -62,6 +62,8 @@ struct Loaded {
     metadata_location: Option<String>,
     #[serde(flatten)]
     vended: Vended,
+    #[serde(skip)]
+    stage_request: StageRequest,
 }
 
 impl Loaded {
@@ -219,18 +221,27 @@ impl AttachedCatalog {
             metadata: json!({"location": folder}),
             metadata_location: None,
             vended: Vended::default(),
+            stage_request: StageRequest::default(),
         };
         let mut loaded = self.load(name).await?.unwrap_or_else(unknown);
-        Ok(self.files_of(name, &mut loaded).await?.0.storage)
+        let (files, _) = self.files_of(name, &mut loaded).await?;
+        let metadata_folder = loaded.metadata["properties"]["write.metadata.path"].as_str();
+        for folder in metadata_folder.into_iter().chain([folder]) {
+            // A folder that stays closed is refused when it is used.
+            files.admit_for_writing(folder).ok();
+        }
+        Ok(files.storage)
     }
 
     /// The way to the table's files. It works for as long as the second value is held.
     async fn files_of(&self, name: &TableRef, loaded: &mut Loaded) -> Result<(Files, Renewal)> {
         let text = |key: &str| loaded.metadata[key].as_str().unwrap_or_default();
         let vendor = Vendor {
-            client: self.client.clone(),
+            catalog: self.clone(),
             connections: self.shared.connections(),
-            route: self.route_of(name).await?,
+            name: name.clone(),
+            uuid: loaded.uuid(),
+            stage_request: loaded.stage_request.clone(),
             location: text("location").to_owned(),
         };
         // The catalog's URL goes into the identity, so that no table can pass for one in another catalog's cache.

@@ -2,19 +2,26 @@
 //!
 //! In order of preference they are: those that the catalog vends with the table, the keys that the catalog was
 //! attached with, those of a location that holds the table, and the nodes' own. Vended ones expire, so they are
-//! renewed for as long as the table is in use, and every task that is sent out carries the latest.
+//! renewed for as long as the table is in use, whatever its name is by then, and workers are sent the latest.
 
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_protocol::{Access, Grant, Result};
+use crossdock_plan::TableRef;
+use crossdock_protocol::{Access, ErrorKind, Grant, KeyVersion, Result};
 use crossdock_resources::AbortOnDropHandle;
 use crossdock_storage::{canonical_url, split_url};
+use reqwest::Method;
 use serde::Deserialize;
+use serde_json::Value;
 use tokio::time::Instant;
+use uuid::Uuid;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
-use super::client::Client;
+use super::{AttachedCatalog, Loaded, is_missing};
 use crate::history::now_ms;
+use crate::names::missing;
 use crate::sources::connections::{Connections, Options, storage_settings};
 
 /// Iceberg's properties, and the storage client's names for them.
@@ -34,14 +41,14 @@ const FIRST_BLIND_PAUSE: Duration = Duration::from_secs(4);
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
 /// The part of a catalog's answer about a table that says how to reach its files.
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Hash, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(super) struct Vended {
     config: Option<Options>,
     storage_credentials: Option<Vec<Scoped>>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Hash, Deserialize)]
 struct Scoped {
     prefix: String,
     config: Options,
@@ -50,62 +57,141 @@ struct Scoped {
 /// Keeps an [`Access`] current until it is dropped.
 pub(super) type Renewal = Option<AbortOnDropHandle<()>>;
 
+/// The request that stages a new table again at the same location, until its commit is sent. It is locked while it
+/// is on its way, so that it does not cross the commit.
+pub(super) type StageRequest = Arc<tokio::sync::Mutex<Option<Value>>>;
+
 pub(super) struct Vendor {
-    pub client: Arc<Client>,
+    pub catalog: AttachedCatalog,
     pub connections: Arc<Connections>,
-    /// That of the table.
-    pub route: String,
+    /// The name under which the table was last found.
+    pub name: TableRef,
+    pub uuid: Uuid,
     pub location: String,
+    pub stage_request: StageRequest,
 }
 
 impl Vendor {
     pub async fn open(self, vended: Vended) -> Result<(Access, Renewal)> {
-        let grants = self.grants(&vended).await?;
-        let is_vended = grants.iter().any(|grant| grant.is_vended);
+        let mut hasher = Xxh3::new();
+        (&self.catalog.client.url, self.uuid, &self.location, &vended).hash(&mut hasher);
+        let first = KeyVersion { series: hasher.digest128(), renewed_at_ms: 0 };
+        let grants = self.grants(&vended, first).await?;
+        let is_vended = grants.iter().any(|grant| grant.vended.is_some());
         let access = Access::to(grants);
-        let renewal = is_vended
-            .then(|| crossdock_resources::spawn(self.keep_renewing(access.clone(), vended.half_life())));
+        let renewal =
+            is_vended.then(|| crossdock_resources::spawn(self.keep_renewing(access.clone(), vended, first)));
         Ok((access, renewal))
     }
 
-    async fn keep_renewing(self, access: Access, mut pause: Option<Duration>) {
+    async fn keep_renewing(mut self, access: Access, mut vended: Vended, mut version: KeyVersion) {
         let began = Instant::now();
+        let mut pause = vended.half_life();
+        let mut pause_while_missing = PAUSE_AFTER_FAILURE / 2;
         loop {
             let blind_pause = (began.elapsed() / 4).max(FIRST_BLIND_PAUSE);
             tokio::time::sleep(pause.unwrap_or(blind_pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
-            pause = self.renew(&access).await.unwrap_or_else(|error| {
-                tracing::warn!(%error, table = self.route, "cannot renew a table's credentials");
-                Some(PAUSE_AFTER_FAILURE)
-            });
+            version.renewed_at_ms = now_ms().max(version.renewed_at_ms + 1);
+            pause = match self.renew(&access, &vended, version).await {
+                Ok(renewed) => {
+                    vended = renewed;
+                    pause_while_missing = PAUSE_AFTER_FAILURE / 2;
+                    vended.half_life()
+                }
+                Err(error) => {
+                    tracing::warn!(%error, table = %self.name, "cannot renew a table's credentials");
+                    // The whole catalog has been searched, so the table has most likely been dropped.
+                    if is_missing(&error) {
+                        pause_while_missing = LONGEST_PAUSE.min(pause_while_missing * 2);
+                    }
+                    Some(pause_while_missing.max(PAUSE_AFTER_FAILURE))
+                }
+            };
         }
     }
 
-    /// Returns the time until the next renewal, if the catalog gives one.
-    async fn renew(&self, access: &Access) -> Result<Option<Duration>> {
-        let vended: Vended = match self.client.get(&format!("{}?snapshots=refs", self.route)).await {
-            Ok(vended) => vended,
-            // A table that is only staged cannot be loaded.
-            Err(error) => self.client.get(&format!("{}/credentials", self.route)).await.or(Err(error))?,
+    async fn renew(&mut self, access: &Access, old: &Vended, version: KeyVersion) -> Result<Vended> {
+        let vended = match self.keys_under(&self.name).await? {
+            Some(vended) => vended,
+            None if self.stage_request.lock().await.is_some() => self.keys_of_staged_table(old).await?,
+            None => self.follow_rename().await?,
         };
-        self.grants(&vended).await?.into_iter().for_each(|grant| access.add(grant));
-        Ok(vended.half_life())
+        self.grants(&vended, version).await?.into_iter().for_each(|grant| access.add(grant));
+        self.catalog.shared.files.storage.renew_keys(&access.renewed_grants());
+        Ok(vended)
     }
 
-    async fn grants(&self, vended: &Vended) -> Result<Vec<Grant>> {
+    /// Returns `None` unless our table has that name. Some catalogs say of a missing table that it is forbidden.
+    async fn keys_under(&self, name: &TableRef) -> Result<Option<Vended>> {
+        let load = async {
+            let route = format!("{}?snapshots=refs", self.catalog.route_of(name).await?);
+            self.catalog.client.get::<Loaded>(&route).await
+        };
+        match load.await {
+            Ok(loaded) => Ok((loaded.uuid() == self.uuid).then_some(loaded.vended)),
+            Err(error) if is_missing(&error) || error.kind == ErrorKind::Forbidden => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Iceberg's protocol cannot ask for a table by its UUID. So this loads one table after another, beginning with
+    /// the old namespace, and there with the names that contain the old one.
+    async fn follow_rename(&mut self) -> Result<Vended> {
+        let mut namespaces = self.catalog.namespaces().await?;
+        namespaces.sort_by_key(|levels| levels.join(".") != self.name.schema);
+        for levels in namespaces {
+            let mut tables = self.catalog.tables_in(&[levels]).await?;
+            tables.sort_by_key(|(_, name)| !name.contains(&self.name.name));
+            for (schema, name) in tables {
+                let candidate = TableRef { schema, name, ..self.name.clone() };
+                // Another table that cannot be loaded must not end the search.
+                if let Ok(Some(vended)) = self.keys_under(&candidate).await {
+                    self.name = candidate;
+                    return Ok(vended);
+                }
+            }
+        }
+        Err(missing(&self.name))
+    }
+
+    /// A staged table cannot be loaded. If the catalog has no keys for it either, staging it again is the only way to
+    /// get any. A catalog may forget the first staging then, so that waits until the `old` keys are about to expire.
+    async fn keys_of_staged_table(&self, old: &Vended) -> Result<Vended> {
+        let client = &self.catalog.client;
+        let refusal =
+            match client.get(&format!("{}/credentials", self.catalog.route_of(&self.name).await?)).await {
+                Ok(vended) => return Ok(vended),
+                Err(refusal) => refusal,
+            };
+        if old.half_life().is_some_and(|half| half > LONGEST_PAUSE) {
+            return Ok(old.clone());
+        }
+        let route = format!("namespaces/{}/tables", self.catalog.namespace_route(&self.name.schema).await?);
+        let request = self.stage_request.lock().await;
+        let staged: Loaded =
+            client.change(Method::POST, &route, Some(request.as_ref().ok_or(refusal)?)).await?;
+        if staged.metadata["location"] != self.location {
+            return Err(ErrorKind::Unsupported.with("the catalog does not stage a table at a given location"));
+        }
+        Ok(staged.vended)
+    }
+
+    async fn grants(&self, vended: &Vended, version: KeyVersion) -> Result<Vec<Grant>> {
         let location = canonical_url(&self.location);
         // A catalog can send nodes to a bucket, but only a location can send them to their own disks.
         let Some((bucket, _)) = split_url(&location).filter(|(bucket, _)| *bucket != "file://") else {
             return Ok(Vec::from_iter(self.connections.grant_for(&location, false, true)));
         };
-        let mut shared = settings_of(self.client.configuration().await?);
+        let mut shared = settings_of(self.catalog.client.configuration().await?);
         shared.extend(vended.config.iter().flat_map(settings_of));
-        let own = storage_settings(&self.client.options);
+        let own = storage_settings(&self.catalog.client.options);
         let grant = |prefix: String, mut settings: Options| {
             let is_vended = settings.contains_key("access_key_id");
             let chosen =
                 own.iter().filter(|(name, _)| !is_vended || matches!(name.as_str(), "endpoint" | "region"));
             settings.extend(chosen.map(|(name, value)| (name.clone(), value.clone())));
-            Grant { prefix, exceptions: Vec::new(), settings, is_vended }
+            let version = KeyVersion { series: version.series ^ xxh3_128(prefix.as_bytes()), ..version };
+            Grant { prefix, exceptions: Vec::new(), settings, vended: is_vended.then_some(version) }
         };
 
         let mut of_bucket = grant(format!("{bucket}/"), shared.clone());

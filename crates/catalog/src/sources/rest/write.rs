@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use super::create::unconfirmed;
 use super::rewind::is_unchanged_since;
 use super::updates::{alteration, creation_of, marker_of, marking, requirements_of};
-use super::vending::Renewal;
+use super::vending::{Renewal, StageRequest};
 use super::{AttachedCatalog, Loaded, OpenTable, in_doubt};
 use crate::continuity::{CommitReceipt, Milestone, Receipt, StatementScope};
 use crate::draft::{Batch, Draft};
@@ -68,6 +68,7 @@ pub struct AttachedWrite {
     staging: Staging,
     /// All that is to be deleted if the write fails for certain.
     leftovers: Leftovers,
+    stage_request: StageRequest,
     _renewal: Renewal,
 }
 
@@ -158,7 +159,9 @@ impl AttachedWrite {
         }
         let (files, renewal) = catalog.files_of(&name, &mut loaded).await?;
         let folder = format!("{}/{}", folder_for(&planned, "data"), staging.id);
-        files.storage.check_access(&folder)?;
+        files.admit_for_writing(&folder)?;
+        // A change that adds no snapshot writes nothing there.
+        files.admit_for_writing(&folder_for(&planned, "metadata")).ok();
         let drops_table = matches!(creation, Creation::Renamed(_));
         let leftovers = Leftovers {
             folder: Some(folder.clone()),
@@ -183,6 +186,7 @@ impl AttachedWrite {
             is_renaming: false,
             staging,
             leftovers,
+            stage_request: loaded.stage_request,
             _renewal: renewal,
         })
     }
@@ -235,6 +239,7 @@ impl AttachedWrite {
             self.write_manifests(&draft).await?;
             self.protect_files().await?;
         }
+        self.stage_request.lock().await.take();
         self.commit_until_settled().await?;
         if let Creation::Renamed(name) = &self.creation {
             // It stays safe to drop whatever has the temporary name, but not to delete its files.
