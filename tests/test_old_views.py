@@ -6,6 +6,7 @@ import pyarrow as pa
 import pytest
 from harness import wait_until
 from harness.clients import new_user
+from harness.forgery import forge
 from lake.files import catalog_of, write
 
 
@@ -166,7 +167,7 @@ def test_a_materialized_view_of_an_earlier_version_reads_no_column_that_takes_th
         metadata = json.loads(path.read_text())
         if metadata.get("properties", {}).pop("crossdock.resolved-query", None):
             del metadata["crossdock-crc32"]
-            path.write_text(json.dumps(metadata))
+            forge(path, json.dumps(metadata).encode())
     cluster.restore().query("BEGIN; ALTER TABLE t ADD COLUMN undone text; ROLLBACK")
     cluster.query("ALTER TABLE t ADD COLUMN note text; UPDATE t SET net = 3; REFRESH MATERIALIZED VIEW old")
     cluster.query("ALTER TABLE t RENAME net TO old_net; ALTER TABLE t RENAME gross TO net")

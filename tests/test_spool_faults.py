@@ -1,5 +1,4 @@
 """The spool loses what a result rests on, or one of its stores is away. Only rows that were sent limit what can be redone."""
-import os
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +10,7 @@ import pytest
 from harness import Reading, Running, require, wait_until
 from harness.exchange import (ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, committed_spool_files, lose_the_spool_and_the_copies,
                               numbers_and_error, paused_reader, tasks)
+from harness.forgery import forge
 from lake.files import catalog_of
 
 # With no other machine to hold a second copy, every output goes to the spool at once.
@@ -154,8 +154,7 @@ def test_a_result_whose_new_rows_contradict_those_sent_waits_for_its_store(start
     sql = f"SELECT n, md5(word || n) FROM generate_series(1, {ROWS}) s(n), t"
     client = paused_reader(cluster, sql, {"crossdock.task_bytes": 1 << 40})
     [path] = cluster.stores[0].dir.glob("objects/tables/*/data/word.parquet")
-    os.removexattr(path, "user.crossdock.checksums")
-    path.write_bytes(path.read_bytes().replace(b"before", b"behind"))
+    forge(path, path.read_bytes().replace(b"before", b"behind"))
     store = cluster.stores[1]
     assert any(file.is_relative_to(store.dir) for file in cluster.spool_files())
     store.kill()

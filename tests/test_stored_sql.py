@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import psycopg
 import pytest
+from harness.forgery import forge
 from lake.files import catalog_of
 from pyiceberg.types import IntegerType
 
@@ -73,7 +74,7 @@ def test_a_query_that_was_planted_under_an_earlier_version_is_shown_only_if_it_i
         metadata = json.loads(path.read_text())
         metadata.pop("crossdock-crc32", None)
         metadata["properties"] |= {"crossdock.query": "SELECT 1; DROP TABLE planted", "comment": "rewritten"}
-        path.write_text(json.dumps(metadata))
+        forge(path, json.dumps(metadata).encode())
     cluster.restore()
     assert cluster.value("SELECT obj_description('m'::regclass, 'pg_class')") == "rewritten"
     for sql in "SHOW CREATE TABLE m", "SELECT definition FROM pg_matviews", "SELECT pg_get_viewdef('m'::regclass)":

@@ -13,6 +13,7 @@ from psycopg.types.json import Jsonb
 
 from harness import Reference, check_answer
 from harness.clients import flight
+from harness.forgery import forge
 from lake.files import catalog_of
 
 KEY = uuid.UUID("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")
@@ -243,7 +244,7 @@ def test_a_row_that_an_earlier_version_stored_is_still_a_row(start_cluster):
         metadata = json.loads(path.read_text())
         del metadata["crossdock-crc32"]
         metadata["properties"] = {key: value for key, value in metadata["properties"].items() if "numbered-struct" not in key}
-        path.write_text(json.dumps(metadata))
+        forge(path, json.dumps(metadata).encode())
     table = catalog_of(cluster.restore()).load_table("public.t")
     table.update_schema().union_by_name(pa.schema({"new": pa.struct({"c0": pa.int32()})})).commit()
     cluster.query("ALTER TABLE t RENAME pair TO renamed; ALTER TABLE t RENAME renamed TO pair")
