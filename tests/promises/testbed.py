@@ -35,6 +35,7 @@ class Testbed:
     def __init__(self, folder, workers, stores, cores, memory_mib, workers_a_machine=1, has_standby=False, has_half_on_disk=False):
         self.folder, self.nodes, self.password, self._cuts = folder, [], secrets.token_hex(12), count()
         self._environment = base_environment() | {"CROSSDOCK_SECRET": secrets.token_hex(24), "CROSSDOCK_PASSWORD": self.password}
+        self._environment["CROSSDOCK_PLAIN_PASSWORDS"] = "true"  # The nodes share a private network, without TLS.
         self.exports, self.has_standby = folder.with_name("exports"), has_standby
         self.successor_waits_since = None
         folder.mkdir(parents=True)
