@@ -8,7 +8,7 @@ table, which changes without us. And the tests imitated old catalogs by editing 
 
 ## The design
 
-The takeover converts the root's JSON, which marks each view as pending. The coordinator then [resolves](resolved-views.md) each view in a commit of its own,
+The takeover converts the root's JSON, which marks each view as pending. The coordinator then [resolves](resolved-views.md) the views and saves them in batches,
 and a last commit clears the root's `upgrade_from`. A pending view cannot be read. So every state in between is a valid catalog, and a successor just goes on.
 
 | Option | Why not |
@@ -18,7 +18,7 @@ and a last commit clears the root's `upgrade_from`. A pending view cannot be rea
 | Resolve a pending view whenever it is read | Each level of views would resolve all those below it again, and the old format would stay on the path of every read |
 
 A view whose source cannot be looked up stays pending, and is tried again at growing intervals, up to 30 s. One that does not bind is marked as failed, and keeps its text.
-A start waits up to 10 s for the first pass. Nothing rests on that time but whether an early client sees a pending view's error. A pending view of format 1
+A start waits for the first pass, [unless 10 s go by without a commit](bugs/views-fail-just-after-the-upgrade.md). Nothing rests on that time but whether an early client sees a pending view's error. A pending view of format 1
 takes its tables as they are when it is at last resolved, just as that format did at each read.
 
 **Views that format 2 refused must not come back to life.** To bind `id IN (SELECT id FROM u)` afresh after `u` has lost its `id` would show every row.
@@ -35,7 +35,7 @@ Rewriting its literals as casts from text would mean the same. It was not done: 
 the reader's zone is what every ordinary statement uses, so it costs no code.
 
 **Spark's 96-bit timestamps** are instants, and format 1 was wrong to read them as a `timestamp` in UTC. An old view or external table was written for that type,
-so the upgrade declares it in the text, as `columns => 'at timestamp'`. That shows in `SHOW CREATE`, and leaves no rule in the reader. It goes by the first file's footer.
+so the upgrade declares it in the text, as `columns => 'at timestamp'`. That shows in `SHOW CREATE`, and leaves no rule in the reader. [Other files that format 1 read differently](bugs/upgrade-moves-the-columns-of-files.md) are treated alike.
 An external table that a7173281 has taken over cannot be told from one that it made, and keeps `timestamptz`. A script's `INSERT` is not stored here, so
 nothing can tell which type it was written for. It gets the right one, and PostgreSQL's conversion to a `timestamp` column.
 

@@ -576,6 +576,14 @@ def test_a_json_key_past_the_sample_does_not_fail_a_query_of_another_member_of_u
     assert lake.value(f"SELECT sum((item).n) FROM (SELECT unnest(items) AS item FROM '{file}') unnested") == 20_001
 
 
+def test_a_file_of_uuids_can_be_read_outside_a_sample_of_their_exports(lake, tmp_path):
+    os.utime(write(tmp_path / "101.parquet", {"key": pa.array([bytes(16)], pa.uuid())}), (0, 0))
+    for number in set(range(300)) - {101}:
+        write(tmp_path / f"{number:03}.parquet", {"key": ["0" * 32]})
+    assert answer(lake, f"SELECT count(key) FROM '{tmp_path}'") == [(300,)]
+    assert lake.value(f"SELECT count(*) FROM '{tmp_path}' WHERE key = '00000000-0000-0000-0000-000000000000'") == 1
+
+
 def test_loaded_durations_are_equal_whatever_their_units(lake, table, tmp_path):
     for unit in "us", "ns":
         write(tmp_path / f"waits/{unit}.parquet", {"wait": pa.array([timedelta(seconds=5)], pa.duration(unit))})

@@ -5,12 +5,14 @@ import time
 
 import psycopg
 import pytest
+from old_clusters.files import FOLDERS
 from old_clusters.make import (
     HERE,
     MATERIALIZED_VIEWS,
     TABLES,
     answer,
     answers,
+    answers_about_files,
     load_files,
     use_known_secrets,
     write_lake,
@@ -113,3 +115,12 @@ def test_an_old_column_rounds_given_digits_only_if_its_scale_is_known_to_be_decl
         cluster.query("ALTER TABLE numbers ALTER money TYPE numeric(9, 2)")
     cluster.query("UPDATE numbers SET money = 1.005")
     assert cluster.query("SELECT DISTINCT money::text FROM numbers") == [("1.01",)]
+
+
+def test_stored_queries_of_5eb2023_read_their_files_as_before(unpack):
+    cluster, expected = unpack("5eb2023-files-1")
+    assert answers_about_files(cluster.restore()) == expected
+    for name in FOLDERS:
+        cluster.query(f"REFRESH MATERIALIZED VIEW {name}_kept")
+    assert answers_about_files(cluster) == expected
+    assert "columns" not in cluster.value("SHOW CREATE TABLE json_sorted")

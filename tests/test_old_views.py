@@ -12,8 +12,9 @@ from lake.files import catalog_of, write
 
 def store_old_views(cluster, views, format=1):
     """Leaves the coordinator stopped. The lists of rights of format 1 did not mark materialized views."""
-    for name in views:
-        cluster.query(f"CREATE VIEW {name} AS SELECT 'placeholder' AS text")
+    names = list(views)
+    for first in range(0, len(names), 100):
+        cluster.query(";".join(f"CREATE VIEW {name} AS SELECT 'placeholder' AS text" for name in names[first:first + 100]))
     cluster.coordinator.kill()
     path = cluster.stores[0].dir / "objects/catalog/root.json"
     root = json.loads(path.read_text())
@@ -253,3 +254,73 @@ def test_a_table_in_the_place_of_an_earlier_versions_materialized_list_opens_no_
         mallory.execute("DROP MATERIALIZED VIEW allowed; CREATE TABLE allowed AS SELECT 2 AS n")
         with pytest.raises(psycopg.errors.InsufficientPrivilege, match="has been replaced"):
             mallory.execute("TABLE old")
+
+
+def test_the_upgrade_keeps_a_view_whose_table_had_lost_a_column_and_was_replaced_by_its_like(start_cluster, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS id, 0 AS f, 2 AS a; ALTER TABLE t DROP f")
+    uuid = str(catalog_of(cluster).load_table("public.t").metadata.table_uuid)
+    cluster.query("CREATE OR REPLACE TABLE t AS TABLE t")
+    notes = {"columns_read": {uuid: {"id": 1, "a": 3}}, "last_field_ids": {uuid: 3}, "resolutions": ["natural: a, id"]}
+    store_old_views(cluster, {"old": {"query": "SELECT * FROM t NATURAL JOIN t AS u", "environment": notes}}, format=2)
+    assert cluster.restore().query("TABLE old") == [(1, 2)]
+
+
+def test_a_view_above_one_that_the_upgrade_failed_names_that_one(start_cluster):
+    cluster = start_cluster(workers=1)
+    store_old_views(cluster, {"broken": "SELECT n FROM gone", "middle": "TABLE broken", "top": "TABLE middle"})
+    with pytest.raises(psycopg.errors.UndefinedObject, match="broken, which could not be upgraded"):
+        cluster.restore().query("TABLE top")
+
+
+WIDE_COLUMNS = [f"{'attribute_' * 5}{n}" for n in range(1000)]
+
+
+@pytest.mark.parametrize("columns", [WIDE_COLUMNS[1], "*"])
+def test_all_views_of_a_wide_table_outlast_the_upgrade(start_cluster, columns):
+    """A list of all the table's columns for each view is more than the 32 MiB that views may take."""
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE TABLE t ({', '.join(f'{name} int' for name in WIDE_COLUMNS)})")
+    store_old_views(cluster, {f"v{n:03}": f"SELECT {columns} FROM t" for n in range(460)})
+    cluster.coordinator.start()
+    wait_until(lambda: "upgraded the catalog" in (log := cluster.coordinator.log()) or "is not complete" in log, "the upgrade", 300)
+    assert "upgraded the catalog" in cluster.coordinator.log()
+    assert cluster.restore().query("TABLE v459") == []
+    if columns != "*":
+        cluster.query("CREATE VIEW one_more AS TABLE t")
+
+
+def test_an_old_view_keeps_the_unread_columns_by_which_it_counts_places(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (a int, b int, c int)")
+    store_as_an_earlier_version_did(cluster, "old", "SELECT y FROM t AS renamed (x, y) WHERE EXISTS (SELECT c FROM t)")
+    cluster.query("INSERT INTO t VALUES (1, 2, 3)")
+    assert cluster.query("TABLE old") == [(2,)]
+
+
+def test_a_slow_upgrade_ends_before_the_first_login(start_cluster, bucket):
+    """Each view waits for the one below it and for several slow requests, so that all take far more than 10 s."""
+    cluster = start_cluster(workers=1, environment=bucket.environment)
+    bucket.client.put_object(Bucket=bucket.name, Key="a.csv", Body=b"n\n1\n")
+    cluster.query(f"CREATE LOCATION far 's3://{bucket.name}'; CREATE TABLE v0 (n int)")
+    store_old_views(cluster, {f"v{n + 1}": f"SELECT n FROM v{n} UNION ALL SELECT n FROM 's3://{bucket.name}/a.csv'" for n in range(16)})
+    bucket.set(median_ms=400, p99_ms=400)
+    assert cluster.restore().value("SELECT count(*) FROM v16") == 16
+
+
+def test_integers_of_json_that_5eb2023_rounded_are_exact_in_an_old_view(start_cluster, tmp_path):
+    file = write(tmp_path / "a.json", '{"row": {"tiny": 1e-30, "hash": 18446744073709551615}, "id": 1}\n\n')
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    store_as_an_earlier_version_did(cluster, "old", f"SELECT a, (b).hash - 1, (b).tiny FROM '{file}' AS f (a, b)")
+    assert cluster.query("TABLE old") == [(1, 2**64 - 2, 1e-30)]
+
+
+def test_the_upgrade_names_the_views_that_read_a_time_in_the_readers_zone(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (at timestamptz)")
+    store_old_views(cluster, {"doubtful": "SELECT at FROM t WHERE at >= '2024-01-01'",
+                              "certain": "SELECT at::date, now(), random() FROM t WHERE at >= '2024-01-01 00:00+01'"})
+    [warning] = [line for line in cluster.restore().coordinator.log().splitlines() if "each reader's zone" in line]
+    assert "doubtful" in warning

@@ -12,6 +12,8 @@ An error only where the zone matters was weighed too. The binder knows that plac
 But that is every `WHERE created_at >= '2024-01-01'`, so an upgrade would stop such views, and inserts that use such a default, also where author and reader
 share a zone and the answer is right. Sparing readers in UTC leaves the wrong answer for them, and still stops the other teams. To settle the zone, create the view again or set the default again.
 
+The upgrade now names those views in its log (kn16). It finds them by binding each in two zones, and comparing the plans. That is no fix, and defaults are not named.
+
 **Test.** `tests/test_old_views.py::test_a_literal_in_an_old_view_is_read_in_the_readers_zone_until_the_view_is_created_again`
 
 **Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

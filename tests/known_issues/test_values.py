@@ -1,6 +1,4 @@
 """Values that are not yet stored whole."""
-import os
-
 import pyarrow as pa
 import pytest
 from harness.clients import flight
@@ -13,14 +11,6 @@ def test_uuids_can_be_appended_to_an_earlier_versions_export_of_them(lake, tmp_p
     write(tmp_path / "out/earlier.parquet", {"key": [bytes(16)]})
     answer(lake, f"COPY (SELECT * FROM '{file}') TO '{tmp_path}/out' (APPEND)")
     assert answer(lake, f"SELECT count(key) FROM '{tmp_path}/out'") != REFUSED
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a marked UUID is not read as the text that the sampled files have")
-def test_a_file_of_uuids_can_be_read_outside_a_sample_of_their_exports(lake, tmp_path):
-    os.utime(write(tmp_path / "101.parquet", {"key": pa.array([bytes(16)], pa.uuid())}), (0, 0))
-    for number in set(range(300)) - {101}:
-        write(tmp_path / f"{number:03}.parquet", {"key": ["0" * 32]})
-    assert answer(lake, f"SELECT count(key) FROM '{tmp_path}'") == [(300,)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Iceberg column has one scale, so a computed value is stored with 16 places")

@@ -3,6 +3,7 @@
     cd tests && python -m old_clusters.make BINARY NAME --stores 3
 """
 import argparse
+import contextlib
 import datetime
 import decimal
 import json
@@ -20,6 +21,8 @@ from harness import Cluster, wait_until
 from harness import cluster as harness
 from lake.files import write
 from lake.footers import FALSE_FOOTERS, parquet
+
+from old_clusters.files import FOLDERS
 
 HERE = Path(__file__).parent
 # A location is stored by its full path, so it must have the same one on every machine.
@@ -120,9 +123,14 @@ def write_lake():
         Path(folder, "depots.csv").write_text("id,depot\n1,Leeds\n2,York\n")
         rows = pa.table({"id": [1], "at": [datetime.datetime(2024, 7, 1, 12)]}, metadata={"org.apache.spark.version": "4.1.0"})
         pq.write_table(rows, Path(folder, "spark.parquet"), use_deprecated_int96_timestamps=True)
-        for file in Path(folder).iterdir():
-            if not (LAKE / file.name).exists():
-                os.replace(file, LAKE / file.name)
+        for name, (_, files) in FOLDERS.items():
+            for path, content in files.items():
+                write(Path(folder, name, path), content)
+        for file in [path for path in Path(folder).rglob("*") if path.is_file()]:
+            shared = LAKE / file.relative_to(folder)
+            shared.parent.mkdir(parents=True, exist_ok=True)
+            with contextlib.suppress(FileExistsError):
+                os.link(file, shared)
 
 
 def use_known_secrets(cluster):
@@ -187,6 +195,21 @@ def load_false_statistics(cluster):
     return {}
 
 
+def answers_about_files(cluster):
+    return {name + kind: answer(cluster, "admin", f"SELECT * FROM {name}{kind}") for name in FOLDERS for kind in ("", "_view", "_kept", "_both")}
+
+
+def name_files(cluster):
+    cluster.query(f"CREATE LOCATION lake '{LAKE}'")
+    for name, (columns, _) in FOLDERS.items():
+        declared = f", columns => '{columns[1:-1]}'" if columns else ""
+        cluster.query(f"CREATE EXTERNAL TABLE {name} {columns} LOCATION '{LAKE / name}'")
+        cluster.query(f"CREATE VIEW {name}_view AS SELECT * FROM read_files('{LAKE / name}'{declared})")
+        cluster.query(f"CREATE MATERIALIZED VIEW {name}_kept AS SELECT * FROM {name}")
+        cluster.query(f"CREATE VIEW {name}_both AS SELECT * FROM {name}_kept UNION ALL SELECT * FROM {name}")
+    return answers_about_files(cluster)
+
+
 def make(name, stores, folder, fill):
     cluster = Cluster(folder, workers=1, stores=stores)
     use_known_secrets(cluster)
@@ -211,6 +234,7 @@ if __name__ == "__main__":
     parser.add_argument("name", help="the commit that the binary was built from")
     parser.add_argument("--stores", type=int, default=1)
     parser.add_argument("--false-statistics", dest="fill", action="store_const", const=load_false_statistics, default=write_everything)
+    parser.add_argument("--files", dest="fill", action="store_const", const=name_files)
     arguments = parser.parse_args()
     harness.BINARY = arguments.binary.resolve()
     write_lake()

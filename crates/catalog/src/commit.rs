@@ -375,8 +375,13 @@ impl Changes {
             }
         }
         self.move_names(root)?;
-        let before = self.names.values().flat_map(|change| &change.before).map(Entry::view_bytes);
-        let after = self.names.values().flat_map(|change| &change.after).map(Entry::view_bytes);
+        // The upgrade must keep every view that an earlier build accepted, however much it adds to them.
+        let limited = self
+            .names
+            .values()
+            .filter(|change| !matches!(&change.before, Some(Entry::View(view)) if view.is_pending()));
+        let before = limited.clone().flat_map(|change| &change.before).map(Entry::view_bytes);
+        let after = limited.flat_map(|change| &change.after).map(Entry::view_bytes);
         if after.sum::<usize>() > before.sum() {
             check_size_of_views(root.schemas.values().flat_map(|entries| entries.values()))?;
         }

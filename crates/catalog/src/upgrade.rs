@@ -1,12 +1,12 @@
 //! The catalog's half of the upgrade from formats 1 and 2. The other half binds SQL, and so is in `session`.
 //!
 //! An earlier root is converted as it is decoded, and the takeover saves it. That marks every view as pending, and the
-//! root as being upgraded. Each view is then resolved by a commit of its own, and a last commit clears the root's mark.
+//! root as being upgraded. The views are then resolved and saved in batches, and a last commit clears the root's mark.
 //! So a coordinator may die at any moment, and its successor goes on with the views that are left.
 
 use std::collections::HashSet;
 
-use crossdock_plan::{FileFormat, TableRef, has_instants};
+use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
@@ -15,8 +15,7 @@ use crate::expiry::unless_gone;
 use crate::root::Entry;
 use crate::version::CONCURRENT_READS;
 use crate::{
-    Acl, Catalog, Object, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Table, TableChange, Transaction,
-    Unresolved, View,
+    Acl, Catalog, Object, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, TableChange, Transaction, View,
 };
 
 /// Converts the JSON of a root that has an earlier `format`.
@@ -84,7 +83,7 @@ impl Transaction {
             }
             None => None,
         };
-        Ok(view.filter(|view| matches!(view.environment.unresolved, Some(Unresolved::Pending { .. }))))
+        Ok(view.filter(View::is_pending))
     }
 
     /// Replaces a pending view. Its owner and its grants stay.
@@ -100,24 +99,5 @@ impl Transaction {
             draft.changes.push(TableChange::Property { key: key.into(), value: Some(value) });
         }
         self.keep(draft)
-    }
-}
-
-impl Table {
-    /// For files in place, names the columns that the first file holds as Spark's 96-bit timestamps. Those are the
-    /// only instants to which a file's own schema gives no zone.
-    pub async fn int96_columns(&self) -> Result<Vec<&str>> {
-        let mut columns: Vec<_> =
-            self.columns().iter().filter(|column| has_instants(&column.data_type)).collect();
-        if columns.is_empty() || self.version.format != FileFormat::Parquet {
-            return Ok(Vec::new());
-        }
-        let splits = self.splits(&self.scan_of_no_columns(), Vec::new()).await?;
-        let Some(first) = splits.first() else { return Ok(Vec::new()) };
-        let footer = self.files.reader.footer(&first.file).await?;
-        columns.retain(|column| {
-            footer.locate(column).is_some_and(|field| !has_instants(footer.fields()[field].data_type()))
-        });
-        Ok(columns.into_iter().map(|column| column.name.as_str()).collect())
     }
 }

@@ -106,6 +106,11 @@ impl View {
         Ok(Some(Self { query, environment, ..Self::default() }))
     }
 
+    /// Whether the upgrade has yet to resolve the view.
+    pub fn is_pending(&self) -> bool {
+        matches!(self.environment.unresolved, Some(Unresolved::Pending { .. }))
+    }
+
     /// The bytes that the view's author wrote.
     pub(crate) fn written_bytes(&self) -> usize {
         self.query.len() + self.comments.iter().map(|(column, text)| column.len() + text.len()).sum::<usize>()

@@ -499,7 +499,7 @@ impl Session {
                 let message = format!("\"{}.{}\" is a view, and has no versions", name.schema, name.name);
                 return Err(ErrorKind::WrongObjectType.with(message));
             }
-            check_resolved(name, &view.environment)?;
+            check_resolved(name, &view, &self.catalog)?;
             return Ok(Some(Table::View(View {
                 text: view.query.clone(),
                 zone_of_literals: view.environment.time_zone.clone(),

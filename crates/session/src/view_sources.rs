@@ -17,6 +17,7 @@ use serde_json::json;
 use crate::column_names::{NameHistory, former_columns};
 use crate::tables::declarations::quoted;
 use crate::tables::full_name;
+use crate::upgrade::{Notes, failed_view_below};
 use crate::{Session, Statement, pg_catalog};
 
 /// The relations that a view names, each as it is now.
@@ -31,14 +32,14 @@ impl Session {
         Ok(statement)
     }
 
-    /// Binds a view's query, and returns its environment and the names of its columns. `narrow` may take away
-    /// columns that the view is not to see.
+    /// Binds a view's query, and returns its environment and the names of its columns. A view of an earlier
+    /// format comes with its `notes`.
     pub(crate) async fn resolve_view(
         &self,
         query: Statement,
         mut context: Context,
         pinned: Pinned,
-        narrow: impl FnOnce(&mut Sources) -> Result<()> + Send + 'static,
+        notes: Option<Notes>,
     ) -> Result<(QueryEnvironment, Vec<String>)> {
         let named = crossdock_sql::table_references(&query.parsed, &context);
         let mut environment = self.trust_in(&named, &pinned);
@@ -48,7 +49,7 @@ impl Session {
             let found =
                 named.iter().filter_map(|name| Some((name.clone(), source_of(name, &context, &pinned)?)));
             let mut sources = found.collect();
-            narrow(&mut sources)?;
+            notes.iter().try_for_each(|notes| notes.narrow(&mut sources))?;
             for (name, source) in &mut sources {
                 let former = former_columns(&catalog, name)?;
                 let uuids = former.iter().map(NameHistory::table_uuid);
@@ -57,8 +58,11 @@ impl Session {
             environment
                 .sources
                 .extend(sources.into_iter().map(|(name, source)| (key_of(&name, &named), source)));
-            find_columns(&mut context, None, &environment, &named, &pinned, &catalog)?;
-            let bound = crossdock_sql::bind(&query.parsed, &context)?;
+            let mut bind_in = |environment: &QueryEnvironment| {
+                find_columns(&mut context, None, environment, &named, &pinned, &catalog)?;
+                crossdock_sql::bind(&query.parsed, &context)
+            };
+            let bound = bind_in(&environment)?;
             for node in bound.query.nodes() {
                 if let Relation::Scan(scan) = node
                     && let Some(source) = environment.sources.get_mut(&key_of(&scan.table, &named))
@@ -68,12 +72,30 @@ impl Session {
                     }
                 }
             }
+            // Earlier formats stored no list of columns, so their views of wide tables would fill the catalog.
+            if let Some(smaller) = notes.and_then(|notes| without_unused_columns(&environment, &notes))
+                && bind_in(&smaller)
+                    .is_ok_and(|other| other.query == bound.query && other.column_names == bound.column_names)
+            {
+                environment = smaller;
+            }
             Ok((environment, bound.column_names))
         };
         let resolved = planning(&self.allowance(), resolve).await;
         // A position would count from the start of the view's query, not of the statement.
         resolved.map(|(resolved, _)| resolved).map_err(|error| Error { position: None, ..error })
     }
+}
+
+/// Leaves out the columns of tables that a view neither reads nor names, if there are any. It may still need them to
+/// count places, as in `t AS renamed (x, y)`.
+fn without_unused_columns(environment: &QueryEnvironment, notes: &Notes) -> Option<QueryEnvironment> {
+    let mut smaller = environment.clone();
+    for table in smaller.sources.values_mut().filter(|source| source.uuid.is_some()) {
+        table.columns.retain(|column| column.is_read || notes.mentions(&column.name));
+        table.columns.shrink_to_fit();
+    }
+    (smaller != *environment).then_some(smaller)
 }
 
 /// The key under which a source is stored. `named` are all the relations that the view names.
@@ -149,9 +171,16 @@ fn member_ids(column: &TableColumn) -> BTreeMap<String, i32> {
 }
 
 /// Fails for a view of an earlier format that the upgrade has not resolved.
-pub(crate) fn check_resolved(view: &TableRef, environment: &QueryEnvironment) -> Result<()> {
-    match &environment.unresolved {
+pub(crate) fn check_resolved(view: &TableRef, stored: &View, catalog: &Transaction) -> Result<()> {
+    match &stored.environment.unresolved {
         None => Ok(()),
+        Some(Unresolved::Pending { .. }) if let Some(failed) = failed_view_below(&stored.query, catalog) => {
+            Err(ErrorKind::UndefinedObject
+                .with(format!("view {view} depends on view {failed}, which could not be upgraded"))
+                .with_hint(format!(
+                    "Create {failed} again. The views that depend on it follow within a minute."
+                )))
+        }
         Some(Unresolved::Pending { .. }) => Err(ErrorKind::Io
             .with(format!(
                 "view {view} is of an earlier version, and is upgraded once all that it reads is in reach"

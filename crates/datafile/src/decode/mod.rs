@@ -28,7 +28,7 @@ use arrow::array::{ArrayRef, Int64Array};
 use arrow::datatypes::DataType;
 use crossdock_batch::Column;
 use crossdock_expression::{canonical_type, cast, cast_exactly, refuse_finer_times};
-use crossdock_plan::{TableColumn, with_zone};
+use crossdock_plan::{Extension, TableColumn, is_marked_as_uuid, with_zone};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::ColumnChunkMetaData;
@@ -56,6 +56,8 @@ pub(crate) enum ColumnDecoder {
         decoder: Box<ColumnDecoder>,
         mismatch: String,
     },
+    /// The file has UUIDs, and the folder's others have their text, as an export writes them.
+    UuidsAsText(Box<ColumnDecoder>),
     /// See [`validation`].
     Validated {
         decoder: Box<ColumnDecoder>,
@@ -84,6 +86,14 @@ impl ColumnDecoder {
         }
         if column.field_id < 0 && fetcher.footer.has_only_nulls(field) {
             return Ok(Self::Missing(TableColumn { initial_default: None, ..column.clone() }));
+        }
+        if column.data_type == DataType::Utf8View
+            && column.extension().is_none()
+            && is_marked_as_uuid(&fetcher.footer.meant_fields()[field])
+            && column.folder_value().is_none()
+        {
+            let bytes = TableColumn::new(column.field_id, &column.name, DataType::BinaryView);
+            return Ok(Self::UuidsAsText(Box::new(Self::open_stored(fetcher, field, &bytes, piece_rows)?)));
         }
         let [found, wanted] = [stored, &column.data_type].map(crossdock_plan::type_name);
         let mismatch = format!(
@@ -122,7 +132,7 @@ impl ColumnDecoder {
             Self::Flat(decoder) => Ok(decoder.rows_within(first, bytes)?.min(count)),
             Self::Library(decoder) => decoder.rows_within(first, count, bytes),
             Self::Reopening(decoder) => Ok(decoder.rows_in_run(first)?.min(count)),
-            Self::Checked { decoder, .. } | Self::Validated { decoder, .. } => {
+            Self::Checked { decoder, .. } | Self::UuidsAsText(decoder) | Self::Validated { decoder, .. } => {
                 decoder.rows_within(first, count, bytes)
             }
         }
@@ -150,6 +160,10 @@ impl ColumnDecoder {
                 ErrorKind::OutOfRange => ErrorKind::TypeMismatch.with(error.message).context(mismatch),
                 _ => error,
             }),
+            Self::UuidsAsText(decoder) => {
+                let uuids = cast(&decoder.read(rows)?.flatten()?, &Extension::Uuid.data_type())?;
+                cast(&uuids, &DataType::Utf8View).map(Column::Flat)
+            }
             Self::Validated { decoder, column, is_text } => {
                 validation::validated(decoder.read(rows)?.flatten()?, column, *is_text).map(Column::Flat)
             }

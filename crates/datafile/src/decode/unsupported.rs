@@ -4,8 +4,8 @@
 //! struct of bytes. A query that declares such a column's type gets what is stored, and so does a load
 //! into a table that exists.
 
-use arrow::datatypes::DataType;
-use crossdock_plan::{TableColumn, type_name};
+use arrow::datatypes::{DataType, TimeUnit};
+use crossdock_plan::{TableColumn, has_part, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{LogicalType, Type as PhysicalType};
@@ -23,6 +23,23 @@ impl Footer {
             "Leave it out. To have it as it is stored, declare it as {stored} in `columns` or in CREATE TABLE."
         );
         Err(ErrorKind::Unsupported.with(message).with_hint(hint))
+    }
+
+    /// Whether an inferred `column` gives the same values as one that is declared with the stored type, in any file
+    /// of this schema. Only the declared one accepts a time that has nanoseconds.
+    pub fn is_inferred_as_stored(&self, column: &TableColumn) -> bool {
+        let is_fine = |part: &DataType| {
+            matches!(
+                part,
+                DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Time64(TimeUnit::Nanosecond)
+            )
+        };
+        column.input_type() == column.data_type
+            && self.locate(column).is_none_or(|field| {
+                !self.has_int96(field)
+                    && !has_part(self.fields()[field].data_type(), &is_fine)
+                    && self.unsupported_type(field, &column.clone().inferred()).is_none()
+            })
     }
 
     /// Names such a type, if the part of `field` that an inferred `column` reads has one.

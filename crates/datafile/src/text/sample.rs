@@ -9,6 +9,7 @@ use crossdock_storage::Storage;
 use parking_lot::Mutex;
 
 use super::input::{Text, explain};
+use super::layout::Layout;
 use super::rows::{Rows, Survey};
 
 const FETCHED_BYTES: u64 = 512 << 10;
@@ -66,6 +67,15 @@ impl Sample {
         }
         let stored_bytes = (stored.len() - unread.0.lock().len()) as u64;
         Ok(Self { text: text.into(), is_whole_file, is_as_stored, stored_bytes })
+    }
+
+    pub fn text(&self) -> &[u8] {
+        &self.text
+    }
+
+    /// `None` unless the file can be read as CSV.
+    pub fn layout(&self, format: &TextFormat) -> Option<Layout> {
+        Layout::read(&mut Text::new(Cursor::new(self.text.clone())), format.csv.as_ref()?).ok()
     }
 
     pub fn survey(&self, format: &TextFormat) -> Result<Survey> {

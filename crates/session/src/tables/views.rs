@@ -88,7 +88,7 @@ impl Session {
                 ErrorKind::InvalidArgument.with(format!("view \"{}\" would depend on itself", name.name))
             );
         }
-        self.resolve_view(stored, context, pinned, |_| Ok(())).await
+        self.resolve_view(stored, context, pinned, None).await
     }
 
     /// A materialized view is a table that remembers its query. Returns the number of its rows.
@@ -117,9 +117,10 @@ impl Session {
 
     pub(super) async fn refresh(&mut self, statement: &Statement, name: &TableRef) -> Result<u64> {
         let table = self.table(name).await?;
-        let View { query, environment, .. } = View::materialized(table.properties())?
+        let view = View::materialized(table.properties())?
             .ok_or_else(|| wrong_kind(name, ast::ObjectType::Table, ast::ObjectType::MaterializedView))?;
-        check_resolved(name, &environment)?;
+        check_resolved(name, &view, &self.catalog)?;
+        let View { query, environment, .. } = view;
         let mut source = statement.with_query(parse_query(&query)?)?;
         source.environment = Some(environment.into());
         let (handle, _deadline) = self.begin_query(statement)?;

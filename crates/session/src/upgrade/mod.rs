@@ -1,41 +1,43 @@
 //! Resolves the views of a catalog that had format 1 or 2. Nothing else reads what those formats stored of a view.
 //!
 //! The takeover has marked each such view as pending, and a pending view cannot be read. It is bound here as an
-//! administrator, since its meaning does not depend on anyone's rights, and saved by a commit of its own. A view that
+//! administrator, since its meaning does not depend on anyone's rights, and saved with others that are ready. A view that
 //! does not bind is marked as failed. One whose sources are out of reach is tried again in the background.
 
-mod int96;
+mod files;
 mod notes;
 
 use std::collections::HashSet;
 use std::time::Duration;
 
-use crossdock_catalog::{QueryEnvironment, Unresolved, View};
+use crossdock_catalog::{QueryEnvironment, Transaction, Unresolved, View};
+use crossdock_coordinator::planning;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use crossdock_sql::Context;
 use futures::StreamExt;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, watch};
 
 use crate::pg_catalog::Facts;
-use crate::view_sources::Sources;
-use crate::{Database, Session};
-use int96::with_int96_declared;
-use notes::Notes;
+use crate::{Database, Session, Statement};
+use files::with_format_1_readings;
+pub(crate) use notes::Notes;
 
-/// A start waits this long for the first pass. It only spares clients the error that a pending view gives.
+/// A start waits for the first pass, unless no view is saved for this long, as when a bucket is away. That only spares
+/// clients the error that a pending view gives.
 const START_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY_DELAY: Duration = Duration::from_secs(30);
 const CONCURRENT_VIEWS: usize = 16;
+const VIEWS_PER_COMMIT: usize = 256;
 
 /// Returns the task that goes on with the upgrade, if the catalog needs one.
 pub(crate) async fn start(database: Database) -> Option<AbortOnDropHandle<()>> {
     let format = database.coordinator().catalog().upgrade_from()?;
-    let (first_pass, first_pass_ended) = oneshot::channel();
-    let task = spawn(Upgrade { database, format, checked: HashSet::new() }.run(first_pass));
-    tokio::time::timeout(START_TIMEOUT, first_pass_ended).await.ok();
+    let (progress, mut saved) = watch::channel(());
+    let task = spawn(Upgrade { database, format, checked: HashSet::new(), progress: Some(progress) }.run());
+    while let Ok(Ok(())) = tokio::time::timeout(START_TIMEOUT, saved.changed()).await {}
     Some(task)
 }
 
@@ -45,12 +47,14 @@ struct Upgrade {
     format: u32,
     /// See [`crossdock_catalog::Transaction::pending_views`].
     checked: HashSet<String>,
+    /// Tells the start of each commit in the first pass.
+    progress: Option<watch::Sender<()>>,
 }
 
 impl Upgrade {
-    async fn run(mut self, first_pass: oneshot::Sender<()>) {
+    async fn run(mut self) {
         let mut outcome = self.pass().await;
-        drop(first_pass);
+        self.progress = None;
         let mut delay = FIRST_RETRY_DELAY;
         while let Err(error) = outcome {
             tracing::warn!(%error, "the upgrade of the catalog is not complete");
@@ -83,30 +87,78 @@ impl Upgrade {
         Err(ErrorKind::Io.with("some views cannot be resolved yet"))
     }
 
+    /// The views that are resolved during one commit share the next.
     async fn round(&self, pending: &[(TableRef, View)]) {
-        let upgrades = pending.iter().map(|(name, _)| async move {
-            if let Err(error) = self.upgrade_view(name).await {
-                tracing::info!(view = %name, %error, "a view cannot be upgraded yet");
+        let (sender, mut receiver) = mpsc::channel(VIEWS_PER_COMMIT);
+        let resolve_all = async move {
+            let sender = &sender;
+            let upgrades = pending.iter().map(|(name, view)| async move {
+                match self.upgraded(name, view.clone()).await {
+                    Ok(upgraded) => drop(sender.send(Resolved { name, pending: view, upgraded }).await),
+                    Err(error) => tracing::info!(view = %name, %error, "a view cannot be upgraded yet"),
+                }
+            });
+            futures::stream::iter(upgrades.collect::<Vec<_>>())
+                .buffer_unordered(CONCURRENT_VIEWS)
+                .count()
+                .await;
+        };
+        let save_all = async {
+            let mut batch = Vec::new();
+            while receiver.recv_many(&mut batch, VIEWS_PER_COMMIT).await > 0 {
+                let batch = std::mem::take(&mut batch);
+                if self.save(&batch).await.is_ok() {
+                    continue;
+                }
+                // One view that cannot be saved must not hold up the others.
+                for view in batch.chunks(1) {
+                    if let Err(error) = self.save(view).await {
+                        tracing::info!(view = %view[0].name, %error, "a view cannot be upgraded yet");
+                    }
+                }
             }
-        });
-        futures::stream::iter(upgrades.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_VIEWS).count().await;
+        };
+        tokio::join!(resolve_all, save_all);
     }
 
-    async fn upgrade_view(&self, name: &TableRef) -> Result<()> {
+    fn session(&self) -> Result<Session> {
         let mut session = self.database.session(self.database.users().any_administrator()?);
         session.catalog.take_snapshot();
-        let Some(mut view) = session.catalog.pending_view(name).await? else { return Ok(()) };
-        match resolve(&session, name, view.clone()).await {
-            Ok(resolved) => view = resolved,
-            Err(Failure::Temporary(error)) => return Err(error),
+        Ok(session)
+    }
+
+    async fn upgraded(&self, name: &TableRef, mut view: View) -> Result<View> {
+        match resolve(&self.session()?, name, view.clone()).await {
+            Ok(resolved) => Ok(resolved),
+            Err(Failure::Temporary(error)) => Err(error),
             Err(Failure::Permanent(error)) => {
                 tracing::warn!(view = %name, %error, "a view cannot be upgraded, and must be created again");
                 view.environment.unresolved = Some(Unresolved::Failed { reason: error.message });
+                Ok(view)
             }
         }
-        session.catalog.upgrade_view(name, view).await?;
-        session.catalog.commit().await
     }
+
+    async fn save(&self, views: &[Resolved<'_>]) -> Result<()> {
+        let mut session = self.session()?;
+        for view in views {
+            // A user may have changed it since it was listed.
+            if session.catalog.pending_view(view.name).await?.as_ref() == Some(view.pending) {
+                session.catalog.upgrade_view(view.name, view.upgraded.clone()).await?;
+            }
+        }
+        session.catalog.commit().await?;
+        if let Some(progress) = &self.progress {
+            progress.send_replace(());
+        }
+        Ok(())
+    }
+}
+
+struct Resolved<'a> {
+    name: &'a TableRef,
+    pending: &'a View,
+    upgraded: View,
 }
 
 enum Failure {
@@ -123,40 +175,73 @@ impl From<Error> for Failure {
 }
 
 async fn resolve(session: &Session, name: &TableRef, mut view: View) -> Result<View, Failure> {
-    // Any error from looking a source up may pass: a bucket may answer again, or a folder be mounted again.
-    let look_up_sources = |text: String| async move {
-        let query = session.parse_view(&text).await?;
-        let found = session.pin_tables(&query, Vec::new(), Facts::without_relations()).await;
-        let (context, pinned, _) = found.map_err(Failure::Temporary)?;
-        Ok::<_, Failure>((query, context, pinned))
-    };
-    let (mut query, mut context, mut pinned) = look_up_sources(view.query.clone()).await?;
+    let mut query = session.parse_view(&view.query).await?;
     let notes = Notes::of(&view, &query)?;
     // Format 2 stored a zone with each view that it wrote itself.
-    if notes.time_zone.is_none()
-        && let Some(declared) = with_int96_declared(&view.query, &pinned).await.map_err(Failure::Temporary)?
-    {
-        view.query = declared;
-        (query, context, pinned) = look_up_sources(view.query.clone()).await?;
+    if notes.time_zone.is_none() {
+        let text =
+            with_format_1_readings(&view.query, &session.catalog).await.map_err(|error| {
+                match error.kind {
+                    ErrorKind::Unsupported => Failure::Permanent(error),
+                    _ => Failure::Temporary(error),
+                }
+            })?;
+        if text != view.query {
+            tracing::info!(view = %name, "a view is given options or columns, to read its files as before");
+            query = session.parse_view(&text).await?;
+            view.query = text;
+        }
     }
+    // Any error from looking a source up may pass: a bucket may answer again, or a folder be mounted again.
+    let found = session.pin_tables(&query, Vec::new(), Facts::without_relations()).await;
+    let (mut context, pinned, _) = found.map_err(Failure::Temporary)?;
     if view.is_external_table {
         return Ok(View { environment: QueryEnvironment::default(), ..view });
     }
+    if notes.time_zone.is_none() && has_zoneless_instants(session, &query, context.clone()).await? {
+        tracing::warn!(view = %name, "a view reads a time in each reader's zone, until it is created again");
+    }
     context.zone_of_literals.clone_from(&notes.time_zone);
-    let narrow = {
-        let notes = notes.clone();
-        move |sources: &mut Sources| notes.narrow(sources)
-    };
-    let (environment, column_names) = session.resolve_view(query, context, pinned, narrow).await?;
+    let (environment, column_names) =
+        session.resolve_view(query, context, pinned, Some(notes.clone())).await?;
     if let Some(table) = session.catalog.pin(name).await? {
         notes.check_result(&table, &column_names)?;
     }
     Ok(View { environment: notes.applied_to(environment), ..view })
 }
 
+/// Whether the meaning of `query` depends on the zone of its literals, which format 1 did not store.
+async fn has_zoneless_instants(session: &Session, query: &Statement, mut context: Context) -> Result<bool> {
+    let query = query.parsed.clone();
+    let mut plan_in = move |zone: &str| {
+        context.zone_of_literals = Some(zone.to_owned());
+        crossdock_sql::bind(&query, &context).ok().map(|bound| bound.query)
+    };
+    let compare = move || Ok(plan_in("America/Lima") != plan_in("Asia/Tokyo"));
+    planning(&session.allowance(), compare).await.map(|(differ, _)| differ)
+}
+
 fn names_outside_source(view: &View) -> bool {
-    let Ok(query) = crossdock_sql::parse_stored_query(&view.query, |_| Ok(())) else { return false };
+    names_in(&view.query).iter().any(|name| name.origin != Origin::Cluster)
+}
+
+fn names_in(query: &str) -> Vec<TableRef> {
+    let Ok(query) = crossdock_sql::parse_stored_query(query, |_| Ok(())) else { return Vec::new() };
     crossdock_sql::table_references(&query, &Context::default())
-        .iter()
-        .any(|name| name.origin != Origin::Cluster)
+}
+
+/// Finds a view that the upgrade has failed, and for which the pending view with this `query` waits.
+pub(crate) fn failed_view_below(query: &str, catalog: &Transaction) -> Option<TableRef> {
+    let mut names = names_in(query);
+    let mut seen = HashSet::new();
+    while let Some(name) = names.pop() {
+        let is_new = name.origin == Origin::Cluster && seen.insert(name.clone());
+        let Some(view) = catalog.view(&name).filter(|_| is_new) else { continue };
+        match view.environment.unresolved {
+            Some(Unresolved::Failed { .. }) => return Some(name),
+            Some(Unresolved::Pending { .. }) => names.extend(names_in(&view.query)),
+            None => {}
+        }
+    }
+    None
 }

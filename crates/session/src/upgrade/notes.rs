@@ -122,12 +122,31 @@ impl Notes {
         let is_same_table = source.uuid == Some(*uuid);
         let is_as_wide = is_same_table || self.last_field_ids[uuid] as usize == source.columns.len();
         let lost = moved.iter().copied().filter(|name| is_same_table || !present.contains_key(*name));
-        is_as_wide && moved.is_empty() || self.tolerates_change(lost)
+        is_as_wide && moved.is_empty()
+            || !is_same_table && self.is_copy_of_read_columns(uuid, source)
+            || self.tolerates_change(lost)
+    }
+
+    /// Whether `source` has just the columns that the view read, in their order, and the view counts no places. A gap
+    /// in the old field ids is then harmless, whether its column had been dropped or was only not read.
+    fn is_copy_of_read_columns(&self, uuid: &Uuid, source: &ViewSource) -> bool {
+        let mut read: Vec<_> = self.columns_read.get(uuid).into_iter().flatten().collect();
+        read.sort_by_key(|&(_, id)| id);
+        let goes_by_names = |note: &String| {
+            ["natural: ", "width of ", "always row at "].iter().any(|kind| note.starts_with(kind))
+        };
+        read.into_iter().map(|(name, _)| name).eq(source.columns.iter().map(|column| &column.name))
+            && self.resolutions.iter().all(goes_by_names)
+    }
+
+    /// Whether the view's text has this identifier.
+    pub fn mentions(&self, name: &str) -> bool {
+        self.names.contains(name)
     }
 
     /// A view that goes only by names outlasts any change but the loss of a column that it names.
     fn tolerates_change<'a>(&self, mut lost: impl Iterator<Item = &'a String>) -> bool {
-        let is_named = |path: &String| path.rsplit('\0').next().is_some_and(|part| self.names.contains(part));
+        let is_named = |path: &String| path.rsplit('\0').next().is_some_and(|part| self.mentions(part));
         self.resolutions.is_empty() && !lost.any(is_named)
     }
 

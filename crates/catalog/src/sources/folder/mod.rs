@@ -3,6 +3,7 @@
 //! Pinning lists the files with their sizes and ETags, and every later read insists on those. The list becomes
 //! one manifest in memory, so Hive's partitions are pruned by the same code as Iceberg's.
 
+mod format_1;
 pub mod hive;
 mod listing;
 mod listings;
@@ -25,6 +26,7 @@ use crossdock_expression::cast;
 use crossdock_plan::{Extension, FileFormat, FileSet, SqlType, TableColumn, TextFormat, with_strings_as};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::{ListedFile, Object, Storage};
+pub use format_1::Format1Reading;
 use futures::future::BoxFuture;
 use hive::PathColumn;
 pub(crate) use listing::absolute_url;

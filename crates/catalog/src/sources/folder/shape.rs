@@ -44,12 +44,7 @@ impl Shape {
         given: &Given,
         has_declared_columns: bool,
     ) -> Result<Self> {
-        let usual_count = if format == FileFormat::Parquet { FOOTERS_SAMPLED } else { TEXTS_SAMPLED };
-        // `union_by_name` finds the columns that a sample misses. Off because it costs a request for each
-        // file before the first task, which was not timed. Turn it on if few files have some column. See
-        // journal/data-in-place.md.
-        let sampled =
-            sample(listed, if given.flag("union_by_name", false)? { listed.len() } else { usual_count });
+        let sampled = sampled_files(listed, &format, given)?;
         match format {
             FileFormat::Parquet => Self::of_parquet(files, &sampled, has_declared_columns).await,
             FileFormat::DeletedPositions | FileFormat::DeletionVectors => {
@@ -176,6 +171,18 @@ fn counts<T>(reads: usize, has_declared_columns: bool) -> impl FnMut(&Result<T>)
         failures += usize::from(is_lasting);
         ready(!(has_declared_columns && is_lasting && failures < reads))
     }
+}
+
+pub(super) fn sampled_files<'a>(
+    listed: &'a [ListedFile],
+    format: &FileFormat,
+    given: &Given,
+) -> Result<Vec<&'a ListedFile>> {
+    let usual_count = if *format == FileFormat::Parquet { FOOTERS_SAMPLED } else { TEXTS_SAMPLED };
+    // `union_by_name` finds the columns that a sample misses. Off because it costs a request for each
+    // file before the first task, which was not timed. Turn it on if few files have some column. See
+    // journal/data-in-place.md.
+    Ok(sample(listed, if given.flag("union_by_name", false)? { listed.len() } else { usual_count }))
 }
 
 /// Half are the newest files, where a new column shows first. The rest are spread evenly. All are in order of name.

@@ -1,0 +1,46 @@
+//! Format 1 gave some files other columns than they get now. A view that was written for those has them declared in
+//! its text.
+
+use std::collections::BTreeMap;
+
+use crossdock_catalog::{Format1Reading, Transaction};
+use crossdock_plan::{FileSet, Origin, SqlType, TypeModifier};
+use crossdock_protocol::Result;
+
+use crate::tables::declarations::{literal, quoted};
+use crate::tables::spliced;
+
+/// Rewrites each call in `query` whose files would be read otherwise than in format 1.
+pub async fn with_format_1_readings(query: &str, catalog: &Transaction) -> Result<String> {
+    let mut calls = BTreeMap::new();
+    for (name, place) in crossdock_sql::calls_of_files(query)? {
+        let Origin::Files(files) = &name.origin else { continue };
+        let amended = amended(files, catalog.format_1_reading(files).await?);
+        if amended != **files {
+            calls.insert(place.start, (place.end, call_of(&name.schema, &amended)));
+        }
+    }
+    Ok(spliced(query, calls))
+}
+
+fn amended(files: &FileSet, reading: Format1Reading) -> FileSet {
+    let mut files = files.clone();
+    files.options.extend(reading.options.into_iter().map(|(name, value)| (name.to_owned(), value)));
+    let with_digits = |data_type| SqlType { data_type, modifier: Some(TypeModifier::Scale) };
+    files.columns.extend(reading.columns.into_iter().map(|(name, data_type)| (name, with_digits(data_type))));
+    files
+}
+
+fn call_of(function: &str, files: &FileSet) -> String {
+    let urls: Vec<_> = files.patterns.iter().map(|url| literal(url)).collect();
+    let urls = if let [url] = &urls[..] { url.clone() } else { format!("ARRAY[{}]", urls.join(", ")) };
+    let mut arguments = vec![urls];
+    arguments
+        .extend(files.options.iter().map(|(name, value)| format!("{} => {}", quoted(name), literal(value))));
+    if !files.columns.is_empty() {
+        let columns: Vec<_> =
+            files.columns.iter().map(|(name, sql_type)| format!("{} {sql_type}", quoted(name))).collect();
+        arguments.push(format!("columns => {}", literal(&columns.join(", "))));
+    }
+    format!(" {function}({})", arguments.join(", "))
+}
