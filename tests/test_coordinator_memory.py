@@ -10,6 +10,7 @@ import numpy
 import psycopg
 import pyarrow
 import pyarrow.flight
+import pyarrow.parquet
 import pytest
 import zstandard
 
@@ -274,3 +275,20 @@ def test_one_long_value_that_hundreds_of_expressions_give_is_counted_for_each(wa
             check_no_restart(cluster, result)
             assert is_refusal(result) and "the task needs" not in str(result)
             check_coordinator_stayed_small(cluster)
+
+
+def test_states_for_every_value_stay_within_the_clients_memory(start_cluster, tmp_path):
+    cluster = start_cluster(workers=2, reuse=True, coordinator_options=["--client-memory", "128MiB"])
+    row = numpy.arange(2000 * 2000)
+    columns = {"depot": (row % 2000).astype("int32")} | {name: row % 7 + place for place, name in enumerate("abcd")}
+    pyarrow.parquet.write_table(pyarrow.table(columns), tmp_path / "events.parquet", row_group_size=2000)
+    cluster.load("events", tmp_path / "events.parquet")
+    totals = ", ".join(f"sum({name}), max({name})" for name in "abcd")
+    peak_mib = {}
+    with cluster.connect() as connection:
+        for result_cache in "off", "on":
+            connection.execute(f"SET result_cache = {result_cache}")
+            for depot in range(4):
+                assert connection.execute(f"SELECT count(*), {totals} FROM events WHERE depot = {depot}").fetchone()[0] == 2000
+            peak_mib[result_cache] = cluster.coordinator.peak_memory() >> 20
+    assert peak_mib["on"] - peak_mib["off"] <= 128, peak_mib

@@ -24,7 +24,7 @@ use crate::record::Record;
 use crate::rows::Backlog;
 use crate::run::Run;
 use crate::stage_plan::EncodedStage;
-use crate::{Coordinator, QueryHandle, StageStatus, Tuning, explain, planning};
+use crate::{Charge, Coordinator, QueryHandle, StageStatus, Tuning, explain, planning};
 
 /// What to plan for while no worker is connected. Assuming too much memory does little harm, since large partitions
 /// are subdivided later. Assuming too little would give a large join tens of thousands of needless ones.
@@ -42,6 +42,8 @@ pub(crate) struct Driver {
     describer: Arc<Mutex<Describer>>,
     /// What is left of the checkpoint that the query goes on from.
     replay: Mutex<Option<Replay>>,
+    /// For the rows that scouts have made a part of the plan.
+    scouted_rows: Mutex<Charge>,
 }
 
 impl Driver {
@@ -58,6 +60,7 @@ impl Driver {
             tuning: handle.tuning,
             describer: Arc::default(),
             replay: Mutex::new(replay),
+            scouted_rows: Mutex::new(handle.backlog.allowance.nothing()),
         };
         driver.control().admit(run)?;
         driver.record.set_queued(true);
@@ -182,13 +185,17 @@ impl Driver {
         Ok(manifests)
     }
 
-    /// The rows of the last stage of a plan that has no client. `None` if they are too large.
-    pub(crate) async fn rows_of(&self, last: &Stage, most_bytes: u64) -> Result<Option<RecordBatch>> {
+    /// The rows of the last stage of a plan that has no client. `None` unless `admit` accepts their size in bytes.
+    pub(crate) async fn rows_of(
+        &self,
+        last: &Stage,
+        mut admit: impl FnMut(u64) -> bool,
+    ) -> Result<Option<RecordBatch>> {
         self.winners(last.id).await?;
         let mut recovery = Recovery::default();
         loop {
             let outputs = self.until(|run| run.output_of(last.id)).await?;
-            if outputs.iter().map(|output| output.manifest.decoded_bytes).sum::<u64>() > most_bytes {
+            if !admit(outputs.iter().map(|output| output.manifest.decoded_bytes).sum()) {
                 self.control().release(last.id);
                 return Ok(None);
             }
@@ -201,6 +208,13 @@ impl Driver {
                 Err(error) => recovery.after_failure(self, &rows, error)?,
             }
         }
+    }
+
+    /// Charges the user for rows that are to become a part of the plan. On `false`, the query must do without them.
+    pub(crate) fn charge_for_plan(&self, rows: &RecordBatch) -> bool {
+        let mut charge = self.scouted_rows.lock();
+        let bytes = charge.bytes() + rows.get_array_memory_size();
+        charge.resize_if_plentiful(bytes)
     }
 
     async fn winners(&self, stage: StageId) -> Result<Vec<Arc<Manifest>>> {

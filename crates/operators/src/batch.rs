@@ -2,9 +2,9 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, RecordBatch, UInt32Array};
 use arrow::compute::{concat, concat_batches};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Schema};
 pub(crate) use crossdock_batch::column_bytes;
-use crossdock_batch::{ARRAY_OVERHEAD_BYTES, Batch, BatchStream, take, trimmed};
+use crossdock_batch::{ARRAY_OVERHEAD_BYTES, Batch, BatchStream, from_flat, take, trimmed};
 use crossdock_exchange::block::own_strings;
 use crossdock_plan::{BATCH_ROWS, Batches, batch_of};
 use crossdock_protocol::Result;
@@ -14,6 +14,9 @@ use crate::pipeline::stream;
 
 /// The size that a batch should stay under, however wide its rows.
 pub(crate) const BATCH_BYTES: usize = 2 << 20;
+
+/// The size beyond which [`bounded`] cuts a batch up.
+const LARGE_BATCH_BYTES: usize = 2 * BATCH_BYTES;
 
 /// [`BATCH_BYTES`], or less in a share so small that such batches would crowd it.
 pub(crate) fn batch_bytes(resources: &Resources) -> usize {
@@ -130,18 +133,39 @@ pub(crate) fn split(batch: RecordBatch, limit_bytes: usize) -> Vec<RecordBatch> 
     parts
 }
 
+/// As [`split`], for an encoded batch. It flattens one slice at a time, since a constant takes no memory until then.
+pub(crate) fn flat_slices(batch: Batch, limit_bytes: usize) -> Batches {
+    let limit_bytes = limit_bytes + overhead_bytes(batch.stored_columns().len());
+    let mut pending = vec![batch];
+    stream(move || {
+        let Some(mut part) = pending.pop() else { return Ok(None) };
+        if part.selection().is_some() {
+            // A batch is measured by its stored rows.
+            part = Batch::new(part.schema(), part.columns()?, part.rows());
+        }
+        while part.rows() > BATCH_ROWS || (part.rows() > 1 && !part.flat_bytes_are_within(limit_bytes)) {
+            let half = part.rows() / 2;
+            pending.push(part.slice(half, part.rows() - half));
+            part = part.slice(0, half);
+        }
+        let columns = part.flatten()?.columns().iter().map(trimmed).collect();
+        batch_of(part.schema(), columns, part.rows()).map(Some)
+    })
+}
+
 /// The same rows, with very large batches cut up. Rows may share a long string, which an encoder or a key copies for each.
 pub(crate) fn bounded(input: BatchStream) -> BatchStream {
-    let cut = |batch: Batch| {
-        if batch.rows() <= BATCH_ROWS && batch.flat_bytes_are_within(2 * BATCH_BYTES) {
-            return Ok(vec![batch]);
+    Box::new(input.flat_map(|batch| match batch {
+        Ok(batch) if batch.rows() > BATCH_ROWS || !batch.flat_bytes_are_within(LARGE_BATCH_BYTES) => {
+            from_flat(flat_slices(batch, LARGE_BATCH_BYTES))
         }
-        Ok(split(batch.flatten()?, 2 * BATCH_BYTES).into_iter().map(Batch::from).collect())
-    };
-    Box::new(input.flat_map(move |batch| match batch.and_then(cut) {
-        Ok(parts) => parts.into_iter().map(Ok).collect(),
-        Err(error) => vec![Err(error)],
+        other => Box::new(std::iter::once(other)),
     }))
+}
+
+/// Whether a batch of so many columns can be very large even if all its values are short or null.
+pub(crate) fn is_wide(schema: &Schema) -> bool {
+    schema.flattened_fields().len() * size_of::<u128>() * BATCH_ROWS > LARGE_BATCH_BYTES
 }
 
 pub(crate) fn pick(batch: &RecordBatch, columns: &[usize]) -> Vec<ArrayRef> {

@@ -159,10 +159,14 @@ impl Pipeline {
         open: impl FnOnce() -> Result<BatchStream>,
     ) -> Result<BatchStream> {
         self.resources.check()?;
-        let operator = match self.position {
+        let mut operator = match self.position {
             Some(position) => self.resources.as_operator(position, open)?,
             None => open()?,
         };
+        // Whatever reads a batch may flatten all of it.
+        if batch::is_wide(&relation.schema()) {
+            operator = batch::bounded(operator);
+        }
         self.resources.check()?;
         let resources = self.resources.clone();
         Ok(Box::new(Guard {

@@ -33,6 +33,10 @@ impl Cache {
         self.entries.insert(key, (value, bytes));
     }
 
+    pub(crate) fn most_bytes(&self) -> usize {
+        self.most_bytes
+    }
+
     /// Evicts entries until the cache fits into what the clients leave free.
     pub(crate) fn fit_into(&self, free_bytes: usize) {
         self.entries.set_limit(self.most_bytes.min(free_bytes));

@@ -119,18 +119,19 @@ impl Scouts<'_> {
 
     /// The rows of `root`, unless they are large.
     async fn ask(&mut self, root: Relation, files: Files) -> Result<Option<RecordBatch>> {
-        self.ask_for_at_most(MAX_SCOUTED_BYTES, root, files).await
+        self.ask_if(|bytes| bytes <= MAX_SCOUTED_BYTES, root, files).await
     }
 
-    async fn ask_for_at_most(
+    /// The rows of `root`, if `admit` accepts their size in bytes.
+    async fn ask_if(
         &mut self,
-        bytes: u64,
+        admit: impl FnMut(u64) -> bool,
         root: Relation,
         files: Files,
     ) -> Result<Option<RecordBatch>> {
         let graph = self.graph(root, files).await?.without_client();
         let (last, stages) = self.driver.run_until_result(graph).await?;
         self.stages = stages;
-        self.driver.rows_of(&last, bytes).await
+        self.driver.rows_of(&last, admit).await
     }
 }

@@ -13,6 +13,7 @@ use itertools::Itertools;
 
 use super::values::replace;
 use super::{Files, Scouts, table_of};
+use crate::Charge;
 use crate::reuse::Key;
 use crate::reuse::partials::{Decomposition, States, TAG_NAME, tagged};
 
@@ -103,11 +104,12 @@ impl Scouts<'_> {
             if missing.iter().map(|split| split.rows).sum::<u64>() > SHORT_SCAN_ROWS {
                 root = Relation::Limit { input: Box::new(root), skip: 0, fetch: Some(MAX_STATE_ROWS as u64) };
             }
-            let computed = self.ask_for_states(MAX_STATE_BYTES, root, scan, missing).await?;
-            let Some(computed) = computed.filter(|computed| computed.num_rows() < MAX_STATE_ROWS) else {
+            let computed = self.ask_for_states(key, MAX_STATE_BYTES, root, scan, missing).await?;
+            let Some((computed, _charge)) = computed else { return Ok(None) };
+            if computed.num_rows() >= MAX_STATE_ROWS {
                 cache.insert(key, Arc::new(TooManyStates), 0);
                 return Ok(None);
-            };
+            }
             states = Arc::new(states.extended(&splits, &computed, MAX_STATE_ROWS / 4)?);
             cache.insert(key, states.clone(), states.bytes());
         }
@@ -116,30 +118,54 @@ impl Scouts<'_> {
         if rows.num_rows() > MAX_STATE_ROWS || rows.get_array_memory_size() as u64 > MAX_STATE_BYTES {
             cache.insert(key, Arc::new(TooManyStates), 0);
         }
-        self.note_reused_states(reused, splits.len());
-        Ok(Some(decomposition.final_phase(rows)))
+        Ok(self.use_states(rows, reused, splits.len()).map(|rows| decomposition.final_phase(rows)))
     }
 
-    /// Runs a partial phase over some [`tagged`] splits of `scan`.
+    /// Runs a partial phase over some [`tagged`] splits of `scan`, and charges the user for the states.
+    ///
+    /// Returns `None` if the user has no room for them now, or if they exceed `most_bytes`. Only the latter is
+    /// remembered, under `key`.
     pub(super) async fn ask_for_states(
         &mut self,
+        key: Key,
         most_bytes: u64,
         root: Relation,
         scan: &Scan,
         splits: Vec<FileSplit>,
-    ) -> Result<Option<RecordBatch>> {
+    ) -> Result<Option<(RecordBatch, Charge)>> {
         if let Some(table) = Arc::make_mut(&mut self.estimates).get_mut(&scan.table) {
             let tags = ColumnEstimate { domain: splits.len() as f64, ..ColumnEstimate::unknown(table.rows) };
             table.columns.insert(TAG_NAME.to_owned(), tags);
         }
-        self.ask_for_at_most(most_bytes, root, Files::from([(scan.source, splits)])).await
+        let driver = self.driver;
+        let mut charge = driver.backlog.allowance.nothing();
+        let admit = |bytes| {
+            if bytes > most_bytes {
+                driver.coordinator.cache().insert(key, Arc::new(TooManyStates), 0);
+                return false;
+            }
+            // Each step copies the states, and then drops the copy before.
+            charge.resize_if_plentiful(2 * bytes as usize)
+        };
+        let states = self.ask_if(admit, root, Files::from([(scan.source, splits)])).await?;
+        Ok(states.map(|states| (states, charge)))
     }
 
-    pub(super) fn note_reused_states(&self, reused_splits: usize, splits: usize) {
+    /// Returns `states` for the plan, unless the user has no room for them.
+    pub(super) fn use_states(
+        &self,
+        states: RecordBatch,
+        reused_splits: usize,
+        splits: usize,
+    ) -> Option<RecordBatch> {
+        if !self.driver.charge_for_plan(&states) {
+            return None;
+        }
         self.driver.record.note_reuse(|reuse| {
             reuse.reused_splits += reused_splits as u32;
             reuse.aggregated_splits += splits as u32;
         });
+        Some(states)
     }
 
     /// Returns the key of the aggregate's states, and that of each split. A condition that is proven for no split is in

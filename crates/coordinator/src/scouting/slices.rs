@@ -4,6 +4,7 @@
 //! aggregates](crate::reuse::partials). A query then takes its *slice* of those states. Aggregating every row costs about as
 //! much as three filtered scans, so a row group is aggregated only when a third value is asked of it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -12,14 +13,13 @@ use arrow::datatypes::DataType;
 use crossdock_expression::Evaluator;
 use crossdock_plan::{AggregateCall, Expression, Extension, Origin, Relation, Scan, has_part};
 use crossdock_protocol::Result;
-use itertools::Itertools;
 
 use super::partial_aggregates::{MAX_STATE_BYTES, MAX_STATE_ROWS, TooManyStates};
 use super::{Scouts, table_of};
-use crate::CannotFail;
 use crate::reuse::Key;
 use crate::reuse::partials::{Decomposition, by_tag, tagged};
 use crate::reuse::results::detached;
+use crate::{CannotFail, Charge};
 
 const MAX_SPLITS: usize = 2048;
 const MAX_EQUALITIES: usize = 3;
@@ -125,58 +125,91 @@ impl Scouts<'_> {
         (2 * unwanted < states.len()).then_some(states)
     }
 
+    /// Takes each split's slice as soon as its states are at hand, so that only the cache keeps the states alive.
     async fn slice(
         &mut self,
         scan: &Scan,
         slicing: &Slicing<'_>,
-        mut states: Vec<Option<Arc<RecordBatch>>>,
+        cached: Vec<Option<Arc<RecordBatch>>>,
     ) -> Result<Option<RecordBatch>> {
         let cache = self.driver.coordinator.cache();
-        let missing: Vec<_> = states.iter().positions(Option::is_none).collect();
-        for places in missing.chunks(SPLITS_OF_A_SCOUT) {
+        let split_count = cached.len();
+        let mut slices = Slices::new(slicing.equality, self.driver.backlog.allowance.nothing())?;
+        let mut missing = Vec::new();
+        let mut at_hand = Vec::new();
+        for (place, states) in cached.into_iter().enumerate() {
+            match states {
+                Some(states) => at_hand.push((place, states)),
+                None => missing.push(place),
+            }
+        }
+        let mut scouts = missing.chunks(SPLITS_OF_A_SCOUT);
+        let mut state_bytes = 0;
+        loop {
+            for (place, states) in at_hand.drain(..) {
+                state_bytes += states.get_array_memory_size();
+                if !slices.add(place, &states)? {
+                    return Ok(None);
+                }
+                // States that evict each other would be computed again by every query.
+                if state_bytes > cache.most_bytes() || slices.rows > MAX_STATE_ROWS {
+                    cache.insert(slicing.key, Arc::new(TooManyStates), 0);
+                    return Ok(None);
+                }
+            }
+            let Some(places) = scouts.next() else { break };
             let splits =
                 places.iter().enumerate().map(|(tag, &place)| tagged(&self.files[&scan.source][place], tag));
             let most_bytes = MAX_STATE_BYTES.max(places.len() as u64 * MAX_SCOUTED_BYTES_PER_SPLIT);
+            let most_bytes = most_bytes.min((cache.most_bytes() - state_bytes) as u64);
             let root = slicing.decomposition.partial_phase();
-            let Some(computed) = self.ask_for_states(most_bytes, root, scan, splits.collect()).await? else {
-                cache.insert(slicing.key, Arc::new(TooManyStates), 0);
-                return Ok(None);
-            };
-            for (&place, rows) in places.iter().zip(by_tag(&computed, places.len())?) {
-                let bytes = rows.get_array_memory_size();
-                cache.insert(slicing.split_keys[place], states[place].insert(Arc::new(rows)).clone(), bytes);
+            let computed = self.ask_for_states(slicing.key, most_bytes, root, scan, splits.collect()).await?;
+            let Some((computed, _charge)) = computed else { return Ok(None) };
+            for (&place, states) in places.iter().zip(by_tag(&computed, places.len())?) {
+                let states = Arc::new(states);
+                cache.insert(slicing.split_keys[place], states.clone(), states.get_array_memory_size());
+                at_hand.push((place, states));
             }
         }
-        let Some(rows) = matching_states(slicing.equality, states.iter().flatten())? else {
+        let rows = slices.concatenated()?;
+        if rows.get_array_memory_size() as u64 > MAX_STATE_BYTES {
             cache.insert(slicing.key, Arc::new(TooManyStates), 0);
             return Ok(None);
-        };
-        self.note_reused_states(states.len() - missing.len(), states.len());
-        Ok(Some(rows))
+        }
+        Ok(self.use_states(rows, split_count - missing.len(), split_count))
     }
 }
 
-/// Returns the states whose first column passes `equality`, without that column, unless they are too many for a plan.
-fn matching_states<'a>(
-    equality: &Expression,
-    states: impl Iterator<Item = &'a Arc<RecordBatch>>,
-) -> Result<Option<RecordBatch>> {
-    let test = Evaluator::new(&equality.with_columns_moved(&|_| 0))?;
-    let mut slices = Vec::new();
-    let mut rows = 0;
-    for states in states {
-        let slice = filter_record_batch(states, &test.select(states)?)?;
-        rows += slice.num_rows();
-        if rows > MAX_STATE_ROWS {
-            return Ok(None);
-        }
-        slices.push(slice);
+/// The states whose first column passes the query's equality.
+struct Slices {
+    equality: Evaluator,
+    by_split: BTreeMap<usize, RecordBatch>,
+    rows: usize,
+    charge: Charge,
+}
+
+impl Slices {
+    fn new(equality: &Expression, charge: Charge) -> Result<Self> {
+        let equality = Evaluator::new(&equality.with_columns_moved(&|_| 0))?;
+        Ok(Self { equality, by_split: BTreeMap::new(), rows: 0, charge })
     }
-    let all = concat_batches(slices[0].schema_ref(), &slices)?;
-    let columns = &all.columns()[1..];
-    let schema = crossdock_plan::schema_of(columns.iter().map(|column| column.data_type().clone()));
-    let matching = detached(&crossdock_plan::batch_of(&schema, columns.to_vec(), rows)?)?;
-    Ok(Some(matching).filter(|matching| matching.get_array_memory_size() as u64 <= MAX_STATE_BYTES))
+
+    /// Returns whether the user has room for the slice, and for its copy in [`Self::concatenated`].
+    fn add(&mut self, split: usize, states: &RecordBatch) -> Result<bool> {
+        let slice = detached(&filter_record_batch(states, &self.equality.select(states)?)?)?;
+        let bytes = self.charge.bytes() + 2 * slice.get_array_memory_size();
+        self.rows += slice.num_rows();
+        self.by_split.insert(split, slice);
+        Ok(self.charge.resize_if_plentiful(bytes))
+    }
+
+    /// All slices in the order of their splits, without the first column.
+    fn concatenated(self) -> Result<RecordBatch> {
+        let all = concat_batches(self.by_split[&0].schema_ref(), self.by_split.values())?;
+        let columns = &all.columns()[1..];
+        let schema = crossdock_plan::schema_of(columns.iter().map(|column| column.data_type().clone()));
+        detached(&crossdock_plan::batch_of(&schema, columns.to_vec(), self.rows)?)
+    }
 }
 
 /// Whether the rows that the query excludes can neither make `node` fail nor multiply in it.

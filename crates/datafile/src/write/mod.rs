@@ -12,7 +12,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryViewArray, RecordBatch};
+use arrow::array::{ArrayBuilder, ArrayRef, AsArray, BinaryViewBuilder, RecordBatch};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, SchemaRef};
 use crossdock_plan::{Batches, FileFormat, Literal, WriteTarget, batch_of, schema_of};
@@ -35,6 +35,13 @@ pub(crate) const UPLOAD_BYTES: usize = 10 << 20;
 
 /// What zstd keeps for each column of an open file. The encoder does not count it.
 const ZSTD_COLUMN_BYTES: usize = 1 << 20;
+
+/// What an array keeps allocated beyond the size that Arrow reports: the headers of itself and of its buffers.
+const ARRAY_HEADER_BYTES: usize = 256;
+/// A partition's part of the hash table, which is partly empty and exists twice while it grows.
+const ENTRY_BYTES: usize = 4 * size_of::<(Vec<Literal>, Partition)>();
+/// A batch can grow a hundredfold when it is split into partitions, so memory is reserved in steps of this size.
+const RESERVATION_STEP_BYTES: usize = 1 << 20;
 
 /// What a write reports of each file, as one row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -86,7 +93,7 @@ pub fn write(
         resources,
         partitions: HashMap::new(),
         file_count: 0,
-        written: Vec::new(),
+        written: Descriptions::default(),
     };
     Ok(Box::new(std::iter::once_with(move || {
         for batch in rows {
@@ -121,15 +128,17 @@ struct Writer {
     memory: Reservation,
     partitions: HashMap<Vec<Literal>, Partition>,
     file_count: usize,
-    written: Vec<WrittenFile>,
+    written: Descriptions,
 }
 
 /// An encoder takes megabytes, so a partition's rows wait until there are enough to earn one.
 #[derive(Default)]
 struct Partition {
+    /// What the partition takes without any rows.
+    entry_bytes: usize,
     waiting: Vec<RecordBatch>,
     waiting_bytes: usize,
-    file: Option<File>,
+    file: Option<Box<File>>,
 }
 
 struct File {
@@ -145,26 +154,47 @@ struct File {
 impl Writer {
     fn push(&mut self, batch: &RecordBatch) -> Result<()> {
         let batch = &self.as_stored(batch)?;
+        let header_bytes =
+            2 * size_of::<RecordBatch>() + ARRAY_HEADER_BYTES * self.schema.flattened_fields().len();
+        let mut unreserved_bytes = 0;
         for (key, rows) in partition::split(batch, &self.target.partitioning)? {
             self.resources.check()?;
             if self.keeps_files_whole() && !self.partitions.contains_key(&key) {
                 self.close_all()?;
             }
             let rows = rows.map_or_else(|| Ok(batch.clone()), |rows| take_record_batch(batch, &rows))?;
-            let partition = self.partitions.entry(key.clone()).or_default();
+            let partition = self.partitions.entry(key.clone()).or_insert_with(|| Partition::new(&key));
             let rows = if partition.file.is_some() { rows } else { compacted(&rows)? };
-            partition.waiting_bytes += rows.get_array_memory_size();
+            let bytes = rows.get_array_memory_size() + header_bytes;
+            unreserved_bytes += partition.entry_bytes + bytes;
+            partition.waiting_bytes += bytes;
             partition.waiting.push(rows);
             if partition.file.is_some() || partition.waiting_bytes > self.resources.memory_bytes() / 16 {
                 self.encode(&key)?;
             }
+            if unreserved_bytes >= RESERVATION_STEP_BYTES {
+                self.reserve()?;
+                unreserved_bytes = 0;
+            }
         }
+        if unreserved_bytes > 0 { self.reserve() } else { Ok(()) }
+    }
+
+    /// Writes rows out until the rest fits into the task's share.
+    fn reserve(&mut self) -> Result<()> {
         while !self.memory.try_resize(self.memory_bytes()) {
+            self.resources.check()?;
             if self.keeps_files_whole() {
                 return self.relieve_only_file();
             }
+            if self.partitions.is_empty() {
+                // Only the descriptions of the finished files are left.
+                let hint = "Partition the table by fewer values, or give workers more --memory.";
+                return self.memory.resize(self.memory_bytes()).map_err(|error| error.with_hint(hint));
+            }
             self.relieve_largest()?;
         }
+        self.partitions.shrink_to(2 * self.partitions.len());
         Ok(())
     }
 
@@ -174,7 +204,7 @@ impl Writer {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.partitions.values().map(Partition::memory_bytes).sum()
+        self.written.memory_bytes() + self.partitions.values().map(Partition::memory_bytes).sum::<usize>()
     }
 
     /// This file cannot be ended early. If ending its row group is not enough, the task needs a larger share.
@@ -233,14 +263,14 @@ impl Writer {
                 };
                 let encoder = writer_with(codec, Vec::new(), self.schema.clone())?;
                 let (store, path) = self.storage.resolve(&url)?;
-                none.insert(File {
+                none.insert(Box::new(File {
                     upload: store.upload(path)?,
                     url,
                     encoder,
                     rows: 0,
                     codec_bytes,
                     with_foreign_text: HashSet::new(),
-                })
+                }))
             }
         };
         partition.waiting_bytes = 0;
@@ -275,13 +305,13 @@ impl Writer {
             file.encoder.finish()?;
             file.send(&self.resources)?;
             let bytes = self.resources.wait(file.upload.finish())?;
-            self.written.push(WrittenFile {
+            self.written.push(&WrittenFile {
                 url: file.url,
                 bytes,
                 rows: file.rows,
                 partition: key.to_vec(),
                 vector: None,
-            });
+            })?;
         }
         Ok(())
     }
@@ -291,19 +321,48 @@ impl Writer {
             self.partitions.entry(Vec::new()).or_default();
         }
         self.close_all()?;
-        described(&self.written)
+        self.written.finish()
+    }
+}
+
+/// [`WrittenFile`]s, encoded as the column that the write will emit.
+#[derive(Default)]
+struct Descriptions(BinaryViewBuilder);
+
+impl Descriptions {
+    fn push(&mut self, file: &WrittenFile) -> Result<()> {
+        let bytes = postcard::to_stdvec(file).map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
+        self.0.append_value(bytes);
+        Ok(())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.0.allocated_size()
+    }
+
+    fn finish(mut self) -> Result<RecordBatch> {
+        let rows = self.0.len();
+        batch_of(&schema_of([DataType::BinaryView]), vec![Arc::new(self.0.finish())], rows)
     }
 }
 
 fn described(files: &[WrittenFile]) -> Result<RecordBatch> {
-    let encode = |file| {
-        postcard::to_stdvec(file).map(Some).map_err(|error| ErrorKind::Internal.with(error.to_string()))
-    };
-    let descriptions: BinaryViewArray = files.iter().map(encode).collect::<Result<_>>()?;
-    batch_of(&schema_of([DataType::BinaryView]), vec![Arc::new(descriptions)], files.len())
+    let mut descriptions = Descriptions::default();
+    files.iter().try_for_each(|file| descriptions.push(file))?;
+    descriptions.finish()
 }
 
 impl Partition {
+    fn new(key: &[Literal]) -> Self {
+        // `Writer::close_all` copies every key.
+        let key_bytes = size_of::<Vec<Literal>>() + key.iter().map(|value| value.0.size()).sum::<usize>();
+        Self { entry_bytes: ENTRY_BYTES + 2 * key_bytes, ..Self::default() }
+    }
+
     fn memory_bytes(&self) -> usize {
         // Ending a row group copies it.
         let of_file = |file: &File| {
@@ -311,7 +370,7 @@ impl Partition {
                 + 2 * file.encoder.memory_bytes()
                 + file.encoder.bytes_written().min(UPLOAD_BYTES)
         };
-        self.waiting_bytes + self.file.as_ref().map_or(0, of_file)
+        self.entry_bytes + self.waiting_bytes + self.file.as_deref().map_or(0, of_file)
     }
 }
 

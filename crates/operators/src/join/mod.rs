@@ -26,9 +26,8 @@ mod words;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use crossdock_batch::{Batch, BatchStream};
-use crossdock_plan::{Join, Side};
+use crossdock_plan::{Batches, Join, Side};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
@@ -110,7 +109,7 @@ pub(crate) fn open(
         pending: Vec::new(),
         pair: None,
         probe: None,
-        ready: Vec::new().into_iter(),
+        ready: Box::new(std::iter::empty()),
     };
     Ok(stream(move || join.next()))
 }
@@ -137,7 +136,7 @@ struct HashJoin {
     /// The pair whose build side is being taken in chunks, and its first block not yet taken.
     pair: Option<(Pair, usize)>,
     probe: Option<Probe>,
-    ready: std::vec::IntoIter<RecordBatch>,
+    ready: Batches,
 }
 
 struct Inputs {
@@ -171,7 +170,7 @@ struct Pair {
 impl HashJoin {
     fn next(&mut self) -> Result<Option<Batch>> {
         loop {
-            if let Some(batch) = self.ready.next() {
+            if let Some(batch) = self.ready.next().transpose()? {
                 return Ok(Some(batch.into()));
             }
             if let Some(probe) = &mut self.probe
@@ -182,7 +181,7 @@ impl HashJoin {
                 if probe.is_output_even() || batch.flat_bytes_are_within(limit_bytes + overhead_bytes) {
                     return Ok(Some(batch));
                 }
-                self.ready = batch::split(batch.flatten()?, limit_bytes).into_iter();
+                self.ready = batch::flat_slices(batch, limit_bytes);
                 continue;
             }
             let chunk = self.probe.take().and_then(Probe::into_next_chunk);
