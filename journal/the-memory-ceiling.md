@@ -118,8 +118,8 @@ a restart, and so were refused when most could have been answered. Each was memo
 
 Four of the seven are one mistake: a size taken from the average row, or from a string that many rows share. Expect more of that
 kind. So the watchdog's error now names the operator that was running, which is how most of these were found.
-The next file that we tried had one more: `upper` of long strings from a Parquet dictionary, now computed in slices. Still open is a
-column of lists whose few huge values lie together. Its query is refused, by a restart.
+The next file that we tried had one more: `upper` of long strings from a Parquet dictionary, now computed in slices. A
+column of lists whose few huge values lie together was at first refused by a restart, and can now be read.
 
 ## What it does not cover
 

@@ -24,6 +24,7 @@ def small_worker(start_cluster):
     return start_cluster(workers=1, cores=2, memory_mib=256)
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("name", WIDE_STATEMENTS)
 def test_rows_of_very_many_nulls_restart_no_worker(small_worker, name):
     sql, rows = WIDE_STATEMENTS[name]

@@ -17,3 +17,13 @@ after 3 deaths a task avoids the hosts where it died, and goes to the worker tha
 and the script `suspect_is_not_duplicated`.
 
 **Found by** the outside review of 5eb2023.
+
+## Still open: 33 to 100 restarts
+
+We tried running a task alone from its third death, with the verdict unchanged. That saves no restart. It also gives a whole worker to
+every innocent task that a rolling restart meets three times, and five of the scheduler's scripts failed, `unlucky_task` and
+`half_die_under_one_task` among them. The change was taken back.
+
+Counting alone cannot go much lower. In `unlucky_task` an innocent task meets 15 deaths in a row while no other worker dies, and must
+finish. The scheduler sees the same events for a guilty one. A fix needs evidence, such as the cgroup's count of kills for memory,
+reported by the worker that starts next. That was not built. `tests/known_issues/test_open_restarts.py` shows the bug.

@@ -86,7 +86,7 @@ impl Call {
             let converted =
                 converted.map(|(value, parameter)| value.map(|array| cast(array, parameter.data_type())));
             let converted = converted.collect::<Result<_>>()?;
-            match &self.overload.kernel {
+            super::piecewise::apply(name, converted, rows, |converted| match &self.overload.kernel {
                 Kernel::Own(kernel) => {
                     let array = self.run(*kernel, converted, rows)?;
                     room.take(growth::measured_bytes(&array), name)?;
@@ -94,7 +94,7 @@ impl Call {
                 }
                 Kernel::Library(library) => self.run_borrowed(library, converted, rows, constant),
                 Kernel::None => Err(ErrorKind::Internal.with(format!("{name} is not a scalar function"))),
-            }
+            })
         })
     }
 

@@ -6,13 +6,14 @@ use crossdock_protocol::{ErrorKind, Result};
 use memchr::memmem::Finder;
 
 use super::arguments::{Arguments, Compiled};
-use super::matching;
 use super::signature::Parameter::{Bytes, Integer, Rest, SizedInteger, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use super::words::is_alphanumeric;
+use super::{matching, piecewise};
 use crate::cast::{cast, shown};
 use crate::kernels::joined_text::JoinedText;
 use crate::kernels::out_of_range;
+use crate::stop;
 use crate::value::Value;
 
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
@@ -108,13 +109,16 @@ fn capitalize_words(arguments: &Arguments) -> Result<ArrayRef> {
     let text = arguments.text(0);
     arguments.map_text(|row, result| {
         let mut is_in_word = false;
-        for letter in text(row).chars() {
-            result.push(if is_in_word {
-                in_case(letter, char::to_lowercase)
-            } else {
-                in_case(letter, char::to_uppercase)
-            });
-            is_in_word = is_alphanumeric(letter);
+        for piece in piecewise::pieces(text(row)) {
+            stop::check()?;
+            for letter in piece.chars() {
+                result.push(if is_in_word {
+                    in_case(letter, char::to_lowercase)
+                } else {
+                    in_case(letter, char::to_uppercase)
+                });
+                is_in_word = is_alphanumeric(letter);
+            }
         }
         Ok(true)
     })
@@ -361,9 +365,10 @@ fn split_options(specifier: &str) -> (&str, &str) {
     specifier.split_at(specifier.len() - rest.len())
 }
 
-/// No less than the spaces that `format` may add to its values.
+/// No less than the spaces that `format` may add to its values. It gives up if the work is stopped, as `format` then does.
 pub(super) fn format_padding(template: &str) -> i128 {
-    let numbers = template.split('%').skip(1).flat_map(|specifier| split_options(specifier).0.split('$'));
+    let specifiers = template.split('%').skip(1).take_while(|_| stop::check().is_ok());
+    let numbers = specifiers.flat_map(|specifier| split_options(specifier).0.split('$'));
     numbers.filter_map(|number| number.parse::<i32>().ok()).map(|width| i128::from(width).abs()).sum()
 }
 
@@ -374,6 +379,7 @@ fn format(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map_text(|row, result| {
         let (mut rest, mut next) = (template(row), 0);
         while let Some((plain, specifier)) = rest.split_once('%') {
+            stop::check()?;
             result.push_str(plain);
             let (options, after_options) = split_options(specifier);
             let style =

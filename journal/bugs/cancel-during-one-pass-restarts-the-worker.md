@@ -1,0 +1,20 @@
+# A cancel during one pass over a huge text restarts the worker
+
+Crash. Partly fixed.
+
+**How it showed.** A cancel during `initcap`, `upper` or `translate` of 400 MB restarted the worker, and so ended other queries' attempts.
+
+**Cause.** Batches are cut down to one row between checks for a stop, but one row can take longer than the 1.5 s that the watchdog allows.
+
+**Fix.** `piecewise.rs` applies `upper`, `lower`, `translate` and `reverse` to a MiB at a time. `initcap` and `format` check in their own loops.
+
+**Left.** Other kernels of the library still take a whole value: `tests/known_issues/test_open_restarts.py`.
+
+The same entry named lists whose huge values lie together. That did not repeat, and
+`test_a_table_whose_long_lists_lie_together_can_be_read` in `tests/test_wide_and_uneven.py` passes.
+
+**Cost.** Such a text is copied twice more, a piece at a time.
+
+**Test.** `tests/test_huge_texts.py`.
+
+**Found by** our own list of known issues, and reproduced by timing 26 calls on huge values.

@@ -1,0 +1,45 @@
+"""Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
+import pytest
+
+from harness import Running, wait_until
+from harness.cluster import preloading
+from harness.memory import check_no_restart
+
+# Stands for the kernel, which kills a worker whenever it reaches one task's comparison.
+FATAL_COMPARISON = """
+#include <signal.h>
+#include <stddef.h>
+int memcmp(const unsigned char *left, const unsigned char *right, size_t length) {
+    if (length / 100 == 7777) raise(SIGKILL);
+    for (size_t at = 0; at < length; at++) if (left[at] != right[at]) return left[at] - right[at];
+    return 0;
+}
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="kn37 in journal/open-bugs.md")
+def test_kn37_a_cancel_during_a_replace_in_a_huge_text_restarts_no_worker(start_cluster):
+    cluster = start_cluster(workers=1, cores=1, memory_mib=12288)
+    cluster.query("CREATE TABLE t AS SELECT repeat('a', 100) AS letters, n::int FROM generate_series(1, 1000) AS s(n)")
+    [worker] = cluster.workers
+    idle_seconds = worker.cpu_seconds()
+    query = Running(cluster, "SELECT max(length(replace(repeat(letters, 5000000 + n), 'a', 'é'))) FROM t")
+    query.wait_until(lambda: worker.cpu_seconds() > idle_seconds + 1, "the call began")
+    query.cancel()
+    wait_until(lambda: worker.attempt_threads() == 0, "the attempt to end")
+    check_no_restart(cluster, query.error)
+
+
+@pytest.mark.xfail(strict=False, reason="kn38 in journal/open-bugs.md")
+def test_kn38_a_task_that_has_its_workers_killed_is_given_up_within_ten_deaths(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, environment=preloading(tmp_path, FATAL_COMPARISON))
+    cluster.query("CREATE TABLE t AS SELECT 'a' AS name")
+    query = Running(cluster, "SELECT rpad(name, 777750, 'a') < rpad(name, 777750, 'aaaab') FROM t")
+    [worker] = cluster.workers
+    for _ in range(10):
+        wait_until(lambda: query.is_done() or not worker.is_running(), "a death, or the query's end")
+        if query.is_done():
+            break
+        worker.kill()
+        worker.start()
+    assert query.error, "ten workers have died, and the query goes on"
