@@ -186,6 +186,7 @@ def test_erased_rows_leave_the_store_the_caches_and_the_audit_trail(start_cluste
         if is_away:
             cluster.query(f"OPTIMIZE {table}")
             worker.kill()
+            cluster.give_up_workers()
         cluster.query(f"CALL expire_versions({table}, 1)")
         wait_until(lambda files=files: not files & stored(), "the files to leave the store")
         cluster.restore()

@@ -31,6 +31,7 @@ ENDLESS = "SELECT count(*) FROM generate_series(1, 10000000000000) AS s(n) WHERE
 def submit_and_hold(cluster, sql):
     """Returns once the job has pinned its tables. It cannot end, since the only worker is dead."""
     cluster.workers[0].kill()
+    cluster.give_up_workers()
     with cluster.connect(options="-c search_path=first,public") as connection:
         connection.execute(f"SUBMIT JOB 'job' AS {sql}")
     wait_until(lambda: cluster.query("SELECT 1 FROM system.jobs JOIN system.stages USING (query_id)"), "the job to pin its tables")

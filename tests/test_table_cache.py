@@ -140,6 +140,7 @@ def test_erased_rows_leave_the_cache_of_a_worker_that_was_away(start_cluster):
         cluster.query(f"DELETE FROM {table} WHERE id = 0")
         cluster.query(f"OPTIMIZE {table}")
         worker.kill()
+        cluster.give_up_workers()
         cluster.query(f"CALL expire_versions({table}, 1)")
         wait_until(lambda: not files & stored(), "the files to leave the store")  # noqa: B023
         if restarts:

@@ -172,6 +172,7 @@ def test_a_running_query_outlasts_the_drop_of_its_table(start_cluster):
     with ThreadPoolExecutor() as pool:
         total = pool.submit(cluster.value, "SELECT sum(n) FROM doomed")
         wait_until(lambda: cluster.value("SELECT max(tasks) FROM system.queries WHERE sql LIKE 'SELECT sum%%'"), "it to be planned")
+        cluster.give_up_workers()
         cluster.query("DROP TABLE doomed")
         # Once a later table's files have gone, the sweeper has been past the first.
         cluster.query("CREATE TABLE marker (a int)")

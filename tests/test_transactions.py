@@ -325,6 +325,7 @@ def test_a_rebuild_that_stands_alone_is_run_again_after_an_insert(start_cluster)
     with ThreadPoolExecutor(1) as pool:
         rebuilding = pool.submit(cluster.query, rebuild)
         wait_for_state(cluster, rebuild, "running")
+        cluster.give_up_workers()
         cluster.query("INSERT INTO t VALUES (2)")
         cluster.workers[0].resume()
         rebuilding.result()

@@ -38,6 +38,7 @@ def rows_after_a_new_password(cluster, name, crash, job="INSERT INTO t TABLE sou
     cluster.query(f"CREATE USER {name} PASSWORD 'old' ROLE write")
     with cluster.connect() as admin, cluster.connect(name, "old") as user:
         cluster.workers[0].pause()
+        cluster.give_up_workers()
         for number in range(24):
             user.execute(f"SUBMIT JOB '{name}{number}' AS {job.format(number)}")
         user.close()

@@ -775,6 +775,7 @@ def test_an_export_does_not_land_after_a_demotion(start_cluster, tmp_path, befor
     with ThreadPoolExecutor() as pool:
         outcome = pool.submit(scene.sql, export)
         wait_until(lambda: state_of(scene.cluster, export) in ("queued", "running"), "the export to be planned")
+        scene.cluster.give_up_workers()
         scene.admin(f"ALTER USER {{user}} ROLE {after}")
         scene.cluster.workers[0].resume()
         with pytest.raises(errors.InsufficientPrivilege):

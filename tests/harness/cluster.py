@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import tempfile
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import nullcontext, suppress
 from pathlib import Path
 
@@ -296,6 +297,14 @@ class Cluster:
         done = self.command("recover", "--store", ",".join(self.store_urls), timeout=60)
         assert done.returncode == 0, done.stderr
         return done.stdout
+
+    def give_up_workers(self):
+        """Lets commits go on although every worker is dead or paused. It returns once the coordinator has dropped them."""
+        with ThreadPoolExecutor(1) as pool:
+            commit = pool.submit(self.query, "CREATE SCHEMA without_workers")
+            wait_until(lambda: self.recover() and commit.done(), "a commit without workers", interval_s=0.3)
+            commit.result()
+        self.query("DROP SCHEMA without_workers")
 
     def load(self, table, *paths):
         done = self.command("load", "--server", self.http_url, table, *paths)
