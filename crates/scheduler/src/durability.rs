@@ -88,9 +88,7 @@ impl Scheduler {
     pub(crate) fn doubt(&mut self, task: TaskId) {
         let stage = self.stage(task.stage).expect("the task has a winner");
         let position = stage.winner(task.number).expect("the task has a winner").position;
-        if stage.ledger.unreadable.insert(position) | stage.ledger.doubted.insert(position) {
-            stage.ledger.backlog.everything = true;
-        }
+        stage.ledger.doubt(&[position].into());
     }
 
     /// Surveys what is due of a query. Returns whether a winner has proved to be lost or stored.

@@ -339,6 +339,13 @@ impl Ledger {
         self.compaction.remove(position);
     }
 
+    /// Holds readers back until each of these unstored `winners` is saved whole, or found to be lost.
+    pub(crate) fn doubt(&mut self, winners: &RoaringBitmap) {
+        self.backlog.everything |= !(winners.is_subset(&self.unreadable) && winners.is_subset(&self.doubted));
+        self.unreadable |= winners;
+        self.doubted |= winners;
+    }
+
     pub(crate) fn note_failure(&mut self, worker: WorkerId) {
         self.backlog.everything |= !self.unstored.is_empty();
         if let Some(rows) = self.rows.by_producer.get(&worker) {

@@ -55,6 +55,9 @@ pub(crate) struct Query {
     pub(crate) gave_up_store: Option<Instant>,
     /// What it computed again has contradicted its client's rows, so it gives up no store any more.
     pub(crate) waits_for_store: bool,
+    /// How often its readers have been held back for an output that one of them could not fetch, and when last.
+    pub(crate) doubt_rounds: u32,
+    pub(crate) last_doubt: Option<Instant>,
     /// Its client may read the result's winners.
     pub(crate) is_delivering: bool,
     /// Its client has rows, so its result can no longer start over.
@@ -82,6 +85,8 @@ impl Query {
             retries: VecDeque::new(),
             homes: BTreeMap::new(),
             last_saved: None,
+            doubt_rounds: 0,
+            last_doubt: None,
             parked_until: None,
             gave_up_store: None,
             waits_for_store: false,

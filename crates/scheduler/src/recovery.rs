@@ -43,6 +43,9 @@ const ABSENCE_PAUSE: Duration = Duration::from_millis(100);
 /// A reader may have failed only because its holdings were out of date.
 const RETRIES_BEFORE_DOUBT: u32 = 2;
 
+/// This many rounds of failed fetches are put down to the outputs that they name, whose holders may have just died.
+const SINGLE_DOUBT_ROUNDS: u32 = 2;
+
 impl Scheduler {
     /// Works out afresh what each stage is needed for and may do. It is due after any change to a
     /// query's outputs.
@@ -105,10 +108,30 @@ impl Scheduler {
         match winner.stored_at {
             // A doubted output is saved whole or computed again, and its finished shards may have been let go.
             None if !stage.ledger.finished_shards.is_empty() && retries < RETRIES_BEFORE_DOUBT => {}
-            None => self.doubt(task),
+            None => self.doubt_after_failed_fetch(reader, task),
             // The reader may have looked in the store before the output was there.
             Some(stored_at) if stored_at + ABSENCE_MARGIN > reader.started => {}
             Some(_) => self.recompute_damaged(input, error),
+        }
+    }
+
+    /// `reader` could fetch the output of `task` from none of the workers that hold it.
+    ///
+    /// If that keeps happening, the network is probably partitioned in a way that no heartbeat shows. A reader names
+    /// only the first output that it misses, so finding them singly would take a round each. All of the reader's inputs
+    /// then go to the store, which needs no link between workers. What no worker can save is computed again.
+    fn doubt_after_failed_fetch(&mut self, reader: &Attempt, task: TaskId) {
+        let now = self.now;
+        let query = self.live_query(task.stage.query).expect("the task has a winner");
+        // Readers that were running at the last doubt fail in the same round.
+        query.doubt_rounds += u32::from(query.last_doubt < Some(reader.started));
+        query.last_doubt = Some(now);
+        if query.doubt_rounds <= SINGLE_DOUBT_ROUNDS {
+            return self.doubt(task);
+        }
+        for input in query.stages[&reader.id.task.stage.number].spec.inputs.clone() {
+            let stage = query.stages.get_mut(&input).expect("an input is added before its readers");
+            stage.ledger.doubt(&stage.ledger.unstored.clone());
         }
     }
 

@@ -33,6 +33,23 @@ struct State {
     has_been_called: bool,
     last_failure: Option<Instant>,
     last_refusal: Option<Instant>,
+    route: Route,
+}
+
+/// Whether a connection to the worker can be opened.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Route {
+    #[default]
+    Open,
+    /// A request has failed, and no probe has been made since.
+    Suspect,
+    Broken,
+}
+
+impl State {
+    fn is_avoided(&self) -> bool {
+        is_recent(self.last_failure) || self.route == Route::Broken
+    }
 }
 
 struct IdleStream {
@@ -71,12 +88,12 @@ impl Contact {
     }
 
     pub(super) fn is_worth_asking(&self) -> bool {
-        self.is_serving() && !is_recent(self.state.lock().last_failure)
+        self.is_serving() && !self.state.lock().is_avoided()
     }
 
     pub(super) fn takes_copies(&self) -> bool {
         let state = self.state.lock();
-        self.peer.status == PeerStatus::Well && !is_recent(state.last_failure.max(state.last_refusal))
+        self.peer.status == PeerStatus::Well && !state.is_avoided() && !is_recent(state.last_refusal)
     }
 
     /// Returns true once.
@@ -115,13 +132,25 @@ impl Contact {
     }
 
     pub(super) fn record_success(&self) {
-        self.state.lock().last_failure = None;
+        let mut state = self.state.lock();
+        state.last_failure = None;
+        state.route = Route::Open;
+    }
+
+    pub(super) fn needs_probe(&self) -> bool {
+        self.state.lock().route != Route::Open
+    }
+
+    /// A worker that takes connections may still fail requests, so a success does not cut [`AVOIDED_FOR`] short.
+    pub(super) fn record_probe(&self, has_connected: bool) {
+        self.state.lock().route = if has_connected { Route::Open } else { Route::Broken };
     }
 
     /// Its other streams are likely to be broken too, so they are closed.
     pub(super) fn record_failure(&self) {
         let mut state = self.state.lock();
         state.last_failure = Some(Instant::now());
+        state.route = state.route.max(Route::Suspect);
         state.idle_streams.clear();
     }
 

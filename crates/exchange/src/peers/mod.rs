@@ -1,8 +1,8 @@
 //! Calls other workers: a request with a body goes out, and an answer with a body comes back.
 //!
 //! No request is ever repeated here. When one fails, its caller has another worker or the store to
-//! turn to, and the worker that failed is avoided for a while. A request also ends as soon as the
-//! coordinator says that its worker is silent or gone, which is sooner than any timeout could.
+//! turn to, and the worker that failed is avoided for a while, and for as long as probes cannot connect to it. A request
+//! also ends as soon as the coordinator says that its worker is silent or gone, which is sooner than any timeout could.
 //!
 //! A node's sockets are bounded whatever the size of the cluster. A call first waits for one of a few places, and its
 //! connection is kept afterwards only while there are fewer than [`MAX_IDLE_STREAMS`].
@@ -77,6 +77,7 @@ const DOUBT_AFTER: Duration = Duration::from_millis(700);
 const PROBED_WORKERS: usize = 8;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 const PROBE_PAUSE: Duration = Duration::from_millis(500);
+const FAILED_WORKERS_PROBED_AT_ONCE: usize = 32;
 
 const CONNECTIONS_OPENED_AT_ONCE: usize = 8;
 
@@ -151,7 +152,7 @@ impl Peers {
 
     /// Looks after the connections. It never returns.
     pub async fn watch(self: Arc<Self>) {
-        tokio::join!(self.check_isolation(), self.close_stale_streams());
+        tokio::join!(self.check_isolation(), self.probe_failed_workers(), self.close_stale_streams());
     }
 
     async fn close_stale_streams(&self) {
@@ -160,6 +161,23 @@ impl Peers {
             if self.idle_streams.available_permits() < self.max_idle_streams / 8 {
                 self.directory().iter().for_each(|contact| contact.close_streams_idle_for(STALE_AFTER));
             }
+        }
+    }
+
+    /// Without this, tasks would wait out a timeout every few seconds for as long as a partition lasts.
+    async fn probe_failed_workers(&self) {
+        let probe = |contact: Contact| async move {
+            let has_connected = matches!(timeout(PROBE_TIMEOUT, self.open(&contact)).await, Ok(Ok(_)));
+            contact.record_probe(has_connected);
+            if !has_connected {
+                self.doubt.notify_one();
+            }
+        };
+        loop {
+            sleep(PROBE_PAUSE).await;
+            let failed: Vec<_> =
+                self.directory().iter().filter(|contact| contact.needs_probe()).cloned().collect();
+            stream::iter(failed).for_each_concurrent(FAILED_WORKERS_PROBED_AT_ONCE, probe).await;
         }
     }
 
@@ -282,6 +300,11 @@ impl Peers {
         self.send::<()>(contact, Kind::Ping, &(), &[]).await.map(drop)
     }
 
+    async fn open(&self, contact: &Contact) -> io::Result<BulkStream> {
+        let opening = self.links.open(contact.peer.address, self.name_of(contact.peer.id));
+        Box::pin(opening).await.map_err(io::Error::other)
+    }
+
     /// Carries out one call on an idle or new connection. If this is dropped, so is the connection.
     async fn send<A: DeserializeOwned>(
         &self,
@@ -293,10 +316,7 @@ impl Peers {
         loop {
             let stream = match contact.take_stream() {
                 Some(stream) => stream,
-                None => {
-                    let opening = self.links.open(contact.peer.address, self.name_of(contact.peer.id));
-                    Box::pin(opening).await.map_err(io::Error::other)?
-                }
+                None => self.open(contact).await?,
             };
             // The box keeps the thousands of calls that wait for a place small.
             let reply = Box::pin(client::call(stream, kind, request, body)).await?;

@@ -56,6 +56,8 @@ struct Scenario {
     spares_nobody: bool,
     /// If set, these are the only faults, and the queries are long.
     churn: Option<Churn>,
+    /// Whether the only fault is that of `world::partition`.
+    is_partitioned: bool,
     /// Whether a worker is always short of room for copies.
     is_short_of_room: bool,
     /// Changes the scheduler's answer to an event, to show that the checker notices.
@@ -102,6 +104,7 @@ impl Scenario {
             has_partial_faults: false,
             spares_nobody: false,
             churn: None,
+            is_partitioned: false,
             is_short_of_room: workers < 100 && random.random_ratio(1, 4),
             defect: None,
             planning_defect: None,
@@ -142,6 +145,19 @@ impl Scenario {
         Self { churn: Some(Churn::MassCrashes), queries: 60, most_tasks: 20, ..Self::with_churn(seed) }
     }
 
+    fn with_partition(seed: u64) -> Self {
+        let random = &mut StdRng::seed_from_u64(seed);
+        Self {
+            workers: *[4, 5, 6, 8, 16].choose(random).unwrap(),
+            workers_per_machine: 1,
+            queries: random.random_range(1..6),
+            most_tasks: 200,
+            has_partial_faults: false,
+            is_partitioned: true,
+            ..Self::with_partial_faults(seed)
+        }
+    }
+
     fn sparing_nobody(seed: u64) -> Self {
         Self { spares_nobody: true, ..Self::with_partial_faults(seed) }
     }
@@ -169,6 +185,11 @@ fn queries_end_beside_their_users_endless_ones_and_without_the_large_worker() {
 #[test]
 fn queries_end_under_steady_losses_and_lose_nothing_that_there_was_time_to_copy() {
     run_seeds(Scenario::with_churn, &["gather", "save of shards", "save of whole rows", "output lost"]);
+}
+
+#[test]
+fn queries_end_after_few_failed_fetches_when_the_workers_are_split_into_groups() {
+    run_seeds(Scenario::with_partition, &["fetch across a partition", "save of whole rows", "output lost"]);
 }
 
 /// Each of these seeds once showed a bug, but is an ordinary run now that the world draws differently.

@@ -109,8 +109,9 @@ impl World {
         let shard = shards.start + turn * 7 % shards.len() as u32;
         let selected = selection.producers[0].tasks_among(rows.winners.len() as u32);
         let count = selected.len() as u32;
-        let first = selected.start + if count > SAMPLED_INPUTS { turn % count } else { 0 };
-        let tasks = first..selected.end.min(first + SAMPLED_INPUTS);
+        let sampled = if self.scenario.is_partitioned { count } else { SAMPLED_INPUTS };
+        let first = selected.start + if count > sampled { turn % count } else { 0 };
+        let tasks = first..selected.end.min(first + sampled);
         let holdings = self.scheduler.holdings(selection.stage, shard..shard + 1, || tasks.clone());
         Input { rows, reading, shard, tasks, holdings }
     }

@@ -8,6 +8,7 @@
 mod churn;
 mod copies;
 mod partial;
+mod partition;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -26,6 +27,7 @@ use rand::{Rng, SeedableRng};
 use self::churn::CHURN_INTERVAL;
 use self::copies::{Copies, CopyOrder, Input};
 use self::partial::PartialFaults;
+use self::partition::Partition;
 use super::checker::Checker;
 use super::queries::{Flaw, LOOKAHEAD, Query};
 use super::rows::{Rows, StageRows};
@@ -100,6 +102,7 @@ enum Happening {
     Heal(usize),
     /// The harm lasts.
     Inflict(usize, Harm),
+    Partition,
     LoseSecondStore,
     RegainSecondStore,
     /// The worker flaps, or its watchdog gives up on an attempt that has ignored a stop.
@@ -140,6 +143,7 @@ pub struct World {
     checker: Checker,
     shape: (u32, u64),
     partial: PartialFaults,
+    partition: Partition,
     machines: Vec<Machine>,
     /// By worker id.
     hosts: Vec<usize>,
@@ -174,6 +178,7 @@ impl World {
             checker: Checker::default(),
             shape: (shape.0, shape.1 << 20),
             partial: PartialFaults::default(),
+            partition: Partition::default(),
             machines: (0..scenario.workers).map(|_| Machine::default()).collect(),
             hosts: Vec::new(),
             queries: BTreeMap::new(),
@@ -191,6 +196,8 @@ impl World {
         self.after(TICK, Happening::Tick);
         if self.scenario.has_partial_faults {
             self.draw_partial_faults();
+        } else if self.scenario.is_partitioned {
+            self.within(FAULTS_END, Happening::Partition);
         } else if let Some(churn) = self.scenario.churn {
             self.after(CHURN_INTERVAL / 2, Happening::Churn(churn));
         } else {
@@ -273,6 +280,7 @@ impl World {
             Happening::Churn(churn) => self.churn(churn),
             Happening::Heal(machine) => self.heal(machine),
             Happening::Inflict(machine, harm) => self.harm(machine, harm),
+            Happening::Partition => self.split_workers(),
             Happening::LoseSecondStore => self.lose_second_store(),
             Happening::RegainSecondStore => self.regain_second_store(),
             Happening::Restart(worker) => {
@@ -423,8 +431,10 @@ impl World {
 
     fn submit(&mut self, id: QueryId) {
         // On a smaller cluster its killings alone would take more than half of the workers.
-        let may_kill =
-            self.machines.len() >= 16 && !self.scenario.harms_one_machine && self.scenario.churn.is_none();
+        let may_kill = self.machines.len() >= 16
+            && !self.scenario.harms_one_machine
+            && self.scenario.churn.is_none()
+            && !self.scenario.is_partitioned;
         self.queries.insert(id, Query::random(id, self.scenario.most_tasks, may_kill, &mut self.random));
         if self.scenario.churn.is_some() {
             self.queries.get_mut(&id).unwrap().task_time = Duration::from_secs(1);
@@ -678,6 +688,9 @@ impl World {
             (Some(Flaw::CrashesWorkers), _) => Some(ErrorKind::CrashesWorkers),
             _ => None,
         };
+        if self.scenario.is_partitioned && failure == Some(ErrorKind::Corrupt) {
+            self.count_failed_fetch(task);
+        }
         let outcome = match failure {
             None => Ok(self.write_output(index, attempt, &inputs, &homes)),
             Some(kind) => {

@@ -263,7 +263,10 @@ impl World {
             let harm = self.machines[index].harm;
             matches!(harm, Some(Harm::NoPeers | Harm::NoStoreNorPeers | Harm::Isolated | Harm::Paused))
         };
-        !is_apart(one) && !is_apart(other) && !self.partial.cuts.contains(&(one.min(other), one.max(other)))
+        !is_apart(one)
+            && !is_apart(other)
+            && !self.partition.separates(one, other)
+            && !self.partial.cuts.contains(&(one.min(other), one.max(other)))
     }
 
     /// Whether the machine would find that no other answers. One that has no work never asks.
