@@ -1,4 +1,6 @@
 """Flight SQL results that are compressed, or spread over several connections."""
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import adbc_driver_manager as adbc
@@ -64,6 +66,22 @@ def test_a_wrong_option_is_refused(cluster):
 def test_a_query_that_fails_after_its_first_parts_is_an_error(cluster):
     with pytest.raises(CUT_SHORT):
         fetch(cluster, "SELECT n, n, n, 1 / (n - 9000000) FROM generate_series(1, 9000000) t(n)", connections=4)
+
+
+def test_results_can_be_read_side_by_side_on_one_connection(start_cluster):
+    cluster = start_cluster(memory_mib=1024, coordinator_options=["--client-memory", "8GiB"])
+    rows, readers = 1_500_000, 6
+    together = threading.Barrier(readers)
+
+    def count(connection):
+        with connection.cursor() as cursor:
+            together.wait()
+            cursor.execute(f"SELECT n, repeat(md5(n::text), 4) FROM generate_series(1, {rows}) s(n)")
+            return sum(batch.num_rows for batch in cursor.fetch_record_batch())
+
+    with flight(cluster, **headers(connections=2)) as connection, ThreadPoolExecutor(readers) as pool:
+        for _ in range(6):
+            assert list(pool.map(count, [connection] * readers)) == [rows] * readers
 
 
 def test_closing_the_cursor_cancels_the_query(cluster):

@@ -46,6 +46,21 @@ pub struct PartedResults {
     under_way: TaskTracker,
 }
 
+/// The further connections that one client opens for parts. They carry one result at a time. The later parts of several
+/// would take all the calls that a connection may have, and then wait for earlier parts that cannot be asked for.
+pub struct PartConnections(Arc<Semaphore>);
+
+impl PartConnections {
+    pub fn new() -> Self {
+        Self(Arc::new(Semaphore::new(1)))
+    }
+
+    /// `None` while another result has them.
+    fn reserve(&self) -> Option<OwnedSemaphorePermit> {
+        self.0.clone().try_acquire_owned().ok()
+    }
+}
+
 struct PartedResult {
     owner: UserId,
     began: SystemTime,
@@ -96,13 +111,16 @@ impl PartedResults {
         options: &Options,
         owner: UserId,
         allowance: &Allowance,
+        connections: &PartConnections,
     ) -> Result<Vec<FlightEndpoint>> {
         let began = SystemTime::now();
         let schema = schema_of(rows.columns());
         let charge = allowance.charge(QUEUED_BYTES)?;
         let mut later = results::encode(rows, options, allowance)?.fuse();
         let first: Vec<_> = later.by_ref().take(MESSAGES_IN_A_PART + 1).try_collect().await?;
-        let count = if later.is_done() { 1 } else { options.locations.len() * PARTS_FOR_EACH_CONNECTION };
+        let reservation = if later.is_done() { None } else { connections.reserve() };
+        let count =
+            if reservation.is_none() { 1 } else { options.locations.len() * PARTS_FOR_EACH_CONNECTION };
         let messages = stream::iter(first).map(Ok).chain(later).boxed();
 
         let failure = Arc::new(OnceLock::new());
@@ -128,7 +146,7 @@ impl PartedResults {
             if let Err(error) = sent {
                 failure.get_or_init(|| error);
             }
-            drop(charge);
+            drop((charge, reservation));
             forget(&registry, id);
         });
         results

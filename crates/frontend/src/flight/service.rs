@@ -30,7 +30,7 @@ use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::bindings::Bindings;
-use super::endpoints::PartedResults;
+use super::endpoints::{PartConnections, PartedResults};
 use super::handle::Handle;
 use super::ingest::{decoder_of, ingest, next_payload};
 use super::options::Options;
@@ -45,12 +45,13 @@ type Upload = Request<PeekableFlightDataStream>;
 pub struct Service {
     database: Database,
     parted: Arc<PartedResults>,
+    part_connections: PartConnections,
     bindings: Arc<Bindings>,
 }
 
 impl Service {
     pub fn new(database: Database, parted: Arc<PartedResults>, bindings: Arc<Bindings>) -> Self {
-        Self { database, parted, bindings }
+        Self { database, parted, part_connections: PartConnections::new(), bindings }
     }
 
     fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
@@ -99,7 +100,9 @@ impl Service {
             let allowance = session.allowance();
             let rows = query(session, &statement, &handle).await?;
             let info = no_tickets().try_with_schema(&schema_of(rows.columns()))?.with_ordered(true);
-            Ok(info.with_endpoints(self.parted.start(place, rows, &options, owner, &allowance).await?))
+            let endpoints =
+                self.parted.start(place, rows, &options, owner, &allowance, &self.part_connections);
+            Ok(info.with_endpoints(endpoints.await?))
         };
         submit.await.map(Response::new).map_err(status)
     }
