@@ -49,6 +49,22 @@ def test_throttling_slows_the_requests_and_fails_nothing(start_cluster, bucket, 
     assert_no_attempt_was_harmed(cluster)
 
 
+@pytest.mark.long
+def test_statements_wait_longer_for_a_store_that_throttles_than_for_one_that_is_away(start_cluster, bucket):
+    cluster = start_cluster(workers=1, **bucket.cluster_options)
+    cluster.query("CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) s(n)")
+    cluster.stay_logged_in(spares=2)
+    bucket.set(reads_per_s=0.001)
+    read = Running(cluster, "SELECT sum(n) FROM t")
+    write = Running(cluster, "CREATE TABLE copied AS SELECT * FROM t")
+    time.sleep(135)
+    assert outcomes(bucket, "SlowDown") and not write.is_done()
+    bucket.set(reads_per_s=5500)
+    assert read.rows() == [(500500,)]
+    wait_until(write.is_done, "the write")
+    assert cluster.value("SELECT sum(n) FROM copied") == 500500
+
+
 def test_a_read_that_is_slow_to_begin_is_hedged(start_cluster, bucket, large_harrowgate):
     cluster = loaded(start_cluster, bucket, large_harrowgate)
     bucket.set(median_ms=5, p99_ms=2000)

@@ -97,7 +97,9 @@ impl Tenure {
 
     /// Returns once a check that began after this call has succeeded.
     pub(crate) async fn confirm_now(&self) -> Result<()> {
-        let mut check = std::pin::pin!(timeout_unpaused(STORE_PATIENCE, self.catalog.confirm_epoch()));
+        let check =
+            self.control.storage.timeout_unless_throttled(STORE_PATIENCE, self.catalog.confirm_epoch());
+        let mut check = std::pin::pin!(check);
         let in_time = tokio::time::timeout(DOUBT_TIMEOUT, &mut check).await;
         self.is_overdue.fetch_or(!matches!(in_time, Ok(Some(Ok(())))), SeqCst);
         let outcome = match in_time {

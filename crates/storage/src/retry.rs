@@ -58,6 +58,32 @@ impl Storage {
         self.shards.iter().filter(|shard| shard.contact.is_lost() || shard.is_stuck(Direction::Read)).count()
     }
 
+    /// A timeout for a wait that depends on requests which others send. As for a single request, `patience` begins anew
+    /// whenever a store throttles, up to the limit for throttling. A pause of this process counts as one second.
+    pub async fn timeout_unless_throttled<T>(
+        &self,
+        patience: Duration,
+        wait: impl Future<Output = T>,
+    ) -> Option<T> {
+        let expiry = async {
+            let mut silent_seconds = 0;
+            for _ in 0..THROTTLED_PATIENCE.max(patience).as_secs() {
+                let began = Instant::now();
+                sleep(Duration::from_secs(1)).await;
+                let is_throttled = self.shards.iter().any(|shard| shard.contact.has_throttled_since(began));
+                silent_seconds = if is_throttled { 0 } else { silent_seconds + 1 };
+                if silent_seconds >= patience.as_secs() {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            output = wait => Some(output),
+            () = expiry => None,
+        }
+    }
+
     pub(crate) fn read(&self, bytes: u64) -> Demand {
         Demand {
             priority: self.priority,
@@ -177,6 +203,7 @@ impl Shard {
                     return Err(Error { kind: ErrorKind::StoreUnavailable, ..error });
                 }
                 Err(error) if error.kind == ErrorKind::Overloaded => {
+                    self.contact.note_throttled();
                     permit.throttled();
                     backoff.pause_after(error, self.patience).await?;
                 }

@@ -1,7 +1,7 @@
 //! Tells which stores this node cannot reach, at almost no cost while all is well.
 //!
 //! A store is probed only when there is a reason to doubt it, chiefly that a request waits for it in silence.
-//! Any bytes from it count as an answer, and so does `SlowDown`. It is lost once several probes in a row have failed.
+//! Any bytes from it count as an answer, and so does `SlowDown`. It is lost once every probe of two seconds has failed.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -19,9 +19,12 @@ use crate::clock::Reading;
 use crate::shard::Shard;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A check sends up to this many probes, `PROBE_INTERVAL` apart, and ends with the first answer.
+/// A check has up to this many probes under way, begun `PROBE_INTERVAL` apart, and ends with the first answer.
 const PROBES: u32 = 3;
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
+/// A probe that fails is sent again after this. A service that fails some of its requests will fail any few in a row.
+const PROBE_RETRY_PAUSE: Duration = Duration::from_millis(100);
+const TRIES_OF_A_PROBE: u32 = 6;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store in doubt that answers is heard from more often than this.
 const ANSWERING_WITHIN: Duration = Duration::from_millis(1300);
@@ -30,6 +33,7 @@ const ANSWERING_WITHIN: Duration = Duration::from_millis(1300);
 #[derive(Debug)]
 pub(crate) struct Contact {
     last_heard: Mutex<Instant>,
+    last_throttled: Mutex<Option<Instant>>,
     /// Whether a request has ever succeeded.
     has_served: AtomicBool,
     waiting: AtomicUsize,
@@ -50,6 +54,7 @@ impl Contact {
     pub fn new() -> Self {
         Self {
             last_heard: Mutex::new(Instant::now()),
+            last_throttled: Mutex::default(),
             has_served: false.into(),
             waiting: 0.into(),
             // A node that has no way to a store should learn so before it is given work.
@@ -63,6 +68,14 @@ impl Contact {
 
     pub fn hear(&self) {
         *self.last_heard.lock() = Instant::now();
+    }
+
+    pub fn note_throttled(&self) {
+        *self.last_throttled.lock() = Some(Instant::now());
+    }
+
+    pub fn has_throttled_since(&self, moment: Instant) -> bool {
+        *self.last_throttled.lock() >= Some(moment)
     }
 
     pub fn note_served(&self) {
@@ -187,7 +200,13 @@ impl Shard {
         let probes = (0..PROBES).map(|number| {
             Box::pin(async move {
                 sleep(PROBE_INTERVAL * number).await;
-                if has_answered() { Ok(()) } else { self.ping().await }
+                for _ in 1..TRIES_OF_A_PROBE {
+                    if has_answered() || self.ping().await.is_ok() {
+                        return Ok(());
+                    }
+                    sleep(PROBE_RETRY_PAUSE).await;
+                }
+                self.ping().await
             })
         });
         let outcome = self.in_time(async { select_ok(probes).await.map(drop) }).await;

@@ -216,3 +216,17 @@ async fn one_lost_store_among_many_is_noticed_and_the_spool_does_without_it() {
         () = storage.clone().watch() => unreachable!("a watch does not end"),
     }
 }
+
+#[tokio::test]
+async fn a_store_that_fails_a_few_probes_in_a_row_is_not_lost() {
+    let store = TestStore::start().await;
+    let proxy = Proxy::to(&store).await;
+    let storage = proxy.storage();
+    proxy.drop_next_connections(4);
+    tokio::select! {
+        biased;
+        () = storage.until_unreachable(0) => panic!("it was lost after {} probes", proxy.strikes()),
+        () = eventually("four probes have failed", || proxy.strikes() == 4) => {}
+        () = storage.clone().watch() => unreachable!("a watch does not end"),
+    }
+}

@@ -35,6 +35,7 @@ pub struct Proxy {
 struct State {
     fault: Mutex<Option<Fault>>,
     strikes: AtomicUsize,
+    connections_to_drop: AtomicUsize,
     spares_nothing: AtomicBool,
 }
 
@@ -47,6 +48,11 @@ impl Proxy {
         tasks.spawn(async move {
             let mut connections = JoinSet::new();
             while let Ok((client, _)) = listener.accept().await {
+                if shared.connections_to_drop.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok()
+                {
+                    shared.strikes.fetch_add(1, SeqCst);
+                    continue;
+                }
                 connections.spawn(relay(client, target, shared.clone()));
             }
         });
@@ -59,6 +65,11 @@ impl Proxy {
 
     pub fn plan(&self, fault: Fault) {
         *self.state.fault.lock() = Some(fault);
+    }
+
+    /// Each counts as a strike.
+    pub fn drop_next_connections(&self, count: usize) {
+        self.state.connections_to_drop.store(count, SeqCst);
     }
 
     /// From now on, the bytes of TLS's handshake count too.

@@ -199,7 +199,10 @@ impl AttachedCatalog {
             ErrorKind::StoreUnavailable
                 .with("the store does not say whether this coordinator is still current")
         };
-        crossdock_resources::timeout_unpaused(CONFIRMATION_TIMEOUT, self.shared.ledger.confirm_current())
+        self.shared
+            .files
+            .storage
+            .timeout_unless_throttled(CONFIRMATION_TIMEOUT, self.shared.ledger.confirm_current())
             .await
             .ok_or_else(silent)?
     }
