@@ -235,7 +235,12 @@ fn saving_lets_an_output_pass_through_workers_that_can_hold_a_fraction_of_it() {
         cluster.unreadable(1);
         for node in &cluster.nodes {
             node.copies.discard(&[STAGE]);
-            assert_eq!(node.scratch.used_bytes(), 0);
+            // A server holds what it has sent until its call ends, which may be after the reader has finished.
+            let began = Instant::now();
+            while node.scratch.used_bytes() > 0 {
+                assert!(began.elapsed() < 6 * SOON, "discarded copies still take room");
+                std::thread::sleep(Duration::from_millis(10));
+            }
         }
     }
 }
