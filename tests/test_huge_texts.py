@@ -9,7 +9,8 @@ HUGE = "repeat(letters, 100000000 + n)"
 
 
 @pytest.mark.parametrize("call, letters", [
-    (f"initcap({HUGE})", "éı"), (f"translate({HUGE}, 'éab', 'xyz')", "abcd"), (f"upper({HUGE})", "éı")])
+    (f"initcap({HUGE})", "éı"), (f"translate({HUGE}, 'éab', 'xyz')", "abcd"), (f"upper({HUGE})", "éı"),
+    (f"replace({HUGE}, 'a', 'é')", "aaaa")])
 def test_a_cancel_during_one_pass_over_a_huge_text_restarts_no_worker(start_cluster, call, letters):
     cluster = start_cluster(workers=1, cores=1, memory_mib=12288)
     cluster.query(f"CREATE TABLE t AS SELECT '{letters}' AS letters, n::int FROM generate_series(1, 1000) AS s(n)")
@@ -25,9 +26,11 @@ def test_a_cancel_during_one_pass_over_a_huge_text_restarts_no_worker(start_clus
 
 
 def test_a_long_text_is_changed_as_its_parts_are(cluster):
-    calls = ["upper({})", "lower({})", "initcap({})", "reverse({})", "translate({}, 'é😀a', 'x€')", "translate({}, NULL, 'a')"]
+    calls = ["upper({})", "lower({})", "initcap({})", "reverse({})", "translate({}, 'é😀a', 'x€')", "translate({}, NULL, 'a')",
+             "replace({}, 'aı😀BΣ', 'x')", "replace({}, '', 'x')", "replace({}, 'none', 'x')", "replace({}, NULL, 'x')"]
     for call in calls:
         whole, parts = call.format("repeat(part, 300000)"), f"repeat({call.format('part')}, 300000)"
         sql = f"SELECT {whole} IS NOT DISTINCT FROM {parts} FROM (VALUES ('éaı😀BΣe\u0301cd '), ('abCDef '), (NULL)) AS t(part)"
         assert cluster.query(sql) == [(True,)] * 3, call
+    assert cluster.value("SELECT replace(repeat('a', 3000001), 'aaa', '')") == "a"
     assert cluster.value("SELECT reverse('a' || repeat('é', 2000000) || 'b') = 'b' || repeat('é', 2000000) || 'a'")

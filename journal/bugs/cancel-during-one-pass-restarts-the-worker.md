@@ -6,9 +6,9 @@ Crash. Partly fixed.
 
 **Cause.** Batches are cut down to one row between checks for a stop, but one row can take longer than the 1.5 s that the watchdog allows.
 
-**Fix.** `piecewise.rs` applies `upper`, `lower`, `translate` and `reverse` to a MiB at a time. `initcap` and `format` check in their own loops.
+**Fix.** `piecewise.rs` applies `upper`, `lower`, `translate`, `replace` and `reverse` to about a MiB at a time. `initcap` and `format` check in their own loops.
 
-**Left.** Other kernels of the library still take a whole value: `tests/known_issues/test_open_restarts.py`.
+**Left.** `ILIKE` still lowers the case of a whole value in one pass, and the other kernels of the library take whole values too: `tests/known_issues/test_open_restarts.py`.
 
 The same entry named lists whose huge values lie together. That did not repeat, and
 `test_a_table_whose_long_lists_lie_together_can_be_read` in `tests/test_wide_and_uneven.py` passes.

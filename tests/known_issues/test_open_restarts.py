@@ -18,12 +18,12 @@ int memcmp(const unsigned char *left, const unsigned char *right, size_t length)
 
 
 @pytest.mark.xfail(strict=False, reason="kn37 in journal/open-bugs.md")
-def test_kn37_a_cancel_during_a_replace_in_a_huge_text_restarts_no_worker(start_cluster):
+def test_kn37_a_cancel_during_an_ilike_on_a_huge_text_restarts_no_worker(start_cluster):
     cluster = start_cluster(workers=1, cores=1, memory_mib=12288)
-    cluster.query("CREATE TABLE t AS SELECT repeat('a', 100) AS letters, n::int FROM generate_series(1, 1000) AS s(n)")
+    cluster.query("CREATE TABLE t AS SELECT repeat('É', 99) || 'İ' AS letters, n::int FROM generate_series(1, 1000) AS s(n)")
     [worker] = cluster.workers
     idle_seconds = worker.cpu_seconds()
-    query = Running(cluster, "SELECT max(length(replace(repeat(letters, 5000000 + n), 'a', 'é'))) FROM t")
+    query = Running(cluster, "SELECT bool_or(repeat(letters, 2000000 + n) ILIKE '%éb%') FROM t")
     query.wait_until(lambda: worker.cpu_seconds() > idle_seconds + 1, "the call began")
     query.cancel()
     wait_until(lambda: worker.attempt_threads() == 0, "the attempt to end")
