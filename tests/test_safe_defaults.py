@@ -1,14 +1,17 @@
 """By default nothing that is secret crosses a network in the clear, and signing out ends a token."""
 import socket
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from threading import Event
 
-import adbc_driver_manager
 import pytest
-from harness.clients import flight, http
+from harness.clients import http
 
 EVERY_PROTOCOL = socket.htons(3)
+FLIGHT_LOGIN = """import os, sys, adbc_driver_flightsql.dbapi as flight
+flight.connect(sys.argv[1], db_kwargs={"username": "admin", "password": os.environ["CROSSDOCK_PASSWORD"]}, autocommit=True).close()"""
 
 
 def overhear(interface, action):
@@ -60,11 +63,10 @@ def test_other_hosts_send_no_plain_password_unless_the_operator_allows_it(networ
                            http(f"{cluster.http_url}/iceberg/v1/oauth/tokens", body=oauth, headers=form)):
         assert (status == 200) == is_allowed
         assert is_allowed or all(remedy in str(answer) for remedy in ("--tls-certificate", "--plain-passwords"))
-    if is_allowed:
-        flight(cluster).close()
-    else:
-        with pytest.raises(adbc_driver_manager.Error, match="--plain-passwords"):
-            flight(cluster)
+    # The threads of a driver that this process has loaded may be outside the cluster's network.
+    client = subprocess.run([sys.executable, "-c", FLIGHT_LOGIN, f"grpc://{cluster.host}:{cluster.flight_port}"],
+                            env=cluster.environment, capture_output=True, text=True, check=False)
+    assert client.returncode == 0 if is_allowed else "--plain-passwords" in client.stderr
 
 
 def test_signing_out_ends_a_token_and_those_bought_with_it_for_good(start_cluster):

@@ -81,7 +81,7 @@ def test_logs_can_be_json_and_hold_no_secret(start_cluster):
         events = [json.loads(line) for line in node.log().splitlines()]
         assert events and all({"timestamp", "level"} <= event.keys() for event in events)
         assert cluster.secret not in node.log() and cluster.password not in node.log()
-    [ended] = [line for line in cluster.coordinator.log().splitlines() if sql in line]
+    [ended] = [line for line in cluster.coordinator.log().splitlines() if sql.replace("1, 100", "..., ...") in line]
     assert f'"query":"{query}"' in ended and '"state":"finished"' in ended
 
 

@@ -8,7 +8,10 @@ Lost data (kn9). Fixed for a crash of the process, and for a stop while the stor
 
 **Fix.** `audit/ledger.rs` adds each statement's start and each event to a local file, which takes the number of its batch. The next coordinator in that folder stores the batches that the store lacks, so none comes twice.
 
-**Cost.** Two small writes for each statement, without a sync.
+The outside test of this fix found that a crash then showed a transaction's writes as done though they never committed, and missed loads, waiting statements and a read's objects.
+An open transaction now leaves a commit of unknown outcome (`tests/test_trail_through_faults.py`).
+
+**Cost.** Up to three small writes for each statement, without a sync.
 
 **Left.** A lost folder or a power cut still loses 5 s, a standby stores its leftovers only once it serves, and an outage still drops what passes 64 MiB.
 Putting a write's event in its commit would close that for writes, and has not been tried.

@@ -10,8 +10,10 @@ Security (se2, se3, kn28). Fixed, but for names and bare words in comments.
 Dropping comments was considered. But dbt and schedulers tag statements by them, and the trail is searched by those tags, so only a comment with a string or a mark goes.
 Names stay, or a user could hide what a statement did. `system.queries` keeps literals: it ends with the process, and clients find their query there by its text.
 
+The outside test of this fix found that an export to a plain path lost its destination, and that workers' logs and errors of running queries kept values. Both are fixed (`tests/test_trail_through_faults.py`).
+
 **Cost.** Each statement is cut into tokens again for the trail and the log. A job's data error has its message only in `system.queries`. Statements cannot be run again from the history without `--record-literals`.
 
-**Test.** `tests/test_what_lasts.py`. Four older tests found statements in the trail by their literals, and now use a comment or that option.
+**Test.** `tests/test_what_lasts.py`. Six older tests found statements in the trail or the log by their literals, and now use a comment or the masked text.
 
 **Found by** the outside test of access, and the review of known issues, at a3f88f76.

@@ -14,6 +14,7 @@ An account lists 16. Refusing more would leave a token alive, so a full list als
 
 **Left.** The rest of kn32: replays of a plain S3 client's requests, and strangers who use up connections.
 
-**Test.** `tests/test_safe_defaults.py`, which listens on the store's wire.
+**Test.** `tests/test_safe_defaults.py`, which listens on the store's wire. Its first version logged in by Flight from the test's own process.
+The driver's threads were then outside the private network, and in one run something else answered at that address with 404. It now uses a process of its own.
 
 **Found by** the outside review of known issues at a3f88f76.

@@ -8,7 +8,7 @@ pub type Redactor = fn(&str, usize) -> LastingText;
 #[derive(Clone, Default)]
 pub struct LastingText {
     pub text: String,
-    /// Whether the statement has literals or parameters that `text` lacks.
+    /// Whether the statement has read rows, or has literals or parameters that `text` lacks.
     pub hides_values: bool,
 }
 
@@ -24,8 +24,9 @@ impl LastingText {
 
     fn shows_missing_name(&self, error: &Error) -> bool {
         let text = self.text.to_lowercase();
-        let mut names = error.message.split('"').skip(1).step_by(2);
+        let mut names = error.message.split('"').skip(1).step_by(2).peekable();
         matches!(error.kind, ErrorKind::UndefinedTable | ErrorKind::UndefinedColumn)
+            && names.peek().is_some()
             && names.all(|name| text.contains(&name.to_lowercase()))
     }
 }

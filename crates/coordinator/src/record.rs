@@ -154,7 +154,8 @@ impl Record {
     /// The history ends with this process, and this line does not.
     fn log(&self) {
         let status = self.status();
-        let lasting = (self.redactor)(&status.sql, MAX_LOGGED_BYTES);
+        let mut lasting = (self.redactor)(&status.sql, MAX_LOGGED_BYTES);
+        lasting.hides_values |= status.tasks > 0;
         tracing::info!(
             query = %status.id,
             user = &*status.user,

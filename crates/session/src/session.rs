@@ -216,6 +216,9 @@ impl Session {
             {
                 self.backend.status.lock().sql.clear();
             }
+            if statement.changes_tables() || matches!(outcome, Ok(Outcome::CopyIn(..))) {
+                self.note_uncommitted_change();
+            }
             outcome.map(|outcome| entry.until_end_of(outcome))
         })
     }

@@ -18,6 +18,7 @@ use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel,
 use datafusion_common::ScalarValue;
 use parking_lot::Mutex;
 
+use crate::audit::Uncommitted;
 use crate::canceller::unless;
 use crate::query::MAX_TABLES;
 use crate::resumption::Execution;
@@ -52,6 +53,7 @@ pub(crate) struct Block {
     /// Counts the statements that committed by themselves, such as `CREATE USER`.
     irreversible: u64,
     start: Mark,
+    uncommitted: Option<Uncommitted>,
     /// They keep maintenance from replacing files that this block may replace too.
     claims: Mutex<Vec<Claim>>,
     savepoints: Vec<(String, Mark, Arc<Charge>)>,
@@ -129,6 +131,15 @@ impl Session {
         let began = self.statement_began.take();
         if let Some(block) = &mut self.block {
             block.began = block.began.or(began);
+        }
+    }
+
+    /// Call it before a change that is a part of a block enters the audit trail.
+    pub(crate) fn note_uncommitted_change(&mut self) {
+        if let Some(block) = &mut self.block {
+            block
+                .uncommitted
+                .get_or_insert_with(|| self.database.audit().await_commit(&self.user, &self.catalog));
         }
     }
 
@@ -360,6 +371,7 @@ impl Session {
             began: None,
             irreversible: 0,
             start: self.mark(),
+            uncommitted: None,
             claims: Mutex::default(),
             savepoints: Vec::new(),
             expiries: Vec::new(),

@@ -102,6 +102,7 @@ impl Server {
             }
         }
         tasks.shutdown().await;
+        self.disk.finish_work().await;
     }
 
     async fn serve_connection(self, socket: TcpStream) {

@@ -151,6 +151,9 @@ impl Attempts {
         if let Err(error) = &outcome
             && error.kind != ErrorKind::Cancelled
         {
+            // The message of a defect of ours is needed to find it.
+            let hides = error.kind.may_quote_a_row() && error.kind != ErrorKind::Internal;
+            let error = if hides { &error.withheld() } else { error };
             tracing::warn!(query = %id.query(), attempt = %id, kind = ?error.kind, error = %error.without_value(), "an attempt failed");
         }
         // A thread that has crashed may have overwritten any memory, so no output is trusted after it.

@@ -50,7 +50,8 @@ pub fn in_two_phases(inputs: Vec<Relation>, keys: &[usize], calls: &[AggregateCa
     Relation::Aggregate(Box::new(Aggregate { input, keys, calls, phase: AggregatePhase::Final }))
 }
 
-/// The columns after the keys: a value of any type, a decimal, a flag, and the row's number.
+/// The columns after the keys: a value of any type, a decimal, a flag, the row's number, and the value
+/// again with lists of one length, as `array_agg` needs them.
 pub struct Case {
     pub table: Table,
     pub keys: Vec<usize>,
@@ -71,7 +72,17 @@ impl Case {
             Domain::of(Decimal128(30, 2), 5000, random),
             Domain::of(Boolean, 2, random),
         ]);
-        let table = draw_table(&domains, *[0, 1, 300, 12_000, 12_000].choose(random).unwrap(), random);
+        let mut table = draw_table(&domains, *[0, 1, 300, 12_000, 12_000].choose(random).unwrap(), random);
+        table.types.push(table.types[keys].clone());
+        for row in &mut table.rows {
+            row.push(match &row[keys] {
+                Cell::List(items) => {
+                    Cell::List(items.iter().cloned().chain(std::iter::repeat(Cell::Null)).take(4).collect())
+                }
+                Cell::Null if table.types[keys].is_nested() => Cell::List(vec![Cell::Null; 4]),
+                other => other.clone(),
+            });
+        }
         let column = |index: usize| Some(Expression::column(index, table.types[index].clone()));
         let (value, value_type) = (column(keys), table.types[keys].clone());
         let latest_first = vec![SortKey { column: keys + 3, descending: true, nulls_first: false }];
@@ -93,7 +104,7 @@ impl Case {
                 AggregateCall { distinct: true, ..call("sum", column(keys + 1), Decimal128(38, 2)) },
                 AggregateCall {
                     order: latest_first,
-                    ..call("array_agg", value, DataType::new_list(value_type, true))
+                    ..call("array_agg", column(keys + 4), DataType::new_list(value_type, true))
                 },
             ]);
         }

@@ -128,6 +128,10 @@ impl Files {
         self.ledger.lock().note_start(entry, event);
     }
 
+    pub fn forget(&self, entry: u64) {
+        self.ledger.lock().note_end(entry, None);
+    }
+
     pub fn push(&self, entry: u64, event: Event) {
         let mut waiting = self.waiting.lock();
         let spare_bytes = if waiting.has_much_of(event.sender) { 0 } else { SPARE_BYTES };

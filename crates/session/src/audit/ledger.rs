@@ -20,7 +20,8 @@ pub(super) type Author = (u64, u64);
 #[derive(Serialize, Deserialize)]
 enum Line<E> {
     Began(u64, E),
-    Ended(u64, E),
+    /// Without an event, it leaves no row.
+    Ended(u64, Option<E>),
 }
 
 /// A disk that fails stops no statement. The events are then only in memory.
@@ -52,10 +53,8 @@ impl Ledger {
         self.under_way.insert(entry, line);
     }
 
-    /// `event` is `None` if it was dropped.
     pub fn note_end(&mut self, entry: u64, event: Option<&Event>) {
-        self.under_way.remove(&entry);
-        if let Some(event) = event {
+        if self.under_way.remove(&entry).is_some() || event.is_some() {
             self.append(&encode(&Line::Ended(entry, event)));
         }
     }
@@ -130,7 +129,7 @@ impl Leftover {
                 Line::Began(entry, event) => drop(under_way.insert(entry, event)),
                 Line::Ended(entry, event) => {
                     under_way.remove(&entry);
-                    events.push(event);
+                    events.extend(event);
                 }
             }
         }

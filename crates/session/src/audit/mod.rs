@@ -82,6 +82,19 @@ pub struct Entry {
     draft: Arc<Mutex<Draft>>,
 }
 
+/// A transaction whose changes are in the trail as done. If the coordinator ends before this is dropped, the trail
+/// gets a commit whose outcome is unknown.
+pub(crate) struct Uncommitted {
+    files: Arc<Files>,
+    number: u64,
+}
+
+impl Drop for Uncommitted {
+    fn drop(&mut self) {
+        self.files.forget(self.number);
+    }
+}
+
 /// What is known of an entry so far.
 struct Draft {
     event: Event,
@@ -140,6 +153,13 @@ impl Audit {
         entry
     }
 
+    pub(crate) fn await_commit(&self, user: &User, transaction: &Transaction) -> Uncommitted {
+        let entry = self.begin("commit", user).watching(transaction);
+        entry.note_start();
+        self.open.drafts.lock().remove(&entry.number);
+        Uncommitted { files: self.files.clone(), number: entry.number }
+    }
+
     /// Call this before each request of a user's. It returns at once unless they are flooding the trail.
     pub async fn wait_for_room(&self, user: &User) {
         self.files.wait_for_room(user.id).await;
@@ -172,6 +192,7 @@ impl Entry {
     pub(crate) fn of_statement(self, statement: &Statement) -> Self {
         self.set_sql(&statement.text_while_waiting());
         self.draft.lock().has_hidden_values |= statement.parameter_count() > 0;
+        self.note_start();
         self
     }
 
@@ -184,9 +205,9 @@ impl Entry {
         self.draft.lock().event.sql = Some(shortened(squeezed.as_deref().unwrap_or(text)));
     }
 
-    /// From here on, a crash leaves the entry in the trail, with an unknown outcome.
-    fn note_start(&self) {
-        let event = self.draft.lock().event.clone();
+    /// From here on, a crash leaves the entry in the trail, as it is now and with an unknown outcome.
+    pub(crate) fn note_start(&self) {
+        let event = self.draft.lock().finish(&self.audit.coordinator);
         if self.audit.open.drafts.lock().contains_key(&self.number) {
             self.audit.files.note_start(self.number, &event);
         }
@@ -207,6 +228,7 @@ impl Entry {
     pub(crate) fn until_end_of(self, mut outcome: Outcome) -> Outcome {
         match &mut outcome {
             Outcome::Rows(rows) | Outcome::Copy(rows, _) => {
+                self.note_start();
                 let mut batches = std::mem::replace(&mut rows.batches, stream::empty().boxed());
                 if rows.query.is_none() {
                     // No query's status tells how it ends. A cursor's query belongs to its `DECLARE`.
@@ -257,8 +279,10 @@ impl Draft {
         let mut event = self.event.clone();
         event.elapsed = event.started.elapsed().unwrap_or_default();
         event.objects.extend(self.touched.lock().iter().map(|object| recorded(&object.to_string())));
+        let mut hides_values = self.has_hidden_values;
         // A statement that changes a table may run several queries. The last one stands for it.
         for status in self.details.queries.lock().iter().filter_map(|&id| coordinator.query_status(id)) {
+            hides_values |= status.tasks > 0;
             event.query = Some(status.id);
             event.cpu = Some(event.cpu.unwrap_or_default() + status.usage.cpu);
             event.input_bytes += status.usage.input_bytes;
@@ -273,8 +297,7 @@ impl Draft {
                 event.error = status.error.map(|error| error.kind.with(recorded(&error.message)));
             }
         }
-        let sql =
-            LastingText { text: event.sql.clone().unwrap_or_default(), hides_values: self.has_hidden_values };
+        let sql = LastingText { text: event.sql.clone().unwrap_or_default(), hides_values };
         event.error = event.error.map(|error| sql.error(&error));
         event
     }

@@ -79,7 +79,6 @@ impl Entry {
     /// The statement no longer waits for the catalog. It may now commit even if its client leaves, so all its text is
     /// kept unless it fails.
     pub(crate) fn note_start_of(&self, statement: &Statement) {
-        self.note_start();
         if !statement.is_understood() {
             self.set_sql(&statement.text_without_secrets());
         }

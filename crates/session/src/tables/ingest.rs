@@ -253,6 +253,8 @@ impl Session {
         let mut entry = self.begin_entry("load");
         let load = self.prepare_arrow_load(name, schema, may_create, if_exists).await;
         let load = entry.note(self.conclude(load).await)?;
+        entry.note_start();
+        self.note_uncommitted_change();
         Ok(Load { entry: Some(entry), ..load })
     }
 

@@ -17,6 +17,8 @@ pub struct Masked {
 pub fn with_literals_masked(text: &str, enough_bytes: usize) -> Masked {
     let mut masked = Masked::default();
     let (mut previous, mut end) = (["", ""], 0);
+    // For each open parenthesis: whether it holds a statement's clauses, and not a function's arguments.
+    let mut is_in_clauses = vec![false];
     for (number, (token, bytes)) in lexer::tokens_with_bytes(text).enumerate() {
         if number >= enough_bytes {
             return Masked { has_literals: true, ..masked };
@@ -27,9 +29,18 @@ pub fn with_literals_masked(text: &str, enough_bytes: usize) -> Masked {
             && is_one_of(previous[0], &["submit", "show", "cancel", "resume"])
             && is_one_of(previous[1], &["job", "query"])
             || number == 3 && is_one_of(previous[0], &["for"]) && is_one_of(previous[1], &["job"]);
-        let names_files = is_one_of(previous[1], &["from", "join", "table", "to"])
-            && !is_one_of(previous[0], &["distinct", "similar"])
-            && ["'s3://", "'file://"].iter().any(|scheme| written.starts_with(scheme));
+        match token {
+            Token::LParen => is_in_clauses.push(false),
+            Token::RParen => drop(is_in_clauses.pop()),
+            _ if is_one_of(written, &["select", "table", "copy", "update", "delete", "merge"]) => {
+                is_in_clauses.pop();
+                is_in_clauses.push(true);
+            }
+            _ => {}
+        }
+        let names_files = is_in_clauses.last() == Some(&true)
+            && is_one_of(previous[1], &["from", "join", "table", "to", "using", "location"])
+            && !is_one_of(previous[0], &["distinct", "similar"]);
         let is_literal = is_string && !is_id && !names_files || matches!(token, Token::Number(..));
         masked.text.extend([comments(&text[end..bytes.start]), if is_literal { MASK } else { written }]);
         masked.has_literals |= is_literal;
@@ -64,11 +75,13 @@ mod tests {
                 "/* a */ insert into \"t'\" VALUES (-..., ..., ..., ..., $1, NULL)",
             ),
             ("DELETE FROM t WHERE a = 7 -- or b = 'c'", "DELETE FROM t WHERE a = ... /* ... */ "),
-            ("SELECT job 'a' /* password=b */, x'ff'", "SELECT job ... /* ... */ , ..."),
+            ("SELECT job 'a' /* password=b */, e'c'", "SELECT job ... /* ... */ , ..."),
             (
                 "SUBMIT JOB 'j' AS COPY (SELECT 's3://a') TO 's3://b/'",
                 "SUBMIT JOB 'j' AS COPY (SELECT ...) TO 's3://b/'",
             ),
+            ("SELECT trim(both FROM '/a') FROM '/b'", "SELECT trim(both FROM ...) FROM '/b'"),
+            ("SET a TO 's3://b'", "SET a TO ..."),
             ("WAIT FOR JOB 'j' -- tag", "WAIT FOR JOB 'j' -- tag"),
             ("SELECT 'cut sho", "SELECT /* ... */ "),
         ] {

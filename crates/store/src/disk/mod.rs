@@ -40,6 +40,8 @@ const KEY_LOCKS: usize = 1024;
 const FOLDER_LOCK_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Disk {
+    /// Work that goes on though its caller may have been dropped.
+    under_way: tokio_util::task::TaskTracker,
     objects: PathBuf,
     incoming: PathBuf,
     uploads: PathBuf,
@@ -100,6 +102,7 @@ impl Disk {
         let [objects, incoming, uploads] = folder::SUBFOLDERS.map(|name| folder.join(name));
         folder::remove_drafts(&incoming)?;
         let disk = Self {
+            under_way: Default::default(),
             identity,
             incarnation: folder::incarnation(&folder)?,
             space: Space::new(folder, spool_limit_bytes),
@@ -130,7 +133,13 @@ impl Disk {
         work: impl FnOnce(&Self) -> Outcome<T> + Send + 'static,
     ) -> Outcome<T> {
         let disk = self.clone();
-        blocking(move || work(&disk)).await
+        self.under_way.spawn_blocking(move || work(&disk)).await.map_err(io::Error::other)?
+    }
+
+    /// Returns once all that was given to [`Self::run`] has ended.
+    pub async fn finish_work(&self) {
+        self.under_way.close();
+        self.under_way.wait().await;
     }
 
     /// Begins an object that will take `bytes`.
