@@ -111,3 +111,10 @@ def test_a_ticket_that_is_redeemed_twice_submits_one_job(start_cluster):
             assert len(cursor.fetchall()) == 1
     settle(cluster)
     assert cluster.query("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
+
+
+def test_a_held_cursor_streams_if_its_transaction_changes_nothing(start_cluster):
+    with start_cluster(workers=1, coordinator_options=["--client-memory", "256MiB"]).connect() as connection:
+        connection.execute("CREATE TEMP TABLE earlier AS SELECT 1 AS n")
+        connection.execute("BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT * FROM generate_series(1, 50000000); COMMIT")
+        assert len(connection.execute("FETCH 3 FROM c").fetchall()) == 3

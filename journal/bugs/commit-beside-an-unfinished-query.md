@@ -10,6 +10,8 @@ Broken promises (cl2, t1e). Fixed.
 
 **Cost.** Such a cursor must fit its user's share of `--client-memory`, or the commit fails with 53300 and a hint. Without changes there is nothing to undo, so the cursor streams as before.
 
+The first version took an earlier temporary table for a change (t5c, found by the outside test of this fix).
+
 **Test.** `tests/test_submissions.py`.
 
 **Found by** the outside tests of clients, and of jobs and clients, at a3f88f76.

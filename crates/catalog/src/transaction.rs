@@ -197,6 +197,10 @@ impl Transaction {
         self.locate(name).ok().map(|(folder, _)| folder)
     }
 
+    pub fn has_changed_since(&self, savepoint: &Self) -> bool {
+        !Arc::ptr_eq(&self.changes, &savepoint.changes)
+    }
+
     pub fn has_temporaries(&self) -> bool {
         self.changes.names.keys().any(|(schema, _)| schema == TEMPORARY_SCHEMA)
     }

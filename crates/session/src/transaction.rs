@@ -443,7 +443,7 @@ impl Session {
         let commit = async {
             self.finish_ingestions().await?;
             // As in PostgreSQL, an error of a held cursor undoes the changes of its transaction.
-            if self.catalog.has_changes() {
+            if self.catalog.has_changed_since(&block.start.catalog) {
                 let held = self.cursors.finish_held_since(block.start.moment, self.allowance());
                 unless(self.interruption(), held).await?;
             }
