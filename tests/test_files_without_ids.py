@@ -1,5 +1,6 @@
-"""What the names in a Parquet file without field ids mean in another engine's Iceberg table."""
+"""What the names in a Parquet file without field ids mean in an Iceberg table."""
 import secrets
+from decimal import Decimal
 
 import psycopg
 import pyarrow as pa
@@ -92,3 +93,63 @@ def test_an_identity_partition_counts_before_the_files_own_column(lake, partitio
     assert lake.cluster.value("SELECT max(k) FROM lake.sales.t") == partition
     for value, condition in (2, "= 2"), (7, "= 7"), (None, "IS NULL"):
         assert lake.cluster.value(f"SELECT count(*) FROM lake.sales.t WHERE k {condition}") == (value == partition)
+
+
+@pytest.mark.parametrize("changes", [
+    ["DROP a", "RENAME b TO a"], ["RENAME a TO old_a", "RENAME b TO a"], ["RENAME a TO z", "RENAME b TO a", "RENAME z TO b"],
+    ["ALTER a TYPE numeric"], ["RENAME a TO old_a", "ADD a bigint[]"]], ids=", ".join)
+def test_a_loaded_file_is_read_after_its_version_has_expired(cluster, tmp_path, changes):
+    t = f"t_{secrets.token_hex(4)}"
+    cluster.query(f"CREATE TABLE {t} (n bigint, a numeric(9, 2), b numeric(9, 2)) WITH (maintenance = 'off'); INSERT INTO {t} VALUES (0)")
+    for change in changes:
+        cluster.query(f"ALTER TABLE {t} {change}")
+    kind = pa.decimal128(38, 16) if "TYPE" in changes[-1] else pa.decimal128(9, 2)
+    own = {"n": [1], "a": [[7]] if "[]" in changes[-1] else pa.array([Decimal("1.5")], kind)}
+    rows = pa.table({name: own.get(name, pa.array([Decimal(9)], pa.decimal128(9, 2))) for name, *_ in cluster.query(f"DESCRIBE {t}")})
+    pq.write_table(rows, tmp_path / "a.parquet")
+    cluster.load(t, tmp_path / "a.parquet")
+    for statement in f"INSERT INTO {t} VALUES (2)", f"CALL expire_versions({t}, 1)", f"OPTIMIZE {t}":
+        cluster.query(statement)
+        assert cluster.query(f"SELECT * FROM {t} WHERE n = 1") == [tuple(rows.to_pylist()[0].values())]
+    cluster.query(f"DROP TABLE {t}")
+
+
+def rename(lake, *pairs):
+    for old, new in pairs:
+        alter(lake).rename_column(old, new).commit()
+
+
+def test_a_renamed_column_keeps_its_values_when_its_name_is_reused(lake):
+    rows = pa.table({"n": [1], "a": ["A"], "b": ["B"]})
+    lake.theirs.create_table("sales.t", rows.schema)
+    import_file(lake, rows)
+    rename(lake, "az")
+    alter(lake).add_column("a", StringType()).commit()
+    import_file(lake, pa.table({"n": [2], "z": ["Z"], "b": ["B"], "a": ["new"]}))
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (3)")
+    for step in lambda: None, lambda: expire_earlier_snapshots(lake), lambda: lake.cluster.query("UPDATE lake.sales.t SET n = n + 1"):
+        step()
+        assert lake.cluster.query("SELECT z, a FROM lake.sales.t ORDER BY n") == [("A", None), ("Z", "new"), (None, None)]
+
+
+def test_swapped_names_are_read_rightly_or_refused(lake):
+    rows = pa.table({"n": [1], "a": ["A"], "b": ["B"]})
+    lake.theirs.create_table("sales.t", rows.schema)
+    import_file(lake, rows)
+    rename(lake, "az", "ba", "zb")
+    assert lake.cluster.query("SELECT a, b FROM lake.sales.t WHERE a = 'B'") == [("B", "A")]
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (3)")
+    expire_earlier_snapshots(lake)
+    with pytest.raises(psycopg.Error, match="no field ids"):
+        lake.cluster.query("SELECT a FROM lake.sales.t")
+
+
+def test_a_member_with_a_reused_name_does_not_cast_doubt_on_the_column(lake):
+    rows = pa.table({"n": [1], "s": [{"a": "member"}], "a": ["A"]})
+    lake.theirs.create_table("sales.t", rows.schema)
+    alter(lake).delete_column("a").commit()
+    alter(lake).add_column("a", StringType()).commit()
+    for _ in range(2):
+        import_file(lake, rows.drop_columns("a"))
+    expire_earlier_snapshots(lake)
+    assert lake.cluster.query("SELECT a, (s).a FROM lake.sales.t") == [(None, "member")] * 2

@@ -19,3 +19,12 @@ Removing a reused name from the mapping would have been simpler, but files that 
 **Test.** `tests/test_files_without_ids.py`
 
 **Found by** the outside tests of files and of known issues at a3f88f76.
+
+**Found later** by the outside test of fixes at e8ceb65e. That fix made loaded rows unreadable (22P04) once their version had expired, if the table had
+reused a name before the load, as `ALTER .. TYPE numeric` does (t4a). Every schema with the measured fields counted as possible, also those from before
+the rename. And a renamed column read as null once its name was reused, since names were only removed, never given back (t4b).
+
+A split now has one naming for each possible schema, which both adds and removes names. The footer rules out those under which the file
+would lack a measured field. A column is refused only if the rest find it in different places, so a member's name no longer counts against a column.
+Our own catalog never moves a name in a mapping, so there the mapping decides if any possible schema agrees with it. The absence of metrics
+is no evidence any more: a load records none for nested columns. In an attached table, two swapped names are still refused after expiry. The tests are in the same file.

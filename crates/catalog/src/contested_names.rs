@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use crossdock_plan::FalseName;
-use iceberg::spec::{NestedField, SchemaRef, TableMetadata};
+use crossdock_plan::{NameCorrection, Naming};
+use iceberg::spec::{NestedField, Schema, SchemaRef, TableMetadata};
 
 use crate::layout::children_of;
 
@@ -52,40 +52,48 @@ impl ContestedNames {
         }
     }
 
-    /// The fields of which [`Self::false_names`] must know whether a file has metrics for them.
+    /// The fields of which [`Self::namings`] must know whether a file has metrics for them.
     pub fn telling_fields(&self) -> BTreeSet<i32> {
         self.parts.values().flatten().copied().collect()
     }
 
-    /// For a file that the snapshot `added_by` added, with metrics for the `measured` fields.
-    pub fn false_names(&self, added_by: i64, measured: &[i32]) -> Vec<FalseName> {
-        let is_measured = |id: &i32| measured.iter().any(|leaf| self.parts[id].contains(leaf));
+    /// The possible ones for a file that the snapshot `added_by` added, with metrics for the `measured` fields.
+    pub fn namings(&self, added_by: i64, measured: &[i32]) -> Vec<Naming> {
+        if let Some(then) = self.schemas_of_snapshots.get(&added_by) {
+            return vec![Naming { corrections: self.corrections(then), held: Vec::new() }];
+        }
+        let naming_by = |schema: &SchemaRef| {
+            let path_of = |&id| schema.as_struct().fields().iter().find_map(|field| path_to(id, field, true));
+            let held = measured.iter().map(path_of).collect::<Option<_>>()?;
+            Some(Naming { corrections: self.corrections(schema), held })
+        };
+        self.schemas.iter().filter_map(naming_by).collect()
+    }
+
+    fn corrections(&self, then: &Schema) -> Vec<NameCorrection> {
         let mut found = Vec::new();
         for (name, holders) in &self.holders {
-            for &field_id in holders {
-                let is_false_in = |schema: &SchemaRef| {
-                    let has_name = |id| schema.field_by_id(id).is_some_and(|field| field.name == *name);
-                    schema.field_by_id(field_id).is_none()
-                        || holders.iter().any(|&id| id != field_id && has_name(id))
-                };
-                let is_possible =
-                    |schema: &&SchemaRef| measured.iter().all(|&id| schema.field_by_id(id).is_some());
-                let verdicts = match self.schemas_of_snapshots.get(&added_by) {
-                    Some(then) => vec![is_false_in(then)],
-                    None if !is_measured(&field_id) && holders.iter().any(is_measured) => vec![true],
-                    None => self.schemas.iter().filter(is_possible).map(is_false_in).collect(),
-                };
-                if verdicts.contains(&true) {
-                    found.push(FalseName {
-                        field_id,
-                        name: name.clone(),
-                        is_certain: !verdicts.contains(&false),
-                    });
-                }
+            let had_name = |id| then.field_by_id(id).is_some_and(|field| field.name == *name);
+            let was_taken = holders.iter().copied().any(had_name);
+            for &field_id in holders.iter().filter(|&&id| was_taken || then.field_by_id(id).is_none()) {
+                found.push(NameCorrection { field_id, name: name.clone(), is_true: had_name(field_id) });
             }
         }
+        // A field that has lost all its names gets no other.
+        found.sort_by_key(|correction| !correction.is_true);
         found
     }
+}
+
+/// The names that lead from `field` to its part `id`. The parts of lists and maps have none.
+fn path_to(id: i32, field: &NestedField, is_named: bool) -> Option<Vec<String>> {
+    let rest = match field.id == id {
+        true => Vec::new(),
+        false => children_of(field)
+            .into_iter()
+            .find_map(|child| path_to(id, child, field.field_type.is_struct()))?,
+    };
+    Some(is_named.then(|| field.name.clone()).into_iter().chain(rest).collect())
 }
 
 /// Calls `see` with `field` and each of its parts, and the id of what that is a part of.

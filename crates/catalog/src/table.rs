@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{
-    Codec, DeleteFile, FalseName, FileFormat, FileSplit, PartitionKey, Scan, SortKey, TableColumn, TableFiles,
+    Codec, DeleteFile, FileFormat, FileSplit, NameCorrection, Naming, PartitionKey, Scan, SortKey,
+    TableColumn, TableFiles,
 };
 use crossdock_protocol::{ErrorKind, FileId, Result};
 use datafusion_common::ScalarValue;
@@ -15,6 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::deletes::DeleteIndex;
 use crate::files::Files;
+use crate::layout::NAME_MAPPING;
 use crate::lineage::{self, Lineage};
 use crate::manifest::{File, Manifest};
 use crate::subset::Subset;
@@ -305,7 +307,7 @@ impl Table {
         });
         let columns = scan.columns.iter().chain(compared);
         let mut constants = entry.manifest.constants_of(entry.position, columns.clone())?;
-        let false_names = entry.false_names(columns);
+        let namings = entry.namings(columns, || self.keeps_names_for(entry.file()));
         if self.version.has_row_lineage {
             let first_row_id = entry.file().first_row_id.resolve(entry.listed.first_row_id);
             let of_file = |column| lineage::constant(column, first_row_id, entry.sequence());
@@ -315,10 +317,15 @@ impl Table {
         Ok(FileSplit {
             file_rows,
             constants,
-            false_names,
+            namings,
             deletes,
             ..FileSplit::whole(self.file_id(entry)?, entry.file().rows)
         })
+    }
+
+    /// Our own catalog lets no name in a mapping pass to another field. See [`crate::layout::with_name_mapping`].
+    fn keeps_names_for(&self, file: &File) -> bool {
+        self.properties().contains_key(NAME_MAPPING) && self.files.own_path(&file.url).is_some()
     }
 
     async fn open(
@@ -332,11 +339,11 @@ impl Table {
         let compared = filtered.chain(tops.iter().map(|top| top.key.column));
         let compared = &compared.map(|column| &scan.columns[column]).collect::<Vec<_>>();
         let reads = entries.iter().map(|&entry| async move {
-            let whole = self.whole(entry, scan, deletes)?;
+            let mut whole = self.whole(entry, scan, deletes)?;
             let footer = self.files.reader.footer(&whole.file).await;
             let footer = footer.map_err(|error| error.context(format_args!("cannot read {}", whole.file)))?;
             footer.check_rows(&whole)?;
-            footer.check_columns(&whole, &scan.columns)?;
+            footer.identify_columns(&mut whole, &scan.columns)?;
             let bounds =
                 compared.iter().map(|&column| (column.clone(), footer.bounds(&whole.in_file(column))));
             let splits = (0..footer.group_rows().len()).map(|group| footer.split(group));
@@ -374,18 +381,36 @@ impl<'a> Entry<'a> {
         self.file().added_by.unwrap_or(self.listed.added_by)
     }
 
-    fn false_names<'c>(&self, columns: impl Iterator<Item = &'c TableColumn> + Clone) -> Vec<FalseName> {
+    fn namings<'c>(
+        &self,
+        columns: impl Iterator<Item = &'c TableColumn> + Clone,
+        is_mapping_trusted: impl Fn() -> bool,
+    ) -> Vec<Naming> {
         // In a plain folder, a file's own column counts. In Iceberg, its partition does.
         if self.listed.in_memory.is_some() {
             return Vec::new();
         }
-        let mut names = self.listed.schema.contested.false_names(self.added_by(), &self.file().measured);
-        names.retain(|name| columns.clone().any(|column| name.concerns(column)));
-        for column in columns.filter(|column| self.manifest.has_constant(self.position, column.field_id)) {
-            let named = |name| FalseName { field_id: column.field_id, name, is_certain: true };
-            names.extend(column.stored_names.iter().cloned().map(named));
+        let mut namings = self.listed.schema.contested.namings(self.added_by(), &self.file().measured);
+        let is_constant = |field_id| self.manifest.has_constant(self.position, field_id);
+        for naming in &mut namings {
+            naming.corrections.retain(|it| {
+                columns.clone().any(|column| !is_constant(column.field_id) && it.changes(column))
+            });
         }
-        names
+        let as_mapped = namings.iter().filter(|naming| naming.corrections.is_empty()).count();
+        if as_mapped == namings.len() || as_mapped > 0 && is_mapping_trusted() {
+            namings.clear();
+        }
+        namings.sort();
+        namings.dedup();
+        for column in columns.filter(|column| is_constant(column.field_id)) {
+            let removal = |name| NameCorrection { field_id: column.field_id, name, is_true: false };
+            namings.resize_with(namings.len().max(1), Naming::default);
+            for naming in &mut namings {
+                naming.corrections.extend(column.stored_names.iter().cloned().map(removal));
+            }
+        }
+        namings
     }
 
     /// Iceberg's data sequence number, which says whether a delete came after the file's rows.

@@ -249,23 +249,27 @@ impl Footer {
         }
     }
 
-    /// Fails if it is unknown what values the file has for one of `columns`.
-    pub fn check_columns(&self, split: &FileSplit, columns: &[TableColumn]) -> Result<()> {
+    /// Drops the namings of `split` that the file rules out. Fails if it stays unknown what values it has for one of `columns`.
+    pub fn identify_columns(&self, split: &mut FileSplit, columns: &[TableColumn]) -> Result<()> {
         for column in
             columns.iter().filter(|column| column.scan.misreads_folders && self.locate(column).is_none())
         {
             column.check_may_be_lacking().map_err(|error| error.context(&self.file))?;
         }
-        for doubt in split.false_names.iter().filter(|name| !name.is_certain) {
-            let mut leaves = self.arrow.parquet_schema().columns().iter();
-            if columns.iter().any(|column| doubt.concerns(column))
-                && leaves.any(|leaf| {
-                    !leaf.self_type().get_basic_info().has_id() && leaf.path().parts().contains(&doubt.name)
-                })
-            {
+        let leaves = self.arrow.parquet_schema().columns();
+        if split.namings.len() < 2 || leaves.iter().all(|leaf| leaf.self_type().get_basic_info().has_id()) {
+            return Ok(());
+        }
+        if split.namings.iter().any(|naming| naming.fits(self.fields())) {
+            split.namings.retain(|naming| naming.fits(self.fields()));
+        }
+        for column in columns {
+            let places: HashSet<_> =
+                split.namings.iter().map(|naming| naming.places(column, self.fields())).collect();
+            if places.len() > 1 {
                 let message = format!(
-                    "{} has no field ids, and nothing tells which of the columns that were named \"{}\" it holds",
-                    self.file, doubt.name
+                    "{} has no field ids, and nothing tells what it holds of \"{}\", since a name was reused",
+                    self.file, column.name
                 );
                 return Err(ErrorKind::BadFile
                     .with(message)

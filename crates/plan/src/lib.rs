@@ -17,6 +17,7 @@ mod format;
 mod inequality;
 mod interval;
 mod join;
+mod naming;
 pub mod number;
 mod numeric;
 mod quoting;
@@ -40,6 +41,7 @@ pub use format::{Codec, CsvDialect, FileFormat, TextFormat};
 pub use inequality::{Inequality, Margin};
 pub use interval::Interval;
 pub use join::{Join, JoinKey, JoinKind, Side};
+pub use naming::{NameCorrection, Naming};
 pub use numeric::{
     Exactness, Numeric, is_decimal_or_numeric, is_number, with_fixed_scales, with_parts_replaced,
 };
@@ -50,8 +52,8 @@ pub use relation::{
 };
 pub use sql_type::{SqlType, TypeModifier, innermost, with_innermost};
 pub use table::{
-    AsOf, DeleteFile, FalseName, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, SampledValues, Scan,
-    ScanOptions, TableColumn, TableFiles, TableRef, Transform, WriteTarget,
+    AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, SampledValues, Scan, ScanOptions,
+    TableColumn, TableFiles, TableRef, Transform, WriteTarget,
 };
 pub use task::{Partitioning, Portion, Source, StagePlan, Subdivision, Task};
 pub use time_tz::TimeTz;

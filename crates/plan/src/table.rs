@@ -10,7 +10,7 @@ use datafusion_common::ScalarValue;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Assignment, Expression, Extension, FileFormat, Literal, SourceId, SqlType, has_instants,
+    Assignment, Expression, Extension, FileFormat, Literal, Naming, SourceId, SqlType, has_instants,
     is_marked_as_uuid,
 };
 
@@ -377,32 +377,10 @@ pub struct FileSplit {
     pub file_rows: Option<u64>,
     /// By field id, the values that the file's partition gives to columns which the file may leave out.
     pub constants: Arc<[(i32, Literal)]>,
-    pub false_names: Vec<FalseName>,
+    /// What the file's names may mean if it has no ids. Its footer rules some out, and the rest must agree.
+    /// Empty if the table's name mapping holds.
+    pub namings: Vec<Naming>,
     pub deletes: Arc<[DeleteFile]>,
-}
-
-/// One of a field's [`TableColumn::stored_names`] under which a certain file, if it has no ids, holds something else.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FalseName {
-    pub field_id: i32,
-    pub name: String,
-    /// Otherwise nothing tells what the file means by the name, and it cannot be read by it.
-    pub is_certain: bool,
-}
-
-impl FalseName {
-    /// Whether it is that of `column`, or of a part of it.
-    pub fn concerns(&self, column: &TableColumn) -> bool {
-        column.field_id == self.field_id && column.stored_names.contains(&self.name)
-            || column.children.iter().any(|child| self.concerns(child))
-    }
-
-    fn remove_from(&self, column: &mut TableColumn) {
-        if column.field_id == self.field_id {
-            column.stored_names.retain(|name| *name != self.name);
-        }
-        column.children.iter_mut().for_each(|child| self.remove_from(child));
-    }
 }
 
 impl FileSplit {
@@ -413,29 +391,27 @@ impl FileSplit {
             rows,
             file_rows: None,
             constants: Arc::default(),
-            false_names: Vec::new(),
+            namings: Vec::new(),
             deletes: Arc::default(),
         }
     }
 
-    /// `column`, with this file's constant, if there is one, as its default, and without its false names.
+    /// `column`, with this file's constant, if there is one, as its default, and with the names that it has there.
     pub fn in_file<'a>(&self, column: &'a TableColumn) -> Cow<'a, TableColumn> {
         if column.field_id == TableColumn::FILE_URL_ID {
             let url = Literal(ScalarValue::Utf8View(Some(self.file.url.to_string())));
             return Cow::Owned(TableColumn { initial_default: Some(url), ..column.clone() });
         }
-        let mut column = match self.constants.iter().find(|(field_id, _)| *field_id == column.field_id) {
+        let column = match self.constants.iter().find(|(field_id, _)| *field_id == column.field_id) {
             Some((_, value)) => {
                 Cow::Owned(TableColumn { initial_default: Some(value.clone()), ..column.clone() })
             }
             None => Cow::Borrowed(column),
         };
-        for name in &self.false_names {
-            if name.concerns(&column) {
-                name.remove_from(column.to_mut());
-            }
+        match self.namings.first() {
+            Some(naming) => naming.apply(column),
+            None => column,
         }
-        column
     }
 }
 

@@ -50,7 +50,7 @@ impl Equalities {
             let list = deletes.list();
             let rows = FileSplit {
                 constants: split.constants.clone(),
-                false_names: split.false_names.clone(),
+                namings: split.namings.clone(),
                 ..footer.split(group)
             };
             let encoder = encoder_of(&list.columns)?;

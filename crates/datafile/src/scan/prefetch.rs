@@ -159,14 +159,14 @@ impl Prefetcher {
     }
 
     fn select(&mut self, job: &Job) -> Result<()> {
-        let Some((split, tail)) = self.footers.pop_front() else { return Ok(()) };
+        let Some((mut split, tail)) = self.footers.pop_front() else { return Ok(()) };
         self.split_bytes -= bytes_ahead(&split);
         let (footer, held) = match self.shared_footer.take() {
             Some(shared) => shared,
             None => load_footer(&split.file, tail, job)?,
         };
         footer.check_rows(&split)?;
-        footer.check_columns(&split, &job.columns)?;
+        footer.identify_columns(&mut split, &job.columns)?;
         self.footer_bytes = footer.memory_bytes();
         self.selected = job.select(&footer, &held, &split);
         let is_needed_again = self.footers.front().is_some_and(|(next, _)| next.file == split.file);
