@@ -51,6 +51,7 @@ def test_random_exports_are_read_back_with_their_options(lake, tmp_path, seed): 
 
 @pytest.mark.parametrize("names, rows", [
     ("fruit, shade", [("apple", "red"), ("pear", "green")]), ("red", [("red",), ("blue",)]), ('"7", "3"', [(6, 4), (8, 2)]),
+    ('"Sales Rep", "Sales Territory"', [("Ann Lee", "North"), ("Bob Roe", "South")]), ('"Sales Rep", "Sales Territory"', [("Ann", "North")] * 10),
 ])
 def test_an_exports_header_is_known_without_an_option(lake, tmp_path, names, rows):  # noqa: F811
     values = ", ".join(f"({', '.join(map(repr, row))})" for row in rows)
@@ -75,6 +76,12 @@ def test_nulls_are_told_from_values(lake, tmp_path, text, options, rows):  # noq
     ("Ann,Kiel\nBob,Ulm\n", "header => false", [("Ann", "Kiel"), ("Bob", "Ulm")]),
     ("Ann,Kansas City\nBob,Ulm\n", "header => false", [("Ann", "Kansas City"), ("Bob", "Ulm")]),
     ("apple\npear\n", "header => false", [("apple",), ("pear",)]),
+    ("USA\nGermany\nFrance\n", "header => false", [("USA",), ("Germany",), ("France",)]),
+    ("eBay\nAmazon\n", "header => false", [("eBay",), ("Amazon",)]),
+    ("Ann,Kiel\n", "header => false", [("Ann", "Kiel")]),
+    ('"#12"\n13\n14\n', "header => false", [("#12",), ("13",), ("14",)]),
+    ('"#red"\nblue\n', "header => false", [("#red",), ("blue",)]),
+    ('"007"\n12\n13\n', "header => false", [("007",), ("12",), ("13",)]),
 ])
 def test_a_file_with_two_readings_asks_for_the_option_that_decides(lake, table, tmp_path, text, option, rows):  # noqa: F811
     path = write(tmp_path / "a.csv", text)
@@ -88,3 +95,16 @@ def test_a_file_with_two_readings_asks_for_the_option_that_decides(lake, table, 
 def test_an_ordinary_header_above_words_needs_no_option(lake, tmp_path, header):  # noqa: F811
     path = write(tmp_path / "a.csv", f"{header}\nAnn,Kiel\nBob,Ulm\n")
     assert lake.query(f"SELECT * FROM '{path}'") == [("Ann", "Kiel"), ("Bob", "Ulm")]
+
+
+@pytest.mark.parametrize("text, columns", [('"007"\n12\n13\n', "s text"), ('"1","2"\n3,4\n5,6\n', "a int, b int"), ('"red"\nblue\npink\n', "s text")])
+def test_quotes_do_not_make_a_header_of_what_fits_the_declared_columns(lake, tmp_path, text, columns):  # noqa: F811
+    query = f"SELECT count(*) FROM read_csv('{write(tmp_path / 'a.csv', text)}', columns => '{columns}'{{}})"
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match="header =>"):
+        lake.query(query.format(""))
+    assert lake.value(query.format(", header => false")) == 3
+
+
+def test_an_export_without_rows_is_read_back(lake, tmp_path):  # noqa: F811
+    lake.query(f"""COPY (SELECT 1 AS "Rep", 2 AS "Territory" WHERE false) TO '{tmp_path}/a.csv'""")
+    assert lake.query(f"""SELECT "Rep" FROM '{tmp_path}/a.csv'""") == []

@@ -21,3 +21,13 @@ byte a table with a title. A first row that holds a usual name, such as `Order`,
 **Test.** `tests/test_reading_back.py`, which also exports random values with random options.
 
 **Found by** the outside tests of files and of known issues at a3f88f76.
+
+**Found later** by the outside test of fixes at e8ceb65e. The tests are in the same file.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `"#12"` above `13` was dropped as a header, even with declared columns (t4d, from this fix) | Quotes overrode all other evidence | They decide only without declared columns, and if the fields do not explain them. Otherwise the line is in doubt, since an export could have such a header |
+| An export with `"Sales Rep","Sales Territory"` was refused (t4f, from this fix) | A space always explained quotes | Not if a row has one without quotes, or if several such names are above ten rows |
+| `USA` above `Germany`, and `Ann,Kiel` alone, were headers (t4h) | One column was a majority, and no values below were a sign | Both now take a usual word, or an identifier's spelling |
+
+Still taken for headers: `adidas` above `Nike`, which is spelled like `fruit` above `Apple`, and `"Ann","Kiel"` alone, which is like an export without rows.

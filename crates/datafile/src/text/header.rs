@@ -17,6 +17,8 @@ use super::quoting::needs_quotes;
 use super::records::Record;
 use super::scalars::type_of_all;
 
+const MANY_ROWS: usize = 10;
+
 /// A record that is not a blank line.
 pub(super) struct Line {
     pub record: Record,
@@ -42,6 +44,10 @@ impl Line {
             .fields()
             .zip(0..)
             .any(|(field, place)| self.record.is_quoted(place) && !needs_quotes(field, dialect))
+    }
+
+    fn is_quoted_regardless(&self, dialect: &CsvDialect) -> bool {
+        self.unquoted().next().is_none() && self.has_needless_quotes(dialect)
     }
 
     pub fn has_only_words(&self) -> bool {
@@ -173,15 +179,28 @@ fn reads_as_names(lines: &[Line], dialect: &CsvDialect) -> bool {
     let columns = Column::all_of(lines, dialect).into_iter();
     let columns: Vec<_> =
         columns.map(|it| (it.first, it.below.iter().map(|(field, _)| *field).collect())).collect();
+    let is_empty_export =
+        lines[0].is_quoted_regardless(dialect) && columns.iter().all(|(_, below)| Vec::is_empty(below));
     are_names(&columns)
+        || is_empty_export
         || lines[0].filled().all(|field| dialect.sampled_names.iter().any(|name| name == field))
 }
 
 pub(super) fn verdict(lines: &[Line], dialect: &CsvDialect) -> Verdict {
     let declared = lines[0].filled().filter(|field| is_declared(field, dialect)).count();
-    if 2 * declared > lines[0].filled().count() || is_header_by_quotes(lines, dialect) {
+    if 2 * declared > lines[0].filled().count()
+        || dialect.declared.is_empty() && is_header_by_quotes(lines, dialect)
+    {
         return Verdict::Header;
     }
+    match verdict_by_kinds(lines, dialect, declared) {
+        Verdict::Row if is_alone_in_quotes(lines, dialect) => Verdict::Doubtful,
+        verdict => verdict,
+    }
+}
+
+/// `declared` counts the fields of the first line that name a declared column.
+fn verdict_by_kinds(lines: &[Line], dialect: &CsvDialect, declared: usize) -> Verdict {
     let columns = Column::all_of(lines, dialect);
     let names = columns.iter().filter(|column| column.is_name).count();
     let values = columns.iter().filter(|column| column.is_value).count();
@@ -260,15 +279,36 @@ pub(super) fn is_value_of(field: &str, data_type: &DataType) -> bool {
     cast(&(Arc::new(StringViewArray::from_iter_values([field])) as ArrayRef), data_type).is_ok()
 }
 
-/// Whether quotes set the first line apart: it has them on every field, and the others only where they must.
-pub(super) fn is_header_by_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
+/// Whether the first line has quotes on every field, and the others only where they must.
+fn is_alone_in_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
     let [first, rows @ ..] = lines else { return false };
-    // Some programs also quote what has a space.
-    let is_plain = |field: &str| !field.contains(' ') && !needs_quotes(field, dialect);
-    first.unquoted().next().is_none()
-        && first.record.fields().any(is_plain)
+    first.is_quoted_regardless(dialect)
         && !rows.iter().any(|row| row.has_needless_quotes(dialect))
         && rows.iter().flat_map(Line::unquoted).any(|field| !field.is_empty() && field != dialect.null)
+}
+
+/// Whether the first line alone has quotes, and what it holds does not explain them. Some programs also quote what
+/// has a space or a `#`, or could be taken for a number.
+pub(super) fn is_header_by_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
+    if !is_alone_in_quotes(lines, dialect) || lines[0].record.field_count() != lines[1].record.field_count() {
+        return false;
+    }
+    let (first, rows) = (&lines[0].record, &lines[1..]);
+    let is_several = first.field_count() > 1;
+    let is_harmless = |sign: char| {
+        sign.is_alphanumeric()
+            || "_-.()/?%".contains(sign)
+            || rows.iter().flat_map(Line::unquoted).any(|field| field.contains(sign))
+    };
+    let is_plain = |field: &str| {
+        let is_padded = field.len() > 1 && field.starts_with('0');
+        !needs_quotes(field, dialect)
+            && !stands_for_null(field)
+            && field.chars().all(is_harmless)
+            && (Kind::of(field) == Kind::Word || is_several && !is_padded)
+    };
+    // It is no chance if several fields of one line have a reason for quotes, and none of many others has.
+    first.fields().any(is_plain) || is_several && rows.len() >= MANY_ROWS && lines[0].has_only_words()
 }
 
 pub(super) fn is_declared(field: &str, dialect: &CsvDialect) -> bool {

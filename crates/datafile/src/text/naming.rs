@@ -53,13 +53,19 @@ impl Spelling {
 pub(super) fn are_names(columns: &[(&str, Vec<&str>)]) -> bool {
     let is_usual_name = |(first, below): &(&str, Vec<&str>)| {
         let is_all_usual = |field: &str| field.contains(char::is_alphabetic) && words_of(field).all(is_usual);
-        is_all_usual(first) && is_rare(below, is_all_usual)
+        is_all_usual(first) && (below.is_empty() || is_rare(below, is_all_usual))
     };
     let has_sign = |(first, below): &&(&str, Vec<&str>)| {
         let own = Spelling::of(first);
         let has_usual_word = |field: &str| words_of(field).any(is_usual);
-        below.is_empty()
-            || own != Spelling::Other && is_rare(below, |field| Spelling::of(field) == own)
+        // Values have capitals too, as in `USA` above `Germany`. That takes a second column to mean something.
+        let is_identifier = matches!(own, Spelling::Letter | Spelling::Lower)
+            || own == Spelling::Joined && first.contains('_');
+        if below.is_empty() {
+            return is_identifier || has_usual_word(first);
+        }
+        (is_identifier || own != Spelling::Other && columns.len() > 1)
+            && is_rare(below, |field| Spelling::of(field) == own)
             || has_usual_word(first) && is_rare(below, has_usual_word)
     };
     columns.iter().any(is_usual_name) || 2 * columns.iter().filter(has_sign).count() > columns.len()
