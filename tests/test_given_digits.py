@@ -76,6 +76,8 @@ def test_a_scale_of_unknown_origin_rounds_products_and_quotients(lake, unrecorde
     "SELECT min(coalesce(x, a / b)) OVER () FROM s", "SELECT abs(-coalesce(x, sqrt(b))) * 1 FROM s", "SELECT x + (a - 1) / b FROM s",
     "SELECT x::numeric(38, 18) + (a - 1) / b FROM s", "SELECT coalesce(x, a / b)::numeric FROM s", "SELECT x * a FROM s",
     "SELECT coalesce('{x}', a / b) FROM s", "VALUES ('{x}'::text::numeric), (1 / 3.0)", "SELECT coalesce(max(x), var_pop(a)) FROM s",
+    "SELECT round(coalesce(x, a / b), 20 * a::int) FROM s", "SELECT trunc(coalesce(x, a / b), 20 * a::int) FROM s",
+    "SELECT generate_series(coalesce(x, a / b), 1.5) FROM s", "SELECT generate_series(0, 1.5, coalesce(x, a / b)) FROM s",
     "SELECT * FROM (WITH RECURSIVE r(v) AS (SELECT x FROM s UNION SELECT v / 3 FROM r WHERE v > 1) TABLE r) AS t"])
 def test_a_given_number_is_not_rounded_like_the_quotient_beside_it(lake, table, query):
     def insert(given):
@@ -97,3 +99,16 @@ def test_a_quotient_beside_a_given_number_is_still_rounded(lake, table):
     assert lake.query(f"SELECT DISTINCT v::text FROM {table} ORDER BY 1") == [("0." + "3" * 16,), ("1",)]
     lake.query(f"CREATE OR REPLACE TABLE {table} AS SELECT x::numeric(38, 18) + a / 3 AS v FROM {rows}")
     assert lake.value(f"SELECT max(v) FROM {table}") == Decimal("1.333333333333333334")
+
+
+@pytest.mark.parametrize("first_write", [None, "TRUNCATE {}", "INSERT INTO {} SELECT 1, 1 WHERE false"])
+def test_another_tools_scale_is_not_declared_by_an_empty_first_version(lake, table, first_write):
+    schema = pa.table({"n": [1], "v": [Decimal("10.5")]}).schema
+    if first_write:
+        catalog_of(lake).create_table(f"public.{table}", schema)
+        lake.query(first_write.format(table))
+    else:
+        lake.query(f"CREATE TABLE {table} (n bigint)")
+        catalog_of(lake).load_table(f"public.{table}").update_schema().union_by_name(schema).commit()
+    with refused():
+        lake.query(f"INSERT INTO {table} VALUES (2, 0.25)")

@@ -17,3 +17,6 @@ See `tests/known_issues/test_values.py`.
 **Test.** `tests/test_given_digits.py::test_a_given_number_is_not_rounded_like_the_quotient_beside_it`
 
 **Found by** the outside review of a3f88f76.
+
+**Found later** by the outside test of fixes at e8ceb65e: `round` and `trunc` to a column's number of places, and `generate_series`, dropped the mark (t4i).
+They now pass it on, for as many places as the result has. The same test has the cases.

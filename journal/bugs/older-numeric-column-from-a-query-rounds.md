@@ -22,3 +22,7 @@ The evidence is the first snapshot, so the next commit or expiry copies it to th
 **Test.** `tests/test_given_digits.py::test_a_scale_of_unknown_origin_refuses_given_digits`, `tests/test_old_clusters.py::test_an_old_column_rounds_given_digits_only_if_its_scale_is_known_to_be_declared`
 
 **Found by** the outside review of 5eb2023, and again by that of a3f88f76.
+
+**Found later** by the outside test of fixes at e8ceb65e: an empty first snapshot also vouched for columns that PyIceberg added afterwards, and for its own tables
+if our first write was empty (t4c). It now counts only in a table that was created here, for the fields of its own schema. So a column that an earlier build
+added must be declared again. See `test_another_tools_scale_is_not_declared_by_an_empty_first_version`.

@@ -13,9 +13,10 @@ use crossdock_plan::{
     with_numbered_structs_as_rows,
 };
 use crossdock_protocol::Result;
-use iceberg::spec::TableMetadata;
+use iceberg::spec::{SchemaRef, TableMetadata};
 
 use crate::layout::columns_of;
+use crate::origin::is_created_here;
 use crate::snapshot::is_ours;
 
 type Properties = HashMap<String, String>;
@@ -91,7 +92,9 @@ pub(crate) fn decode(column: &TableColumn, metadata: &TableMetadata) -> SqlType 
                 Some("false") => Some(Scale),
                 Some("inferred") => Some(InferredScale),
                 None if has_plain_numeric(plain) => None,
-                None if was_created_empty(metadata) => Some(Scale),
+                None if declared_schema(metadata).is_some_and(|schema| has_all_parts(schema, column)) => {
+                    Some(Scale)
+                }
                 _ => Some(UnknownScale),
             };
         }
@@ -105,16 +108,23 @@ pub(crate) fn decode(column: &TableColumn, metadata: &TableMetadata) -> SqlType 
 
 /// Earlier builds recorded no declared scale. But since a7173281 they have marked every computed one, so the others
 /// were declared, unless the table was made from rows. The snapshots of 5eb2023 fail [`is_ours`] here.
-fn was_created_empty(metadata: &TableMetadata) -> bool {
-    metadata.snapshots().any(|snapshot| {
-        let rows = || snapshot.summary().additional_properties.get("total-records");
-        snapshot.sequence_number() == 1 && is_ours(snapshot) && rows().is_some_and(|rows| rows == "0")
-    })
+/// Returns the schema with which the table was created here. Another tool may have added any later column.
+fn declared_schema(metadata: &TableMetadata) -> Option<&SchemaRef> {
+    let first = metadata.snapshots().find(|snapshot| snapshot.sequence_number() == 1)?;
+    let is_empty = first.summary().additional_properties.get("total-records")? == "0";
+    metadata
+        .schema_by_id(first.schema_id()?)
+        .filter(|_| is_empty && is_ours(first) && is_created_here(metadata))
+}
+
+fn has_all_parts(schema: &SchemaRef, column: &TableColumn) -> bool {
+    schema.field_by_id(column.field_id).is_some()
+        && column.children.iter().all(|child| has_all_parts(schema, child))
 }
 
 /// The properties that keep an earlier build's scales declared once the table's first snapshot is gone.
 pub(crate) fn unrecorded_scales(metadata: &TableMetadata) -> Result<Properties> {
-    if !was_created_empty(metadata) {
+    if declared_schema(metadata).is_none() {
         return Ok(Properties::new());
     }
     let columns = columns_of(metadata, metadata.current_schema())?;

@@ -10,6 +10,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
 use super::signature::Returns;
+use crate::kernels::given_places;
 use crate::kernels::numeric::{map_rows, map_values};
 use crate::stop;
 
@@ -35,7 +36,7 @@ pub(super) fn abs(arguments: &Arguments) -> Result<ArrayRef> {
     let quick = |value: Small| Some(Small { units: value.units.checked_abs()?, ..value });
     let values = arguments.first()?;
     let sizes = map_values(&values, &arguments.result, quick, |value| value.abs())?;
-    crate::kernels::given_places::inherit(sizes, &[&values])
+    given_places::inherit(sizes, &[&values])
 }
 
 pub(super) fn sign(arguments: &Arguments) -> Result<ArrayRef> {
@@ -47,13 +48,14 @@ pub(super) fn round(arguments: &Arguments, rounding: Rounding) -> Result<ArrayRe
     let value = &arguments.values[0];
     let numbers = crossdock_plan::number::Numbers::of(&value.array)?;
     let places = arguments.read::<Int64Type>(1);
-    map_rows(
+    let rounded = map_rows(
         arguments.rows,
         arguments.nulls.clone(),
         &arguments.result,
         |row| numbers.small(value.index(row))?.rounded(places(row), rounding),
         |row| Ok(numbers.get(value.index(row)).rounded(places(row), rounding)),
-    )
+    )?;
+    given_places::inherit(rounded, &[&value.array])
 }
 
 pub(super) fn factorial(arguments: &Arguments) -> Result<ArrayRef> {

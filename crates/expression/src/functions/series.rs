@@ -89,8 +89,11 @@ fn series<T: ArrowPrimitiveType<Native: Ord>, const COUNT: usize>(
 
 fn numeric_series<const COUNT: usize>(arguments: &Arguments) -> Result<ArrayRef> {
     let [start, stop, step] = [arguments.numbers(0)?, arguments.numbers(1)?, arguments.numbers(2)?];
+    let given_in = |argument: usize| crate::kernels::given_places::of_rows(&arguments.values[argument].array);
+    let given = [given_in(0)?, given_in(2)?];
     let builder = RefCell::new(NumbersBuilder::with_capacity(0));
-    let generate = |row, places: &mut Vec<()>| {
+    let generate = |row: usize, places: &mut Vec<()>| {
+        let given = given.iter().flatten().filter_map(|places| places[row % places.len()]).max();
         let [mut value, stop, step] = [start(row), stop(row), step(row)];
         if step.is_zero() {
             return Err(zero_step());
@@ -100,7 +103,7 @@ fn numeric_series<const COUNT: usize>(arguments: &Arguments) -> Result<ArrayRef>
                 break;
             }
             crate::stop::check()?;
-            builder.borrow_mut().push(&value);
+            builder.borrow_mut().push_with_given_places(&value, given);
             places.push(());
             value = value.plus(&step);
         }

@@ -7,7 +7,10 @@ use crossdock_plan::number::{Numbers, NumbersBuilder};
 use crossdock_plan::{Exactness, Numeric, PLAIN_SCALE};
 use crossdock_protocol::Result;
 
-/// Marks each row of `result` with the most places that were given in its `sources`. A source of one row is a constant.
+const PLAIN: u32 = PLAIN_SCALE as u32;
+
+/// Marks each row of `result` with the most places that were given in its `sources`, as far as it still has them.
+/// A source of one row is a constant.
 pub fn inherit(result: ArrayRef, sources: &[&ArrayRef]) -> Result<ArrayRef> {
     let numeric = Numeric::of_operand(result.data_type());
     if numeric.exactness < Exactness::Inexact {
@@ -24,14 +27,15 @@ pub fn inherit(result: ArrayRef, sources: &[&ArrayRef]) -> Result<ArrayRef> {
     let mut builder = NumbersBuilder::with_capacity(result.len());
     for row in 0..result.len() {
         let places = given.iter().filter_map(|places| places[row % places.len()]).max();
-        builder.push_with_given_places(&numbers.get(row), places);
+        let number = numbers.get(row);
+        let kept = places.map(|places| places.min(number.scale)).filter(|&places| places > PLAIN);
+        builder.push_with_given_places(&number, kept);
     }
     Ok(builder.finish(numeric, result.nulls().cloned()))
 }
 
 /// The given places of each row that has more than a plain `numeric`. `None` if no row has.
-fn of_rows(source: &ArrayRef) -> Result<Option<Vec<Option<u32>>>> {
-    const PLAIN: u32 = PLAIN_SCALE as u32;
+pub fn of_rows(source: &ArrayRef) -> Result<Option<Vec<Option<u32>>>> {
     let numbers = Numbers::of(source)?;
     let is_exact = Numeric::of_operand(source.data_type()).exactness < Exactness::Inexact;
     let of_row = |row| match is_exact {
