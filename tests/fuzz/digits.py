@@ -1,7 +1,8 @@
 """Random queries over exact numbers, whose answers must be PostgreSQL's to the last digit and trailing zero.
 
 Values crowd around powers of ten and the limits of 64, 80 and 128 bits, where one kernel hands over to the next.
-Whole powers have had other places since PostgreSQL 16, so `test_postgresql_17.py` has recorded answers for them.
+Whole powers have had other places since PostgreSQL 16, so they are drawn only against version 17 or later.
+`test_postgresql_17.py` has recorded answers for them.
 """
 import random
 
@@ -31,22 +32,23 @@ def table_statement(name, draw, rows=40):
     return f"CREATE TABLE {name} ({COLUMNS}); INSERT INTO {name} VALUES {', '.join(map(row, range(rows)))}"
 
 
-def expression(draw, depth):
+def expression(draw, depth, whole_powers):
     if depth == 0:
         return draw.choice([*LEAVES, f"({number(draw)})::numeric"])
-    a, b = expression(draw, depth - 1), expression(draw, draw.randrange(depth))
+    a, b = expression(draw, depth - 1, whole_powers), expression(draw, draw.randrange(depth), whole_powers)
+    exponent = f"mod({b}, 8)" if whole_powers else f"nullif(mod({b}, 8), trunc(mod({b}, 8)))"
     places = draw.choice(["k - 1", "id", str(draw.randint(-5, 45))])
     return draw.choice([
         f"({a} + {b})", f"({a} - {b})", f"({a} * {b})", f"({a} / nullif({b}, 0))", f"({a} / nullif({b}, 0))",
         f"mod({a}, nullif({b}, 0))", f"div({a}, nullif({b}, 0))", f"(- {a})", f"abs({a})", f"sign({a})", f"floor({a})", f"ceil({a})",
         f"round({a}, {places})", f"trunc({a}, {places})", f"sqrt(abs({a}))", f"ln(nullif(abs({a}), 0))", f"log(nullif(abs({a}), 0))",
-        f"exp(mod({a}, 90))", f"power(mod(abs({a}), 50) + 1, nullif(mod({b}, 8), trunc(mod({b}, 8))))", f"log(abs({a}) + 2, nullif(abs({b}), 0))",
+        f"exp(mod({a}, 90))", f"power(mod(abs({a}), 50) + 1, {exponent})", f"log(abs({a}) + 2, nullif(abs({b}), 0))",
         f"coalesce({a}, {b})", f"CASE WHEN {a} < {b} THEN {a} ELSE {b} END", f"(ARRAY[{a}, {b}])[k]", f"{a}::float8::numeric",
     ])
 
 
-def query(draw, table):
-    a, b = expression(draw, draw.randint(1, 3)), expression(draw, draw.randint(0, 1))
+def query(draw, table, whole_powers):
+    a, b = expression(draw, draw.randint(1, 3), whole_powers), expression(draw, draw.randint(0, 1), whole_powers)
     order = draw.choice(["", "DESC", "NULLS FIRST", "DESC NULLS LAST"])
     near, far = (number(draw, 6, 20).lstrip("-") for _ in range(2))
     return draw.choice([
@@ -70,7 +72,7 @@ def differences(ours, theirs, seed, queries):
     ours.execute(statement)
     theirs.execute(statement)
     answered, found = 0, []
-    for sql in (query(draw, table) for _ in range(queries)):
+    for sql in (query(draw, table, whole_powers=theirs.info.server_version >= 170000) for _ in range(queries)):
         got, expected = answer(ours, sql), answer(theirs, sql)
         if isinstance(got, Failure) or isinstance(expected, Failure):
             found += [] if got[:5] == expected[:5] else [(sql, got[:80], expected[:1])]
