@@ -9,9 +9,9 @@ from test_exports import place  # noqa: F401
 BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
 
 
-def check_is_noticed(cluster, query, change, before, after):
+def check_is_noticed(cluster, query, change, before, after, first_query=None):
     time.sleep(3)  # Dates have whole seconds, and must not be what gives the change away.
-    assert cluster.value(query) == before
+    assert cluster.value(first_query or query) == before
     with closing(cluster.connect()) as connection:
         connection.execute(BEGIN)
         change()
@@ -50,3 +50,12 @@ def test_a_swap_of_attached_tables_is_noticed(lake):
     lake.make([1])
     lake.make([2], "sales.new")
     check_is_noticed(lake.cluster, "SELECT n FROM lake.sales.t", swap, 1, 2)
+
+
+@pytest.mark.parametrize("seen, later", [("events", "events/day=1"), ("events", "events/*/*.csv"), ("events/day=1", "events")])
+def test_a_deleted_object_is_noticed_under_another_url(place, seen, later):  # noqa: F811
+    for name in "ab":
+        place.put(f"events/day=1/{name}.csv", b"n\n1\n")
+    check_is_noticed(place.cluster, f"SELECT count(*) FROM '{place.url}/{later}'",
+                     lambda: place.client.delete_object(Bucket=place.bucket, Key="events/day=1/b.csv"), 2, 1,
+                     first_query=f"SELECT count(*) FROM '{place.url}/{seen}'")

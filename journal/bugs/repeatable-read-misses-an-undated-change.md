@@ -18,3 +18,7 @@ at the start of the retry, was rejected: a report over n folders would fail n ti
 **Test.** `tests/test_undated_changes.py`. The rest keeps an expected failure in `tests/known_issues/test_lake.py`.
 
 **Found by** the project's own tests, as a known issue at a3f88f76.
+
+**Found later** by the outside test of fixes at e8ceb65e: a look at `events` told nothing about `events/day=1`, since each listing was compared only with its like (t4g).
+Each folder's own files are now remembered too, from whatever listing. So the same memory holds half as many names, or fewer if folders are small.
+A subfolder that vanishes whole is still missed by a listing above it of a kind that was not taken before. See `test_a_deleted_object_is_noticed_under_another_url`.

@@ -1,4 +1,7 @@
 """Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
+import time
+from contextlib import closing, suppress
+
 import psycopg
 import pytest
 from test_exports import place  # noqa: F401
@@ -23,3 +26,23 @@ def test_r16_a_key_with_two_slashes_does_not_fail_a_query_of_another_partition(p
 def test_fi1_kn22_text_that_looks_like_a_titled_table_or_like_prices_stays_text(place, text, values):  # noqa: F811
     place.put("a.csv", text.encode())
     assert place.cluster.query(f"SELECT * FROM '{place.url}/a.csv'") == [(value,) for value in values]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t4g in journal/open-bugs.md")
+def test_t4g_a_folder_that_vanishes_is_noticed_from_above(place):  # noqa: F811
+    for day in 1, 2:
+        place.put(f"events/day={day}/a.csv", b"n\n1\n")
+    time.sleep(7)  # The objects' dates must not be what refuses the read.
+    place.cluster.query(f"SELECT * FROM '{place.url}/events/day=1'")
+    with closing(place.cluster.connect()) as connection, suppress(psycopg.errors.SerializationFailure):
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+        place.client.delete_object(Bucket=place.bucket, Key="events/day=1/a.csv")
+        assert connection.execute(f"SELECT count(*) FROM '{place.url}/events'").fetchall() == [(2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t4h in journal/open-bugs.md")
+@pytest.mark.parametrize("text", [b"adidas\nNike\nPuma\n", b'"Ann","Kiel"\n'])
+def test_t4h_a_first_row_that_is_spelled_like_a_header_is_kept_or_refused(place, text):  # noqa: F811
+    place.put("a.csv", text)
+    with suppress(psycopg.errors.BadCopyFileFormat):
+        assert place.cluster.value(f"SELECT count(*) FROM '{place.url}/a.csv'") == text.count(b"\n")

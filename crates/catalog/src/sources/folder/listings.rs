@@ -163,13 +163,27 @@ impl Listings {
                 .files
                 .iter()
                 .map(|file| (&*file.id.url, author_of(&file.id.url).is_none().then_some(file.modified)));
-            let found = files.chain(listing.folders.iter().map(|url| (url.as_str(), None)));
-            let shown = found.filter(|(url, _)| {
+            let found = files.clone().chain(listing.folders.iter().map(|url| (url.as_str(), None)));
+            let is_shown = |(url, _): &(&str, Option<i64>)| {
                 !url.get(folder.len()..).unwrap_or_default().split('/').any(|name| is_hidden(name, true))
-            });
+            };
+            let shown = found.filter(is_shown);
             let complete_until_ms =
                 clock.map_or(0, |clock| milliseconds_of(clock.at(began)) - OBJECT_DATE_PRECISION_MS);
-            let noticed = sightings.see(&format!("{service} {depth:?} {folder}"), shown, complete_until_ms);
+            let mut noticed =
+                sightings.see(&format!("{service} {depth:?} {folder}"), shown, complete_until_ms);
+            // A folder's own files are the same in every listing that has them, from whatever URL it began.
+            let mut by_parent = HashMap::from([(folder.as_str(), Vec::new())]);
+            for file in files.filter(is_shown) {
+                by_parent.entry(folders_above(file.0).next().unwrap_or(&folder)).or_default().push(file);
+            }
+            for (parent, files) in by_parent {
+                noticed = noticed.max(sightings.see(
+                    &format!("{service} files {parent}"),
+                    files.into_iter(),
+                    complete_until_ms,
+                ));
+            }
             if snapshot.is_some() && noticed > snapshot {
                 known.changed.push(folder);
             }
