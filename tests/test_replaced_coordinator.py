@@ -533,6 +533,21 @@ def test_one_that_is_cut_off_with_a_first_store_that_is_replaced_answers_nothing
     assert not answers_given({"a read": asking(session, "SELECT n FROM v"), "a login": lambda: cluster.connect("eve", PASSWORD)})
 
 
+@pytest.mark.parametrize("stores", [1, 2])
+def test_a_successor_takes_writes_without_half_of_the_workers_once_the_old_one_has_found_out_by_itself(start_cluster, stores):
+    """The old one reads the new root, and exits before any call reaches it."""
+    cluster = start_cluster(workers=2, stores=stores)
+    old = cluster.coordinator
+    cluster.query("CREATE VIEW v AS SELECT 1 AS n")
+    old.pause()
+    cluster.workers[0].kill()
+    successor = start_behind_a_firewall(cluster, [old])
+    wait_until(lambda: "may not know that it has been replaced" in successor.log(), "the successor to wait")
+    old.resume()
+    assert old.wait() != 0
+    run_at(successor, cluster, "SET statement_timeout = '10s'; DROP VIEW v")
+
+
 def test_a_successor_to_one_that_stopped_in_good_order_takes_writes_without_its_workers(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.coordinator.terminate()

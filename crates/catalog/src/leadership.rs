@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use crossdock_commit::{Command, Event, Landing, Leader, Notice, Obstacle, PeerEvent, Predecessor};
+use crossdock_commit::{Command, Event, Landing, Layout, Leader, Notice, Obstacle, PeerEvent, Predecessor};
 use crossdock_protocol::{Checkpoint, Result};
 use crossdock_resources::{CheckpointFile, timeout_unpaused};
 use crossdock_storage::{Storage, Version};
@@ -92,6 +92,17 @@ impl Leadership {
             self.call_was_answered.notify_waiters();
         }
         self.handle(self.machine.lock(), Event::Peer(event));
+    }
+
+    /// For a coordinator that has been replaced, and is about to exit. Its successor's calls will then go unanswered,
+    /// which proves nothing, so it leaves word that it needs no fencing.
+    pub async fn resign_as_replaced(&self) -> Result<()> {
+        self.note(PeerEvent::Resigned);
+        if self.roots.layout == Layout::Bucket {
+            return Ok(());
+        }
+        let coordinator = self.machine.lock().next_head().coordinator;
+        self.roots.write_resignation(coordinator).await
     }
 
     /// The addresses of the listed workers, if a commit needs one of them and none is connected.
@@ -295,6 +306,10 @@ impl Leadership {
             let is_wanted = obstacle.is_some() || self.machine.lock().lacks_second_store();
             if is_wanted && let Ok(Some(recovery)) = self.roots.read_recovery().await {
                 self.handle(self.machine.lock(), Event::Recovered(recovery));
+            }
+            let is_fenced = *self.is_fenced.borrow();
+            if !is_fenced && let Ok(Some(coordinator)) = self.roots.read_resignation().await {
+                self.note(PeerEvent::PredecessorResigned { coordinator });
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Reads and writes the root, its copy, and an operator's recovery. `crossdock_commit` decides what they mean.
+//! Reads and writes the root, its copy, a resignation and an operator's recovery. `crossdock_commit` decides what they mean.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use crossdock_commit::{Layout, Recovery, Slot};
 use crossdock_protocol::{Checkpoint, Error, Result};
 use crossdock_storage::wire::Restart;
 use crossdock_storage::{Storage, Version};
+use uuid::Uuid;
 
 use crate::root::Root;
 use crate::root_slot::{Damage, RootSlot};
@@ -15,6 +16,8 @@ pub(crate) const PATHS: [&str; 2] = ["catalog/root.json", "catalog/root-copy.jso
 /// Written only to learn whether the copy could be. It is not empty, since a disk that takes no data may still take that.
 const PROBE_PATH: &str = "catalog/root-probe.json";
 const RECOVERY_PATH: &str = "catalog/recovery.json";
+/// Names the latest coordinator that has resigned after it was replaced, and so could not say so in the root.
+const RESIGNATION_PATH: &str = "catalog/resignation.json";
 
 pub(crate) type Stored = crossdock_commit::Stored<Root, Version>;
 pub(crate) type Survey = crossdock_commit::Survey<Root, Version>;
@@ -109,6 +112,16 @@ impl RootStore {
 
     pub async fn delete_recovery(&self) -> Result<()> {
         self.slots[0].store.delete(RECOVERY_PATH).await
+    }
+
+    /// A damaged resignation counts as none.
+    pub async fn read_resignation(&self) -> Result<Option<Uuid>> {
+        let found = self.slots[0].store.get_versioned(RESIGNATION_PATH).await?;
+        Ok(found.and_then(|(bytes, _)| serde_json::from_slice(&bytes).ok()))
+    }
+
+    pub async fn write_resignation(&self, coordinator: Uuid) -> Result<()> {
+        self.slots[0].store.put(RESIGNATION_PATH, serde_json::json!(coordinator).to_string().into()).await
     }
 
     async fn read_with_damage(&self, slot: Slot) -> Result<(Stored, Option<Error>)> {

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 /// How long a coordinator that has let its lease go waits to hear who has it.
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const LAST_RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
+const RESIGNATION_PATIENCE: Duration = Duration::from_secs(2);
 const WORKER_COUNT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A store has lost data that it may get back from the others, or has changed under a takeover. Only a start checks all that.
@@ -72,20 +73,28 @@ pub async fn alone(
         outcome = leave => outcome,
         outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => return Ok(outcome?),
     };
-    save_audit_trail_after(outcome, &handover).await
+    write_last_words(outcome, &coordinator, &handover).await
 }
 
-/// A coordinator that has been deposed still writes the end of its audit trail, which needs no commit. Only a single
-/// store that has lost its data is left as it is.
-async fn save_audit_trail_after(outcome: Result<()>, handover: &Handover) -> Result<()> {
-    if outcome.as_ref().is_err_and(|error| !has_lost_data(error) || error.is::<MustStartAgain>()) {
+/// A coordinator that has been deposed still writes what needs no commit: its resignation if it was replaced, and the
+/// end of its audit trail. Only a single store that has lost its data is left as it is.
+async fn write_last_words(outcome: Result<()>, coordinator: &Coordinator, handover: &Handover) -> Result<()> {
+    if outcome.as_ref().is_err_and(|error| is_of_kind(error, ErrorKind::Superseded)) {
+        let resign = coordinator.catalog().leadership().resign_as_replaced();
+        // If this fails, the successor fences us as it would after a crash.
+        _ = tokio::join!(tokio::time::timeout(RESIGNATION_PATIENCE, resign), handover.save_audit_trail());
+    } else if outcome.as_ref().is_err_and(|error| !has_lost_data(error) || error.is::<MustStartAgain>()) {
         handover.save_audit_trail().await;
     }
     outcome
 }
 
 fn has_lost_data(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<Error>().is_some_and(|error| error.kind == ErrorKind::StoreLostData)
+    is_of_kind(error, ErrorKind::StoreLostData)
+}
+
+fn is_of_kind(error: &anyhow::Error, kind: ErrorKind) -> bool {
+    error.downcast_ref::<Error>().is_some_and(|error| error.kind == kind)
 }
 
 /// Serves whenever it holds the lease. On `shutdown` it drains for up to `drain_limit`, and hands over.
@@ -157,7 +166,7 @@ pub async fn with_standbys(
         anyhow::Ok(())
     };
     tokio::select! {
-        outcome = leave => return save_audit_trail_after(outcome, &handover).await,
+        outcome = leave => return write_last_words(outcome, &coordinator, &handover).await,
         outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => outcome?,
     }
     drop(coordinator);
