@@ -194,21 +194,29 @@ def test_a_coordinator_of_a_bucket_restarts_without_the_workers_that_are_lost(st
 def test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved(start_cluster):
     """Both stores have held it, so a disk that an operator accepts later may show it."""
     cluster, relay = cluster_that_loses_the_second_store(start_cluster, 1)
+    earlier = set(cluster.table_files())
+    with ThreadPoolExecutor(1) as pool:
+        withdrawn = pool.submit(cluster.connect().execute, "INSERT INTO t VALUES (2); CREATE SCHEMA marker")
+        wait_until(lambda: relay.is_cut() and not has_marker(cluster, 0), "the withdrawal")
+        cluster.stores[0].kill()
+        for path in set(cluster.table_files()) - earlier:
+            path.unlink(missing_ok=True)
+        cluster.stores[0].start()
+        relay.heal()
+    assert "may have been saved" in str(withdrawn.exception())
 
-    def error_of_a_withdrawn_change():
-        """None if it was made again before its rival."""
-        with cluster.connect() as connection, ThreadPoolExecutor(2) as pool:
-            withdrawn = pool.submit(connection.execute, "CREATE SCHEMA marker")
+
+def test_a_change_that_was_withdrawn_loses_to_no_later_one(start_cluster):
+    cluster, relay = cluster_that_loses_the_second_store(start_cluster, 1)
+    for _ in range(4):
+        with cluster.connect() as first, cluster.connect() as second, ThreadPoolExecutor(2) as pool:
+            withdrawn = pool.submit(first.execute, "INSERT INTO t VALUES (2); CREATE SCHEMA marker")
             wait_until(lambda: relay.is_cut() and not has_marker(cluster, 0), "the withdrawal")
-            pool.submit(cluster.query, "CREATE SCHEMA marker")
+            pool.submit(second.execute, "CREATE SCHEMA marker")
             relay.heal()
+        withdrawn.result()
         cluster.query("DROP SCHEMA marker")
         relay.cut_when(lambda: has_marker(cluster, 1))
-        return withdrawn.exception()
-
-    errors = []
-    wait_until(lambda: errors.append(error_of_a_withdrawn_change()) or errors[-1], "the rival to win", timeout_s=300)
-    assert "may have been saved" in str(errors[-1])
 
 
 def test_recover_lets_reads_go_on_without_the_second_store_after_most_workers_are_replaced(start_cluster):

@@ -10,7 +10,7 @@ Wrong answer. Fixed.
 
 **Wrong guess.** Marking the error in the ledger alone failed commits that only needed a later date. The outermost loop of tries marks it.
 
-**Cost.** A statement that loses a conflict after its withdrawal fails with 58030, and is not run again.
+**Cost.** A statement that loses a conflict after its withdrawal fails with 58030, and is not run again. So [it now goes ahead of its rivals](withdrawn-commit-loses-to-a-later-one.md).
 
 **Test.** `tests/test_witnesses.py::test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved`.
 

@@ -21,7 +21,7 @@ use crate::leadership::{Finished, Leadership};
 use crate::locks::{TableLock, TableLocks};
 use crate::root::{Pointer, Root};
 use crate::stores::{Sequence, Stores};
-use crate::withdrawal::{in_doubt_once_withdrawn, note_withdrawn};
+use crate::withdrawal::{Rival, Withdrawn, in_doubt_once_withdrawn, note_may_have_rivals, note_withdrawn};
 
 /// A swap loses only to a late write of our own, or because the store has restarted.
 const TRIES: usize = 8;
@@ -37,6 +37,7 @@ pub(crate) struct Ledger {
     seen: Mutex<Seen>,
     /// Held to add a change to the group, and for the whole of a write. It is granted in order.
     queue: tokio::sync::Mutex<Option<Group>>,
+    withdrawn: Withdrawn,
     turns: TableLocks,
     /// Wakes [`Self::write_groups`].
     has_group: Notify,
@@ -54,6 +55,8 @@ pub(crate) struct Ledger {
 struct Group {
     root: Root,
     outcome: Outcome,
+    /// In the order in which they were applied.
+    rivals: Vec<Rival>,
 }
 
 /// Set once a group's write has ended.
@@ -119,6 +122,7 @@ impl Ledger {
             stores: Stores::new(storage.clone(), reached),
             queue: None.into(),
             seen: Mutex::new(Seen { root, retired: Vec::new(), kept: Vec::new() }),
+            withdrawn: Withdrawn::default(),
             turns: TableLocks::default(),
             has_group: Notify::new(),
             has_new_values: Notify::new(),
@@ -167,10 +171,14 @@ impl Ledger {
         change: impl Fn(&mut Root) -> Result<T>,
     ) -> Result<T> {
         self.leadership.until_a_witness_is_in_reach().await?;
-        if paths.is_empty() {
-            return self.commit(change).await;
-        }
-        in_doubt_once_withdrawn(self.commit_unless_lost(paths, change)).await
+        let tries = async {
+            note_may_have_rivals();
+            match paths.is_empty() {
+                true => self.commit(change).await,
+                false => self.commit_unless_lost(paths, change).await,
+            }
+        };
+        in_doubt_once_withdrawn(tries).await
     }
 
     async fn commit_unless_lost<T>(
@@ -242,7 +250,7 @@ impl Ledger {
         self.leadership.roots.wait_for_second_store().await?;
         let tries = async {
             for _ in 0..TRIES {
-                match self.try_commit(&mut change).await? {
+                match self.try_commit(Rival::of_this_task(), &mut change).await? {
                     Ok(result) => return Ok(result),
                     Err(Landing::Withdrawn) => {
                         note_withdrawn();
@@ -260,7 +268,7 @@ impl Ledger {
     async fn complete_withdrawal(&self) -> Result<()> {
         for _ in 0..TRIES {
             self.leadership.roots.wait_until_second_store_writes().await?;
-            if self.try_commit(|_| Ok(())).await?.is_ok() {
+            if self.try_commit(None, |_| Ok(())).await?.is_ok() {
                 return Ok(());
             }
         }
@@ -270,9 +278,15 @@ impl Ledger {
     /// Gives the result of `change`, or the reason why it is to be made again.
     async fn try_commit<T>(
         &self,
+        rival: Option<Rival>,
         change: impl FnOnce(&mut Root) -> Result<T>,
     ) -> Result<std::result::Result<T, Landing>> {
         let mut queue = self.queue.lock().await;
+        while let Some(earlier) = rival.as_ref().and_then(|rival| self.withdrawn.ahead_of(rival)) {
+            drop(queue);
+            earlier.ended().await;
+            queue = self.queue.lock().await;
+        }
         let mut root = queue.as_ref().map_or_else(|| self.next_root(), |group| group.root.clone());
         let result = match (change(&mut root), &*queue) {
             (Ok(result), _) => result,
@@ -289,8 +303,10 @@ impl Ledger {
             }
         };
         let is_visible = !root.looks_like(&self.root());
-        let outcome = queue.take().map_or_else(Outcome::default, |group| group.outcome);
-        *queue = Some(Group { root, outcome: outcome.clone() });
+        let (outcome, mut rivals) =
+            queue.take().map(|group| (group.outcome, group.rivals)).unwrap_or_default();
+        rivals.extend(rival);
+        *queue = Some(Group { root, outcome: outcome.clone(), rivals });
         let _waiter = is_visible.then(|| Waiter { ledger: self, outcome: outcome.clone() });
         self.has_group.notify_one();
         drop(queue);
@@ -326,6 +342,9 @@ impl Ledger {
                     copy_timeout = copy_timeout.saturating_mul(2)
                 }
                 _ => {}
+            }
+            if matches!(outcome, Ok(Landing::Withdrawn)) {
+                self.withdrawn.add(group.rivals);
             }
             if let Some(root) = durable {
                 self.leadership.remember(root.checkpoint()).await;
