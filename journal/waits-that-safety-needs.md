@@ -40,3 +40,5 @@ The wait is needed only if every store that holds the root has restarted. A seco
 `tests/test_needed_waits.py` holds both sides of each boundary. With one worker more, or one store that kept running, no operator may be needed. At the boundary, the wait must name exactly
 the absent workers, and one of them or one command must end it. A write that waited must land once, and the next power cut must need no command.
 The check of promises ends a workers' fault early only if the successor has logged the first wait, and then plays that fault again in full.
+
+The outside test of disks at b99f07cc found the argument for kn50 sound. For kn49 it noted a way that is not weighed here: listed standbys could vote.

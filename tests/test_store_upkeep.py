@@ -292,29 +292,6 @@ def test_a_coordinator_starts_though_a_store_is_too_full_to_catch_up(start_clust
         wait_until(lambda: is_ready(cluster), "/ready")
 
 
-def test_a_worker_that_served_a_drill_does_not_stop_the_live_cluster(start_cluster, tmp_path):
-    live = start_cluster(workers=2)
-    backup = back_up(live, tmp_path / "backup")
-    with_small_files(live)
-    drill = start_drill(start_cluster, live, backup)
-    stop(*drill.nodes)
-    assert live.value("SELECT count(*) FROM t") == 8
-    [spare] = drill.workers
-    spare.options = live.workers[0].options
-    spare.start().should_run = False
-    wait_until(lambda: "refused a worker" in live.coordinator.log(), "the worker to be refused")
-    assert rows_or_error(live, "SELECT count(*) FROM t") == [(8,)], end_of_log(live.coordinator)
-
-    # The coordinator waits for its own workers, and hears the drill's first.
-    for node in *live.nodes, spare:
-        node.kill()
-    for node in *live.stores, live.coordinator:
-        node.start()
-    spare.start().should_run = False
-    time.sleep(3)
-    assert live.restore().value("SELECT count(*) FROM t") == 8
-
-
 def test_a_worker_of_the_original_still_stops_a_cluster_that_was_recovered_from_an_old_copy(start_cluster, tmp_path):
     live = start_cluster(workers=1)
     backup = back_up(live, tmp_path / "backup")

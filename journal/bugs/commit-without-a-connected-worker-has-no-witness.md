@@ -17,3 +17,10 @@ If the last worker goes in the middle, the change ends after 2 minutes as "may h
 **Test.** `tests/test_witnesses.py::test_a_change_waits_for_a_worker_and_can_be_cancelled_meanwhile` and the two after it, and the simulation's `UnwitnessedWrite`.
 
 **Found by** the outside review of known issues at a3f88f76.
+
+**Two outside cases need a correction.** Those of se1 and kn29 commit while the only worker is paused or dead, which is what this fix forbids. Their copies in `tests/test_what_lasts.py` and `tests/test_table_cache.py` keep every assertion, and gain one line:
+
+```diff
+         cluster.workers[0].pause()     # worker.kill() in kn29
++        cluster.give_up_workers()
+```

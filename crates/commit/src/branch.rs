@@ -1,4 +1,4 @@
-//! Tells the history of a restore drill from one that the stores have lost.
+//! Tells the coordinator of a restore drill from a successor.
 //!
 //! A takeover that rests on an operator's word, with no worker as its witness, begins a *branch*. If the stores are a
 //! copy, the original may go on beside it, and rightly lacks the branch's commits. Every memory names its coordinator,

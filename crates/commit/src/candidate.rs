@@ -10,7 +10,6 @@ use std::sync::Arc;
 use crossdock_protocol::{Checkpoint, Error};
 use uuid::Uuid;
 
-use crate::branch::is_of_a_later_copy;
 use crate::errors::{self, Obstacle};
 use crate::head::{Head, Member, Predecessor, Recovery};
 use crate::stored::{Layout, Stored};
@@ -256,22 +255,8 @@ impl Candidate {
         }
     }
 
-    fn memories<'a, R: AsRef<Head>, V>(
-        &'a self,
-        survey: &'a Survey<R, V>,
-    ) -> impl Iterator<Item = Checkpoint> {
-        // A worker that has served a drill is only a stray, and is refused when it registers.
-        let original = survey
-            .latest()
-            .map(|root| R::as_ref(root))
-            .filter(|_| self.restore.is_none() && !self.rests_on_recovery(survey));
-        let of_workers = self.workers.iter().filter_map(move |(name, worker)| {
-            let memory = worker.remembered?;
-            let is_stray = |head: &Head| {
-                !head.workers.contains_key(name) && is_of_a_later_copy(memory, head.checkpoint())
-            };
-            (!original.is_some_and(is_stray)).then_some(memory)
-        });
+    fn memories<'a, R, V>(&'a self, survey: &'a Survey<R, V>) -> impl Iterator<Item = Checkpoint> {
+        let of_workers = self.workers.values().filter_map(|worker| worker.remembered);
         self.own.iter().chain(&survey.marks).copied().chain(of_workers)
     }
 

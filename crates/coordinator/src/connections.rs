@@ -319,26 +319,15 @@ impl Host {
     }
 
     async fn check_remembered(&self, remembered: Checkpoint) -> Result<()> {
-        self.check_not_a_stray(remembered)?;
+        if remembered.cluster != self.catalog.cluster() {
+            return Err(another_cluster(self.catalog.cluster(), remembered.cluster));
+        }
         self.catalog.leadership().check_memory(remembered).await
     }
 
-    fn check_not_a_stray(&self, remembered: Checkpoint) -> Result<()> {
-        let ours = self.catalog.checkpoint();
-        if remembered.cluster != ours.cluster {
-            return Err(another_cluster(ours.cluster, remembered.cluster));
-        }
-        if is_of_a_later_copy(remembered, ours) {
-            let message = "a worker remembers a cluster that was started from a copy of these stores";
-            let hint = "If that was a drill, empty the worker's folder. If the copy has replaced these stores, stop their coordinator.";
-            return Err(ErrorKind::StoreLostData.with(message).with_hint(hint));
-        }
-        Ok(())
-    }
-
-    /// Stops this coordinator, unless the refused worker has only strayed from another cluster, or from a drill.
+    /// Stops this coordinator, unless the refused worker has only strayed from another cluster.
     fn doubt_the_stores(&self, remembered: Checkpoint, refusal: Error) {
-        if self.check_not_a_stray(remembered).is_ok() {
+        if remembered.cluster == self.catalog.cluster() {
             self.control.close(refusal);
         }
     }
