@@ -30,14 +30,14 @@ impl SignIn {
     }
 
     pub fn claim(self, name: &str) -> String {
-        BASE64_URL_SAFE_NO_PAD.encode(format!("{}-{}:{name}", self.expiry, self.serial))
+        BASE64_URL_SAFE_NO_PAD.encode(format!("{}:{name}\0{}", self.expiry, self.serial))
     }
 
     /// With the user's name. Tokens of a3f88f76, which outlast a handover, have no serial.
     pub fn of_claim(claim: &str) -> Option<(Self, String)> {
         let claim = String::from_utf8(BASE64_URL_SAFE_NO_PAD.decode(claim).ok()?).ok()?;
-        let (sign_in, name) = claim.split_once(':')?;
-        let (expiry, serial) = sign_in.split_once('-').unwrap_or((sign_in, "0"));
+        let (expiry, rest) = claim.split_once(':')?;
+        let (name, serial) = rest.rsplit_once('\0').unwrap_or((rest, "0"));
         Some((Self { expiry: expiry.parse().ok()?, serial: serial.parse().ok()? }, name.to_owned()))
     }
 }
