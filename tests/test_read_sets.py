@@ -7,7 +7,7 @@ import pytest
 from harness import Reading, Running, wait_until
 from harness.clients import new_user
 from harness.exchange import SMALL_TASKS
-from harness.failover import fail_over, long_query
+from harness.failover import crash_before_any_task, fail_over, long_query
 from lake.parties import error_of
 
 # In every committed state, each row of `facts` has its day in what the statement finds as `kept` or as `days`.
@@ -83,6 +83,17 @@ def test_a_job_keeps_its_versions_through_changes_that_leave_its_names_alone(sta
     assert cluster.query("TABLE orders") == [(11,)]
 
 
+@pytest.mark.parametrize("listing", ["information_schema.columns WHERE column_name = 'day'", "pg_class WHERE reltuples > 0"])
+@pytest.mark.parametrize("change", ["CREATE TABLE unrelated (n int)", "DROP TABLE later_days"])
+def test_a_job_that_lists_the_tables_keeps_its_versions_when_others_come_and_go(start_cluster, listing, change):
+    cluster = start_cluster(workers=1)
+    cluster.query(TABLES)
+    submit_and_hold(cluster, f"CREATE TABLE public.copy AS SELECT day FROM facts WHERE EXISTS (SELECT FROM {listing})")
+    cluster.query(f"TRUNCATE facts; {change}")
+    fail_over(cluster).query("WAIT FOR JOB 'job'")
+    assert cluster.query("TABLE copy") == [(1,)]
+
+
 def test_a_statement_that_has_waited_for_its_turn_looks_its_names_up_again(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query(TABLES)
@@ -118,9 +129,10 @@ def test_a_resumed_query_keeps_the_random_values_that_its_client_has_seen(start_
     # The checkpoint may not know of the tasks that these come from.
     while len(client.rows) < rows * 2 // 3:
         assert client.read_some()
-    after = {n: drawn for n, drawn, _ in fail_over(cluster).query(f"RESUME QUERY '{query}'")}
+    after = {n: (drawn, steady) for n, drawn, steady in fail_over(cluster).query(f"RESUME QUERY '{query}'")}
     assert len(after) == rows
-    assert sum(after[int(n)] != float(drawn) for n, drawn, _ in client.rows) == 0
+    assert all(after[int(n)][1] == steady for n, _, steady in client.rows)
+    assert sum(after[int(n)][0] != float(drawn) for n, drawn, _ in client.rows) == 0
 
 
 def run_job(lake, name, sql, crashes, meanwhile=lambda: None):
@@ -174,3 +186,39 @@ def test_a_job_keeps_the_columns_and_the_emptiness_of_attached_tables_that_chang
 
     assert run_job(lake, "copy", "CREATE TABLE copy AS SELECT n FROM lake.sales.t UNION ALL SELECT n FROM lake.sales.empty", True, change) is None
     assert lake.cluster.query("TABLE copy") == [(1,)]
+
+
+# What happens to the target of an INSERT, and its rows in the end. The job has pinned row 1, and reads row 2 if it starts over.
+TARGET_CHANGES = {
+    "replaced column": (["ALTER TABLE lake.sales.t DROP COLUMN card, ADD COLUMN note text"], [(2, "new")]),
+    "replaced table": (["DROP TABLE lake.sales.t", "CREATE TABLE lake.sales.t (id int, card text)"], [(2, "new")]),
+    "added column": (["ALTER TABLE lake.sales.t ADD COLUMN note text"], [(1, "4111", None)]),
+    "added row": ([], [(1, "4111"), (3, "theirs")]),
+}
+
+
+def with_staged_row(cluster):
+    cluster.query("CREATE TABLE lake.sales.t (id int, card text)")
+    cluster.query("CREATE TABLE staged AS SELECT 1 AS id, '4111' AS card")
+    return cluster
+
+
+@pytest.mark.parametrize("case", TARGET_CHANGES)
+def test_a_job_puts_pinned_values_only_into_the_attached_columns_that_they_were_meant_for(lake, case):
+    cluster, (changes, rows) = with_staged_row(lake.cluster), TARGET_CHANGES[case]
+    submit_and_hold(cluster, "INSERT INTO lake.sales.t SELECT * FROM staged")
+    for change in "TRUNCATE staged; INSERT INTO staged VALUES (2, 'new')", *changes:
+        cluster.query(change)
+    if case == "added row":
+        lake.theirs.load_table("sales.t").append(pa.table({"id": pa.array([3], pa.int32()), "card": ["theirs"]}))
+    fail_over(cluster).query("WAIT FOR JOB 'job'")
+    assert cluster.query("SELECT * FROM lake.sales.t ORDER BY id") == rows
+
+
+def test_an_insert_is_not_resumed_if_a_column_of_its_attached_target_was_replaced(lake):
+    cluster = with_staged_row(lake.cluster)
+    query = crash_before_any_task(cluster, "INSERT INTO lake.sales.t SELECT id, upper(card) FROM staged")
+    cluster.query("ALTER TABLE lake.sales.t DROP COLUMN card, ADD COLUMN note text")
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        cluster.query(f"RESUME QUERY '{query}'")
+    assert cluster.query("TABLE lake.sales.t") == []

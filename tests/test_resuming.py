@@ -5,7 +5,7 @@ import psycopg
 import pytest
 from harness import Running, wait_until
 from harness.exchange import SMALL_TASKS
-from harness.failover import DIGEST, SETTINGS, checkpoints, fail_over
+from harness.failover import DIGEST, SETTINGS, checkpoints, crash_before_any_task, fail_over
 from test_standby import Pair
 
 ENDLESS = "SELECT count(*) FROM generate_series(1, 10000000000000) AS s(n) WHERE n % 7 = 9"
@@ -83,25 +83,34 @@ def test_a_write_that_outlasts_a_handover_can_be_resumed_as_its_error_says(start
     assert_goes_on(pair.cluster, query)
 
 
-def test_one_update_can_be_resumed_only_once(start_cluster):
-    cluster, change = start_cluster(workers=1), f"UPDATE t SET v = v + 1 WHERE {DIGEST} <> ''"
+UPDATE = f"UPDATE t SET v = v + 1 WHERE {DIGEST} <> ''"
+
+
+def with_sorted_table(cluster):
+    """An UPDATE of this table takes two queries."""
     cluster.query(SETTINGS + """CREATE TABLE t WITH (sorted_by = 's', maintenance = 'off') AS
                                 SELECT n::bigint, 0 AS v, md5(n::text) AS s FROM generate_series(1, 2000000) AS g(n)""")
+    return cluster
 
-    def queries(state):
-        return [id for id, in cluster.query("SELECT query_id FROM system.queries WHERE state = %s AND sql = %s", [state, change])]
 
-    def pause_at_checkpoint(earlier=None):
-        """The worker stands still, so that the query is a long one on any machine."""
-        [query] = wait_until(lambda: [id for id in queries("running") if id != earlier], "the next query of the statement")
-        cluster.workers[0].pause()
-        return wait_until(lambda: checkpoints(cluster).get(query), "a checkpoint")
+def queries_of_update(cluster, state):
+    return [id for id, in cluster.query("SELECT query_id FROM system.queries WHERE state = %s AND sql = %s", [state, UPDATE])]
 
-    Running(cluster, change, SMALL_TASKS)
-    first = pause_at_checkpoint()
+
+def pause_at_checkpoint(cluster, earlier=None):
+    """The worker stands still, so that the query is a long one on any machine."""
+    [query] = wait_until(lambda: [id for id in queries_of_update(cluster, "running") if id != earlier], "the next query of the statement")
+    cluster.workers[0].pause()
+    return wait_until(lambda: checkpoints(cluster).get(query), "a checkpoint")
+
+
+def test_one_update_can_be_resumed_only_once(start_cluster):
+    cluster = with_sorted_table(start_cluster(workers=1))
+    Running(cluster, UPDATE, SMALL_TASKS)
+    first = pause_at_checkpoint(cluster)
     saved = first.read_bytes()
     cluster.workers[0].resume()
-    second = pause_at_checkpoint(first.name)
+    second = pause_at_checkpoint(cluster, first.name)
     cluster.coordinator.kill()
     cluster.workers[0].resume()
     # As if the sweep of the first query's checkpoint had been held up.
@@ -111,6 +120,39 @@ def test_one_update_can_be_resumed_only_once(start_cluster):
     with pytest.raises(psycopg.errors.UndefinedObject):
         cluster.query(f"RESUME QUERY '{first.name}'")
     assert cluster.query("SELECT DISTINCT v FROM t") == [(1,)]
+
+
+def test_an_update_takes_effect_once_after_two_crashes(start_cluster):
+    cluster, statement = with_sorted_table(start_cluster(workers=1)), UPDATE
+    for _ in range(2):
+        # A query that adopts all its work could otherwise end unseen.
+        cluster.workers[0].pause()
+        Running(cluster, statement, SMALL_TASKS)
+        first = pause_at_checkpoint(cluster)
+        cluster.workers[0].resume()
+        pause_at_checkpoint(cluster, first.name)
+        cluster.coordinator.kill()
+        cluster.workers[0].resume()
+        cluster.restore()
+        [query] = wait_until(lambda: queries_of_update(cluster, "failed"), "the successor to list the query")
+        statement = f"RESUME QUERY '{query}'"
+    cluster.query(statement)
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        cluster.query(f"RESUME QUERY '{first.name}'")
+    assert cluster.query("SELECT DISTINCT v FROM t") == [(1,)]
+
+
+@pytest.mark.parametrize("prepare", [False, True], ids=["simple", "prepared"])
+def test_a_resumed_query_that_was_read_to_its_end_keeps_no_files(start_cluster, prepare):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 'erase me' AS note")
+    [data_file] = [path for path in cluster.table_files() if path.suffix == ".parquet"]
+    query = crash_before_any_task(cluster, "SELECT upper(note) FROM t")
+    with cluster.connect() as connection:
+        assert connection.execute(f"RESUME QUERY '{query}'", prepare=prepare).fetchall() == [("ERASE ME",)]
+        cluster.query("DELETE FROM t")
+        cluster.query("CALL expire_versions(t, 1)")
+        wait_until(lambda: not data_file.exists(), "the row to be erased")
 
 
 def test_a_prepared_resumption_that_has_ended_keeps_no_files(start_cluster):

@@ -14,3 +14,4 @@ The other folders then have no writer, and any commit closes them. A statement a
 **Cost.** The work of a statement's earlier query may be done again.
 
 **Test.** `test_one_update_can_be_resumed_only_once` in tests/test_resuming.py. It puts the first checkpoint back, since the race with the sweep did not show the bug every time.
+`test_an_update_takes_effect_once_after_two_crashes` has the case as it was found.

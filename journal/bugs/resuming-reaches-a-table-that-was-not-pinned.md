@@ -31,3 +31,17 @@ And a statement that waited for its turn, or retried, kept the schemas that its 
 **Cost.** `RESUME QUERY` gives 40001 after any change to a view that it reads, where it used to read the new definition.
 
 **Test.** tests/test_read_sets.py.
+
+## What the fix missed, and what it broke
+
+The outside test of jobs at e8ceb65e found both. Their tests are in the same file.
+
+**t5a, wrong stored data.** A job ran `INSERT INTO lake.sales.t SELECT * FROM staged`. Both tables lost `card` and gained `note`, and after a crash `note` held the card numbers.
+A target that was dropped and made again took the old rows too. A plain `INSERT` never reads its attached target, so that was in no read set.
+The set now has the target's UUID and the field ids of the columns that get values. Pinning the whole version would have made a job start over after any other writer's append.
+It costs one more commit of the root for such a job if it reads no table. If the target or a named column is simply gone, the error is still that of a missing name.
+
+**t5b, a regression.** A statement that read `information_schema.columns` or `pg_class` started over, or gave 40001, after any unrelated `CREATE TABLE`.
+Listing pins each table to describe it, which put all of them into the read set. Listings now run outside it, as does the search for materialized views.
+So after a failover the catalog's tables show the present, except for the tables whose rows the statement reads.
+Keeping the listed tables pinned and hiding new ones was not chosen: any unrelated `DROP TABLE` would still have cost a job its versions.

@@ -1,6 +1,7 @@
 """Catches a long statement half done, and takes its coordinator away."""
 import time
 
+from .background import Running
 from .exchange import SMALL_TASKS
 from .waiting import paths_under, wait_until
 
@@ -73,3 +74,16 @@ def long_query(cluster):
 def fail_over(cluster):
     cluster.coordinator.kill()
     return cluster.restore()
+
+
+def crash_before_any_task(cluster, sql):
+    """Returns the id of a query that can be resumed, however short it is. The workers stand still until its coordinator is dead."""
+    for worker in cluster.workers:
+        worker.pause()
+    Running(cluster, sql)
+    query = long_query(cluster)
+    cluster.coordinator.kill()
+    for worker in cluster.workers:
+        worker.resume()
+    cluster.restore()
+    return query

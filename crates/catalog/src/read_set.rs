@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::root::{Entry, Pointer, Root};
 use crate::version::Version;
-use crate::{Milestone, StatementScope, Transaction, View};
+use crate::{Milestone, StatementScope, Table, Transaction, View};
 
 /// The relations that a statement has read in one snapshot. It is stored, so later versions must go on reading this form.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -30,6 +30,9 @@ pub struct ReadSet {
     views: Vec<(TableRef, u64)>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     attached_tables: Vec<(TableRef, AttachedVersion)>,
+    /// Any other write reads its target, and so has it among the tables above.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    attached_target: Option<InsertTarget>,
     /// Earlier versions stored only the snapshot's id of an attached table, which is too little to return to.
     #[serde(skip_serializing)]
     attached: Vec<(TableRef, i64)>,
@@ -43,6 +46,14 @@ pub(crate) struct AttachedVersion {
     pub schema_id: i32,
     /// A type's limits are in the table's properties, which have no history.
     columns_digest: u64,
+}
+
+/// Where an `INSERT` into another catalog puts its values. The table's rows are free to change.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct InsertTarget {
+    uuid: Uuid,
+    /// In the order of the values.
+    field_ids: Vec<i32>,
 }
 
 /// The read set of a running statement.
@@ -90,6 +101,11 @@ pub(crate) fn earlier_state_is_gone() -> Error {
     ErrorKind::Conflict
         .with("a table or view that the statement was reading has been dropped, renamed, replaced or hidden by another")
         .with_hint("Nothing was changed. Send the statement again.")
+}
+
+/// Keeps the relations that `listing` looks at out of the current statement's read set. The statement reads none of their rows.
+pub async fn outside_read_set<T>(listing: impl Future<Output = T>) -> T {
+    Arc::new(StatementScope::default()).run(listing).await
 }
 
 impl ReadSet {
@@ -186,7 +202,21 @@ impl Transaction {
         });
     }
 
-    /// `add` returns whether it has added anything. What is read outside a snapshot is no part of a statement's state.
+    /// Call it before binding an `INSERT` into an attached `table`. `given` has the position of each value's column.
+    pub fn track_attached_target(&self, table: &Table, given: &[usize]) {
+        let field_ids = given.iter().map(|&position| table.columns()[position].field_id).collect();
+        let target = InsertTarget { uuid: table.uuid(), field_ids };
+        self.track(|read_set| match &read_set.attached_target {
+            // A column that has been added at the end gets no value.
+            Some(known) => target.uuid != known.uuid || !target.field_ids.starts_with(&known.field_ids),
+            None => {
+                read_set.attached_target = Some(target);
+                true
+            }
+        });
+    }
+
+    /// `add` returns whether it has met anything new. What is read outside a snapshot is no part of a statement's state.
     fn track(&self, add: impl FnOnce(&mut ReadSet) -> bool) {
         if let Some(scope) = StatementScope::current().filter(|_| self.has_snapshot()) {
             let mut reads = scope.reads.lock();

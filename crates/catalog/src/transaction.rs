@@ -178,7 +178,7 @@ impl Transaction {
         for name in self.names(|_| true) {
             views.extend(self.view(&name));
             if self.acl(&Object::relation(&name)).is_materialized_view
-                && let Some(table) = self.pin(&name).await?
+                && let Some(table) = crate::outside_read_set(self.pin(&name)).await?
             {
                 views.extend(View::materialized(table.properties())?.map(Arc::new));
             }

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_catalog::{ConnectionKind, Object, Privilege, QUERY, TEMPORARY_SCHEMA, Table, View};
+use crossdock_catalog::{
+    ConnectionKind, Object, Privilege, QUERY, TEMPORARY_SCHEMA, Table, View, outside_read_set,
+};
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::DATABASE_NAME;
@@ -202,7 +204,8 @@ impl Session {
     pub(crate) async fn describe_relations(&self, relations: Vec<&mut Relation>) -> Result<()> {
         let lookups: Vec<_> =
             relations.into_iter().map(|relation| self.describe_relation(relation)).collect();
-        futures::stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS).try_collect().await
+        outside_read_set(futures::stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS).try_collect())
+            .await
     }
 
     async fn describe_relation(&self, relation: &mut Relation) -> Result<()> {

@@ -291,8 +291,9 @@ impl Session {
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
             let append = catalog.begin_append(&name).await?;
-            let Insertion { statement, given, types } =
-                self.insertion(statement, insert, &append.layout()?).await?;
+            let table = append.layout()?;
+            let Insertion { statement, given, types } = self.insertion(statement, insert, &table).await?;
+            self.catalog.track_attached_target(&table, &given);
             let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
             Ok((append, given, bound.query, pinned))
         });
