@@ -25,7 +25,7 @@ One gate for all deletions was considered, and not built. The proofs differ too 
 
 | Call | Proof |
 |---|---|
-| `copies::copy` | The place is empty, or `may_replace` holds: the source is whole and the target is not; or both stores were given the same bytes and only the source still has them; or the target is a prefix of the source |
+| `copies::copy` | The place is empty, or `may_replace` holds: the source is whole and the target is not; or both stores were given the same bytes and only the source still has them; or one is a prefix of the other, and the longer wins unless only the shorter ends as its format demands |
 | `repair::repair` | `may_replace`, and the source is checked again as it is sent. Confirmed, and conditional on the target's tag |
 | `delete_stand_ins` | Both holders' copies were read, and are as sound as the third. Otherwise it stays for the repair, or is set aside if it may be another file. Confirmed, conditional |
 | `delete_outdated` | The store is behind, the name is reusable, the bytes differ, and the current copy is as sound. Otherwise it is set aside first. Confirmed, conditional |

@@ -75,6 +75,54 @@ def test_a_file_from_before_the_stores_checksums_is_given_them(start_cluster):
         restart(cluster).query(READ)
 
 
+def files_of_tables(store):
+    return sorted(file for file in (store.dir / "objects/tables").rglob("*") if file.is_file())
+
+
+@pytest.mark.parametrize("unfinished", [lambda sound: b"", lambda sound: sound[:100], lambda sound: sound[:-2],
+                                        lambda sound: sound[:100].ljust(len(sound), b"\0")])
+def test_a_restore_that_was_cut_short_can_be_copied_again(start_cluster, unfinished):
+    """The backup has no attributes, and the second copy writes into the files of the first, as `cp` does."""
+    cluster = with_a_foreign_file(start_cluster(workers=1, worker_options=NO_CACHE))
+    cluster.query("CREATE TABLE own AS TABLE t")
+    [store] = cluster.stores
+    stop(cluster.coordinator)
+    stop(store, *cluster.workers)
+    backup = {file: file.read_bytes() for file in files_of_tables(store)}
+    last = store.dir / "objects/tables/zzz/last.parquet"
+    last.parent.mkdir()
+    last.write_bytes(data_files(store)[0].read_bytes())
+    for file, sound in backup.items():
+        os.removexattr(file, ATTRIBUTE)
+        file.write_bytes(unfinished(sound))
+    store.start()
+    wait_until(lambda: ATTRIBUTE in os.listxattr(last), "the store to look at every file")
+    stop(store)
+    for file, sound in backup.items():
+        file.write_bytes(sound)
+    assert cluster.restore().query(READ) == cluster.query("SELECT n FROM own ORDER BY n") == ROWS
+    known = [file for file in backup if file.suffix in (".parquet", ".avro", ".json")]
+    wait_until(lambda: all(ATTRIBUTE in os.listxattr(file) for file in known), "the checksums")
+    assert "fails its checksums" not in store.log()
+
+
+@pytest.mark.parametrize("harm", [cut_short, lengthen])
+@pytest.mark.parametrize("moved", [0, 1])
+def test_a_copy_that_has_lost_its_checksums_and_its_length_does_not_replace_the_sound_one(start_cluster, harm, moved):
+    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
+    [damaged], [other] = data_files(cluster.stores[moved]), data_files(cluster.stores[1 - moved])
+    sound = other.read_bytes()
+    stop(cluster.coordinator)
+    stop(cluster.stores[moved], *cluster.workers)
+    os.removexattr(damaged, ATTRIBUTE)
+    harm(damaged)
+    cluster.restore()
+    wait_until(lambda: damaged.read_bytes() == other.read_bytes(), "the repair")
+    assert other.read_bytes() == sound
+    assert cluster.query(READ) == ROWS
+    wait_until(lambda: is_ready(cluster), "the stores to be compared")
+
+
 def test_another_tool_is_given_no_damaged_byte(start_cluster):
     """The file is sent in parts, and its blocks are larger than the least."""
     cluster = start_cluster(workers=1, stores=2, worker_options=NO_CACHE)

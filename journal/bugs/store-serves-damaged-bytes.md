@@ -9,6 +9,11 @@ Wrong answer. Fixed on our own stores.
 **Fix.** A store computes a CRC-32 of each block of a table file as it arrives, and checks every block that it sends. They lie in an extended attribute, so the one rename and sync publish both.
 A `HEAD` gives the length as written and a hash of the checksums, by which a repair knows that two stores were given the same file. Files without the attribute get it after the store's next start.
 
+**A bug of the fix.** The outside test of disks at b99f07cc started a store on an unfinished copy without attributes. It gave checksums to a truncated file. A second `cp` wrote into that file,
+the attribute stayed, and the sound file gave XX001. Now a file gets late checksums only if it ends as its format demands, so one of an unknown format gets none.
+Dropping them when the file's time changes was rejected: a stray write would then be served. A file that had a flipped bit when it got them must still be deleted before it is copied again.
+The test is `test_a_restore_that_was_cut_short_can_be_copied_again`.
+
 **Rejected.** A trailer would make the files on disk unreadable for Parquet tools and for earlier builds. A second file would double the inodes and the syncs, and could not be replaced together with the first.
 Skipping the check for our own files would keep `sendfile`, but the coordinator reads for other tools and for copies by the same request.
 
@@ -17,6 +22,6 @@ Skipping the check for our own files would keep `sendfile`, but the coordinator 
 **Cost.** Table files are no longer sent by `sendfile`. Ten scans of a table of 322 MB took the store 0.69 s of CPU for each GB, against 0.37 s: one run each over loopback on a busy machine, a development build against the earlier release build.
 A read is widened to blocks of 16 KiB, or to about a 768th of a file over 12 MiB. An HTTP `GET` reads its range twice, so that damage is an error and no broken connection. On ext4, all but small files take 4 KiB more.
 
-**Test.** `tests/test_sound_copies.py`: the first three.
+**Test.** `tests/test_sound_copies.py`: the first five.
 
 **Found by** the outside review of the known issues at a3f88f76.

@@ -1,6 +1,7 @@
 //! Judges the copies of a file. One copy replaces another, or makes it needless, only on the proofs that are here.
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::endings::{ends_of, ends_properly};
 use crossdock_storage::{Storage, Upload, may_be_reused};
 
 use crate::files::LARGEST_METADATA_BYTES;
@@ -74,11 +75,30 @@ impl<'a> Examined<'a> {
             (Soundness::Served, Soundness::Missing) => self.fingerprint.is_some(),
             (Soundness::Served, Soundness::Refused) => self.was_written_like(other),
             // The other was cut short, so every byte of it is written again.
+            (Soundness::Served, Soundness::Served) if other.bytes < self.bytes => {
+                self.store.begins_like(&other.store, self.path, other.bytes).await?
+                    && !other.ends_better_than(self).await?
+            }
+            // The other was lengthened.
             (Soundness::Served, Soundness::Served) => {
-                other.bytes < self.bytes
-                    && self.store.begins_like(&other.store, self.path, other.bytes).await?
+                other.bytes > self.bytes
+                    && self.ends_better_than(other).await?
+                    && self.store.begins_like(&other.store, self.path, self.bytes).await?
             }
         })
+    }
+
+    async fn ends_better_than(&self, other: &Self) -> Result<bool> {
+        Ok(Box::pin(self.ends_properly()).await? == Some(true)
+            && Box::pin(other.ends_properly()).await? == Some(false))
+    }
+
+    async fn ends_properly(&self) -> Result<Option<bool>> {
+        if self.bytes == 0 {
+            return Ok(None);
+        }
+        let [start, end] = ends_of(self.bytes).map(|range| self.store.get_range(self.path, range));
+        Ok(ends_properly(&start.await?, &end.await?))
     }
 
     /// Writes the copy to `output`, and checks it again on the way.

@@ -13,6 +13,7 @@ mod bulk;
 pub mod clock;
 mod conditional;
 mod copies;
+pub mod endings;
 mod external;
 mod failover;
 mod hedge;

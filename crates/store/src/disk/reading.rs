@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use crossdock_storage::TABLES_FOLDER;
+use crossdock_storage::endings::{ends_of, ends_properly};
 use rustix::io::Errno;
 
 use super::checksums::{Builder, Checksums};
@@ -53,7 +54,7 @@ impl Disk {
     }
 
     /// Gives checksums to the table files that have none: those of an earlier version, or of a folder that was copied
-    /// without its attributes.
+    /// without its attributes. Only a file that is seen to be finished gets them.
     pub async fn add_missing_checksums(self: &std::sync::Arc<Self>) -> Outcome<()> {
         let mut after = String::new();
         loop {
@@ -107,10 +108,20 @@ impl OpenObject {
         Ok(())
     }
 
-    /// Returns whether the file now has checksums.
+    /// Returns `false` if the file system has no extended attributes.
     fn ensure_checksums(&self) -> Outcome<bool> {
         if self.checksums.is_some() {
             return Ok(true);
+        }
+        // The rest of an unfinished copy may yet be written into this file, which would keep the attribute.
+        let [start, end] = ends_of(self.stamp.bytes).map(|range| {
+            let mut bytes = Vec::new();
+            self.read_through(range, |piece| bytes.extend(piece)).map(|()| bytes)
+        });
+        match ends_properly(&start?, &end?) {
+            Some(true) => {}
+            Some(false) => return Err(Failure::Invalid("the file does not end as its format demands")),
+            None => return Ok(true),
         }
         let mut builder = Builder::new(self.stamp.bytes);
         self.read_through(0..self.stamp.bytes, |piece| builder.add(piece))?;
