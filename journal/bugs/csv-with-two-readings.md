@@ -13,6 +13,11 @@ Wrong answers (fi1, fi2, fi6, fi8, kn22). Fixed, but for the files under "What i
 The writer now runs the reader on its first rows, and quotes the header if it would not be known.
 Refusing all files of only words was rejected, since `name,city` must need no option.
 
+**A bug of the fix.** The outside test of disks at b99f07cc found that earlier builds' views and external tables over only words no longer opened, and that padded files gave other texts.
+The upgrade now writes the options that keep the old reading into each stored query, so the reader needs no rule for them. a7173281's get `header => true`, and `delimiter` if a sampled file is padded.
+a3f88f76 has today's catalog format, so a value in the root lists its queries of files until each has been looked at. A new format was rejected, since it would end rolling upgrades.
+Such a query gets `header => true`, or loses `delimiter`, only if that suits all sampled files. Otherwise, and until its files are in reach, it follows the new rules. `tests/test_old_csv.py` shows both.
+
 **What is left.** One column under a capitalized name of several words, whose first values are all like `S|M|L` and `38|40|42`, is byte for
 byte a table with a title. A first row that holds a usual name, such as `Order`, passes for a header. Versions such as `1.10` and `2.25` look like prices.
 

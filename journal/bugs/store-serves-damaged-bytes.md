@@ -13,6 +13,7 @@ A `HEAD` gives the length as written and a hash of the checksums, by which a rep
 the attribute stayed, and the sound file gave XX001. Now a file gets late checksums only if it ends as its format demands, so one of an unknown format gets none.
 Dropping them when the file's time changes was rejected: a stray write would then be served. A file that had a flipped bit when it got them must still be deleted before it is copied again.
 The test is `test_a_restore_that_was_cut_short_can_be_copied_again`.
+The same test of disks got a wrong answer from such a flipped bit, though the other store's checksums differed. That is open: nothing compares them, and neither says which is the original. `tests/known_issues/test_open_disks.py` has both.
 
 **Rejected.** A trailer would make the files on disk unreadable for Parquet tools and for earlier builds. A second file would double the inodes and the syncs, and could not be replaced together with the first.
 Skipping the check for our own files would keep `sendfile`, but the coordinator reads for other tools and for copies by the same request.

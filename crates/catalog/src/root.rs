@@ -148,7 +148,7 @@ impl Root {
             marked_revision: 0,
             base: None,
             schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), Arc::default())]),
-            values: BTreeMap::new(),
+            values: BTreeMap::from([crate::upgrade::no_earlier_csv_queries()]),
             acls: Acls::default(),
             vacancies: Vacancies::default(),
             chores: BTreeMap::new(),

@@ -4,7 +4,7 @@
 //! root as being upgraded. The views are then resolved and saved in batches, and a last commit clears the root's mark.
 //! So a coordinator may die at any moment, and its successor goes on with the views that are left.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
@@ -18,6 +18,13 @@ use crate::{
     Acl, Catalog, Object, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, TableChange, Transaction, View,
 };
 
+/// See [`Catalog::earlier_csv_queries`].
+const EARLIER_CSV_KEY: &str = "earlier-csv-queries";
+
+pub(crate) fn no_earlier_csv_queries() -> (String, String) {
+    (EARLIER_CSV_KEY.to_owned(), "[]".to_owned())
+}
+
 /// Converts the JSON of a root that has an earlier `format`.
 pub(crate) fn convert_root(root: &mut Value, format: u32) {
     let Some(root) = root.as_object_mut() else { return };
@@ -30,11 +37,8 @@ pub(crate) fn convert_root(root: &mut Value, format: u32) {
         if !view.is_object() {
             *view = json!({ "query": view });
         }
-        // An external table has no stored sources, but one of format 1 may need its columns declared.
-        if format == 1 || view.get("is_external_table") != Some(&Value::Bool(true)) {
-            view["environment"] =
-                json!(QueryEnvironment::pending(view.get("environment").map(Value::to_string)));
-        }
+        // An external table has no stored sources, but it may need options or columns.
+        view["environment"] = json!(QueryEnvironment::pending(view.get("environment").map(Value::to_string)));
     }
 }
 
@@ -50,7 +54,21 @@ impl Catalog {
 
     /// Call it once no view is pending.
     pub async fn complete_upgrade(&self) -> Result<()> {
-        self.shared.ledger.commit(|root| Ok(root.upgrade_from.take())).await.map(drop)
+        let commit = self.shared.ledger.commit(|root| {
+            root.values.extend([no_earlier_csv_queries()]);
+            Ok(root.upgrade_from.take())
+        });
+        commit.await.map(drop)
+    }
+
+    /// The [checksums](View::query_checksum) of the stored queries that were written under format 3's first rules for
+    /// CSV, and have not been looked at. `None` until they have been listed.
+    pub fn earlier_csv_queries(&self) -> Option<BTreeSet<u32>> {
+        serde_json::from_str(&self.value(EARLIER_CSV_KEY)?).ok()
+    }
+
+    pub async fn set_earlier_csv_queries(&self, checksums: BTreeSet<u32>) -> Result<()> {
+        self.update_value(EARLIER_CSV_KEY, |_| Ok(json!(checksums).to_string())).await
     }
 }
 
@@ -72,7 +90,27 @@ impl Transaction {
         Ok(pending)
     }
 
-    pub async fn pending_view(&self, name: &TableRef) -> Result<Option<View>> {
+    /// The external tables, and the views and materialized views that name files themselves.
+    pub async fn views_of_files(&self) -> Result<Vec<(TableRef, View)>> {
+        let mut found = Vec::new();
+        for name in self.names(|_| true) {
+            if (self.view(&name).is_some() || self.acl(&Object::relation(&name)).is_materialized_view)
+                && let Some(view) = self.stored_view(&name).await?
+                // Only the key of a set of files is an array.
+                && (view.is_external_table || view.environment.sources.keys().any(|key| key.starts_with('[')))
+            {
+                found.push((name, view));
+            }
+        }
+        Ok(found)
+    }
+
+    async fn pending_view(&self, name: &TableRef) -> Result<Option<View>> {
+        Ok(self.stored_view(name).await?.filter(View::is_pending))
+    }
+
+    /// A view, materialized or not.
+    pub async fn stored_view(&self, name: &TableRef) -> Result<Option<View>> {
         let view = match self.entry(name) {
             Some(Entry::View(view)) => Some(View::clone(&view)),
             Some(Entry::Table(pointer)) => {
@@ -83,10 +121,10 @@ impl Transaction {
             }
             None => None,
         };
-        Ok(view.filter(View::is_pending))
+        Ok(view)
     }
 
-    /// Replaces a pending view. Its owner and its grants stay.
+    /// Replaces a view of an earlier build. Its owner and its grants stay.
     pub async fn upgrade_view(&mut self, name: &TableRef, view: View) -> Result<()> {
         if self.view(name).is_some() {
             return self.bind(name, Some(Entry::View(view.into())));

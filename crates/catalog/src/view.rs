@@ -111,6 +111,11 @@ impl View {
         matches!(self.environment.unresolved, Some(Unresolved::Pending { .. }))
     }
 
+    /// Stands for the view's text, whatever its name becomes.
+    pub fn query_checksum(&self) -> u32 {
+        crc32fast::hash(self.query.as_bytes())
+    }
+
     /// The bytes that the view's author wrote.
     pub(crate) fn written_bytes(&self) -> usize {
         self.query.len() + self.comments.iter().map(|(column, text)| column.len() + text.len()).sum::<usize>()

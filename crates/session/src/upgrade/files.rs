@@ -1,5 +1,4 @@
-//! Format 1 gave some files other columns than they get now. A view that was written for those has them declared in
-//! its text.
+//! Earlier builds read some files otherwise. A view that was written for them gets options or columns in its text.
 
 use std::collections::BTreeMap;
 
@@ -10,12 +9,16 @@ use crossdock_protocol::Result;
 use crate::tables::declarations::{literal, quoted};
 use crate::tables::spliced;
 
-/// Rewrites each call in `query` whose files would be read otherwise than in format 1.
-pub async fn with_format_1_readings(query: &str, catalog: &Transaction) -> Result<String> {
+/// Rewrites each call in `query` whose files would be read otherwise than by the first build of this catalog `format`.
+pub async fn with_readings_of(format: u32, query: &str, catalog: &Transaction) -> Result<String> {
     let mut calls = BTreeMap::new();
     for (name, place) in crossdock_sql::calls_of_files(query)? {
         let Origin::Files(files) = &name.origin else { continue };
-        let amended = amended(files, catalog.format_1_reading(files).await?);
+        let amended = match format {
+            1 => catalog.with_format_2_csv(amended(files, catalog.format_1_reading(files).await?)).await?,
+            2 => catalog.with_format_2_csv(FileSet::clone(files)).await?,
+            _ => catalog.with_format_3_csv(FileSet::clone(files)).await?,
+        };
         if amended != **files {
             calls.insert(place.start, (place.end, call_of(&name.schema, &amended)));
         }

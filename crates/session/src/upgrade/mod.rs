@@ -4,6 +4,7 @@
 //! administrator, since its meaning does not depend on anyone's rights, and saved with others that are ready. A view that
 //! does not bind is marked as failed. One whose sources are out of reach is tried again in the background.
 
+mod csv;
 mod files;
 mod notes;
 
@@ -21,7 +22,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::pg_catalog::Facts;
 use crate::{Database, Session, Statement};
-use files::with_format_1_readings;
+use files::with_readings_of;
 pub(crate) use notes::Notes;
 
 /// A start waits for the first pass, unless no view is saved for this long, as when a bucket is away. That only spares
@@ -34,9 +35,17 @@ const VIEWS_PER_COMMIT: usize = 256;
 
 /// Returns the task that goes on with the upgrade, if the catalog needs one.
 pub(crate) async fn start(database: Database) -> Option<AbortOnDropHandle<()>> {
-    let format = database.coordinator().catalog().upgrade_from()?;
+    let catalog = database.coordinator().catalog();
+    let earlier_csv = catalog.earlier_csv_queries();
+    let format =
+        catalog.upgrade_from().or(earlier_csv.as_ref().is_none_or(|left| !left.is_empty()).then_some(3))?;
+    let mut found = catalog.transaction();
+    found.take_snapshot();
+    let found = (format == 3).then_some(found);
     let (progress, mut saved) = watch::channel(());
-    let task = spawn(Upgrade { database, format, checked: HashSet::new(), progress: Some(progress) }.run());
+    // Files that were out of reach before must not hold up every start.
+    let progress = (format < 3 || earlier_csv.is_none()).then_some(progress);
+    let task = spawn(Upgrade { database, format, found, checked: HashSet::new(), progress }.run());
     while let Ok(Ok(())) = tokio::time::timeout(START_TIMEOUT, saved.changed()).await {}
     Some(task)
 }
@@ -45,6 +54,8 @@ struct Upgrade {
     database: Database,
     /// The format that the catalog had.
     format: u32,
+    /// A catalog of format 3 as it was before this process served, until its queries of files are listed.
+    found: Option<Transaction>,
     /// See [`crossdock_catalog::Transaction::pending_views`].
     checked: HashSet<String>,
     /// Tells the start of each commit in the first pass.
@@ -68,6 +79,9 @@ impl Upgrade {
     /// Upgrades every view that can be upgraded now, and fails if any is left. A view must wait for the views that it
     /// reads, so that takes a round for each level. The views of the cluster's own tables wait for no other party.
     async fn pass(&mut self) -> Result<()> {
+        if self.format == 3 {
+            return self.keep_csv_readings().await;
+        }
         let catalog = self.database.coordinator().catalog().clone();
         for includes_outside in [false, true] {
             let mut count_before = usize::MAX;
@@ -128,7 +142,7 @@ impl Upgrade {
     }
 
     async fn upgraded(&self, name: &TableRef, mut view: View) -> Result<View> {
-        match resolve(&self.session()?, name, view.clone()).await {
+        match resolve(&self.session()?, name, view.clone(), self.format).await {
             Ok(resolved) => Ok(resolved),
             Err(Failure::Temporary(error)) => Err(error),
             Err(Failure::Permanent(error)) => {
@@ -143,7 +157,7 @@ impl Upgrade {
         let mut session = self.session()?;
         for view in views {
             // A user may have changed it since it was listed.
-            if session.catalog.pending_view(view.name).await?.as_ref() == Some(view.pending) {
+            if session.catalog.stored_view(view.name).await?.as_ref() == Some(view.pending) {
                 session.catalog.upgrade_view(view.name, view.upgraded.clone()).await?;
             }
         }
@@ -174,23 +188,26 @@ impl From<Error> for Failure {
     }
 }
 
-async fn resolve(session: &Session, name: &TableRef, mut view: View) -> Result<View, Failure> {
+async fn resolve(session: &Session, name: &TableRef, mut view: View, format: u32) -> Result<View, Failure> {
     let mut query = session.parse_view(&view.query).await?;
     let notes = Notes::of(&view, &query)?;
     // Format 2 stored a zone with each view that it wrote itself.
-    if notes.time_zone.is_none() {
-        let text =
-            with_format_1_readings(&view.query, &session.catalog).await.map_err(|error| {
-                match error.kind {
-                    ErrorKind::Unsupported => Failure::Permanent(error),
-                    _ => Failure::Temporary(error),
-                }
-            })?;
-        if text != view.query {
-            tracing::info!(view = %name, "a view is given options or columns, to read its files as before");
-            query = session.parse_view(&text).await?;
-            view.query = text;
-        }
+    let format = if notes.time_zone.is_some() {
+        2
+    } else if view.is_external_table {
+        format
+    } else {
+        1
+    };
+    let text =
+        with_readings_of(format, &view.query, &session.catalog).await.map_err(|error| match error.kind {
+            ErrorKind::Unsupported => Failure::Permanent(error),
+            _ => Failure::Temporary(error),
+        })?;
+    if text != view.query {
+        tracing::info!(view = %name, "a view is given options or columns, to read its files as before");
+        query = session.parse_view(&text).await?;
+        view.query = text;
     }
     // Any error from looking a source up may pass: a bucket may answer again, or a folder be mounted again.
     let found = session.pin_tables(&query, Vec::new(), Facts::without_relations()).await;

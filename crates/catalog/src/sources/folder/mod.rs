@@ -3,6 +3,7 @@
 //! Pinning lists the files with their sizes and ETags, and every later read insists on those. The list becomes
 //! one manifest in memory, so Hive's partitions are pruned by the same code as Iceberg's.
 
+mod earlier_csv;
 mod format_1;
 pub mod hive;
 mod listing;

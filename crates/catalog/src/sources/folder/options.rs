@@ -8,6 +8,10 @@ use crate::sources::connections::Options;
 /// Other engines' names for the same options.
 const SYNONYMS: &[(&str, &str)] = &[("delim", "delimiter"), ("sep", "delimiter"), ("nullstr", "null")];
 
+pub(super) fn own_name(option: &str) -> &str {
+    SYNONYMS.iter().find(|(synonym, _)| *synonym == option).map_or(option, |(_, name)| name)
+}
+
 /// Options whose names are all known.
 pub(crate) struct Given(Options);
 
@@ -15,8 +19,7 @@ impl Given {
     pub fn check(options: &Options, known: &[&str]) -> Result<Self> {
         let mut checked = Options::new();
         for (name, value) in options {
-            let name =
-                SYNONYMS.iter().find(|(synonym, _)| synonym == name).map_or(name.as_str(), |(_, name)| name);
+            let name = own_name(name);
             if !known.contains(&name) {
                 let error = ErrorKind::InvalidArgument.with(format!("there is no option \"{name}\""));
                 return Err(error.with_hint(format!("The options are {}.", known.join(", "))));
