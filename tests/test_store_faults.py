@@ -361,6 +361,33 @@ def test_late_files_are_deleted_after_many_other_writes(start_cluster):
     assert cluster.query("SELECT * FROM kept, replaced") == [(1, 2)]
 
 
+def test_the_folders_that_a_predecessor_left_open_are_not_crowded_out_by_older_ones(start_cluster):
+    """It may only be paused, and finish their files when it wakes. Their table is the one whose path sorts first."""
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE a AS SELECT 1 AS n")
+    of_a = set(cluster.table_files())
+    cluster.query("CREATE TABLE b AS SELECT 1 AS n")
+    first, last = "ab" if min(cluster.table_files()) in of_a else "ba"
+    chores = lambda: json.loads((cluster.stores[0].dir / "objects/catalog/root.json").read_bytes())["chores"]
+    abandoned = lambda: list(chores().values()).count("abandoned")
+    for _ in range(250):
+        cluster.query(f"BEGIN; INSERT INTO {last} VALUES (2); ROLLBACK")
+    wait_until(lambda: abandoned() == 250, "the older folders to be closed")
+    sessions = [cluster.connect() for _ in range(10)]
+    for session in sessions:
+        session.execute(f"BEGIN; INSERT INTO {first} VALUES (2)")
+    late = [cluster.stores[0].dir / "objects" / folder / "late.parquet" for folder, chore in chores().items() if "open" in chore]
+    assert len(late) == len(sessions)
+    cluster.coordinator.restart()
+    wait_until(lambda: abandoned() < 250, "the successor to crowd some out")
+    cluster.coordinator.kill()
+    for path in late:
+        path.parent.mkdir(exist_ok=True)
+        path.write_bytes(b"late")
+    cluster.restore()
+    wait_until(lambda: not any(path.exists() for path in late), "the late files to go")
+
+
 def test_a_write_does_not_fail_for_an_outline_that_an_outage_kept_from_being_saved(start_cluster):
     cluster = start_cluster(workers=1, stores=2)
     sessions, is_done = [cluster.connect() for _ in range(16)], threading.Event()

@@ -83,6 +83,7 @@ def settle(testbed, client):
         if not any(leftovers(History(read_record(client.folder)))):
             return True
         time.sleep(1)
+    testbed.keep_stores()
     return False
 
 

@@ -99,6 +99,11 @@ class Testbed:
         for node in self.members():
             node.start()
 
+    def keep_stores(self):
+        """Only their catalog and files can tell where a leftover came from. They are copied as they run, so a file may vanish."""
+        for store in self.stores:
+            subprocess.run(["cp", "--archive", "--link", store.dir, store.dir.with_suffix(".kept")])
+
     def stop(self):
         for node in self.nodes:
             if node.is_running():

@@ -138,8 +138,8 @@ impl Root {
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
-    shared.may_clean.wait().await;
     let mut sweeper = Sweeper::new(shared);
+    sweeper.shared.may_clean.wait().await;
     loop {
         let pause = match sweeper.pass().await {
             Ok(()) => TICK,
@@ -187,6 +187,9 @@ fn holds_rows(path: &str) -> bool {
 pub(crate) struct Sweeper {
     shared: Arc<Shared>,
     watched: HashMap<String, Watch>,
+    /// The folders that earlier coordinators had closed. Their age is not known, but they are older than those that were
+    /// left open, in which a paused predecessor may yet write.
+    closed_earlier: HashSet<String>,
     /// The expiries that have deleted all that they can ahead of an earlier one.
     partly_swept: parking_lot::Mutex<HashSet<String>>,
     next_look_for_uploads: Instant,
@@ -201,7 +204,10 @@ struct Watch {
 impl Sweeper {
     pub fn new(shared: Arc<Shared>) -> Self {
         let now = Instant::now();
+        let root = shared.ledger.root();
+        let closed = root.chores.iter().filter(|(_, chore)| !matches!(chore, Chore::Open { .. }));
         Self {
+            closed_earlier: closed.map(|(path, _)| path.clone()).collect(),
             shared,
             watched: HashMap::new(),
             partly_swept: Default::default(),
@@ -384,10 +390,12 @@ impl Sweeper {
     fn due_to_retire<'a>(&self, paths: Vec<&'a String>) -> impl Iterator<Item = &'a String> + use<'a> {
         let mut watched: Vec<_> =
             paths.into_iter().filter_map(|path| Some((self.watched.get(path)?.since, path))).collect();
-        watched.sort_unstable();
+        watched.sort_unstable_by_key(|&(since, path)| (!self.closed_earlier.contains(path), since, path));
         let too_many = if watched.len() > MAX_WATCHED { watched.len() - MAX_WATCHED / 2 } else { 0 };
-        let too_old = watched.partition_point(|(since, _)| since.elapsed() > WATCH);
-        watched.into_iter().take(too_many.max(too_old)).map(|(_, path)| path)
+        let ranked = watched.into_iter().enumerate();
+        ranked.filter_map(move |(rank, (since, path))| {
+            (rank < too_many || since.elapsed() > WATCH).then_some(path)
+        })
     }
 
     /// Ends watches, and takes their folders out of the root. Each is swept once more, since no successor will look.
