@@ -195,13 +195,13 @@ def test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved(start
     """Both stores have held it, so a disk that an operator accepts later may show it."""
     cluster, relay = cluster_that_loses_the_second_store(start_cluster, 1)
     earlier = set(cluster.table_files())
-    with ThreadPoolExecutor(1) as pool:
+    with cluster.connect(options="-c statement_timeout=30s") as reader, ThreadPoolExecutor(1) as pool:
         withdrawn = pool.submit(cluster.connect().execute, "INSERT INTO t VALUES (2); CREATE SCHEMA marker")
         wait_until(lambda: relay.is_cut() and not has_marker(cluster, 0), "the withdrawal")
-        cluster.stores[0].kill()
+        # The read revokes the change's date, so the change starts over and finds its files gone.
+        assert reader.execute("SELECT n, now() FROM t").fetchone()[0] == 1
         for path in set(cluster.table_files()) - earlier:
             path.unlink(missing_ok=True)
-        cluster.stores[0].start()
         relay.heal()
     assert "may have been saved" in str(withdrawn.exception())
 
