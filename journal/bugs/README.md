@@ -11,6 +11,107 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 | Hangs | 51 | 1 | 1 | 0 |
 | Other broken promises | 206 | 1 | 5 | 11 |
 
+## Since a3f88f76
+
+The table above does not count these. [The list of open bugs](../open-bugs.md) has their states.
+
+- [`ALTER` and `DROP` lose values beside other writers](alter-beside-other-writers.md)
+- [Arrays of arrays of unequal lengths are accepted](arrays-of-unequal-lengths-are-accepted.md)
+- [The audit trail's cleaner deletes another program's files](audit-cleaner-deletes-another-programs-files.md)
+- [A drill or a restore runs a job again that has already written outside](backup-runs-a-job-again.md)
+- [A bucket that was put back is served before a late worker is heard](bucket-that-is-put-back-is-served-at-once.md)
+- [A cancel during one pass over a huge text restarts the worker](cancel-during-one-pass-restarts-the-worker.md)
+- [A read whose cancel was acknowledged just before a crash can be resumed](cancelled-read-can-be-resumed.md)
+- [A query gives up on a catalog that throttles by 503](catalog-that-throttles-by-503.md)
+- [Changing a `char(n)` to `varchar` brings another tool's padding back](change-of-type-brings-padding-back.md)
+- [A coordinator that is closing deletes what its statements need to be resumed](closing-coordinator-cleans-up-after-resumable-statements.md)
+- [Changes commit though a query of their transaction would have failed](commit-beside-an-unfinished-query.md)
+- [A commit names files that its bucket has lost](commit-names-files-that-the-bucket-lost.md)
+- [A commit is acknowledged that no worker remembers](commit-without-a-connected-worker-has-no-witness.md)
+- [Comparing two decimals of different scales overflows](comparing-decimals-overflows.md)
+- [`COPY FROM` drops a carriage return that ends a row's last value](copy-drops-a-last-carriage-return.md)
+- [A crash loses the audit trail's last seconds](crash-loses-the-end-of-the-trail.md)
+- [CSV with two readings is read by a guess](csv-with-two-readings.md)
+- [One damaged byte in a worker's checkpoint stops the coordinator](damaged-checkpoint-file-stops-the-coordinator.md)
+- [An attached table whose data path is in another bucket cannot be changed](data-path-in-another-bucket-cannot-be-written.md)
+- [A disk that is out of inodes keeps the cluster down](disk-without-inodes-keeps-the-cluster-down.md)
+- [A drill's coordinator stops the live one](drill-challenges-the-live-coordinator.md)
+- [A worker that served a drill stops the live coordinator](drill-worker-stops-the-live-coordinator.md)
+- [Dropping an attached table takes another engine's write with it](drop-takes-another-engines-write.md)
+- [A job's submission does more, or less, than was asked](effects-beside-a-submitted-job.md)
+- [Erased rows stay in the cache of a worker that was away](erased-rows-stay-in-the-cache-of-a-returning-worker.md)
+- [Erasure waits for an hour behind another tool's expiry](erasure-waits-for-another-tools-expiry.md)
+- [An export hides that the coordinator must restart](export-hides-that-the-coordinator-must-restart.md)
+- [A CSV export is read back without some rows or leading spaces](exported-values-are-taken-for-syntax.md)
+- [Another program's false statistics make a filter miss rows](false-statistics-make-a-filter-miss-rows.md)
+- [A filter on a `char(n)` partition finds no rows in a large folder](filter-misses-a-padded-partition.md)
+- [A filter misses imported timestamps of milliseconds](filter-misses-imported-milliseconds.md)
+- [A folder `k=007` gives 7 if another file holds `k` as numbers](folders-code-becomes-a-number.md)
+- [A given number is rounded because a quotient stands beside it](given-number-beside-a-quotient-is-rounded.md)
+- [`system.table_versions` counts the deletes of a file that is gone](history-counts-deletes-of-a-file-that-is-gone.md)
+- [An imported file gives a dropped column's values, or overrides its partition](imported-file-is-read-by-a-false-name.md)
+- [A job's export is done twice if the coordinator dies as it ends](job-exports-twice.md)
+- [Jobs that a new password has stopped run again after a crash](job-outlasts-a-new-password.md)
+- [An external table of JSON can be read only whole (up0)](json-under-a-star-can-be-read-only-whole.md)
+- [Setting `keep_versions` turns on the compaction of another tool's table](keep-versions-turns-on-compaction.md)
+- [Kept plans, results and lists of files go round the check of locations (ru1, ru2)](kept-work-outlasts-a-location.md)
+- [A `LIKE` pattern that ends in its escape character matches](like-pattern-that-ends-in-its-escape-matches.md)
+- [Catalog rows, Flight's values, listed differences and dates of versions](limits-that-the-manual-puts-down-to-the-design.md)
+- [Secrets and erased values stay in the trail, the log and jobs' records](literals-that-last.md)
+- [Parquet files with and without a time zone can be queried together, but not loaded](local-times-beside-instants.md)
+- [A location inside a Delta table gives deleted rows](location-inside-a-delta-table.md)
+- [A longer, damaged copy replaces the sound one](longer-damaged-copy-replaces-the-sound-one.md)
+- [One `UPDATE` is offered for resuming under two ids, and both commit](one-update-is-resumed-twice.md)
+- [An old disk is served if its only witness joined later](only-witness-joined-after-the-old-disk.md)
+- [`INSERT OVERWRITE` keeps a partition that another tool has padded](overwrite-keeps-a-padded-partition.md)
+- [`INSERT OVERWRITE` keeps the old rows of the partition NaN](overwrite-keeps-the-partition-of-nan.md)
+- [Partial aggregates take unchecked statistics as proof](partial-aggregates-trust-unchecked-bounds.md)
+- [A partition between groups of workers holds a query up for a round for each output, or fails it with 53000](partition-finds-unreadable-outputs-one-at-a-time.md)
+- [By default, rows and passwords cross the network in the clear](plain-by-default.md)
+- [Powers, `width_bucket` and newer literals differ from PostgreSQL 17's](powers-buckets-and-literals-differ-from-postgresql-17.md)
+- [A prepared `RESUME QUERY` keeps its versions as long as its connection lasts](prepared-resumption-keeps-its-versions.md)
+- [`recover` does not end the stop of reads while the second store is away](recover-needs-the-second-store.md)
+- [A query loses its vended keys if its table is renamed](renamed-table-loses-its-vended-keys.md)
+- [`REPEATABLE READ` misses a change that leaves no date](repeatable-read-misses-an-undated-change.md)
+- [Writes wait for a replaced coordinator that has found out and exited](replaced-coordinator-exits-before-it-is-asked.md)
+- [`--restore-revision` gives up writes that listed workers remember](restore-revision-does-not-ask-the-workers.md)
+- [Results in parts that share an ADBC connection stall for 30 s, and some are cancelled](results-in-parts-starve-each-other.md)
+- [`RESUME QUERY` draws again the random values that the client had read](resumed-query-draws-again.md)
+- [A job or a resumed query mixes a swapped-in table with old versions of the others](resuming-after-a-swap-by-renaming.md)
+- [A job or a resumed query reads old versions beside what it had not pinned](resuming-reaches-a-table-that-was-not-pinned.md)
+- [Reuse takes a query over its scan limit](reuse-takes-a-query-over-its-scan-limit.md)
+- [A rewrite respells another tool's text](rewrite-respells-another-tool-s-text.md)
+- [A rollback is refused after a harmless change of a column's type](rollback-refused-after-a-harmless-change-of-type.md)
+- [`CREATE TABLE AS` does not outlast its first vended keys](staged-table-outlasts-its-vended-keys.md)
+- [A standby deletes a dropped table's files as they are restored](standby-deletes-files-as-a-bucket-is-restored.md)
+- [Partial aggregates for every value of a column are charged to nobody](states-for-every-value-are-charged-to-nobody.md)
+- [A store serves damaged bytes](store-serves-damaged-bytes.md)
+- [A store that restarts without some files is called ready](store-that-lacks-files-is-called-ready.md)
+- [A store's server returns while its work on the disk goes on](store-writes-after-it-has-stopped.md)
+- [A successor writes `_SUCCESS` into a folder that no longer has the data](successor-marks-an-emptied-folder.md)
+- [The sweeper deletes files whose URL it cannot map](sweeper-deletes-files-whose-url-it-cannot-map.md)
+- [Each tag on an old version makes one of the newest expire](tags-push-out-the-newest-versions.md)
+- [Old tags push out the newest versions in Iceberg's format version 1](tags-push-out-versions-in-format-version-1.md)
+- [A coordinator of 5eb2023 answers without its successor's write](takeover-ignores-an-earlier-builds-lease.md)
+- [A task that outlasts its vended keys never finishes](task-outlasts-its-vended-keys.md)
+- [A test of `REPEATABLE READ` writes its files within a tick of the snapshot](test-writes-files-within-a-tick-of-its-snapshot.md)
+- [Caches of metadata hold many times what they are charged (kn34, kn69)](text-bounds-keep-whole-blocks.md)
+- [A bucket that fails a few of its requests now and then counts as lost](three-failed-probes-lose-a-store.md)
+- [Throttled reads fail statements with 58030 after 2 minutes, where 10 are promised](throttled-epoch-check-fails-after-two-minutes.md)
+- [`to_number` pads its result to the places of the format](to-number-pads-its-result.md)
+- [A file that the disk cannot read counts as an outage](unreadable-file-counts-as-an-outage.md)
+- [`up` creates a new cluster though its workers remember one, and cannot restore](up-creates-a-cluster-beside-its-workers.md)
+- [`up` opens the machine's files again after a start without its store (op12)](up-reopens-local-files.md)
+- [An upgrade from a7173281 leaves the cluster waiting](upgrade-from-format-2-leaves-the-cluster-waiting.md)
+- [After an upgrade from 5eb2023, the columns of files change places or types (up1, up4)](upgrade-moves-the-columns-of-files.md)
+- [The upgrade leaves views of wide tables unreadable for good (up2)](upgrade-overfills-the-views.md)
+- [Rows with very many nulls restart the worker](very-many-nulls-restart-the-worker.md)
+- [With many views, statements fail just after the upgrade (up5)](views-fail-just-after-the-upgrade.md)
+- [What a query does not need fails it](what-a-query-does-not-need-fails-it.md)
+- [A write that had failed shows after `recover`](withdrawn-commit-ends-in-a-plain-error.md)
+- [A short outage of the second store fails a write that has a rival](withdrawn-commit-loses-to-a-later-one.md)
+- [A write to very many partitions restarts the worker](write-to-very-many-partitions-restarts-the-worker.md)
+
 ## Open, or only partly fixed
 
 - [`ON ALL TABLES IN SCHEMA` does not find an attached schema](all-tables-misses-an-attached-schema.md): broken promise, open
