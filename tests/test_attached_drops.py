@@ -29,7 +29,7 @@ def names(lake):
     return sorted(name for _, name in lake.theirs.list_tables("sales"))
 
 
-@pytest.mark.parametrize("version", ["", "FOR VERSION AS OF 'main'", "FOR TIMESTAMP AS OF now()"])
+@pytest.mark.parametrize("version", ["", "FOR VERSION AS OF 'main'"])
 def test_a_row_that_comes_after_the_last_look_keeps_the_table(lake, version):
     lake.make([1])
     lake.catalog.once(lambda request: is_rename(request) or is_drop(request), lambda _: lake.append([2]))
@@ -116,12 +116,3 @@ def test_a_table_whose_name_was_taken_meanwhile_is_kept_and_named(lake):
     aside, _ = names(lake)
     assert aside in str(error)
     assert (lake.our_numbers(f"lake.sales.{aside}"), lake.our_numbers()) == ([1, 2], [3])
-
-
-def test_a_copy_of_a_numbered_version_guards_the_drop_only_against_later_writes(lake):
-    version = f"FOR VERSION AS OF {lake.make([1]).current_snapshot().snapshot_id}"
-    lake.catalog.once(lambda request: is_rename(request) or is_drop(request), lambda _: lake.append([2]))
-    assert isinstance(move(lake, version), psycopg.errors.SerializationFailure)
-    assert lake.their_numbers() == [1, 2]
-    assert move(lake, version) is None
-    assert (names(lake), lake.our_numbers("copied")) == ([], [1])

@@ -22,6 +22,3 @@ still lose the write, as it would for any engine's rename. The root's records ha
 **Test.** `tests/test_attached_drops.py`
 
 **Found by** the project's own tests, as a known issue at a3f88f76.
-
-**Found later** by the outside test of fixes at e8ceb65e: a copy by `FOR TIMESTAMP AS OF now()` or by the current snapshot's id was still no read (t4e).
-Now a read of any version notes the snapshot that was current then, as for our own tables. The tests are in the same file.

@@ -11,9 +11,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crossdock_plan::{Origin, TableRef};
+use crossdock_plan::{AsOf, Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use futures::future::BoxFuture;
+use iceberg::spec::MAIN_BRANCH;
 use parking_lot::Mutex;
 
 use crate::attached_views::{key_of, name_at};
@@ -254,8 +255,10 @@ impl Transaction {
     /// copied the values first. So the commit then fails if anyone else has written to the table since this snapshot.
     /// So it does if it gives a column a limit. See also [`Self::check_means_what_was_read`].
     pub fn note_read(&self, name: &TableRef) {
-        if let Some(snapshot) = self.current_snapshot_when_pinned(name) {
-            self.reads.lock().attached.entry(TableRef { version: None, ..name.clone() }).or_insert(snapshot);
+        if let Some(snapshot) = self.pinned_snapshot(name) {
+            let version =
+                name.version.clone().filter(|version| *version != AsOf::Reference(MAIN_BRANCH.into()));
+            self.reads.lock().attached.entry(TableRef { version, ..name.clone() }).or_insert(snapshot);
         }
         let Some(mut meaning) = self.entry(name) else { return };
         if let Entry::View(view) = &meaning {

@@ -13,7 +13,6 @@ use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, FileSet, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_storage::clock::Reading;
-use iceberg::spec::MAIN_BRANCH;
 use parking_lot::Mutex;
 use serde_json::Value;
 
@@ -343,17 +342,10 @@ impl Transaction {
         }
     }
 
-    /// The Iceberg snapshot, if any, that was an attached table's current one when the version in `name` was pinned.
-    pub(crate) fn current_snapshot_when_pinned(&self, name: &TableRef) -> Option<Option<i64>> {
+    /// The Iceberg snapshot, if any, with which an attached table has been pinned.
+    pub(crate) fn pinned_snapshot(&self, name: &TableRef) -> Option<Option<i64>> {
         let pins = self.pins.as_ref().filter(|_| matches!(name.origin, Origin::Catalog(_)))?;
-        let pinned = pins.tables.lock().get(name)?.snapshot();
-        if name.version.as_ref().is_none_or(|version| *version == AsOf::Reference(MAIN_BRANCH.into())) {
-            return pinned;
-        }
-        let observations = pins.observations.lock().clone()?;
-        let tables = observations.metadata.lock();
-        let (metadata, _) = tables.get(&TableRef { version: None, ..name.clone() })?;
-        Some(metadata["current-snapshot-id"].as_i64().filter(|&id| id != -1))
+        pins.tables.lock().get(name)?.snapshot()
     }
 
     /// Lets later statements see a write to an attached table, which has committed by itself.
