@@ -11,6 +11,8 @@ Lost data (kn9). Fixed for a crash of the process, and for a stop while the stor
 The outside test of this fix found that a crash then showed a transaction's writes as done though they never committed, and missed loads, waiting statements and a read's objects.
 An open transaction now leaves a commit of unknown outcome (`tests/test_trail_through_faults.py`).
 
+The first version wrote on the statement's own thread, so a disk that hung stopped logins, as `test_a_standby_whose_own_disk_fails_takes_over` showed. `audit/disk.rs` now waits at most 0.2 s.
+
 **Cost.** Up to three small writes for each statement, without a sync.
 
 **Left.** A lost folder or a power cut still loses 5 s, a standby stores its leftovers only once it serves, and an outage still drops what passes 64 MiB.

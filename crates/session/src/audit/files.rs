@@ -66,7 +66,7 @@ pub(super) struct Files {
     /// Whether the last write failed.
     is_failing: AtomicBool,
     written: tokio::sync::Mutex<Written>,
-    recovery: tokio::sync::Mutex<()>,
+    has_recovered: tokio::sync::watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -120,7 +120,7 @@ impl Files {
             lacks_a_copy: Notify::new(),
             is_failing: AtomicBool::new(false),
             written: written.into(),
-            recovery: tokio::sync::Mutex::default(),
+            has_recovered: tokio::sync::watch::Sender::new(false),
         }
     }
 
@@ -175,9 +175,8 @@ impl Files {
 
     /// Stores what earlier coordinators have left in the ledger's folder.
     async fn recover(&self) -> Result<()> {
-        let _turn = self.recovery.lock().await;
         let leftovers = self.ledger.lock().leftovers();
-        for leftover in leftovers {
+        for leftover in blocking(move || Ok(leftovers())).await? {
             let (path, author, batch) =
                 (leftover.path.clone(), leftover.author, leftover.batch.unwrap_or(RECOVERED_BATCH));
             let events = blocking(move || Ok(leftover.events()?)).await?;
@@ -185,8 +184,9 @@ impl Files {
             if !events.is_empty() && !self.list().await?.0.iter().any(has_it) {
                 self.put(author, batch, batch, &events).await?;
             }
-            std::fs::remove_file(path)?;
+            blocking(move || Ok(std::fs::remove_file(path)?)).await?;
         }
+        self.has_recovered.send_replace(true);
         Ok(())
     }
 
@@ -250,7 +250,7 @@ impl Files {
     /// `None` if there are no files.
     pub async fn table(&self) -> Result<Option<Arc<Table>>> {
         // A failure is reported, and tried again, in the background.
-        self.recover().await.ok();
+        timeout(COPY_INTERVAL, self.has_recovered.subscribe().wait_for(|&has| has)).await.ok();
         let (live, _) = self.list().await?;
         let files: Vec<_> = live.into_iter().map(|file| file.object).collect();
         if files.is_empty() {

@@ -4,13 +4,13 @@
 //! so the next coordinator in this folder can tell whether the store has them.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
 use super::Event;
+use super::disk::{Disk, Step};
 
 const OPEN: &str = "open";
 
@@ -28,10 +28,9 @@ enum Line<E> {
 pub(super) struct Ledger {
     folder: PathBuf,
     author: Author,
-    file: Option<File>,
+    disk: Disk,
     /// The line of each entry that has begun and not ended.
     under_way: BTreeMap<u64, Vec<u8>>,
-    is_failing: bool,
 }
 
 /// A file that an earlier coordinator has left.
@@ -44,7 +43,7 @@ pub(super) struct Leftover {
 
 impl Ledger {
     pub fn new(folder: PathBuf, author: Author) -> Self {
-        Self { folder, author, file: None, under_way: BTreeMap::new(), is_failing: false }
+        Self { folder, author, disk: Disk::start(), under_way: BTreeMap::new() }
     }
 
     pub fn note_start(&mut self, entry: u64, event: &Event) {
@@ -61,9 +60,7 @@ impl Ledger {
 
     /// All events that have ended since the last call become this batch.
     pub fn close_batch(&mut self, batch: u64) {
-        if self.file.take().is_some() {
-            self.report(fs::rename(self.path_of(OPEN), self.path_of(batch)));
-        }
+        self.disk.take(Step::Rename(self.path_of(OPEN), self.path_of(batch)));
         if !self.under_way.is_empty() {
             let lines: Vec<u8> = self.under_way.values().flatten().copied().collect();
             self.append(&lines);
@@ -71,16 +68,20 @@ impl Ledger {
     }
 
     /// A file that stays does no harm, since the store has its batch.
-    pub fn forget_batch(&self, batch: u64) {
-        fs::remove_file(self.path_of(batch)).ok();
+    pub fn forget_batch(&mut self, batch: u64) {
+        self.disk.take(Step::Remove(self.path_of(batch)));
     }
 
-    pub fn leftovers(&self) -> Vec<Leftover> {
-        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        entries
-            .filter_map(|entry| Leftover::at(&entry.path()))
-            .filter(|file| file.author != self.author)
-            .collect()
+    /// Returns the blocking work that finds them.
+    pub fn leftovers(&self) -> impl FnOnce() -> Vec<Leftover> + use<> {
+        let (folder, author) = (self.folder.clone(), self.author);
+        move || {
+            let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+            entries
+                .filter_map(|entry| Leftover::at(&entry.path()))
+                .filter(|file| file.author != author)
+                .collect()
+        }
     }
 
     fn path_of(&self, batch: impl std::fmt::Display) -> PathBuf {
@@ -88,23 +89,7 @@ impl Ledger {
     }
 
     fn append(&mut self, lines: &[u8]) {
-        let open = || {
-            fs::create_dir_all(&self.folder)?;
-            File::options().append(true).create(true).open(self.path_of(OPEN))
-        };
-        let outcome = match &self.file {
-            Some(file) => (&*file).write_all(lines),
-            None => open().and_then(|file| self.file.insert(file).write_all(lines)),
-        };
-        self.report(outcome);
-    }
-
-    fn report(&mut self, outcome: io::Result<()>) {
-        if !std::mem::replace(&mut self.is_failing, outcome.is_err())
-            && let Err(error) = outcome
-        {
-            tracing::warn!(%error, "cannot keep the latest events of the audit trail on this disk");
-        }
+        self.disk.take(Step::Append(self.path_of(OPEN), lines.to_vec()));
     }
 }
 

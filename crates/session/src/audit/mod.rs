@@ -6,6 +6,7 @@
 //!
 //! The trail outlasts the erasure of rows. So an event's error and profile hold no value that its SQL does not show.
 
+mod disk;
 mod files;
 mod ledger;
 mod requests;
