@@ -197,11 +197,14 @@ impl Shard {
     async fn check_alive(&self) -> Result<()> {
         let asked = Instant::now();
         let has_answered = || self.contact.silence() < asked.elapsed();
+        let last_refusal = &Mutex::new(None);
         let probes = (0..PROBES).map(|number| {
             Box::pin(async move {
                 sleep(PROBE_INTERVAL * number).await;
                 for _ in 1..TRIES_OF_A_PROBE {
-                    if has_answered() || self.ping().await.is_ok() {
+                    if has_answered()
+                        || self.ping().await.map_err(|error| last_refusal.lock().replace(error)).is_ok()
+                    {
                         return Ok(());
                     }
                     sleep(PROBE_RETRY_PAUSE).await;
@@ -210,7 +213,12 @@ impl Shard {
             })
         });
         let outcome = self.in_time(async { select_ok(probes).await.map(drop) }).await;
-        if has_answered() { Ok(()) } else { outcome }
+        // A refusal names its cause, which the end of the time does not.
+        if has_answered() {
+            Ok(())
+        } else {
+            outcome.map_err(|error| last_refusal.lock().take().unwrap_or(error))
+        }
     }
 
     /// The cheapest request that the store has.
