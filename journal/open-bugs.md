@@ -180,23 +180,25 @@ Worst first.
 
 | Id | What happens | State |
 |---|---|---|
+| op15 | A commit is acknowledged without its files, if both stores lose them while the first restarts during a withdrawal | [Open](bugs/commit-outlasts-its-files-across-a-restart.md), with no expected failure |
+| t8c | `DROP` takes another engine's write to a branch that the transaction had copied | Open, `test_open_drops.py` |
 | t4a | Loaded rows became unreadable once their version expired after a rename (a regression) | Fixed |
 | t7a | An old disk was served, since its witness was taken for a drill's; and a restore after a move hung (regressions) | Fixed |
 | t4c | 0.25 is stored as 0.3 in a column that PyIceberg added | Fixed |
-| t4e | `DROP` takes another engine's write if the copy named the present version | Fixed |
+| t4e | `DROP` takes another engine's write if the copy named the present version | Open: a fix lost other rows (t8a), and was undone. `test_open_drops.py` |
 | t5a | After a crash, an `INSERT` job fills an attached table's new column with a dropped one's values | Fixed |
 | up1 | After an upgrade from 5eb2023, the columns of JSON files change places | Fixed |
 | t4d | A quoted first row of a CSV file is dropped (a regression) | Fixed |
 | t4b | An imported file's renamed column reads null once its old name is used again | Fixed |
-| t4g | `REPEATABLE READ` misses a deletion under a folder that was seen from above | Fixed |
-| t4h | Some CSV files of words lose their first row | Fixed |
+| t4g | `REPEATABLE READ` misses a deletion under a folder that was seen from above | Partly fixed. Left: a subfolder that vanishes whole. `test_open_files.py` |
+| t4h | Some CSV files of words lose their first row | Partly fixed, `test_open_files.py` |
 | t4i | Given digits beside a quotient are lost through `round`, `trunc` and `generate_series` | Fixed |
 | t2c | Rewrites, `INSERT OVERWRITE` and `ALTER` mistreat another tool's padded `char(n)` (with t2d and t2g) | Fixed |
 | t6e | `jsonb` that another tool wrote inside an array does not equal the same document | Open, `test_open_access.py` |
-| t5e | A home of `up` that is restored in place runs its export job again | Fixed |
-| t7e | After `cp -r` of one store, a longer damaged copy of another tool's file replaces the sound one | Fixed |
+| t5e | A home of `up` that is restored in place runs its export job again | Open, `test_open_jobs.py` |
+| t7e | After `cp -r` of one store, a longer damaged copy of another tool's file replaces the sound one | Partly fixed. Left: a flipped bit gives a wrong answer. `test_open_disks.py` |
 | t6a | After a crash the trail showed uncommitted writes as done, and lacked some events. Exports lost their destination, and some errors kept values | Fixed |
-| t7d | A store that started on an unfinished copy later calls the sound file damaged (a regression) | Fixed |
+| t7d | A store that started on an unfinished copy later calls the sound file damaged (a regression) | Partly fixed. Left: a copy with a flipped bit. `test_open_disks.py` |
 | t7f | Earlier builds' views and external tables over CSV of words do not open (a regression) | Fixed |
 | up0 | An external table of JSON can be read only whole | Fixed |
 | up2 | The upgrade leaves views of wide tables unreadable | Fixed |
@@ -209,10 +211,14 @@ Worst first.
 | ex7 | Throttled S3 fails a statement after 2 minutes | Fixed |
 | t2a | Queries and writes lose their vended keys (with t2b and t2f) | Fixed |
 | t2e | A table whose data lies in another bucket cannot be changed | Fixed |
-| t4f | An export of text with capitalized names is refused when it is read (a regression) | Fixed |
+| t4f | An export of text with capitalized names is refused when it is read (a regression) | Partly fixed. Left: one column, or under ten rows (t8d) |
 | t5b | A statement that reads the catalog's views cannot go on after an unrelated `CREATE TABLE` (a regression) | Fixed |
 | t5c | A temporary table made every commit buffer its held cursors (a regression) | Fixed |
-| t5d | After a crash on S3, a job succeeds 15 s before its `_SUCCESS` exists | Fixed |
+| t5d | After a crash on S3, a job succeeds 15 s before its `_SUCCESS` exists | Open, `test_open_jobs.py` |
+| t8b | Some ordinary CSV files are refused until they are given `header` (a regression) | Open for files of one column, `test_open_headers.py` |
+| t8d | An export without values whose names look like numbers gains its header as a row | Open, `test_open_headers.py` |
+| op16 | A deposed coordinator's files stayed, its successor's writes waited for it after its exit, and a withdrawn commit lost to later ones | Fixed |
+| ru6 | Now and then `max_scanned_mib` fails a query that needs far less | Open, `test_open_limits.py` |
 
 ## No fix is asked for
 
@@ -239,6 +245,7 @@ Worst first.
 - Seen once: a user with only `INSERT` can read a table's count of rows. `REFERENCES` needs no right on its table.
 - Seen once: `test_exports.py::test_the_patterns_of_one_query_agree_about_a_file_that_another_program_changes[moved]` failed. Its output was not kept, and 40 more runs passed.
 - Seen once each: a first `up` failed beside other `up`s, and `up --workers 1` served an old store though other workers' folders were kept.
+- In runs of the check of promises: a client died once. In three runs a paused node exited, just as the shell that had started them ended.
 
 ## Open, with no expected failure
 
@@ -253,7 +260,8 @@ tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37
 - `test_one_damaged_byte_on_a_worker_does_not_stop_the_cluster` now damages the checksum, and not the checkpoint.
 - `steps_two_and_three` in `test_bucket_restores.py` repeats step 3 freely, and t3a's case of a backup beside a standby went with the manual's old steps.
 - The test of an earlier build's lease counts the time of starting.
-- Unchecked: `a_tiny_share_changes_nothing` gives `array_agg` lists of one length, `saving_lets_an_output_pass_through_workers_…` waits for its bytes to be freed, and the cases of st1 and st2 lost their controls.
+- `a_tiny_share_changes_nothing` gives `array_agg` lists of one length, `saving_lets_an_output_pass_through_workers_…` waits up to 60 s for its bytes to be freed.
+- Unchecked: the cases of st1 and st2 lost their controls, and `test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved` has another fault.
 
 ## Untried leads
 
