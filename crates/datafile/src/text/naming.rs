@@ -62,7 +62,10 @@ pub(super) fn are_names(columns: &[(&str, Vec<&str>)]) -> bool {
         let is_identifier = matches!(own, Spelling::Letter | Spelling::Lower)
             || own == Spelling::Joined && first.contains('_');
         if below.is_empty() {
-            return is_identifier || own == Spelling::Joined || has_usual_word(first);
+            let has_hump = first.chars().skip_while(|it| !it.is_lowercase()).any(char::is_uppercase);
+            return is_identifier
+                || has_hump && first.chars().all(char::is_alphanumeric)
+                || has_usual_word(first);
         }
         (is_identifier || own != Spelling::Other && columns.len() > 1)
             && is_rare(below, |field| Spelling::of(field) == own)
