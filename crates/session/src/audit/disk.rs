@@ -3,11 +3,12 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::PathBuf;
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::Duration;
 
 const PATIENCE: Duration = Duration::from_millis(200);
 const MAX_WAITING_APPENDS: usize = 1024;
+const MAX_WAITING_STEPS: usize = 4 * MAX_WAITING_APPENDS;
 
 pub(super) enum Step {
     Append(PathBuf, Vec<u8>),
@@ -17,14 +18,15 @@ pub(super) enum Step {
 }
 
 pub(super) struct Disk {
-    steps: Sender<Step>,
+    steps: SyncSender<Step>,
     done: Receiver<()>,
     unfinished: usize,
 }
 
 impl Disk {
     pub fn start() -> Self {
-        let ((steps, inbox), (report, done)) = (channel::<Step>(), channel());
+        let ((steps, inbox), (report, done)) =
+            (sync_channel::<Step>(MAX_WAITING_STEPS), sync_channel(MAX_WAITING_STEPS));
         std::thread::spawn(move || {
             let (mut file, mut is_failing) = (None, false);
             for step in inbox {
@@ -46,7 +48,9 @@ impl Disk {
         if self.unfinished >= MAX_WAITING_APPENDS && matches!(step, Step::Append(..)) {
             return;
         }
-        self.steps.send(step).ok();
+        if self.steps.try_send(step).is_err() {
+            return;
+        }
         if self.unfinished > 0 || self.done.recv_timeout(PATIENCE).is_err() {
             self.unfinished += 1;
         }
