@@ -1,5 +1,6 @@
 """A transaction that has copied an attached table drops it only with the rows that it read."""
 import threading
+from contextlib import closing
 
 import psycopg
 import pytest
@@ -116,3 +117,77 @@ def test_a_table_whose_name_was_taken_meanwhile_is_kept_and_named(lake):
     aside, _ = names(lake)
     assert aside in str(error)
     assert (lake.our_numbers(f"lake.sales.{aside}"), lake.our_numbers()) == ([1, 2], [3])
+
+
+def branched(lake):
+    """Makes a table with a branch and a tag, and returns its snapshot's id."""
+    table = lake.make([1])
+    snapshot = table.current_snapshot().snapshot_id
+    table.manage_snapshots().create_branch(snapshot, "staging").create_tag(snapshot, "tagged").commit()
+    return snapshot
+
+
+@pytest.mark.parametrize("ending", ["DROP TABLE lake.sales.t", "ALTER TABLE lake.sales.t RENAME TO old"])
+@pytest.mark.parametrize("version, branch", [
+    ("TIMESTAMP AS OF now()", "main"), ("VERSION AS OF {}", "main"), ("VERSION AS OF {}", "staging"),
+    ("VERSION AS OF 'tagged'", "main"), ("VERSION AS OF 'staging'", "staging"), ("VERSION AS OF 'staging'", "main")])
+def test_a_write_after_the_version_that_was_copied_keeps_the_table(lake, version, branch, ending):
+    copy = f"BEGIN; CREATE TABLE copied AS SELECT * FROM lake.sales.t FOR {version.format(branched(lake))}"
+    with closing(lake.cluster.connect()) as connection:
+        connection.execute(copy)
+        lake.append([2], branch=branch)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute(ending)
+    assert names(lake) == ["t"]
+    lake.cluster.query(f"{copy}; {ending}; COMMIT")
+
+
+@pytest.mark.parametrize("level, versions", [
+    ("READ COMMITTED", ["FOR TIMESTAMP AS OF now()"]), ("REPEATABLE READ", ["FOR TIMESTAMP AS OF now()"]),
+    ("REPEATABLE READ", ["FOR VERSION AS OF {}"]), ("REPEATABLE READ", ["FOR VERSION AS OF {}", ""])])
+def test_a_write_between_the_transactions_start_and_its_copy_keeps_the_table(lake, level, versions):
+    snapshot = branched(lake)
+    with closing(lake.cluster.connect()) as connection:
+        connection.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT 1")
+        lake.append([2])
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            for version in versions:
+                assert connection.execute(f"SELECT * FROM lake.sales.t {version.format(snapshot)}").fetchall() == [(1,)]
+            connection.execute("DROP TABLE lake.sales.t")
+    assert lake.their_numbers() == [1, 2]
+
+
+def test_an_earlier_version_can_be_put_back(lake):
+    snapshot = branched(lake)
+    lake.append([2])
+    lake.cluster.query(f"INSERT OVERWRITE lake.sales.t SELECT * FROM lake.sales.t FOR VERSION AS OF {snapshot}")
+    assert lake.their_numbers() == [1]
+
+
+def test_a_successor_undoes_a_rename_that_was_not_checked(lake):
+    lake.make([1])
+    is_dead = threading.Event()
+
+    def write_rename_and_stop(request):
+        lake.append([2])
+        answer = request.forward()
+        kill_coordinator(lake.cluster, is_dead)
+        return answer
+
+    lake.catalog.once(is_rename, write_rename_and_stop)
+    assert error_of(lake.cluster, "BEGIN; TABLE lake.sales.t; ALTER TABLE lake.sales.t RENAME TO old") and is_dead.wait(60)
+    assert "t" not in names(lake)
+    lake.cluster.restore()
+    wait_until(lambda: names(lake) == ["t"], "the table to get its name back")
+    assert lake.their_numbers() == [1, 2]
+
+
+def test_a_table_that_was_created_instead_of_staged_keeps_another_engines_row(lake):
+    def create(request):
+        request.body = request.body.replace(b'"stage-create":true', b'"stage-create":null')
+
+    lake.catalog.once(lambda request: b"stage-create" in request.body, create)
+    lake.catalog.once(lambda request: is_rename(request) or is_drop(request), lambda _: lake.append([2]))
+    with pytest.raises(psycopg.errors.DuplicateTable):
+        lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 1::bigint AS n")
+    assert (names(lake), lake.their_numbers()) == (["t"], [2])

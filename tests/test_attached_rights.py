@@ -5,6 +5,8 @@ import re
 import psycopg
 import pytest
 from harness.clients import new_user
+from harness.s3 import ACCESS_KEY, SECRET_KEY
+from lake.catalogs import KEYS
 from lake.parties import refuse_staging
 
 STAFF = "CREATE TABLE staff AS VALUES (1), (2); CREATE VIEW v AS SELECT column1 FROM staff WHERE column1 IN (TABLE lake.sales.t); GRANT SELECT ON v TO public"
@@ -138,3 +140,17 @@ def test_the_maker_of_a_list_goes_on_dropping_and_making_it(lake, rights):
         run(lake, login, "DROP TABLE lake.sales.t", f"CREATE TABLE lake.sales.t AS SELECT {n}::bigint AS n")
         with lake.cluster.connect(*login) as connection:
             assert connection.execute("TABLE v").fetchall() == [(n,)]
+
+
+def test_only_a_writable_location_lends_its_keys_to_a_write(lake):
+    lake.make([1])
+    location = f"CREATE LOCATION theirs 's3://{lake.bucket}' WITH ({KEYS}, endpoint = '{lake.files.url}'"
+    lake.cluster.query(f"""{location}); CREATE CATALOG keyless '{lake.catalog.url}' WITH (warehouse = 's3://{lake.bucket}',
+                           client_id = '{ACCESS_KEY}', client_secret = '{SECRET_KEY}', endpoint = '{lake.files.url}')""")
+    for statement in "INSERT INTO keyless.sales.t VALUES (2)", "UPDATE keyless.sales.t SET n = 2", "CREATE TABLE keyless.sales.u AS SELECT 1 n":
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="writable"):
+            lake.cluster.query(statement)
+    assert lake.our_numbers("keyless.sales.t") == [1]
+    lake.cluster.query(f"DROP LOCATION theirs; {location}, writable)")
+    lake.cluster.query("INSERT INTO keyless.sales.t VALUES (2)")
+    assert lake.their_numbers() == [1, 2]

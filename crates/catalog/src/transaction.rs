@@ -11,10 +11,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use crossdock_plan::{AsOf, Origin, TableRef};
+use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use futures::future::BoxFuture;
-use iceberg::spec::MAIN_BRANCH;
 use parking_lot::Mutex;
 
 use crate::attached_views::{key_of, name_at};
@@ -23,6 +22,7 @@ use crate::foreign::FOREIGN_GRACE;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::pins::Pins;
+use crate::sources::rest::BranchesRead;
 use crate::sources::rest::OpenTable;
 use crate::succession::VacancyChange;
 use crate::{Acl, Actor, Catalog, Object, Table, View};
@@ -54,8 +54,8 @@ pub struct Transaction {
 pub(crate) struct Reads {
     /// The path of each table's metadata, by the table's folder.
     pub versions: BTreeMap<String, String>,
-    /// The snapshot of each attached table, moved on by the transaction's own commits to it.
-    pub attached: HashMap<TableRef, Option<i64>>,
+    /// Of attached tables, by their names without a version.
+    pub attached: HashMap<TableRef, BranchesRead>,
     /// What each committed name meant. A table is known by its folder alone, so that no files are held.
     meanings: BTreeMap<(String, String), Entry>,
 }
@@ -255,11 +255,7 @@ impl Transaction {
     /// copied the values first. So the commit then fails if anyone else has written to the table since this snapshot.
     /// So it does if it gives a column a limit. See also [`Self::check_means_what_was_read`].
     pub fn note_read(&self, name: &TableRef) {
-        if let Some(snapshot) = self.pinned_snapshot(name) {
-            let version =
-                name.version.clone().filter(|version| *version != AsOf::Reference(MAIN_BRANCH.into()));
-            self.reads.lock().attached.entry(TableRef { version, ..name.clone() }).or_insert(snapshot);
-        }
+        self.note_attached_read(name);
         let Some(mut meaning) = self.entry(name) else { return };
         if let Entry::View(view) = &meaning {
             self.track_view(name, view);
@@ -290,8 +286,8 @@ impl Transaction {
     /// that were written after the transaction copied the table.
     pub fn check_unchanged_since_read(&self, name: &TableRef) -> Result<()> {
         if let Some(open) = self.open_table(name)? {
-            let read = self.reads.lock().attached.get(name).copied();
-            let is_unchanged = read.is_none_or(|read| read == open.base.current_snapshot_id());
+            let is_unchanged =
+                self.reads.lock().attached.get(name).is_none_or(|read| read.are_unchanged_in(&open.base));
             return if is_unchanged { Ok(()) } else { Err(changed_meanwhile(name)) };
         }
         let (folder, pointer) = self.locate(name)?;

@@ -307,7 +307,10 @@ impl Session {
             handle.make_confidential();
         }
         let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
-        names.for_each(|name| self.catalog.note_read(name));
+        for name in names {
+            self.catalog.note_read(name);
+            self.catalog.note_read_as_of_now(name, self.times().0.into());
+        }
         self.catalog.confirm_read_set().await?;
         Ok((context, pinned, rows_charge))
     }

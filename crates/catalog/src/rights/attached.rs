@@ -72,17 +72,9 @@ impl Transaction {
         self.forget_rights_if_replaced(from, uuid).await?;
         self.note_placer(&new).await?;
         self.check_rights_again()?;
-        self.check_attached_is_as_read(from).await?;
-        catalog.rename_table(from, to, uuid).await?;
-        // The protocol has no conditional rename. But writers of the old name now fail, so a second look is final.
-        if let Err(failure) = self.check_is_as_read_under(from, to).await {
-            return Err(match catalog.rename_table(to, from, uuid).await {
-                Ok(()) => failure,
-                Err(error) => ErrorKind::Io.with(format!(
-                    "{from} has been renamed to {to}, and may have rows that the transaction did not read: {}",
-                    error.message
-                )),
-            });
+        match self.branches_read(from) {
+            Some(read) => catalog.rename_if_unchanged(from, to, uuid, &read).await?,
+            None => catalog.rename_table(from, to, uuid).await?,
         }
         self.move_pin(from, to);
         let follow = async {

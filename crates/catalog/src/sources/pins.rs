@@ -4,10 +4,11 @@
 //! remembered as it was first read, and is the same for as long as the snapshot lasts. If that first read comes in
 //! a later statement, the dates of commits and of files tell what has changed since. See [`Past`].
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, FileSet, Origin, TableRef};
@@ -343,16 +344,60 @@ impl Transaction {
     }
 
     /// The Iceberg snapshot, if any, with which an attached table has been pinned.
-    pub(crate) fn pinned_snapshot(&self, name: &TableRef) -> Option<Option<i64>> {
+    fn pinned_snapshot(&self, name: &TableRef) -> Option<Option<i64>> {
         let pins = self.pins.as_ref().filter(|_| matches!(name.origin, Origin::Catalog(_)))?;
         pins.tables.lock().get(name)?.snapshot()
+    }
+
+    /// The part of [`Self::note_read`] for attached tables.
+    pub(crate) fn note_attached_read(&self, name: &TableRef) {
+        let Some(snapshot) = self.pinned_snapshot(name) else { return };
+        let table = TableRef { version: None, ..name.clone() };
+        let Some(version) = &name.version else {
+            return self.reads.lock().attached.entry(table).or_default().note_main(snapshot);
+        };
+        let observations = self.observations();
+        let observed = observations.metadata.lock();
+        let mut reads = self.reads.lock();
+        let Some((metadata, _)) = observed.get(&table) else {
+            // The pin is from before one of the transaction's own writes. Its first read has been noted, if there was one.
+            if let Entry::Vacant(unread) = reads.attached.entry(table) {
+                unread.insert(Default::default()).note_main(snapshot);
+            }
+            return;
+        };
+        let is_first_read = !reads.attached.contains_key(&table);
+        let read = reads.attached.entry(table.clone()).or_default();
+        read.note_version(version, snapshot, metadata);
+        // Under `REPEATABLE READ`, the metadata may show commits that the transaction's snapshot does not.
+        if let Some(pins) = self.reused_pins().filter(|_| is_first_read) {
+            let mut log = metadata["snapshot-log"].as_array().into_iter().flatten();
+            match self.pinned_snapshot(&table) {
+                Some(visible) => read.note_main(visible),
+                None if log.any(|entry| entry["timestamp-ms"].as_i64() > Some(pins.moment.date_ms)) => {
+                    read.note_main(snapshot)
+                }
+                None => {}
+            }
+        }
+    }
+
+    /// A read as of `now()`, which is when the transaction `began`, is meant to get all rows. So a row that came
+    /// before the read and after that time must not be given up either.
+    pub fn note_read_as_of_now(&self, name: &TableRef, began: SystemTime) {
+        if matches!(name.version, Some(AsOf::Time(time_ms)) if time_ms >= milliseconds_of(began))
+            && let Some(snapshot) = self.pinned_snapshot(name)
+        {
+            let table = TableRef { version: None, ..name.clone() };
+            self.reads.lock().attached.entry(table).or_default().note_main(snapshot);
+        }
     }
 
     /// Lets later statements see a write to an attached table, which has committed by itself.
     pub fn note_attached_write(&self, name: &TableRef, write: &AttachedWrite) {
         let Some(snapshot) = write.snapshot_after_commit() else { return };
-        if let Some(read) = self.reads.lock().attached.get_mut(name).filter(|read| write.follows(**read)) {
-            *read = snapshot;
+        if let Some(read) = self.reads.lock().attached.get_mut(name) {
+            read.follow(write, snapshot);
         }
         let Some(pins) = self.pins_after_write() else { return };
         let mut tables = pins.tables.lock();
@@ -375,7 +420,7 @@ impl Transaction {
         let read = self.reads.lock().attached.remove(from);
         self.unpin(from);
         self.unpin(to);
-        self.reads.lock().attached.extend(read.map(|snapshot| (to.clone(), snapshot)));
+        self.reads.lock().attached.extend(read.map(|read| (to.clone(), read)));
         if let Some((pins, pin)) = self.pins.as_ref().zip(pin) {
             pins.tables.lock().insert(to.clone(), pin.snapshot().map_or(Pin::Overtaken, Pin::Defined));
         }

@@ -64,25 +64,6 @@ impl Transaction {
         self.open.upgrade().filter(|open| open.name == *name).ok_or_else(closed).map(Some)
     }
 
-    /// Call it just before an attached table loses its name. The transaction may have copied it, and rows that were written
-    /// since would be lost. A write can still follow this look, so look again once the table has been renamed.
-    pub(crate) async fn check_attached_is_as_read(&self, name: &TableRef) -> Result<()> {
-        self.check_is_as_read_under(name, name).await
-    }
-
-    /// The same for a table that was read as `name`, and now has the `present_name`.
-    pub(crate) async fn check_is_as_read_under(
-        &self,
-        name: &TableRef,
-        present_name: &TableRef,
-    ) -> Result<()> {
-        let Some(read) = self.reads.lock().attached.get(name).copied() else { return Ok(()) };
-        match self.catalog.catalog_of(name)?.current_metadata(present_name).await? {
-            Some(current) if current.current_snapshot_id() != read => Err(changed_meanwhile(name)),
-            _ => Ok(()),
-        }
-    }
-
     /// Makes the commit of `write` conflict with any other, if it narrows a column and may rest on the rows that were read.
     /// See [`Self::note_read`].
     pub fn guard_rows_read(&self, write: &mut AttachedWrite) -> Result<()> {

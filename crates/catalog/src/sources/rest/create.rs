@@ -15,7 +15,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::write::Creation;
-use super::{AttachedCatalog, AttachedWrite, Loaded, in_doubt};
+use super::{AttachedCatalog, AttachedWrite, BranchesRead, Loaded, in_doubt};
 use crate::layout::TableDefinition;
 use crate::names::{already_exists, quoted};
 use crate::sort_order::OWN_ORDER;
@@ -26,6 +26,14 @@ use crate::{KEEP_SECONDS, KEEP_VERSIONS, metadata};
 pub(super) const TEMPORARY_PREFIX: &str = "crossdock_staging_";
 
 type Properties = HashMap<String, String>;
+
+/// What a catalog has made of a request to stage a table.
+enum Staged {
+    Pending(Loaded),
+    /// It has created the table, which is empty and has this UUID.
+    Created(uuid::Uuid),
+    Refused,
+}
 
 impl AttachedCatalog {
     /// Returns the table's UUID, which is nil if it has none, and an append. The table appears once that commits.
@@ -45,12 +53,19 @@ impl AttachedCatalog {
         if self.load(name).await?.is_some() {
             return Err(already_exists(name));
         }
-        let staging = Staging::new(&self.shared)?;
-        let (target, loaded, creation) = match self.stage(name, &layout).await? {
-            Some(staged) => (name.clone(), staged, Creation::Staged),
-            None if is_complete_at_once => {
+        crate::continuity::permit_outside_write()?;
+        let staged = match self.stage(name, &layout).await? {
+            Staged::Pending(staged) => Some(staged),
+            Staged::Created(uuid) if is_complete_at_once => return Ok((uuid, None)),
+            Staged::Refused if is_complete_at_once => {
                 return Ok((self.create(name, &layout, false).await?.uuid(), None));
             }
+            Staged::Created(uuid) => self.undo_creation(name, uuid).await.map(|()| None)?,
+            Staged::Refused => None,
+        };
+        let staging = Staging::new(&self.shared)?;
+        let (target, loaded, creation) = match staged {
+            Some(staged) => (name.clone(), staged, Creation::Staged),
             None => {
                 let temporary =
                     TableRef { name: format!("{TEMPORARY_PREFIX}{}", staging.id.simple()), ..name.clone() };
@@ -102,23 +117,36 @@ impl AttachedCatalog {
         Ok((created.uuid(), Some(append)))
     }
 
-    /// `None` if the catalog cannot stage a table.
-    async fn stage(&self, name: &TableRef, layout: &TableMetadata) -> Result<Option<Loaded>> {
+    /// Drops a table that has appeared without its rows, unless another engine has written to it.
+    async fn undo_creation(&self, name: &TableRef, uuid: uuid::Uuid) -> Result<()> {
+        let mut empty = BranchesRead::default();
+        empty.note_main(None);
+        self.drop_if_unchanged(name, uuid, &empty).await.map_err(|error| match error.kind {
+            ErrorKind::Conflict => already_exists(name),
+            ErrorKind::Unsupported => error.with_hint(
+                "This catalog can neither stage nor rename a table. It has created an empty one without defaults. \
+                 INSERT into that, or drop it.",
+            ),
+            _ => in_doubt(error),
+        })
+    }
+
+    async fn stage(&self, name: &TableRef, layout: &TableMetadata) -> Result<Staged> {
         let outcome = match self.create(name, layout, true).await {
             Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::InvalidArgument) => {
-                return Ok(None);
+                return Ok(Staged::Refused);
             }
             outcome => outcome,
         };
         // Some catalogs create the table whatever they are asked, and some name a file for one that is only staged.
         match (outcome, self.current_metadata(name).await.map_err(in_doubt)?) {
-            (outcome, None) => outcome.map(Some).map_err(|error| Error { hint: None, ..error }),
+            (outcome, None) => outcome.map(Staged::Pending).map_err(|error| Error { hint: None, ..error }),
             (Err(error), Some(_)) => Err(error),
             (Ok(staged), Some(found))
                 if staged.metadata["table-uuid"] == json!(found.uuid())
                     && found.current_snapshot().is_none() =>
             {
-                self.drop_table(name).await.map(|()| None).map_err(in_doubt)
+                Ok(Staged::Created(found.uuid()))
             }
             (Ok(_), Some(_)) => Err(already_exists(name)),
         }

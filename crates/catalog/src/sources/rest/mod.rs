@@ -3,6 +3,7 @@
 //! Every query asks the catalog for the table's current metadata, so it sees what others have committed.
 //! All that lies behind that answer never changes, and is cached as for the cluster's own tables.
 
+mod branches_read;
 mod change;
 mod client;
 mod create;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use crossdock_storage::Storage;
 
+pub(crate) use branches_read::BranchesRead;
 pub(crate) use change::OpenTable;
 pub(crate) use client::Client;
 use client::escaped;
@@ -30,7 +32,7 @@ use rewind::{Rewound, rewind};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use uuid::Uuid;
-use vending::{Renewal, StageRequest, Vended, Vendor};
+use vending::{Purpose, Renewal, StageRequest, Vended, Vendor};
 pub use write::AttachedWrite;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -101,7 +103,7 @@ impl AttachedCatalog {
             let Some(mut loaded) = self.load(name).await? else { return Ok(None) };
             (loaded.metadata, loaded.metadata_location) =
                 observations.first_metadata(name, (loaded.metadata, loaded.metadata_location));
-            let (files, renewal) = self.files_of(name, &mut loaded).await?;
+            let (files, renewal) = self.files_of(name, &mut loaded, Purpose::Reading).await?;
             if let Some(earlier) = earlier {
                 let version = load_earlier(&files, &metadata::parse(&loaded.metadata)?, earlier).await?;
                 return Ok(Some(Arc::new(Table::new(Arc::new(version), files, Arc::new(renewal)))));
@@ -227,7 +229,7 @@ impl AttachedCatalog {
             stage_request: StageRequest::default(),
         };
         let mut loaded = self.load(name).await?.unwrap_or_else(unknown);
-        let (files, _) = self.files_of(name, &mut loaded).await?;
+        let (files, _) = self.files_of(name, &mut loaded, Purpose::Writing).await?;
         let metadata_folder = loaded.metadata["properties"]["write.metadata.path"].as_str();
         for folder in metadata_folder.into_iter().chain([folder]) {
             // A folder that stays closed is refused when it is used.
@@ -237,7 +239,12 @@ impl AttachedCatalog {
     }
 
     /// The way to the table's files. It works for as long as the second value is held.
-    async fn files_of(&self, name: &TableRef, loaded: &mut Loaded) -> Result<(Files, Renewal)> {
+    async fn files_of(
+        &self,
+        name: &TableRef,
+        loaded: &mut Loaded,
+        purpose: Purpose,
+    ) -> Result<(Files, Renewal)> {
         let text = |key: &str| loaded.metadata[key].as_str().unwrap_or_default();
         let vendor = Vendor {
             catalog: self.clone(),
@@ -245,6 +252,7 @@ impl AttachedCatalog {
             name: name.clone(),
             uuid: loaded.uuid(),
             stage_request: loaded.stage_request.clone(),
+            purpose,
             location: text("location").to_owned(),
         };
         // The catalog's URL goes into the identity, so that no table can pass for one in another catalog's cache.

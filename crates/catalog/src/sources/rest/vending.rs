@@ -61,6 +61,12 @@ pub(super) type Renewal = Option<AbortOnDropHandle<()>>;
 /// is on its way, so that it does not cross the commit.
 pub(super) type StageRequest = Arc<tokio::sync::Mutex<Option<Value>>>;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Purpose {
+    Reading,
+    Writing,
+}
+
 pub(super) struct Vendor {
     pub catalog: AttachedCatalog,
     pub connections: Arc<Connections>,
@@ -68,6 +74,7 @@ pub(super) struct Vendor {
     pub name: TableRef,
     pub uuid: Uuid,
     pub location: String,
+    pub purpose: Purpose,
     pub stage_request: StageRequest,
 }
 
@@ -194,13 +201,15 @@ impl Vendor {
             Grant { prefix, exceptions: Vec::new(), settings, vended: is_vended.then_some(version) }
         };
 
-        let mut of_bucket = grant(format!("{bucket}/"), shared.clone());
-        if !of_bucket.settings.contains_key("access_key_id")
-            && let Some(of_location) = self.connections.grant_for(&location, false, false)
-        {
-            of_bucket = of_location;
-        }
-        let mut grants = vec![of_bucket];
+        let of_bucket = grant(format!("{bucket}/"), shared.clone());
+        let uses_location = !of_bucket.settings.contains_key("access_key_id")
+            && self.connections.grant_for(&location, false, false).is_some();
+        let mut grants = match uses_location {
+            true => {
+                Vec::from_iter(self.connections.grant_for(&location, false, self.purpose == Purpose::Writing))
+            }
+            false => vec![of_bucket],
+        };
         for scoped in vended
             .storage_credentials
             .iter()

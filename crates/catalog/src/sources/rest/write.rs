@@ -24,7 +24,7 @@ use tokio::time::Instant;
 use super::create::unconfirmed;
 use super::rewind::is_unchanged_since;
 use super::updates::{alteration, creation_of, marker_of, marking, requirements_of};
-use super::vending::{Renewal, StageRequest};
+use super::vending::{Purpose, Renewal, StageRequest};
 use super::{AttachedCatalog, Loaded, OpenTable, in_doubt};
 use crate::continuity::{CommitReceipt, Milestone, Receipt, StatementScope};
 use crate::draft::{Batch, Draft};
@@ -157,7 +157,7 @@ impl AttachedWrite {
         if !properties.is_empty() {
             planned = built(changing(planned, None)?.set_properties(properties))?;
         }
-        let (files, renewal) = catalog.files_of(&name, &mut loaded).await?;
+        let (files, renewal) = catalog.files_of(&name, &mut loaded, Purpose::Writing).await?;
         let folder = format!("{}/{}", folder_for(&planned, "data"), staging.id);
         files.admit_for_writing(&folder)?;
         // A change that adds no snapshot writes nothing there.
