@@ -1,12 +1,13 @@
 """A write that was confirmed is never undone in silence: a worker remembers it, and that worker is asked."""
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import Relay, wait_until
 from harness.cluster import Node, preloading
 from test_commit_dates import cluster_that_loses_the_second_store, has_marker
 from test_old_disks import VERSION, listed_workers, refusal, set_version, this_life_of
@@ -204,6 +205,34 @@ def test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved(start
             path.unlink(missing_ok=True)
         relay.heal()
     assert "may have been saved" in str(withdrawn.exception())
+
+
+def test_a_change_looks_for_its_files_again_if_the_first_store_restarts_before_it_confirms_the_withdrawal(start_cluster):
+    cluster = start_cluster(workers=2, stores=2, start=False)
+    first, second = (Relay(store.host, cluster.store_port) for store in cluster.stores)
+    cluster.coordinator.options[1] = f"http://{first.address},http://{second.address}"
+    cluster.restore().query("CREATE TABLE t AS SELECT 1 AS n")
+    earlier, is_withdrawn, is_back = set(cluster.table_files()), threading.Event(), threading.Event()
+
+    def lose_the_answer():
+        if not is_back.is_set() and second.is_cut() and not has_marker(cluster, 0):
+            is_withdrawn.set()
+            is_back.wait()
+            raise ConnectionResetError
+
+    first.cut_when(lose_the_answer)
+    second.cut_when(lambda: has_marker(cluster, 1))
+    with ThreadPoolExecutor(1) as pool:
+        withdrawn = pool.submit(cluster.connect().execute, "INSERT INTO t VALUES (2); CREATE SCHEMA marker")
+        wait_until(is_withdrawn.is_set, "the withdrawal")
+        cluster.stores[0].kill()
+        for path in set(cluster.table_files()) - earlier:
+            path.unlink(missing_ok=True)
+        cluster.stores[0].start()
+        is_back.set()
+        second.heal()
+    assert "may have been saved" in str(withdrawn.exception())
+    assert cluster.query("TABLE t") == [(1,)]
 
 
 def test_a_change_that_was_withdrawn_loses_to_no_later_one(start_cluster):

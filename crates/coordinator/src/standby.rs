@@ -363,7 +363,7 @@ impl Lease {
 
     /// The document is `None` if it is damaged. It then expires like any other.
     async fn read(&self) -> Result<Option<(Option<Document>, Version)>> {
-        let found = within_time(self.store.get_versioned(PATH)).await?;
+        let found = within_time(self.store.get_dispensable(PATH)).await?;
         Ok(found.map(|(bytes, version)| (Document::from_json(&bytes), version)))
     }
 

@@ -140,9 +140,23 @@ impl Storage {
         path: &str,
         known: Option<&(Bytes, Version)>,
     ) -> Result<Option<(Bytes, Version)>> {
+        self.get_or_empty(path, known, self.read(0)).await
+    }
+
+    /// Like [`Self::get_versioned`], for an object whose content may be lost. One that is unreadable comes back empty.
+    pub async fn get_dispensable(&self, path: &str) -> Result<Option<(Bytes, Version)>> {
+        self.get_or_empty(path, None, Demand { has_other_copies: true, ..self.read(0) }).await
+    }
+
+    async fn get_or_empty(
+        &self,
+        path: &str,
+        known: Option<&(Bytes, Version)>,
+        demand: Demand,
+    ) -> Result<Option<(Bytes, Version)>> {
         let mut versions = Vec::new();
         loop {
-            match self.get_unless_known(path, known, self.read(0)).await {
+            match self.get_unless_known(path, known, demand).await {
                 Err(error) if error.kind == ErrorKind::Io => {}
                 outcome => return outcome,
             }
@@ -179,14 +193,16 @@ impl Storage {
     }
 
     pub async fn put_if_absent(&self, path: &str, bytes: Bytes) -> Result<Version> {
-        self.put_if(path, bytes, PutMode::Create).await
+        self.put_if(path, bytes, None).await
     }
 
+    /// The new version is of the same incarnation as `version`, so no caller carries on past a restart unawares.
     pub async fn put_if_unchanged(&self, path: &str, bytes: Bytes, version: &Version) -> Result<Version> {
-        self.put_if(path, bytes, PutMode::Update(version.0.clone())).await
+        self.put_if(path, bytes, Some(version)).await
     }
 
-    async fn put_if(&self, path: &str, bytes: Bytes, mode: PutMode) -> Result<Version> {
+    async fn put_if(&self, path: &str, bytes: Bytes, expected: Option<&Version>) -> Result<Version> {
+        let mode = expected.map_or(PutMode::Create, |version| PutMode::Update(version.0.clone()));
         let (shard, location) = self.locate(path)?;
         let was_unanswered = AtomicBool::new(false);
         let write = || async {
@@ -207,6 +223,7 @@ impl Storage {
         if error.kind == ErrorKind::Conflict
             && let Ok(Some((found, version))) = self.get_versioned(path).await
             && found == bytes
+            && expected.is_none_or(|expected| expected.incarnation() == version.incarnation())
         {
             return Ok(version);
         }
