@@ -125,6 +125,11 @@ impl Leadership {
             .or_else(|| machine.missing_witness().filter(|_| self.lacks_witness.receiver_count() > 0))
     }
 
+    /// That of the latest root that is durable.
+    pub fn head(&self) -> crossdock_commit::Head {
+        self.machine.lock().head().clone()
+    }
+
     pub fn is_challenged(&self) -> bool {
         self.machine.lock().is_challenged()
     }

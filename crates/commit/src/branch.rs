@@ -1,31 +1,46 @@
-//! Tells the coordinator of a restore drill from a successor.
+//! Tells the commits of a restore drill from those of a successor.
 //!
-//! A takeover that rests on an operator's word, with no worker as its witness, begins a *branch*. If the stores are a
-//! copy, the original may go on beside it, and rightly lacks the branch's commits. Every memory names its coordinator,
-//! so the ids of a branch's coordinators say when it began: they are UUIDs of version 8.
+//! A restore begins a *branch*, as does a takeover that rests on an operator's word with no worker as its witness. If
+//! the stores are a copy, the original may go on beside it, and rightly lacks the branch's commits. Every memory names
+//! its coordinator, so the ids of a branch's coordinators say when it began, and from whose root: they are UUIDs of
+//! version 8.
 
 use crossdock_protocol::Checkpoint;
+use serde::{Deserialize, Serialize};
 use uuid::{Builder, Uuid, Version};
 
+/// A [`digest`] fills the 15 bits above the flag in an id's second field, and these bits of its third.
+const LOW_BITS: u32 = 12;
+const LOW_MASK: u16 = (1 << LOW_BITS) - 1;
+
 /// The default stands for the history that began with the cluster.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Branch {
     /// In seconds since 1970, and later than that of the branch that it came from.
     began: u32,
     is_on_a_copy: bool,
+    /// The [`digest`] of the coordinator from whose root it began.
+    parent: u32,
 }
 
 impl Branch {
     pub fn of(coordinator: Uuid) -> Self {
-        let (began, flags, ..) = coordinator.as_fields();
+        let (began, high, low, _) = coordinator.as_fields();
+        let parent = u32::from(high >> 1) << LOW_BITS | u32::from(low & LOW_MASK);
         match coordinator.get_version() {
-            Some(Version::Custom) => Self { began, is_on_a_copy: flags == 1 },
+            Some(Version::Custom) => Self { began, is_on_a_copy: high & 1 == 1, parent },
             _ => Self::default(),
         }
     }
 
-    pub fn fork(self, now_seconds: u32, is_on_a_copy: bool) -> Self {
-        Self { began: now_seconds.max(self.began.saturating_add(1)), is_on_a_copy }
+    /// Begins a branch from a root that the coordinator `parent` wrote.
+    pub fn fork(parent: Uuid, now_seconds: u32, is_on_a_copy: bool) -> Self {
+        let began = now_seconds.max(Self::of(parent).began.saturating_add(1));
+        Self { began, is_on_a_copy, parent: digest(parent) }
+    }
+
+    pub(crate) fn began_from(self, coordinator: Uuid) -> bool {
+        self != Self::default() && self.parent == digest(coordinator)
     }
 
     /// The id of a coordinator of this branch, made from a `random` one.
@@ -33,11 +48,16 @@ impl Branch {
         if self == Self::default() {
             return random;
         }
-        let (.., middle, end) = random.as_fields();
-        Builder::from_fields(self.began, self.is_on_a_copy.into(), middle, end)
+        let high = ((self.parent >> LOW_BITS) as u16) << 1 | u16::from(self.is_on_a_copy);
+        Builder::from_fields(self.began, high, self.parent as u16 & LOW_MASK, random.as_fields().3)
             .with_version(Version::Custom)
             .into_uuid()
     }
+}
+
+/// The last bits of an id, which are random on any branch.
+fn digest(coordinator: Uuid) -> u32 {
+    coordinator.as_u128() as u32 & ((1 << (15 + LOW_BITS)) - 1)
 }
 
 /// Whether `commit` was made on a copy of the stores that was started after the branch of `ours` began. The other way

@@ -196,7 +196,9 @@ impl Candidate {
                 None => Decision::Wait(Obstacle::NoCluster),
             };
         };
-        // A worker of another cluster is only a stray, and is refused when it registers.
+        // A worker of another cluster or of a drill is only a stray, and is refused when it registers.
+        self.workers
+            .retain(|name, worker| worker.remembered.is_none_or(|memory| !head.is_stray(name, memory)));
         if let Some(other) =
             self.own.iter().chain(&survey.marks).find(|memory| memory.cluster != head.cluster)
         {
@@ -282,8 +284,11 @@ impl Candidate {
         restore: Option<Restore>,
     ) -> Decision {
         let mut head = Head { incarnation: survey.first.incarnation, ..last.succeeded_by(id) };
+        let lineage = Arc::make_mut(head.lineage.get_or_insert_default());
+        let is_unbroken = restore.is_none() && self.follows_directly(survey, last);
+        lineage.unbroken_takeovers = if is_unbroken { lineage.unbroken_takeovers + 1 } else { 0 };
         if let Some(restore) = restore {
-            Arc::make_mut(head.lineage.get_or_insert_default()).give_up(restore.given_up);
+            lineage.give_up(restore.given_up);
             let ours = self.memories(survey).filter(|memory| memory.cluster == last.cluster);
             head.epoch.0 = ours.map(|memory| memory.epoch).fold(last.epoch, Ord::max).0 + 1;
             head.revision = last.revision.max(restore.given_up).max(restore.fresh_revision) + 1;
@@ -312,9 +317,17 @@ impl Candidate {
             head.addresses.push(address.clone());
             head.addresses.drain(..head.addresses.len().saturating_sub(MAX_ADDRESSES));
         }
-        let forks = (restore.is_some() || self.rests_on_recovery(survey)) && !self.has_original_witness();
+        let forks = restore.is_some() || self.rests_on_recovery(survey) && !self.has_original_witness();
         let is_from_backup = restore.is_some() || self.suspects_backup(survey, last);
         Decision::Claim(Box::new(Claim { head, is_restore: restore.is_some(), forks, is_from_backup }))
+    }
+
+    /// Whether the stores and this node have both stayed with the `last` root since its writer served.
+    fn follows_directly<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, last: &Head) -> bool {
+        survey.is_certain()
+            && !survey.is_on_a_service()
+            && self.origin != Origin::CopiedFolder
+            && self.own.is_some_and(|own| own.coordinator == last.coordinator)
     }
 
     fn has_original_witness(&self) -> bool {

@@ -7,8 +7,8 @@ use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, Result};
 use serde::{Deserialize, Deserializer, Serialize};
 use uuid::Uuid;
 
-use crate::errors;
 use crate::lineage::Lineage;
+use crate::{Branch, errors};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Head {
@@ -122,6 +122,22 @@ impl Head {
                 Some(lineage) if commit.coordinator != self.coordinator => lineage.includes(commit),
                 _ => commit.revision <= self.revision,
             }
+    }
+
+    /// Whether `commit` is proved to have been made on a copy of the stores, so that this root rightly lacks it.
+    pub fn is_beside(&self, commit: Checkpoint) -> bool {
+        self.lineage.as_ref().is_some_and(|lineage| lineage.ran_elsewhere(Branch::of(commit.coordinator)))
+    }
+
+    /// Whether the worker called `name` has come from such a copy. A listed worker's memory always counts.
+    pub fn is_stray(&self, name: &str, remembered: Checkpoint) -> bool {
+        !self.workers.contains_key(name) && self.is_beside(remembered)
+    }
+
+    /// Whether the stores are proved not to have been put back since the coordinator of `epoch` served.
+    pub fn is_unbroken_since(&self, epoch: Epoch) -> bool {
+        let takeovers = self.lineage.as_ref().map_or(0, |lineage| lineage.unbroken_takeovers);
+        self.epoch.0 <= epoch.0 + takeovers as u64
     }
 
     /// Fails unless what was `found` on the first store is this root, or a later commit of the same coordinator.

@@ -9,8 +9,11 @@ use crossdock_protocol::Checkpoint;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::Branch;
+
 /// Bounds the root's size. A node that has been away for more takeovers than this is no witness.
 const MAX_TERMS: usize = 128;
+const MAX_COPIES: usize = 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lineage {
@@ -18,11 +21,17 @@ pub struct Lineage {
     since: u64,
     /// The earlier coordinators, oldest first, each with its last revision.
     terms: VecDeque<(Uuid, u64)>,
+    /// How many of the latest takeovers were by a node that knew its predecessor, on stores that had kept running.
+    #[serde(default)]
+    pub unbroken_takeovers: usize,
+    /// The latest branches that were proved to have run on other stores. The proof may not outlast a restart.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    copies: Vec<Branch>,
 }
 
 impl Lineage {
     pub fn starting_at(revision: u64) -> Self {
-        Self { since: revision, terms: VecDeque::new() }
+        Self { since: revision, ..Self::default() }
     }
 
     /// No memory of a commit up to `revision` counts against the root from now on. That of a later one still does.
@@ -38,6 +47,20 @@ impl Lineage {
         {
             self.since = self.since.max(revision);
         }
+    }
+
+    /// Whether `branch` cannot have run on these stores, since they have held this history ever since it left that.
+    pub fn ran_elsewhere(&self, branch: Branch) -> bool {
+        let mut unbroken = self.terms.iter().rev().take(self.unbroken_takeovers);
+        self.copies.contains(&branch) || unbroken.any(|&(coordinator, _)| branch.began_from(coordinator))
+    }
+
+    /// Returns whether that is news.
+    pub fn note_copy(&mut self, branch: Branch) -> bool {
+        let is_new = !self.copies.contains(&branch);
+        self.copies.extend(is_new.then_some(branch));
+        self.copies.drain(..self.copies.len().saturating_sub(MAX_COPIES));
+        is_new
     }
 
     pub fn includes(&self, commit: Checkpoint) -> bool {

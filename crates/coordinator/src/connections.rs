@@ -240,7 +240,8 @@ impl Host {
             Some(ToCoordinator::Announce(theirs)) => {
                 let ours = self.catalog.checkpoint();
                 let is_later = theirs.cluster == ours.cluster && theirs.epoch > ours.epoch;
-                let is_on_a_copy = is_of_a_later_copy(theirs, ours);
+                let is_on_a_copy =
+                    is_of_a_later_copy(theirs, ours) || self.catalog.leadership().head().is_beside(theirs);
                 if is_later {
                     tracing::warn!(peer = %connection.peer, is_on_a_copy, "another coordinator says that it has replaced this one");
                 }
@@ -262,8 +263,7 @@ impl Host {
         // One that remembers nothing may be meant for another cluster.
         let remembered =
             worker.checkpoint.ok_or_else(|| ErrorKind::Protocol.with("it remembers no cluster"))?;
-        let check = self.check_remembered(remembered).await;
-        check.inspect_err(|refusal| self.doubt_the_stores(remembered, refusal.clone()))?;
+        self.check_remembered(&worker.name, remembered).await.map_err(|refusal| self.act_on(refusal))?;
         let Notice { checkpoint, round, .. } = *self.catalog.leadership().notices().borrow();
         connection.sender.send(&ToWorker::Remember { checkpoint, round }).await?;
         connection.receiver.receive().await?;
@@ -280,12 +280,13 @@ impl Host {
             address.set_ip(peer.ip());
         }
         if let Some(remembered) = registration.checkpoint
-            && let Err(refusal) = self.check_remembered(remembered).await
+            && let Err(refusal) = self.check_remembered(&registration.name, remembered).await
         {
-            tracing::error!(%peer, %refusal, "refused a worker");
+            tracing::error!(%peer, refusal = %refusal.error, "refused a worker");
             // Whether or not it hears why, the worker is not let in.
-            connection.sender.send(&ToWorker::Refused(refusal.clone())).await.ok();
-            return self.doubt_the_stores(remembered, refusal);
+            connection.sender.send(&ToWorker::Refused(refusal.error.clone())).await.ok();
+            self.act_on(refusal);
+            return;
         }
         let name = registration.name.clone();
         let has_served = registration.checkpoint.is_some();
@@ -318,19 +319,38 @@ impl Host {
         tracing::warn!(%worker, %peer, %reason, "a worker left");
     }
 
-    async fn check_remembered(&self, remembered: Checkpoint) -> Result<()> {
-        if remembered.cluster != self.catalog.cluster() {
-            return Err(another_cluster(self.catalog.cluster(), remembered.cluster));
-        }
-        self.catalog.leadership().check_memory(remembered).await
+    async fn check_remembered(&self, name: &str, remembered: Checkpoint) -> std::result::Result<(), Refusal> {
+        let leadership = self.catalog.leadership();
+        let error = if remembered.cluster != self.catalog.cluster() {
+            another_cluster(self.catalog.cluster(), remembered.cluster)
+        } else if leadership.head().is_stray(name, remembered) {
+            leadership.note(PeerEvent::StrayRefused { coordinator: remembered.coordinator });
+            ErrorKind::StoreLostData
+                .with("a worker has served a copy of this cluster, which was started from a backup")
+                .with_hint("If that was a drill, empty the worker's folder.")
+        } else {
+            return leadership
+                .check_memory(remembered)
+                .await
+                .map_err(|error| Refusal { error, is_stray: false });
+        };
+        Err(Refusal { error, is_stray: true })
     }
 
-    /// Stops this coordinator, unless the refused worker has only strayed from another cluster.
-    fn doubt_the_stores(&self, remembered: Checkpoint, refusal: Error) {
-        if remembered.cluster == self.catalog.cluster() {
-            self.control.close(refusal);
+    /// Stops this coordinator, unless the worker has only strayed here.
+    fn act_on(&self, refusal: Refusal) -> Error {
+        if !refusal.is_stray {
+            self.control.close(refusal.error.clone());
         }
+        refusal.error
     }
+}
+
+/// Why a worker is not let in.
+struct Refusal {
+    error: Error,
+    /// Whether its memory is of other stores, and says nothing of ours.
+    is_stray: bool,
 }
 
 async fn tell_of_commits(mut notices: watch::Receiver<Notice>, outbox: mpsc::Sender<Outgoing>) {

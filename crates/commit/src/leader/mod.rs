@@ -13,9 +13,11 @@ use crossdock_protocol::{Checkpoint, Error, Result};
 pub use messages::{Command, Event, Landing, Notice, PeerEvent, Read};
 use write::{Doubt, Write};
 
+use crate::Branch;
 use crate::errors::{self, Obstacle};
 use crate::fence::Fence;
 use crate::head::{Head, Predecessor, Recovery};
+use crate::lineage::Lineage;
 use crate::members::Members;
 use crate::stored::{Layout, Slot};
 
@@ -36,6 +38,8 @@ pub struct Leader<R, V> {
     checks: Checks<R, V>,
     members: Members,
     fence: Fence,
+    /// That of the next proposal.
+    lineage: Option<Arc<Lineage>>,
     /// The latest notice to the workers.
     notice: Notice,
     has_resigned: bool,
@@ -61,6 +65,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             checks: Checks::new([head.incarnation, second_incarnation]),
             members: Members::new(head.workers.clone()),
             fence: Fence::new(head.predecessors.clone()),
+            lineage: head.lineage.clone(),
             notice: Notice { checkpoint: head.checkpoint(), round: 0, is_urgent: false },
             has_resigned: false,
             recovery: None,
@@ -104,6 +109,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             workers: self.members.roster.clone(),
             predecessors: self.fence.open.clone(),
             has_resigned: self.has_resigned,
+            lineage: self.lineage.clone(),
             ..self.head().clone()
         }
     }
@@ -150,7 +156,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         Err(self.deposed.insert(error).clone())
     }
 
-    fn head(&self) -> &Head {
+    pub fn head(&self) -> &Head {
         R::as_ref(&self.known)
     }
 
@@ -187,6 +193,11 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
                 self.change_members(|members| members.leave(worker, is_retiring));
                 if self.members.lacks_witness() {
                     // After this commit, no word that an operator gave earlier can give that worker up.
+                    self.commands.push(Command::Refresh);
+                }
+            }
+            PeerEvent::StrayRefused { coordinator } => {
+                if Arc::make_mut(self.lineage.get_or_insert_default()).note_copy(Branch::of(coordinator)) {
                     self.commands.push(Command::Refresh);
                 }
             }

@@ -1,0 +1,51 @@
+"""A drill runs on a copy of the stores. Neither its workers nor its coordinator stop the live cluster."""
+import time
+
+import pytest
+from harness import wait_until
+from test_rebuilt_clusters import three_steps
+from test_store_upkeep import back_up, end_of_log, rows_or_error, start_drill, stop, with_small_files
+
+
+def test_a_worker_that_served_a_drill_does_not_stop_the_live_cluster(start_cluster, tmp_path):
+    live = start_cluster(workers=2)
+    backup = back_up(live, tmp_path / "backup")
+    with_small_files(live)
+    drill = start_drill(start_cluster, live, backup)
+    stop(*drill.nodes)
+    assert live.value("SELECT count(*) FROM t") == 8
+    live.coordinator.should_run = False
+    [spare] = drill.workers
+    spare.options = live.workers[0].options
+    spare.start().should_run = False
+    wait_until(lambda: "refused a worker" in live.coordinator.log(), "the worker to be refused")
+    assert rows_or_error(live, "SELECT count(*) FROM t") == [(8,)], end_of_log(live.coordinator)
+
+    wait_until(lambda: '"copies"' in (live.stores[0].dir / "objects/catalog/root.json").read_text(), "the root to name the drill")
+    # The coordinator waits for its own workers, and hears the drill's first.
+    for node in *live.nodes, spare:
+        node.kill()
+    for node in *live.stores, live.coordinator:
+        node.start()
+    spare.start().should_run = False
+    time.sleep(3)
+    assert live.restore().value("SELECT count(*) FROM t") == 8
+
+
+@pytest.mark.parametrize("drills", [1, 2])
+def test_a_second_drill_on_the_same_machines_does_not_stop_the_live_coordinator(start_cluster, tmp_path, drills):
+    live = start_cluster(workers=2, stores=2)
+    live.query("CREATE TABLE t AS SELECT 1 AS a")
+    drill = start_drill(start_cluster, live, back_up(live, tmp_path / "january"))
+    february = back_up(live, tmp_path / "february")
+    live.stores[1].kill()
+    live.coordinator.should_run = False
+    time.sleep(8)
+    assert rows_or_error(live, "TABLE t") == [(1,)]
+    if drills == 2:
+        three_steps(drill, february)
+    else:
+        drill = start_drill(start_cluster, live, february)
+    drill.coordinator.restart()
+    time.sleep(10)
+    assert rows_or_error(live, "TABLE t") == [(1,)], end_of_log(live.coordinator)
