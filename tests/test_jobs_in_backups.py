@@ -1,8 +1,12 @@
 """A cluster that starts from a backup runs no job that writes outside, since the original may have finished it."""
 import shutil
+import subprocess
 
 import psycopg
 import pytest
+from harness import crossdock
+from test_bucket_restores import download, upload
+from test_local_restore import up
 from test_store_upkeep import Service, back_up, restore, start_drill, stop
 
 ROWS = "SELECT n::bigint FROM generate_series(1, 3) AS s(n)"
@@ -65,3 +69,82 @@ def test_jobs_go_on_if_the_workers_vouch_for_a_store_that_has_restarted(start_cl
         store.swap_disk(shutil.copytree(store.dir, tmp_path / f"copy-of-{store.name}"))
     wait_for_jobs(cluster.restore())
     assert cluster.value(f"SELECT count(*) FROM '{folder}/rows'") == 3
+
+
+def put_back_in_place(backup, folder):
+    """As `rsync -aX --inplace --delete` does it, or a volume's snapshot."""
+    for path in sorted(folder.rglob("*"), reverse=True):
+        if not (backup / path.relative_to(folder)).exists():
+            path.rmdir() if path.is_dir() else path.unlink()
+    subprocess.run(["cp", "-a", f"{backup}/.", folder], check=True)
+
+
+def assert_nothing_is_exported_twice(cluster, folder):
+    for job, in cluster.query("SELECT job_id FROM system.jobs WHERE job_id <> 'own'"):
+        with pytest.raises(psycopg.errors.IoError, match="not run again after what may be a restore"):
+            cluster.query(f"WAIT FOR JOB '{job}'")
+    cluster.query("WAIT FOR JOB 'own'")
+    assert "tuesday" in (folder / "report.csv").read_text()
+    assert cluster.value(f"SELECT count(*) FROM '{folder}/rows'") == 3
+
+
+def run_jobs_and_roll_back(cluster, folder, meanwhile=lambda: None):
+    """Every node's volume goes back to before the jobs ran."""
+    for node in cluster.coordinator, *cluster.stores:
+        node.kill()
+    snapshots = {node: node.copy_disk(folder.with_name(f"snapshot-of-{node.name}")) for node in cluster.nodes}
+    wait_for_jobs(cluster.restore())
+    cluster.query(f"COPY (SELECT 'tuesday' AS day) TO '{folder}/report.csv'")
+    meanwhile()
+    for node in cluster.nodes:
+        node.kill()
+    for node, snapshot in snapshots.items():
+        put_back_in_place(snapshot, node.dir)
+
+
+@pytest.mark.parametrize("expires", [False, True], ids=["its snapshot stays", "its snapshot has expired"])
+def test_no_job_writes_outside_again_after_every_volume_has_gone_back(lake, tmp_path, expires):
+    table = lake.make([0])
+    cluster = with_waiting_jobs(lake.cluster, folder := tmp_path / "exports")
+    cluster.query(f"SUBMIT JOB 'attached' AS INSERT INTO lake.sales.t {ROWS}")
+
+    def write_more():
+        of_the_job = table.refresh().current_snapshot().snapshot_id
+        cluster.query("INSERT INTO lake.sales.t VALUES (4)")
+        if expires:
+            table.refresh().maintenance.expire_snapshots().by_id(of_the_job).commit()
+
+    run_jobs_and_roll_back(cluster, folder, write_more)
+    assert_nothing_is_exported_twice(cluster.restore(), folder)
+    assert lake.their_numbers() == [0, 1, 2, 3, 4]
+
+
+def test_no_job_exports_again_after_the_bucket_has_gone_back_with_every_volume(start_cluster, moto, tmp_path):
+    bucket = (service := Service(moto)).new_bucket()
+    cluster = start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=service.environment)
+    stop(with_waiting_jobs(cluster, folder := tmp_path / "exports").coordinator)
+    backup = download(service, bucket)
+    run_jobs_and_roll_back(cluster, folder)
+    for key in service.keys(bucket):
+        service.client.delete_object(Bucket=bucket, Key=key)
+    upload(service, bucket, backup)
+    assert_nothing_is_exported_twice(cluster.restore(), folder)
+
+
+def test_a_local_cluster_that_is_put_back_does_not_export_again(tmp_path):
+    home, backup, out = tmp_path / "home", tmp_path / "backup", tmp_path / "exports"
+    out.mkdir()
+
+    def sql(text):
+        return crossdock("sql", "--home", home, text, timeout=100)
+
+    with up(home):
+        sql(f"CREATE LOCATION exports '{out}' WITH (writable)")
+        sql(f"SUBMIT JOB 'j' AS COPY (SELECT max(md5(repeat(n::text, 4000))) FROM generate_series(1, 500000) s(n)) TO '{out}/o' (APPEND)")
+    subprocess.run(["cp", "-a", home, backup], check=True)
+    with up(home):
+        assert sql("WAIT FOR JOB 'j'").returncode == 0
+    put_back_in_place(backup, home)
+    with up(home):
+        sql("WAIT FOR JOB 'j'")
+    assert len(list(out.glob("o/*.parquet"))) == 1

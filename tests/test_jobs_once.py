@@ -118,3 +118,21 @@ def test_a_job_whose_export_was_taken_away_during_the_crash_fails_and_says_why(p
         place.client.delete_object(Bucket=place.bucket, Key=key)
     assert "no longer shows whether" in str(error_of(place.cluster.restore(), "WAIT FOR JOB 'out'"))
     assert not place.visible()
+
+
+def test_the_folder_of_a_job_that_has_succeeded_has_its_mark_after_a_crash_at_any_step(place, store):
+    for step in itertools.count():
+        job = [f"SUBMIT JOB 'out{step}' AS COPY ({ROWS}) TO '{place.url}/out{step}'", f"WAIT FOR JOB 'out{step}'"]
+        is_published = threading.Event()
+
+        def is_late_step(request, is_published=is_published):
+            if request.method == "PUT" and request.path.endswith("/_published"):
+                is_published.set()
+            return is_published.is_set() and request.method == "PUT" and is_step(request)
+
+        has_crashed = Crash(place.cluster, [store, place.proxy], is_late_step, step).during(job)
+        place.cluster.restore().query(job[1])
+        assert place.client.list_objects_v2(Bucket=place.bucket, Prefix=f"out{step}/_SUCCESS").get("Contents"), f"after a crash at step {step}"
+        if not has_crashed:
+            break
+    assert step >= 2

@@ -14,7 +14,18 @@ A job whose receipt shows that it has landed still succeeds. Such a takeover als
 
 "The root may be a backup", by which exports are settled, would not do as the sign: it holds at every start on S3. Nor would any `recover`, since `crossdock up` gives one at every start.
 
-**Cost.** After a power cut that needed `recover`, those jobs fail though no backup is involved. A bucket or a whole volume that is put back, where no node remembers more
-and nobody runs `recover`, looks like a failover, and its jobs run.
+**Cost.** After a power cut that needed `recover`, those jobs fail though no backup is involved.
+
+**A restore in place** (t5e, from the outside test of that fix). A bucket, a volume or a home that is put back, where no node remembers more, looks like a restart. Only the destination can tell.
+So the ids of a job's files and snapshots begin with a hash of the job (`sources/job_traces.rs`). After a takeover that is not [unbroken](drill-worker-stops-the-live-coordinator.md), the job looks first, and fails if:
+
+- the folder has such a file, other than of a try that the root knows to have failed;
+- the single file is dated after the submission;
+- the table has such a snapshot, or lacks any snapshot since the submission.
+
+Failing every such job was rejected, since every failover on S3 is such a takeover. So was a marker that stays in the destination, which its owner would have to clear away.
+
+That costs one listing or `HEAD`. A job that never landed also fails then, if someone else has written its file or expired those snapshots meanwhile.
+No trace shows if the files have been taken away, if the keys may not list or read, if the snapshot has expired from a table of format version 1, or if an earlier build ran the job. It then runs again.
 
 **Test.** tests/test_jobs_in_backups.py.

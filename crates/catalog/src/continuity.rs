@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::{Epoch, ErrorKind, Result};
+use crossdock_protocol::{Epoch, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -20,6 +20,7 @@ use uuid::Uuid;
 use crate::read_set::{ReadSet, ReadTracker};
 use crate::root::Root;
 use crate::sources::export_receipt::ExportReceipt;
+use crate::sources::job_traces::JobOrigin;
 use crate::sources::staging::Staging;
 use crate::sweep::Chore;
 use crate::writer::Writer;
@@ -124,15 +125,14 @@ pub struct StatementScope {
     pub(crate) hook: Option<MilestoneHook>,
     /// An earlier commit of the same statement, which may still land.
     pub(crate) earlier_commit: Option<CommitReceipt>,
-    /// Whether the statement was found in a backup, so that another cluster may have run it.
-    is_from_backup: bool,
+    pub(crate) job: Option<JobOrigin>,
 }
 
 impl StatementScope {
     /// For a statement that must commit exactly once, however often it is run.
-    pub fn with_hook(hook: MilestoneHook, earlier: Option<Receipt>, is_from_backup: bool) -> Self {
+    pub fn with_hook(hook: MilestoneHook, earlier: Option<Receipt>, job: JobOrigin) -> Self {
         let earlier_commit = if let Some(Receipt::Commit(commit)) = earlier { Some(commit) } else { None };
-        Self { hook: Some(hook), earlier_commit, is_from_backup, ..Self::default() }
+        Self { hook: Some(hook), earlier_commit, job: Some(job), ..Self::default() }
     }
 
     pub async fn run<T>(self: Arc<Self>, statement: impl Future<Output = T>) -> T {
@@ -180,16 +180,6 @@ impl StatementScope {
         let first_write = shared_writes.first().copied();
         Footprint { read_set: self.reads.lock().read_set.clone(), write, first_write, stores_rows: false }
     }
-}
-
-/// Every write outside the cluster begins with this.
-pub(crate) fn permit_outside_write() -> Result<()> {
-    if StatementScope::current().is_some_and(|scope| scope.is_from_backup) {
-        return Err(ErrorKind::Io
-            .with("the job writes outside the cluster, and is not run again after a restore from a backup or crossdock recover")
-            .with_hint("It may have taken effect since the backup. Look at its destination before you submit it under another id."));
-    }
-    Ok(())
 }
 
 impl Root {
@@ -265,7 +255,7 @@ impl Catalog {
     }
 
     /// Whether the cluster has started from a backup since the coordinator of `epoch` served.
-    pub fn was_restored_since(&self, epoch: Epoch) -> bool {
+    pub(crate) fn was_restored_since(&self, epoch: Epoch) -> bool {
         self.value(RESTORED_EPOCH_KEY)
             .and_then(|restored| restored.parse().ok())
             .is_some_and(|restored: u64| restored > epoch.0)

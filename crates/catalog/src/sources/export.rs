@@ -24,7 +24,7 @@ use super::folder::options::{Given, format_of_name};
 use super::folder::{absolute_url, hive, is_hidden};
 use super::publication::{Publication, delete_hidden, put_empty};
 use super::staging::{Leftovers, Staging};
-use super::{in_doubt, lease};
+use super::{in_doubt, job_traces, lease};
 use crate::foreign_snapshots::is_in;
 use crate::interruption::note_sent;
 use crate::root::Root;
@@ -85,6 +85,10 @@ impl Catalog {
 
         let mut staging = Staging::inherited_or_new(&self.shared)?;
         staging.storage = Some(storage.clone());
+        match is_one_file {
+            true => job_traces::check_file(&storage, &destination).await?,
+            false => job_traces::check_folder(self, &storage, &destination).await?,
+        }
         let parent =
             destination.rsplit_once('/').filter(|_| is_one_file).map_or(&*destination, |(parent, _)| parent);
         let folder = format!("{parent}/_temporary-{}", staging.id);
@@ -308,12 +312,12 @@ impl Export {
             Leftovers { folder: Some(self.target.folder.clone()), has_lease: true, ..Leftovers::default() };
         let unmarked = Some(self.destination.clone());
         self.staging
-            .record_completion(&Leftovers { unmarked, file_count: Some(files.len()), ..leftovers.clone() })
+            .record(&Leftovers { unmarked, file_count: Some(files.len()), ..leftovers.clone() })
             .await
             .map_err(in_doubt)?;
         mark_success(&self.storage, &self.destination).await.map_err(in_doubt)?;
         // The export is complete. If this fails, the cleaner looks whether the mark is still due.
-        self.staging.record(&leftovers).await.ok();
+        self.staging.record_completion(&leftovers).await.ok();
         Ok(())
     }
 

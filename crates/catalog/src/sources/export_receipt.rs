@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use super::publication::Publication;
-use super::staging::{Leftovers, location_of};
+use super::staging::{Leftovers, location_of, mark_once};
 use crate::Shared;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -26,7 +26,7 @@ pub enum ExportReceipt {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct FileStamp {
     bytes: u64,
-    modified: SystemTime,
+    pub(super) modified: SystemTime,
 }
 
 impl FileStamp {
@@ -56,12 +56,18 @@ impl ExportReceipt {
             Self::Folder { file_count: 0, .. } => Ok(Some(false)),
             Self::Folder { id, hidden_folder, destination, file_count } => {
                 // No query reads the files of such an export, and the cleaner deletes them.
-                if settled_record(shared, *id).await?.is_some_and(|record| record.destination.is_some()) {
+                let record = settled_record(shared, *id).await?.unwrap_or_default();
+                if record.destination.is_some() {
                     return Ok(Some(false));
                 }
-                let storage = &location_of(shared, hidden_folder, false)?;
+                let storage = &location_of(shared, hidden_folder, record.unmarked.is_some())?;
                 let publication = Publication { storage, id: *id, hidden_folder, destination };
-                Ok((publication.count_placed_files().await? == *file_count).then_some(true))
+                // The record counts the files only once all have been placed.
+                if record.file_count.is_none() && publication.count_placed_files().await? != *file_count {
+                    return Ok(None);
+                }
+                mark_once(shared, &publication, Some(*file_count)).await.map_err(super::in_doubt)?;
+                Ok(Some(true))
             }
         }
     }

@@ -10,6 +10,7 @@ pub(crate) mod connections;
 pub(crate) mod export;
 pub(crate) mod export_receipt;
 pub(crate) mod folder;
+pub(crate) mod job_traces;
 mod lease;
 pub(crate) mod pins;
 mod publication;

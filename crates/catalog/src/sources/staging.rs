@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::publication::{Progress, Publication, delete_hidden};
-use super::{export, lease};
+use super::{export, job_traces, lease};
 use crate::Shared;
 use crate::continuity::{self, Milestone, StatementScope};
 use crate::expiry::unless_gone;
@@ -125,8 +125,8 @@ pub(crate) struct Staging {
 
 impl Staging {
     pub fn new(shared: &Arc<Shared>) -> Result<Self> {
-        continuity::permit_outside_write()?;
-        let staging = Self::with_id(shared, Uuid::new_v4());
+        job_traces::permit_outside_write()?;
+        let staging = Self::with_id(shared, job_traces::new_write_id());
         continuity::note_staging(&staging);
         Ok(staging)
     }
@@ -138,7 +138,7 @@ impl Staging {
 
     /// Goes on with the write that the statement has inherited, or else begins one.
     pub fn inherited_or_new(shared: &Arc<Shared>) -> Result<Self> {
-        continuity::permit_outside_write()?;
+        job_traces::permit_outside_write()?;
         continuity::take_staging().inspect(continuity::note_staging).map_or_else(|| Self::new(shared), Ok)
     }
 
@@ -170,7 +170,7 @@ impl Staging {
         commit.await
     }
 
-    /// Replaces the record of an export with one that says that it is complete.
+    /// Replaces the record of an export once it has its `_SUCCESS` file, and ends its job.
     pub async fn record_completion(&self, leftovers: &Leftovers) -> Result<()> {
         let scope = StatementScope::current();
         let hook = scope.as_ref().and_then(|scope| scope.hook.as_ref());
@@ -440,7 +440,14 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
 }
 
 /// The folder's owner may have seen an earlier mark, and taken the files away. It must not get another then.
-async fn mark_once(shared: &Shared, publication: &Publication<'_>, file_count: Option<usize>) -> Result<()> {
+pub(super) async fn mark_once(
+    shared: &Shared,
+    publication: &Publication<'_>,
+    file_count: Option<usize>,
+) -> Result<()> {
+    if shared.ledger.root().leftovers.get(&publication.id).is_none_or(|record| record.unmarked.is_none()) {
+        return Ok(());
+    }
     if publication.count_placed_files().await? >= file_count.unwrap_or(1) {
         export::mark_success(publication.storage, publication.destination).await?;
     }

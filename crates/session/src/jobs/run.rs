@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crossdock_catalog::{Milestone, ReadSet, Receipt, StatementScope};
+use crossdock_catalog::{JobOrigin, Milestone, ReadSet, Receipt, StatementScope};
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
 
@@ -15,7 +15,7 @@ pub(crate) struct JobRun {
     pub id: String,
     /// See [`Job::receipt`].
     pub(super) receipt: Option<Receipt>,
-    pub(super) is_from_backup: bool,
+    pub(super) origin: JobOrigin,
     pub read_set: ReadSet,
 }
 
@@ -52,7 +52,7 @@ impl JobRun {
             };
             job.save(values)
         };
-        StatementScope::with_hook(Box::new(hook), self.receipt.clone(), self.is_from_backup)
+        StatementScope::with_hook(Box::new(hook), self.receipt.clone(), self.origin)
     }
 }
 

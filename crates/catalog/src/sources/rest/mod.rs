@@ -9,7 +9,7 @@ mod client;
 mod create;
 mod drop;
 mod listing;
-mod receipt;
+pub(super) mod receipt;
 mod rewind;
 mod updates;
 mod vending;

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use crossdock_plan::Origin;
 use crossdock_protocol::Result;
-use iceberg::spec::FormatVersion;
+use iceberg::spec::{FormatVersion, TableMetadata};
 
 use crate::Catalog;
 use crate::continuity::CommitReceipt;
@@ -19,12 +19,15 @@ impl Catalog {
         if table.snapshot_by_id(receipt.snapshot_id).is_some() {
             return Ok(Some(true));
         }
-        // Each sequence number is given once, so the commit is absent if other snapshots have all the later ones.
-        let taken: HashSet<_> = table.snapshots().map(|snapshot| snapshot.sequence_number()).collect();
         let is_absent = receipt.uuid == Some(table.uuid())
             && table.format_version() != FormatVersion::V1
-            && (receipt.last_sequence + 1..=table.last_sequence_number())
-                .all(|number| taken.contains(&number));
+            && has_all_snapshots_after(&table, receipt.last_sequence);
         Ok(is_absent.then_some(false))
     }
+}
+
+/// Each sequence number is given once, so no commit has expired if snapshots have all the later ones.
+pub(crate) fn has_all_snapshots_after(table: &TableMetadata, sequence: i64) -> bool {
+    let taken: HashSet<_> = table.snapshots().map(|snapshot| snapshot.sequence_number()).collect();
+    (sequence + 1..=table.last_sequence_number()).all(|number| taken.contains(&number))
 }

@@ -34,6 +34,7 @@ use crate::manifest_writer::added_entries;
 use crate::names::{already_exists, missing, quoted};
 use crate::snapshot::new_snapshot_id;
 use crate::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
+use crate::sources::job_traces;
 use crate::sources::pins::Moment;
 use crate::sources::staging::{Leftovers, Staging, delete_all, file_name};
 use crate::version::Version;
@@ -119,15 +120,8 @@ impl AttachedCatalog {
     }
 
     pub(super) async fn begin_write(&self, name: &TableRef, loaded: Loaded) -> Result<AttachedWrite> {
-        AttachedWrite::begin(
-            self,
-            name.clone(),
-            loaded,
-            Creation::None,
-            HashMap::new(),
-            Staging::inherited_or_new(&self.shared)?,
-        )
-        .await
+        let staging = Staging::inherited_or_new(&self.shared)?;
+        AttachedWrite::begin(self, name.clone(), loaded, Creation::None, HashMap::new(), staging).await
     }
 }
 
@@ -154,6 +148,10 @@ impl AttachedWrite {
         mut staging: Staging,
     ) -> Result<Self> {
         let mut planned = metadata::parse(&loaded.metadata)?;
+        // A receipt tells more, and has been looked at.
+        if earlier_commit().is_none() {
+            job_traces::check_table(&planned)?;
+        }
         if !properties.is_empty() {
             planned = built(changing(planned, None)?.set_properties(properties))?;
         }
@@ -177,7 +175,10 @@ impl AttachedWrite {
             creation,
             needs_same_rows: false,
             // With the same id, an earlier commit that lands late is taken for this one, and never added to.
-            snapshot_id: earlier_commit().map_or_else(new_snapshot_id, |receipt| receipt.snapshot_id),
+            snapshot_id: earlier_commit().map_or_else(
+                || job_traces::mark_snapshot_id(new_snapshot_id()),
+                |receipt| receipt.snapshot_id,
+            ),
             manifests: Vec::new(),
             undecided: Vec::new(),
             parents: HashSet::new(),

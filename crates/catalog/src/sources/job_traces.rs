@@ -1,0 +1,123 @@
+//! Keeps a job from writing outside the cluster twice, when the stores have been put back to before its first time.
+//!
+//! The root then has no receipt, and the start may look like any other. So a job leaves its mark in the ids of its
+//! files and snapshots, and looks at its destination before it writes there after such a start.
+
+use std::time::SystemTime;
+
+use crossdock_protocol::{Epoch, Error, ErrorKind, Result};
+use crossdock_storage::{ListedFile, Storage};
+use iceberg::spec::{FormatVersion, TableMetadata};
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::export::{Exports, author_of};
+use super::export_receipt::FileStamp;
+use super::rest::receipt::has_all_snapshots_after;
+use crate::history::milliseconds_of;
+use crate::{Catalog, StatementScope};
+
+/// The bits of a snapshot's id that tell the commits of one job apart.
+const UNMARKED_BITS: u32 = 23;
+
+/// Where a job comes from.
+#[derive(Clone, Copy)]
+pub struct JobOrigin {
+    /// The same in every copy of the root that has the job.
+    mark: u64,
+    submitted: SystemTime,
+    /// Whether the cluster is known to have started from a backup since.
+    is_from_backup: bool,
+    /// Whether nothing rules that out.
+    may_be_from_backup: bool,
+}
+
+impl Catalog {
+    /// `epoch` is that of the coordinator to which the job was submitted.
+    pub fn origin_of_job(&self, id: &str, submitted: SystemTime, epoch: Epoch) -> JobOrigin {
+        let nanoseconds = submitted.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos();
+        JobOrigin {
+            mark: xxh3_64(format!("{} {nanoseconds} {id}", self.cluster()).as_bytes()),
+            submitted,
+            is_from_backup: self.was_restored_since(epoch),
+            may_be_from_backup: !self.shared.ledger.root().is_unbroken_since(epoch),
+        }
+    }
+}
+
+fn current() -> Option<JobOrigin> {
+    StatementScope::current()?.job
+}
+
+fn suspect() -> Option<JobOrigin> {
+    current().filter(|job| job.may_be_from_backup)
+}
+
+pub(super) fn new_write_id() -> Uuid {
+    let id = Uuid::new_v4();
+    current().map_or(id, |job| Uuid::from_u64_pair(job.mark, id.as_u64_pair().1))
+}
+
+/// `id` is random and positive.
+pub(super) fn mark_snapshot_id(id: i64) -> i64 {
+    current().map_or(id, |job| job.snapshot_mark() << UNMARKED_BITS | id & ((1 << UNMARKED_BITS) - 1))
+}
+
+impl JobOrigin {
+    fn snapshot_mark(self) -> i64 {
+        (self.mark >> (UNMARKED_BITS + 1)) as i64
+    }
+}
+
+/// Every write outside the cluster begins with this.
+pub(super) fn permit_outside_write() -> Result<()> {
+    match current().is_some_and(|job| job.is_from_backup) {
+        true => Err(refusal("after a restore from a backup or crossdock recover")),
+        false => Ok(()),
+    }
+}
+
+pub(super) async fn check_folder(catalog: &Catalog, storage: &Storage, folder: &str) -> Result<()> {
+    let Some(job) = suspect() else { return Ok(()) };
+    let exports = Exports::now(catalog);
+    let mut files = match storage.list_files(folder, usize::MAX).await {
+        // Keys that may only write see nothing, at a failover either.
+        Err(error) if error.kind == ErrorKind::Configuration => return Ok(()),
+        listed => listed?,
+    };
+    files.retain(|file| author_of(&file.id.url).is_some_and(|id| id.as_u64_pair().0 == job.mark));
+    exports.check_settled(&files)?;
+    let is_waste = |file: &ListedFile| exports.is_unfinished(file);
+    refuse_if(!files.iter().all(is_waste), "its files are in the folder already")
+}
+
+pub(super) async fn check_file(storage: &Storage, url: &str) -> Result<()> {
+    let Some(job) = suspect() else { return Ok(()) };
+    let found = FileStamp::of(storage, url).await?;
+    refuse_if(
+        found.is_some_and(|file| file.modified > job.submitted),
+        "its file has been written since it was submitted",
+    )
+}
+
+pub(super) fn check_table(table: &TableMetadata) -> Result<()> {
+    let Some(job) = suspect() else { return Ok(()) };
+    let has_landed =
+        table.snapshots().any(|snapshot| snapshot.snapshot_id() >> UNMARKED_BITS == job.snapshot_mark());
+    refuse_if(has_landed, "the table has its commit already")?;
+    let earlier =
+        table.snapshots().filter(|snapshot| snapshot.timestamp_ms() <= milliseconds_of(job.submitted));
+    let sequence = earlier.map(|snapshot| snapshot.sequence_number()).max().unwrap_or(0);
+    let has_gap = table.format_version() != FormatVersion::V1 && !has_all_snapshots_after(table, sequence);
+    refuse_if(has_gap, "the table's history no longer shows whether it has committed")
+}
+
+fn refuse_if(has_trace: bool, trace: &str) -> Result<()> {
+    if has_trace { Err(refusal(&format!("after what may be a restore, since {trace}"))) } else { Ok(()) }
+}
+
+fn refusal(when: &str) -> Error {
+    ErrorKind::Io.with(format!("the job writes outside the cluster, and is not run again {when}")).with_hint(
+        "It may have taken effect since the backup. Look at its destination before you submit it under another id.",
+    )
+}
