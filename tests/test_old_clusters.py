@@ -13,12 +13,13 @@ from old_clusters.make import (
     answer,
     answers,
     answers_about_files,
+    answers_about_history,
     load_files,
     use_known_secrets,
     write_lake,
 )
 
-ARCHIVES = ["5eb2023-1", "5eb2023-3", "a7173281-1", "a7173281-3"]
+ARCHIVES = ["5eb2023-1", "5eb2023-3", "a7173281-1", "a7173281-3", "a3f88f76-3"]
 
 
 @pytest.fixture
@@ -69,6 +70,23 @@ def test_an_old_cluster_is_read_written_and_restarted(unpack, name):
     for node in cluster.nodes:
         node.kill()
     assert answers(cluster.restore()) == written
+
+
+def test_a_cluster_with_delete_files_archived_versions_and_jobs_under_way_opens_whole(unpack):
+    cluster, expected = unpack("a3f88f76-under-way-1")
+    objects = cluster.stores[0].dir / "objects"
+    assert any(objects.rglob("*.puffin")) and any(b"crossdock-archive" in file.read_bytes() for file in objects.rglob("*.metadata.json"))
+    for job in "create", "insert":
+        cluster.restore().query(f"WAIT FOR JOB '{job}'")
+    assert answers_about_history(cluster) == expected
+    assert cluster.query("SELECT (SELECT count(*) FROM copied), (SELECT count(*) FROM long_lived)") == [(990, 140 + 990)]
+
+    for table in "position_deletes", "deletion_vectors", "long_lived":
+        cluster.query(f"UPDATE {table} SET n = n WHERE n = 7")
+        cluster.query(f"OPTIMIZE {table}")
+    for node in cluster.nodes:
+        node.kill()
+    assert answers_about_history(cluster.restore()) == expected
 
 
 @pytest.mark.parametrize("name", ["5eb2023-3", "a7173281-1"])

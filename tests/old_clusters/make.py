@@ -19,8 +19,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from harness import Cluster, wait_until
 from harness import cluster as harness
-from lake.files import write
+from lake.files import catalog_of, write
 from lake.footers import FALSE_FOOTERS, parquet
+from pyiceberg.table.update import UpgradeFormatVersionUpdate
 
 from old_clusters.files import FOLDERS
 
@@ -210,6 +211,34 @@ def name_files(cluster):
     return answers_about_files(cluster)
 
 
+def answers_about_history(cluster):
+    questions = [f"SELECT count(*), sum(n), sum(n * m) FROM {table}" for table in ("position_deletes", "deletion_vectors")]
+    questions += [f"SELECT count(*), sum(n * n) FROM long_lived FOR VERSION AS OF {version}" for version in (3, 70, 140)]
+    return {query: answer(cluster, "admin", query) for query in questions}
+
+
+def leave_work_under_way(cluster):
+    """Leaves delete files, archived versions, and two jobs that wait for a worker."""
+    for table in "position_deletes", "deletion_vectors":
+        cluster.query(f"CREATE TABLE {table} (n int, m int) WITH (maintenance = 'off')")
+        if table == "deletion_vectors":
+            loaded = catalog_of(cluster).load_table(f"public.{table}")
+            loaded.catalog.commit_table(loaded, (), (UpgradeFormatVersionUpdate(format_version=3),))
+        cluster.query(f"INSERT INTO {table} SELECT n, 1 FROM generate_series(1, 1000) AS s(n)")
+        cluster.query(f"DELETE FROM {table} WHERE n % 100 = 0")
+        cluster.query(f"UPDATE {table} SET m = 2 WHERE n % 100 = 1")
+    cluster.query("CREATE TABLE long_lived (n int) WITH (keep_versions = 500, maintenance = 'off')")
+    for number in range(140):
+        cluster.query(f"INSERT INTO long_lived VALUES ({number})")
+    recorded = answers_about_history(cluster)
+    cluster.workers[0].terminate()
+    cluster.workers[0].wait()
+    cluster.query("SUBMIT JOB 'create' AS CREATE TABLE copied AS TABLE position_deletes")
+    cluster.query("SUBMIT JOB 'insert' AS INSERT INTO long_lived SELECT n FROM deletion_vectors")
+    wait_until(lambda: cluster.value("SELECT count(query_id) FROM system.jobs") == 2, "the jobs to begin")
+    return recorded
+
+
 def make(name, stores, folder, fill):
     cluster = Cluster(folder, workers=1, stores=stores)
     use_known_secrets(cluster)
@@ -235,6 +264,7 @@ if __name__ == "__main__":
     parser.add_argument("--stores", type=int, default=1)
     parser.add_argument("--false-statistics", dest="fill", action="store_const", const=load_false_statistics, default=write_everything)
     parser.add_argument("--files", dest="fill", action="store_const", const=name_files)
+    parser.add_argument("--under-way", dest="fill", action="store_const", const=leave_work_under_way)
     arguments = parser.parse_args()
     harness.BINARY = arguments.binary.resolve()
     write_lake()
