@@ -75,6 +75,51 @@ def test_a_file_from_before_the_stores_checksums_is_given_them(start_cluster):
         restart(cluster).query(READ)
 
 
+def start_with_a_flipped_bit_and_no_checksums(cluster, store):
+    [file] = data_files(store)
+    stop(cluster.coordinator)
+    stop(store, *cluster.workers)
+    os.removexattr(file, ATTRIBUTE)
+    change_a_number(file)
+    cluster.restore()
+    wait_until(lambda: ATTRIBUTE in os.listxattr(file), "the checksums")
+
+
+def test_a_copy_that_got_its_checksums_after_its_damage_gives_way_to_the_original(start_cluster):
+    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
+    repairs = 0
+    for store in cluster.stores:
+        [file] = data_files(store)
+        sound, checksums = file.read_bytes(), os.getxattr(file, ATTRIBUTE)
+        earlier = passed_over(cluster)
+        start_with_a_flipped_bit_and_no_checksums(cluster, store)
+        assert cluster.query(READ) == ROWS
+        # Only the copy that is read first is found out.
+        if passed_over(cluster) > earlier:
+            wait_until(lambda file=file, sound=sound: file.read_bytes() == sound, "the repair")
+            repairs += 1
+        file.write_bytes(sound)
+        os.setxattr(file, ATTRIBUTE, checksums)
+    assert repairs == 1
+
+
+def passed_over(cluster):
+    return sum(node.log().count("was read from another copy") for node in cluster.nodes)
+
+
+def test_two_copies_that_differ_and_have_both_lost_their_checksums_give_an_error(start_cluster):
+    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
+    [damaged], [sound] = map(data_files, cluster.stores)
+    os.removexattr(sound, ATTRIBUTE)
+    cluster.stores[1].restart()
+    wait_until(lambda: ATTRIBUTE in os.listxattr(sound), "the checksums")
+    start_with_a_flipped_bit_and_no_checksums(cluster, cluster.stores[0])
+    with pytest.raises(psycopg.errors.DataCorrupted, match="copies of .* differ"):
+        cluster.query(READ)
+    damaged.unlink()
+    assert cluster.query(READ) == ROWS
+
+
 def files_of_tables(store):
     return sorted(file for file in (store.dir / "objects/tables").rglob("*") if file.is_file())
 

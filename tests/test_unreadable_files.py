@@ -29,6 +29,13 @@ long pread64(int file, void *buffer, unsigned long length, long offset) {
     if (fstat(file, &found) == 0 && S_ISREG(found.st_mode) && found.st_mode & S_ISVTX) return errno = EIO, -1;
     return ((long (*)(int, void *, unsigned long, long))dlsym(RTLD_NEXT, "pread64"))(file, buffer, length, offset);
 }"""
+# Its inode cannot be read either.
+BAD_INODES = BAD_BLOCKS + r"""
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+    int outcome = ((int (*)(int, const char *, int, unsigned, struct statx *))dlsym(RTLD_NEXT, "statx"))(folder, path, flags, mask, found);
+    if (outcome == 0 && S_ISREG(found->stx_mode) && found->stx_mode & S_ISVTX) return errno = EIO, -1;
+    return outcome;
+}"""
 
 
 def start_with_bad_blocks(start_cluster, folder, stores=2, fault=BAD_BLOCKS):
@@ -100,3 +107,24 @@ def test_unreadable_metadata_is_passed_over_and_repaired(start_cluster, tmp_path
         for file in files:
             file.chmod(0o600)
     assert unreadable
+
+
+def test_a_file_whose_inode_cannot_be_read_fails_no_listing_and_is_repaired(start_cluster, tmp_path):
+    cluster = start_with_bad_blocks(start_cluster, tmp_path, fault=BAD_INODES)
+    stop(cluster.coordinator)
+    make_unreadable(file := data_files(cluster.stores[0])[0])
+    cluster.restore()
+    wait_until(lambda: is_ready(cluster) and not file.stat().st_mode & stat.S_ISVTX, "the repair")
+    assert cluster.value("SELECT sum(a * a) FROM t") == 16
+
+
+@pytest.mark.parametrize("stores", [1, 2])
+def test_a_lease_that_the_disk_cannot_read_expires(start_cluster, tmp_path, stores):
+    cluster = start_with_bad_blocks(start_cluster, tmp_path, stores)
+    cluster.coordinator.options.append("--standby")
+    cluster.coordinator.restart()
+    cluster.restore().coordinator.kill()
+    # No renewal is on its way after this.
+    cluster.stores[0].kill()
+    make_unreadable(cluster.stores[0].dir / "objects/catalog/lease.json")
+    assert cluster.restore().value("SELECT sum(a * a) FROM t") == 16

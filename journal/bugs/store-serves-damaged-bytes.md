@@ -13,7 +13,13 @@ A `HEAD` gives the length as written and a hash of the checksums, by which a rep
 the attribute stayed, and the sound file gave XX001. Now a file gets late checksums only if it ends as its format demands, so one of an unknown format gets none.
 Dropping them when the file's time changes was rejected: a stray write would then be served. A file that had a flipped bit when it got them must still be deleted before it is copied again.
 The test is `test_a_restore_that_was_cut_short_can_be_copied_again`.
-The same test of disks got a wrong answer from such a flipped bit, though the other store's checksums differed. That is open: nothing compares them, and neither says which is the original. `tests/known_issues/test_open_disks.py` has both.
+The same test of disks got a wrong answer from such a flipped bit, though the other store's checksums differed.
+Late checksums now say that they are late (t7e). A reader of another tool's file asks for them beside each read, and compares late or missing ones with the other store's. The original wins, and repairs the other. Two late copies that differ give XX001.
+That costs a `HEAD` for each range of such a file, with several stores, and those ranges no longer share a request. While the other store is away, the copy is served as it is.
+The first version still answered wrongly with two late copies, since the Parquet reader then tried each copy by itself.
+
+What is left of t7d has no fix. A file that got late checksums while damaged and was then overwritten with the sound bytes looks just like one that got them while sound and was then damaged.
+With one store and no checksum inside the file, serving the first means serving the second. `tests/known_issues/test_open_disks.py` has the case.
 
 **Rejected.** A trailer would make the files on disk unreadable for Parquet tools and for earlier builds. A second file would double the inodes and the syncs, and could not be replaced together with the first.
 Skipping the check for our own files would keep `sendfile`, but the coordinator reads for other tools and for copies by the same request.

@@ -8,7 +8,9 @@ Hang. Fixed.
 
 **Fix.** The store says that this one object is unreadable. That has the kind `Io`, since `Corrupt` would pass for "deleted already". A read moves on to the other copy and asks for a repair.
 A root, base or mark that fails three reads is replaced like a damaged one, and a store with a damaged mark catches up like an empty one. Catching up passes over a file that it cannot read, and `/ready` says 503 until it is copied.
-With a single store there is nothing to repair from, so the read is still tried again. So is that of the standbys' lease, and a listing that fails.
+With a single store there is nothing to repair from, so the read is still tried again.
+An unreadable lease expires like a damaged one. A table file whose inode is unreadable is listed as empty, and so is repaired. Leaving it out was rejected, since catching up would take it for deleted.
+A folder that cannot be read still fails its listing, and the store's start. Its names are unknown, so that store must be emptied.
 
 **Cost.** If both of the root's disks fail reads at the same moment, the coordinator may exit where it used to wait.
 

@@ -1,34 +1,13 @@
 """Open bugs of stores' disks. Each test asserts what should hold."""
-import os
-
 import pytest
 from harness import wait_until
-from test_sound_copies import ATTRIBUTE, READ, ROWS, change_a_number, with_a_foreign_file
-from test_store_upkeep import NO_CACHE, data_files, rows_or_error, stop
-
-
-def start_with_a_flipped_bit_and_no_checksums(cluster, store):
-    [file] = data_files(store)
-    stop(cluster.coordinator)
-    stop(store, *cluster.workers)
-    os.removexattr(file, ATTRIBUTE)
-    change_a_number(file)
-    cluster.restore()
-    wait_until(lambda: ATTRIBUTE in os.listxattr(file), "the checksums")
-
-
-@pytest.mark.xfail(reason="journal/bugs/store-serves-damaged-bytes.md")
-def test_two_copies_whose_checksums_differ_give_no_wrong_answer(start_cluster, monkeypatch):
-    monkeypatch.setenv("no_proxy", "*")
-    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
-    for store in cluster.stores:
-        [file] = data_files(store)
-        sound, checksums = file.read_bytes(), os.getxattr(file, ATTRIBUTE)
-        start_with_a_flipped_bit_and_no_checksums(cluster, store)
-        answer = rows_or_error(cluster, READ)
-        assert answer == ROWS or "XX001" in answer
-        file.write_bytes(sound)
-        os.setxattr(file, ATTRIBUTE, checksums)
+from harness.cluster import preloading
+from test_bucket_restores import download, upload
+from test_commit_dates import cluster_that_loses_the_second_store, has_marker, leave_in_the_middle_of_a_commit
+from test_jobs_in_backups import put_back_in_place
+from test_old_disks import VERSION, set_version
+from test_sound_copies import READ, ROWS, start_with_a_flipped_bit_and_no_checksums, with_a_foreign_file
+from test_store_upkeep import NO_CACHE, Service, comes_true, data_files, is_ready, rows_or_error, serves_or_exits, stop, with_small_files
 
 
 @pytest.mark.xfail(reason="journal/bugs/store-serves-damaged-bytes.md")
@@ -40,3 +19,66 @@ def test_a_file_that_got_its_checksums_with_a_flipped_bit_can_be_copied_again(st
     start_with_a_flipped_bit_and_no_checksums(cluster, cluster.stores[0])
     file.write_bytes(sound)
     assert rows_or_error(cluster, READ) == ROWS
+
+
+BAD_FOLDERS = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <sys/stat.h>
+void *opendir(const char *path) {
+    struct stat found;
+    if (stat(path, &found) == 0 && (found.st_mode & 07777) == 01700) return errno = EIO, (void *)0;
+    return ((void *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
+}"""
+
+
+@pytest.mark.xfail(reason="op5 in journal/open-bugs.md")
+def test_op5_a_folder_that_one_store_cannot_list_does_not_keep_other_files_from_being_copied(start_cluster, tmp_path):
+    cluster = start_cluster(start=False, workers=1, stores=2)
+    cluster.stores[0].environment |= preloading(tmp_path, BAD_FOLDERS)
+    stop(with_small_files(cluster.restore()).coordinator)
+    hidden, lost, *_ = data_files(cluster.stores[0])
+    hidden.parent.chmod(0o1700)
+    lost.unlink()
+    cluster.restore()
+    assert comes_true(lost.exists, 15)
+
+
+@pytest.mark.xfail(reason="kn61 in journal/open-bugs.md")
+def test_kn61_a_session_outlasts_the_return_of_an_empty_store(start_cluster):
+    cluster = with_small_files(start_cluster(workers=1, stores=2))
+    connection = cluster.connect()
+    cluster.stores[1].restart(wipe_disk=True)
+    wait_until(lambda: rows_or_error(cluster, "INSERT INTO t VALUES (2)") == "INSERT 0 1" and is_ready(cluster), "the store to catch up")
+    connection.execute("TABLE t")
+
+
+@pytest.mark.xfail(reason="kn61 in journal/open-bugs.md")
+def test_kn61_a_cluster_starts_though_the_first_store_loses_its_disk_after_a_withdrawal(start_cluster):
+    cluster, relay = cluster_that_loses_the_second_store(start_cluster, 1)
+    reader = cluster.connect()
+    leave_in_the_middle_of_a_commit(cluster, relay)
+    wait_until(lambda: not has_marker(cluster, 0), "the withdrawal")
+    reader.execute("SELECT n, now() FROM t")
+    cluster.coordinator.kill()
+    cluster.stores[0].restart(wipe_disk=True)
+    relay.heal()
+    cluster.coordinator.start()
+    assert serves_or_exits(cluster)
+
+
+@pytest.mark.xfail(reason="kn1 in journal/open-bugs.md")
+def test_kn1_a_bucket_that_goes_back_with_the_coordinators_volume_waits_for_its_worker(start_cluster, moto, tmp_path):
+    bucket = (service := Service(moto)).new_bucket()
+    cluster = start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=service.environment)
+    set_version(cluster, 1)
+    stop(cluster.coordinator)
+    backup, volume = download(service, bucket), cluster.coordinator.copy_disk(tmp_path / "volume")
+    set_version(cluster.restore(), 2)
+    for node in cluster.nodes:
+        node.kill()
+    upload(service, bucket, backup)
+    put_back_in_place(volume, cluster.coordinator.dir)
+    cluster.coordinator.start()
+    assert not serves_or_exits(cluster, 15) or rows_or_error(cluster, VERSION) != [(1,)]

@@ -56,8 +56,15 @@ async fn repair(shared: &Shared, storage: &Storage, path: &str) -> Result<()> {
     }
     // A read may have met the damage just before an earlier repair.
     let mut is_settled = copies.iter().take(holders.len()).all(|copy| copy.agrees_with(&copies[0]));
+    let are_current = !shared.ledger.stores.has_absences();
+    let current_copies = &copies[..if are_current { holders.len() } else { 0 }];
     for ((holder, mut replacement), copy) in holders.into_iter().zip(replacements).zip(&copies) {
-        if let Some(source) = source_for(copy, &copies).await? {
+        let original = current_copies.iter().find(|source| source.overrules(copy));
+        if original.is_some() {
+            // An old disk may have an earlier file of this name.
+            shared.ledger.stores.check(shared.ledger.root().checkpoint()).await?;
+        }
+        if let Some(source) = source_for(copy, &copies).await?.or(original) {
             source.send_to(&mut replacement).await?;
             // A successor's deletions do not wait for us.
             shared.ledger.confirm_current().await?;

@@ -2,7 +2,7 @@
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::endings::{ends_of, ends_properly};
-use crossdock_storage::{Storage, Upload, may_be_reused};
+use crossdock_storage::{Fingerprint, Storage, Upload, may_be_reused};
 
 use crate::files::LARGEST_METADATA_BYTES;
 use crate::{checksum, outline};
@@ -26,7 +26,7 @@ pub(crate) struct Examined<'a> {
     store: Storage,
     path: &'a str,
     bytes: u64,
-    fingerprint: Option<String>,
+    fingerprint: Option<Fingerprint>,
     pub soundness: Soundness,
 }
 
@@ -73,7 +73,10 @@ impl<'a> Examined<'a> {
             (Soundness::Missing | Soundness::Refused, _) | (_, Soundness::Whole) => false,
             (Soundness::Whole, _) => true,
             (Soundness::Served, Soundness::Missing) => self.fingerprint.is_some(),
-            (Soundness::Served, Soundness::Refused) => self.was_written_like(other),
+            (Soundness::Served, Soundness::Refused) => {
+                let has_no_inode = other.bytes == 0 && other.fingerprint.is_none();
+                self.was_written_like(other) || has_no_inode && self.fingerprint.is_some()
+            }
             // The other was cut short, so every byte of it is written again.
             (Soundness::Served, Soundness::Served) if other.bytes < self.bytes => {
                 self.store.begins_like(&other.store, self.path, other.bytes).await?
@@ -86,6 +89,15 @@ impl<'a> Examined<'a> {
                     && self.store.begins_like(&other.store, self.path, self.bytes).await?
             }
         })
+    }
+
+    /// Whether this copy is as it arrived, and `other` differs and has only late checksums. If both stores are current,
+    /// they were given the same file, and this proves `other` wrong.
+    pub fn overrules(&self, other: &Self) -> bool {
+        let fingerprints = self.fingerprint.as_ref().zip(other.fingerprint.as_ref());
+        self.is_as_sound_as(other)
+            && self.bytes == other.bytes
+            && fingerprints.is_some_and(|(own, theirs)| !own.is_late && theirs.is_late && own != theirs)
     }
 
     async fn ends_better_than(&self, other: &Self) -> Result<bool> {

@@ -135,7 +135,7 @@ impl Reader {
     fn each_copy(&self, file: &FileId) -> Vec<Self> {
         let Ok((storage, path)) = self.storage.resolve(&file.url) else { return Vec::new() };
         let holders = storage.holders_of(path).filter(|_| storage.store_count() > 1);
-        holders.map(|holder| Self::new(storage.store(holder), 0)).collect()
+        holders.map(|holder| Self::new(storage.copy_at(holder, path), 0)).collect()
     }
 
     /// Each key filter names a column of the scan's output. There is no I/O before the first pull.

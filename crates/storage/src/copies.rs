@@ -4,11 +4,9 @@ use std::collections::BTreeSet;
 
 use crossdock_protocol::Result;
 use futures::future::try_join_all;
-use object_store::{Attribute, GetOptions};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use crate::wire::FINGERPRINT_METADATA;
 use crate::{Storage, Upload};
 
 const COPY_BYTES: u64 = 4 << 20;
@@ -68,21 +66,6 @@ impl Storage {
             }
             self.add_suspects([path.to_owned()]);
         }
-    }
-
-    /// Identifies the bytes that a single store was given for a table file, whatever has become of them since.
-    /// `None` if the store lacks the file, or keeps no checksums of it.
-    pub async fn fingerprint(&self, path: &str) -> Result<Option<String>> {
-        let (shard, location) = self.locate(path)?;
-        let head = || async {
-            let object = match shard.objects.get_opts(&location, GetOptions::new().with_head(true)).await {
-                Err(object_store::Error::NotFound { .. }) => return Ok(None),
-                found => found?,
-            };
-            let value = object.attributes.get(&Attribute::Metadata(FINGERPRINT_METADATA.into()));
-            Ok(value.map(|value| value.to_string()))
-        };
-        shard.retry(self.read(0), path, head).await
     }
 
     /// Whether the first `bytes` bytes of a file are the same on this single store and on an `other`.

@@ -49,8 +49,13 @@ impl Storage {
         if self.shards.len() == 1 {
             return read(0).await;
         }
+        let read = |position| match self.relies_on_store(position, path) {
+            true => self.read_unless_contradicted(position, path, &read).boxed(),
+            false => read(position),
+        };
         let mut places = self.places_to_try(path, Direction::Read);
         places.retain(|&position| !(self.is_excluded(position) && may_be_reused(path)));
+        places.retain(|&position| self.only_place.is_none_or(|only| only == position));
         let mut may_have_it = places.clone();
         let mut requests = Requests::begin(self, places, 1, Direction::Read, &read);
         let mut faulty = Vec::new();

@@ -16,6 +16,7 @@ mod copies;
 pub mod endings;
 mod external;
 mod failover;
+mod fingerprints;
 mod hedge;
 mod limiter;
 mod listing;
@@ -45,6 +46,7 @@ pub use conditional::{Sighting, Version};
 pub use copies::Copies;
 use crossdock_protocol::{Access, Error, ErrorKind, Result, Secret};
 pub use external::{AwsSigner, with_outage_patience};
+pub use fingerprints::Fingerprint;
 use futures::future::{BoxFuture, try_join_all};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 pub use limiter::Priority;
@@ -64,6 +66,8 @@ pub use urls::{HISTORY_FOLDER, ListedFile, TABLES_FOLDER, canonical_url, split_u
 pub struct Storage {
     shards: Arc<[Arc<Shard>]>,
     is_replicated: bool,
+    /// See [`Self::copy_at`].
+    only_place: Option<usize>,
     priority: Priority,
     lost_store_patience: Option<Duration>,
     /// Bounds the requests of reads that span several stores.
@@ -123,6 +127,7 @@ impl Storage {
     fn of(shards: Arc<[Arc<Shard>]>, secret: Secret) -> Self {
         Self {
             is_replicated: shards.len() > 1,
+            only_place: None,
             shards,
             priority: Priority::default(),
             lost_store_patience: None,

@@ -109,6 +109,9 @@ impl Storage {
         let found = match &own[..] {
             _ if self.shards.len() == 1 => self.read_from(shard, &own, turns).await?,
             [_] => self.read_one_by_one(&own, turns).await?,
+            _ if own.iter().any(|(path, _)| self.relies_on_store(self.home_of(path), path)) => {
+                self.read_one_by_one(&own, turns).await?
+            }
             _ => match self.read_at_home(shard, &own, turns).await? {
                 Some(found) => found,
                 None => self.read_one_by_one(&own, None).await?,

@@ -44,6 +44,8 @@ pub const DAMAGED_CODE: &str = "ObjectDamaged";
 pub const UNREADABLE_CODE: &str = "ObjectUnreadable";
 /// The user metadata in which a `HEAD` gives [`crate::Storage::fingerprint`].
 pub const FINGERPRINT_METADATA: &str = "crossdock-fingerprint";
+/// Is present if [`crate::Fingerprint::is_late`].
+pub const LATE_METADATA: &str = "crossdock-late";
 
 /// The most that an HTTP port takes for a request's line and headers, which it holds before it knows who sent them.
 pub const MAX_HEADER_BYTES: usize = 16 << 10;

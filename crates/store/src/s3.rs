@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use crossdock_storage::wire::{BUCKET, DAMAGED_CODE, FINGERPRINT_METADATA, UNREADABLE_CODE};
+use crossdock_storage::wire::{BUCKET, DAMAGED_CODE, FINGERPRINT_METADATA, LATE_METADATA, UNREADABLE_CODE};
 use futures::{StreamExt, stream};
 use http::StatusCode;
 use s3s::dto::*;
@@ -40,7 +40,10 @@ impl S3 for Bucket {
         let (stamp, fingerprint) = self.disk.run(move |disk| disk.describe(&key)).await?;
         check_read_conditions(&stamp, request.input.if_match, request.input.if_none_match)?;
         answer(HeadObjectOutput {
-            metadata: fingerprint.map(|value| [(FINGERPRINT_METADATA.to_owned(), value)].into()),
+            metadata: fingerprint.map(|fingerprint| {
+                let late = fingerprint.is_late.then(|| (LATE_METADATA.to_owned(), true.to_string()));
+                late.into_iter().chain([(FINGERPRINT_METADATA.to_owned(), fingerprint.hash)]).collect()
+            }),
             content_length: Some(stamp.bytes as i64),
             last_modified: Some(stamp.modified.into()),
             e_tag: Some(ETag::Strong(stamp.tag)),

@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
+use crossdock_storage::Fingerprint;
 use rustix::fs::XattrFlags;
 use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,6 +17,8 @@ const ATTRIBUTE: &str = "user.crossdock.checksums";
 const LEAST_BLOCK_BYTES: u64 = 16 << 10;
 const MAX_BLOCKS: u64 = 768;
 const MAX_ATTRIBUTE_BYTES: usize = 4096;
+/// Is set in the stored length of checksums that were not taken as the file arrived.
+const LATE: u64 = 1 << 63;
 #[cfg(target_os = "linux")]
 const NO_SUCH_ATTRIBUTE: Errno = Errno::NODATA;
 #[cfg(not(target_os = "linux"))]
@@ -23,6 +26,7 @@ const NO_SUCH_ATTRIBUTE: Errno = Errno::NOATTR;
 
 pub(super) struct Checksums {
     pub file_bytes: u64,
+    pub is_late: bool,
     blocks: Vec<[u8; 4]>,
 }
 
@@ -47,7 +51,7 @@ impl Checksums {
 
     /// Returns `false` if the file system has no extended attributes.
     pub fn attach_to(&self, file: &File) -> io::Result<bool> {
-        match rustix::fs::fsetxattr(file, ATTRIBUTE, &self.encode(), XattrFlags::empty()) {
+        match rustix::fs::fsetxattr(file, ATTRIBUTE, &self.encode(self.is_late), XattrFlags::empty()) {
             Err(Errno::NOTSUP) => Ok(false),
             outcome => Ok(outcome.map(|()| true)?),
         }
@@ -64,12 +68,13 @@ impl Checksums {
     }
 
     /// The same on every store that was given the same bytes.
-    pub fn fingerprint(&self) -> String {
-        format!("{:016x}", xxh3_64(&self.encode()))
+    pub fn fingerprint(&self) -> Fingerprint {
+        Fingerprint { hash: format!("{:016x}", xxh3_64(&self.encode(false))), is_late: self.is_late }
     }
 
-    fn encode(&self) -> Vec<u8> {
-        let mut bytes = [&self.file_bytes.to_le_bytes(), self.blocks.as_flattened()].concat();
+    fn encode(&self, is_late: bool) -> Vec<u8> {
+        let length = self.file_bytes | if is_late { LATE } else { 0 };
+        let mut bytes = [&length.to_le_bytes(), self.blocks.as_flattened()].concat();
         bytes.extend(checksum_of(&bytes));
         bytes
     }
@@ -77,7 +82,12 @@ impl Checksums {
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| checksum_of(body) == **sum)?;
         let (length, blocks) = body.split_first_chunk()?;
-        let found = Self { file_bytes: u64::from_le_bytes(*length), blocks: blocks.as_chunks().0.to_vec() };
+        let length = u64::from_le_bytes(*length);
+        let found = Self {
+            file_bytes: length & !LATE,
+            is_late: length & LATE != 0,
+            blocks: blocks.as_chunks().0.to_vec(),
+        };
         (found.blocks.len() as u64 == found.file_bytes.div_ceil(found.block_bytes())).then_some(found)
     }
 }
@@ -91,7 +101,7 @@ pub(super) struct Builder {
 
 impl Builder {
     pub fn new(file_bytes: u64) -> Self {
-        let checksums = Checksums { file_bytes, blocks: Vec::new() };
+        let checksums = Checksums { file_bytes, is_late: false, blocks: Vec::new() };
         Self { checksums, block: crc32fast::Hasher::new(), bytes_in_block: 0 }
     }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::{Disk, Key, Outcome, Stamp, ignore_missing, stamp_at};
+use super::{Disk, Key, Outcome, Stamp, ignore_missing};
 
 pub enum Entry {
     Object {
@@ -44,7 +44,7 @@ impl Disk {
                 }
             } else if is_folder && is_later {
                 entries.push(Entry::Folder { prefix: name });
-            } else if is_later && let Some(stamp) = stamp_at(&self.objects.join(&name))? {
+            } else if is_later && let Some(stamp) = self.stamp_of(&name)? {
                 entries.push(Entry::Object { key: name, stamp });
             }
         }

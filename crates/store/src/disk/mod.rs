@@ -166,7 +166,7 @@ impl Disk {
         file.as_file().sync_all()?;
         let (stamp, path) = (self.tagged(&key, Stamp::of(&file.as_file().metadata()?)), self.path_of(&key));
         let _guard = self.lock(&key);
-        let current = stamp_at(&path)?.map(|stamp| self.tagged(&key, stamp));
+        let current = self.stamp_of(key.as_str())?.map(|stamp| self.tagged(&key, stamp));
         if !condition.holds(current.as_ref()) {
             // The client may conclude that its own earlier try won, and we may have crashed in that one.
             if current.is_some() {
@@ -188,7 +188,9 @@ impl Disk {
     /// Deleting what does not exist succeeds.
     pub fn delete(&self, key: &Key, condition: &Condition) -> Outcome<()> {
         let (_guard, path) = (self.lock(key), self.path_of(key));
-        let Some(stamp) = stamp_at(&path)?.map(|stamp| self.tagged(key, stamp)) else { return Ok(()) };
+        let Some(stamp) = self.stamp_of(key.as_str())?.map(|stamp| self.tagged(key, stamp)) else {
+            return Ok(());
+        };
         if !condition.holds(Some(&stamp)) {
             return Err(Failure::ConditionFailed);
         }
@@ -243,6 +245,19 @@ impl Disk {
         }
         folders[1..].iter().rev().for_each(|folder| drop(fs::remove_dir(self.objects.join(folder))));
         Ok(())
+    }
+
+    /// A table file whose inode cannot be read passes for a new and empty one. So it fails no listing, is not taken for
+    /// deleted, and is repaired like a copy that was cut short.
+    fn stamp_of(&self, name: &str) -> io::Result<Option<Stamp>> {
+        let is_of_a_table = || Key::parse(name.to_owned()).is_ok_and(|key| key.is_of_a_table());
+        match ignore_missing(fs::metadata(self.objects.join(name))) {
+            Err(error) if reading::is_of_one_file(&error) && is_of_a_table() => {
+                tracing::warn!(%error, key = name, "the disk cannot read a file");
+                Ok(Some(Stamp { bytes: 0, modified: SystemTime::now(), tag: "unreadable-1".into() }))
+            }
+            found => Ok(found?.filter(Metadata::is_file).as_ref().map(Stamp::of)),
+        }
     }
 
     fn tagged(&self, key: &Key, stamp: Stamp) -> Stamp {
@@ -309,10 +324,6 @@ fn lock_folder(folder: &Path) -> Outcome<File> {
             Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(10)),
         }
     }
-}
-
-fn stamp_at(path: &Path) -> io::Result<Option<Stamp>> {
-    Ok(ignore_missing(fs::metadata(path))?.filter(Metadata::is_file).as_ref().map(Stamp::of))
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {

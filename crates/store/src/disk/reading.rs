@@ -5,12 +5,12 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use crossdock_storage::TABLES_FOLDER;
 use crossdock_storage::endings::{ends_of, ends_properly};
+use crossdock_storage::{Fingerprint, TABLES_FOLDER};
 use rustix::io::Errno;
 
 use super::checksums::{Builder, Checksums};
-use super::{Disk, Failure, Key, Outcome, Stamp, ignore_missing, stamp_at};
+use super::{Disk, Failure, Key, Outcome, Stamp, ignore_missing};
 
 /// Small enough to stay in cache from the read to the send.
 const PIECE_BYTES: u64 = 256 << 10;
@@ -41,9 +41,9 @@ impl Disk {
     }
 
     /// Describes an object as it was written, also if it is damaged, and gives the fingerprint of its checksums.
-    pub fn describe(&self, key: &Key) -> Outcome<(Stamp, Option<String>)> {
+    pub fn describe(&self, key: &Key) -> Outcome<(Stamp, Option<Fingerprint>)> {
         let path = self.path_of(key);
-        let stamp = self.tagged(key, stamp_at(&path)?.ok_or(Failure::NoSuchKey)?);
+        let stamp = self.tagged(key, self.stamp_of(key.as_str())?.ok_or(Failure::NoSuchKey)?);
         // If the attribute cannot be read, a read of the object says so. Its repair needs the tag.
         Ok(match Checksums::at(&path).ok().flatten() {
             Some(checksums) => {
@@ -125,7 +125,9 @@ impl OpenObject {
         }
         let mut builder = Builder::new(self.stamp.bytes);
         self.read_through(0..self.stamp.bytes, |piece| builder.add(piece))?;
-        Ok(builder.finish().attach_to(&self.file)?)
+        let mut checksums = builder.finish();
+        checksums.is_late = true;
+        Ok(checksums.attach_to(&self.file)?)
     }
 }
 
@@ -134,15 +136,19 @@ fn damaged(key: &Key) -> Failure {
     Failure::Damaged
 }
 
-/// Tells a fault of one file, such as a bad block, from one of the whole store. Spooled data is made again either way.
-fn failure_to_read(key: &Key, error: io::Error) -> Failure {
-    let is_of_the_file = match Errno::from_io_error(&error) {
+/// Tells a fault of one file, such as a bad block, from one of the whole store.
+pub(super) fn is_of_one_file(error: &io::Error) -> bool {
+    match Errno::from_io_error(error) {
         Some(Errno::IO | Errno::BADMSG) => true,
         #[cfg(target_os = "linux")]
         Some(Errno::UCLEAN) => true,
         _ => false,
-    };
-    if !is_of_the_file || key.is_spooled() {
+    }
+}
+
+/// Spooled data is made again whatever the fault.
+fn failure_to_read(key: &Key, error: io::Error) -> Failure {
+    if !is_of_one_file(&error) || key.is_spooled() {
         return error.into();
     }
     tracing::warn!(%error, key = key.as_str(), "the disk cannot read a file");
