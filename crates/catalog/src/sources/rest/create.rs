@@ -53,7 +53,7 @@ impl AttachedCatalog {
         if self.load(name).await?.is_some() {
             return Err(already_exists(name));
         }
-        crate::continuity::permit_outside_write()?;
+        crate::sources::job_traces::permit_outside_write()?;
         let staged = match self.stage(name, &layout).await? {
             Staged::Pending(staged) => Some(staged),
             Staged::Created(uuid) if is_complete_at_once => return Ok((uuid, None)),
