@@ -118,3 +118,21 @@ def test_a_read_of_the_root_that_hangs_holds_up_no_query(tapped):
     assert session.execute("SELECT secret FROM t").fetchall() == [("hush",)]
     assert "if-none-match" in map(str.lower, held[0].headers)
     is_released.set()
+
+
+def test_the_list_of_queries_tells_nothing_of_what_they_read_before_the_check(tapped):
+    cluster, tap = tapped
+    watcher, *sessions = [cluster.connect() for _ in range(len(QUERIES) + 1)]
+    ended = cluster.coordinator.log().count('state="failed"')
+    is_released = hold_checks(tap)
+    send_unanswered(sessions, watcher)
+    wait_until(lambda: cluster.coordinator.log().count('state="failed"') > ended, "a query to have run beside its check")
+    listed = "SELECT state, sqlstate, result_rows, input_rows, tasks, progress, reused FROM system.queries WHERE sql = ANY (%s)"
+    assert watcher.execute(listed, [QUERIES]).fetchall() == [("planning", None, 0, 0, 0, 0, None)] * len(QUERIES)
+    for table in "stages", "tasks", "operators":
+        details = f"SELECT 1 FROM system.{table} JOIN system.queries USING (query_id) WHERE sql = ANY (%s)"
+        assert watcher.execute(details, [QUERIES]).fetchall() == []
+    is_released.set()
+    list(map(outcome_of, sessions))
+    states = lambda: sorted(row[0] for row in watcher.execute(listed, [QUERIES]))
+    wait_until(lambda: states() == ["failed", "failed", "finished", "finished"], "the true states")

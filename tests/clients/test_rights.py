@@ -933,3 +933,25 @@ def test_a_transaction_cannot_go_by_its_own_old_copy_of_an_objects_rights(scene,
         with pytest.raises(errors.SerializationFailure):
             connection.execute(scene.fill(f"SELECT * FROM {read}" if read else "COMMIT"))
     scene.admin("DROP SCHEMA IF EXISTS {s}_new CASCADE")
+
+
+@pytest.mark.parametrize("right", ["SELECT", "INSERT", "UPDATE", "DELETE", "ALTER"])
+def test_only_a_reader_learns_the_size_of_a_table(scene, right):
+    scene.admin(f"GRANT {right} ON {{t}} TO {{group}}")
+    rows = 2 if right == "SELECT" else 0
+    assert scene.sql("SELECT reltuples, pg_table_size(oid) > 0 FROM pg_class WHERE oid = '{t}'::regclass") == [(rows, rows > 0)]
+    assert scene.sql("SELECT n_live_tup FROM pg_stat_user_tables WHERE schemaname = '{s}'") == [(rows,)]
+    assert scene.sql("SELECT coalesce(max(total_rows), 0) FROM system.table_versions WHERE table_schema = '{s}'") == [(rows,)]
+    with open_http(f"{scene.cluster.http_url}/api/tables", scene.login) as answer:
+        assert [table["rows"] for table in json.load(answer) if table["schema"] == scene.schema] == [rows]
+
+
+@pytest.mark.parametrize("sql", ["CREATE TABLE {s}.new (n int REFERENCES {t})", "CREATE TABLE {s}.new (n int, FOREIGN KEY (n) REFERENCES {t} (n))",
+                                 "ALTER TABLE {s}.mine ADD FOREIGN KEY (n) REFERENCES {t} (n)"])
+def test_a_foreign_key_needs_the_right_to_read_its_table(scene, sql):
+    scene.admin("GRANT CREATE ON SCHEMA {s} TO {group}")
+    scene.sql("CREATE TABLE {s}.mine (n int PRIMARY KEY, parent int REFERENCES {s}.mine)")
+    with pytest.raises(errors.InsufficientPrivilege):
+        scene.sql(sql)
+    scene.admin("GRANT SELECT ON {t} TO {group}")
+    scene.sql(sql)

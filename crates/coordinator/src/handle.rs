@@ -130,6 +130,10 @@ impl QueryHandle {
         self.record.limits.get_or_init(|| limits);
     }
 
+    pub fn put_on(&self, probation: &crate::Probation) {
+        self.record.probation.get_or_init(|| probation.clone());
+    }
+
     /// See [`crate::QueryStatus::is_confidential`].
     pub fn make_confidential(&self) {
         self.record.is_confidential.store(true, Relaxed);
@@ -297,7 +301,7 @@ impl QueryControl {
 
     /// Does nothing if the query has already ended.
     pub fn cancel(&self, reason: Error) {
-        self.control.end(&self.record, Err(reason));
+        self.control.cancel(&self.record, reason);
     }
 
     /// Call it before telling the client of a read that it was cancelled, so that no successor offers to resume it.

@@ -39,6 +39,7 @@ mod load;
 mod local;
 mod meter;
 mod planning;
+mod probation;
 mod record;
 mod registry;
 mod reuse;
@@ -88,6 +89,7 @@ pub use load::Load;
 pub use meter::Meter;
 use parking_lot::Mutex;
 pub use planning::{STATEMENT_STACK_BYTES, planning};
+pub use probation::Probation;
 pub use reuse::{Cache, Key, KeyBuilder};
 pub use standby::{ClientAddresses, HolderState, Lease, Observed};
 pub use status::{
@@ -459,7 +461,7 @@ impl Coordinator {
     /// Ends a query with `reason`. Returns whether it was still in flight.
     pub fn cancel(&self, query: QueryId, reason: Error) -> bool {
         let control = &self.0.control;
-        control.registry.find(query).is_some_and(|record| control.end(&record, Err(reason)))
+        control.registry.find(query).is_some_and(|record| control.cancel(&record, reason))
     }
 
     /// Records that a statement has failed after one of its queries had succeeded.
@@ -475,15 +477,15 @@ impl Coordinator {
 
     /// Those in flight and the most recent of those that have ended, oldest first.
     pub fn queries(&self) -> Vec<QueryStatus> {
-        self.0.control.registry.all().iter().map(|record| record.status()).collect()
+        self.0.control.registry.all().iter().map(|record| record.shown_status()).collect()
     }
 
     pub fn query(&self, query: QueryId) -> Option<QueryDetail> {
-        self.0.control.registry.find(query).map(|record| record.detail_without_secrets())
+        self.0.control.registry.find(query).map(|record| record.shown_detail())
     }
 
     pub fn query_status(&self, query: QueryId) -> Option<QueryStatus> {
-        self.0.control.registry.find(query).map(|record| record.status())
+        self.0.control.registry.find(query).map(|record| record.shown_status())
     }
 
     pub fn load(&self) -> Load {

@@ -47,6 +47,7 @@ pub(crate) struct Record {
     pub(crate) user_id: UserId,
     redactor: Redactor,
     pub(crate) limits: OnceLock<Limits>,
+    pub(crate) probation: OnceLock<crate::Probation>,
     pub(crate) is_confidential: AtomicBool,
     pub(crate) withholds_error: AtomicBool,
     pub(crate) may_quote_hidden_rows: AtomicBool,
@@ -92,6 +93,7 @@ impl Record {
             user: user.into(),
             user_id,
             limits: OnceLock::new(),
+            probation: OnceLock::new(),
             adopted_run: OnceLock::new(),
             resumable_write: Mutex::default(),
             has_checkpoint: false.into(),
@@ -334,8 +336,7 @@ impl Record {
         let error = ending.and_then(|(outcome, _)| outcome.clone().err());
         let error = error.or_else(|| self.late_failure.get().cloned());
         let state = match &error {
-            Some(error) if error.kind == ErrorKind::Cancelled => QueryState::Cancelled,
-            Some(_) => QueryState::Failed,
+            Some(error) => QueryState::after(error),
             None if ending.is_some() => QueryState::Finished,
             None if progress.queued_since.is_some() => QueryState::Queued,
             None if progress.running => QueryState::Running,
@@ -363,6 +364,21 @@ impl Record {
             error: error
                 .map(|error| if self.withholds_error.load(Relaxed) { error.withheld() } else { error }),
         }
+    }
+
+    /// As users may see it.
+    pub(crate) fn shown_status(&self) -> QueryStatus {
+        let status = self.status();
+        self.disguise(&status).unwrap_or(status)
+    }
+
+    pub(crate) fn shown_detail(&self) -> QueryDetail {
+        let detail = self.detail_without_secrets();
+        self.disguise(&detail.status).map_or(detail, |status| QueryDetail { status, stages: Vec::new() })
+    }
+
+    fn disguise(&self, status: &QueryStatus) -> Option<QueryStatus> {
+        self.probation.get()?.disguise(status, self.submitted.1)
     }
 
     pub(crate) fn detail(&self) -> QueryDetail {

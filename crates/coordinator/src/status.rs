@@ -21,6 +21,10 @@ pub enum QueryState {
 }
 
 impl QueryState {
+    pub(crate) fn after(error: &Error) -> Self {
+        if error.kind == crossdock_protocol::ErrorKind::Cancelled { Self::Cancelled } else { Self::Failed }
+    }
+
     pub fn is_in_flight(self) -> bool {
         matches!(self, Self::Planning | Self::Queued | Self::Running)
     }

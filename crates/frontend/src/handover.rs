@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossdock_coordinator::ClientAddresses;
+use crossdock_link::{Guest, Lobby};
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 use crossdock_session::Audit;
 use parking_lot::Mutex;
@@ -184,14 +185,23 @@ impl Gate {
         listener: TcpListener,
         tls: Option<Tls>,
         protocol: &'static [u8],
-        attend: impl Fn(Accepted, bool) -> Attending + Clone + Send + 'static,
+        attend: impl Fn(Accepted, Guest, bool) -> Attending + Clone + Send + 'static,
     ) {
+        let lobby = Lobby::new(Lobby::USUAL_CAPACITY);
         let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         let mut connections = JoinSet::new();
         while let Ok(place) = places.clone().acquire_owned().await {
-            let Some((socket, peer, admission)) = self.admit(&listener).await else { return };
+            let Some((socket, peer, admission)) = lobby.with_room(self.admit(&listener)).await else {
+                return;
+            };
             while connections.try_join_next().is_some() {}
             let is_late = admission.is_late;
+            let guest = lobby.enter(peer.ip());
+            // It is the successor that judges a latecomer's login.
+            if is_late {
+                guest.admit();
+            }
+            let own_guest = guest.clone();
             let (tls, gate, attend) = (tls.clone(), self.clone(), attend.clone());
             let attending = while_present(socket, move |socket| async move {
                 let mut accepted = tokio::select! {
@@ -202,10 +212,10 @@ impl Gate {
                 if let Some(tls) = tls.filter(|_| accepted.state.is_none()) {
                     accepted.socket = tls.encrypt(accepted.socket, protocol).await?;
                 }
-                attend(accepted, is_late).await
+                attend(accepted, own_guest, is_late).await
             });
             let attending = async move {
-                if let Err(error) = attending.await {
+                if let Err(error) = guest.unless_turned_out(attending).await {
                     tracing::debug!(%peer, %error, "a connection ended");
                 }
             };

@@ -9,6 +9,7 @@ mod challenge;
 mod fingerprint;
 mod frames;
 mod handshake;
+mod lobby;
 pub mod pacing;
 mod replay;
 pub mod sentinel;
@@ -22,14 +23,12 @@ use std::net::SocketAddr;
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 pub use fingerprint::{RUNNING_EXECUTABLE, build_fingerprint, is_outdated};
 pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender, decode, encode, encoded_bytes};
+pub use lobby::{Guest, Lobby};
 pub use replay::ReplayingSender;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 pub use window::{MAX_PARTS_UNDER_WAY, PART_BYTES, Window};
-
-/// Strangers cannot hold more sockets than this, and each only until its handshake times out.
-const MAX_HANDSHAKES: usize = 1024;
 
 /// What the kernel may hold unsent. Nothing can pass it, so the rest had better wait with the sender.
 const UNSENT_BYTES: u32 = 32 << 10;
@@ -69,6 +68,7 @@ pub struct Listener<Out, In> {
     socket: TcpListener,
     address: SocketAddr,
     acceptor: TlsAcceptor,
+    lobby: Lobby,
     handshakes: JoinSet<(Result<Stream>, SocketAddr)>,
     messages: PhantomData<fn(Out) -> In>,
 }
@@ -81,6 +81,7 @@ impl<Out, In> Listener<Out, In> {
             address: socket.local_addr()?,
             socket,
             acceptor: TlsAcceptor::from(tls::server_config(&secret)),
+            lobby: Lobby::new(Lobby::USUAL_CAPACITY),
             handshakes: JoinSet::new(),
             messages: PhantomData,
         })
@@ -96,10 +97,12 @@ impl<Out, In> Listener<Out, In> {
     pub async fn accept(&mut self) -> Connection<Out, In> {
         loop {
             tokio::select! {
-                accepted = self.socket.accept(), if self.handshakes.len() < MAX_HANDSHAKES => match accepted {
+                accepted = self.lobby.with_room(self.socket.accept()) => match accepted {
                     Ok((socket, peer)) => {
-                        let acceptor = self.acceptor.clone();
-                        self.handshakes.spawn(async move { (handshake::answer(socket, &acceptor).await, peer) });
+                        let (acceptor, guest) = (self.acceptor.clone(), self.lobby.enter(peer.ip()));
+                        self.handshakes.spawn(async move {
+                            (guest.unless_turned_out(handshake::answer(socket, &acceptor)).await, peer)
+                        });
                     }
                     Err(error) => {
                         // Usually the process is out of file descriptors, which takes a moment to pass.

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use crossdock_coordinator::Probation;
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use futures::future::{BoxFuture, Either, select};
@@ -102,30 +103,34 @@ impl Session {
         statement: &Statement,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
+        let probation = self.probation.insert(Probation::default()).clone();
+        let _if_abandoned = probation.cancel_on_drop();
         let mut outcome = match select(&mut check, self.dispatch(statement, parameters).boxed()).await {
             Either::Left((confirmed, dispatch)) => {
-                confirmed?;
+                probation.end(confirmed);
+                probation.verdict().await?;
                 return dispatch.await;
             }
             Either::Right((outcome, _)) => outcome,
         };
         let query = self.backend.status.lock().query.clone();
-        let early_end = async {
-            match (&mut outcome, &query) {
-                (Ok(Outcome::Rows(rows)), Some(query)) => match is_empty(rows).await {
-                    true => None,
-                    false => Some(query.failed().await),
-                },
-                (outcome, _) => outcome.as_ref().err().cloned(),
+        let run = async {
+            match &mut outcome {
+                Ok(Outcome::Rows(rows)) => start(rows).await,
+                // A cancel and a timeout say nothing of the catalog.
+                Err(error) if error.kind == ErrorKind::Cancelled => return Err(error.clone()),
+                _ => {}
             }
+            probation.verdict().await
         };
-        let confirmed = match select(&mut check, early_end.boxed()).await {
-            Either::Left((confirmed, _)) => confirmed,
-            // A cancel and a timeout say nothing of the catalog.
-            Either::Right((Some(error), _)) if error.kind == ErrorKind::Cancelled => Err(error),
-            // The query has ended, so it cannot stand for the statement in the list of those that can be cancelled.
-            Either::Right((_, check)) => self.wait_for_catalog(statement, check.boxed()).await,
-        };
+        probation.end(tokio::select! {
+            biased;
+            confirmed = check => confirmed,
+            verdict = run => verdict,
+            error = self.interruption() => Err(error),
+            error = self.database.coordinator().deposed() => Err(error),
+        });
+        let confirmed = probation.verdict().await;
         if let (Err(error), Some(query)) = (&confirmed, &query)
             && outcome.is_ok()
         {
@@ -168,9 +173,8 @@ fn only_reads(statement: &Statement) -> bool {
 }
 
 /// A query starts when its rows are first polled. The first batch or error stays in `rows`, even if this is dropped.
-async fn is_empty(rows: &mut Rows) -> bool {
-    let Some(first) = rows.batches.next().await else { return true };
+async fn start(rows: &mut Rows) {
+    let Some(first) = rows.batches.next().await else { return };
     let rest = std::mem::replace(&mut rows.batches, futures::stream::empty().boxed());
     rows.batches = futures::stream::iter([first]).chain(rest).boxed();
-    false
 }

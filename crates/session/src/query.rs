@@ -219,6 +219,9 @@ impl Session {
         }
         let mut handle =
             self.database.coordinator().begin_in_session(&self.user.name, self.allowance(), sql)?;
+        if let Some(probation) = self.probation.as_ref().filter(|probation| probation.is_pending()) {
+            handle.put_on(probation);
+        }
         handle.tune(self.settings.tuning());
         self.canceller.aim_at(handle.control());
         self.backend.status.lock().query = Some(handle.control());

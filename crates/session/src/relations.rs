@@ -227,10 +227,18 @@ impl Session {
             sql_type: column.sql_type.clone(),
         });
         relation.columns = columns.collect();
+        if !self.may_measure(&name) {
+            return Ok(());
+        }
         let size = table.statistics();
         let rows = table.counted_rows().await.unwrap_or(size.rows);
         relation.kind = RelationKind::Table { rows, files: size.files, bytes: size.bytes };
         Ok(())
+    }
+
+    /// A table's size tells of its rows, so to those who may not read them it is zero.
+    fn may_measure(&self, name: &TableRef) -> bool {
+        self.catalog.may(Privilege::Select, &Object::relation(name))
     }
 
     /// A catalog that is away is an error, since a tool would take the table to have no columns.
@@ -253,7 +261,7 @@ impl Session {
         relation
             .table
             .as_ref()
-            .filter(|_| relation.origin == Origin::Cluster)
+            .filter(|_| relation.origin == Origin::Cluster && self.may_measure(&relation.reference()))
             .map(|table| self.database.maintenance().of(table))
     }
 

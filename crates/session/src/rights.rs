@@ -155,21 +155,23 @@ impl Session {
         schema != TEMPORARY_SCHEMA && self.catalog.has_schema(schema)
     }
 
+    pub(crate) fn require_on(&self, name: &ast::ObjectName, privileges: &[Privilege]) -> Result<()> {
+        let name = self.resolve(name);
+        let object = Object::relation(&name);
+        // To those who could make it, the statement itself will say that a table does not exist.
+        if name.origin == Origin::Cluster
+            && !self.catalog.contains(&name)
+            && self.catalog.may(Privilege::Create, &object.parent())
+        {
+            return Ok(());
+        }
+        privileges.iter().try_for_each(|&privilege| self.catalog.require(privilege, &object))
+    }
+
     /// Checks the table that a statement changes, before any work is done.
     pub(crate) fn require_on_target(&self, statement: &Statement) -> Result<()> {
         use Privilege::*;
-        let require = |name: &ast::ObjectName, privileges: &[Privilege]| {
-            let name = self.resolve(name);
-            let object = Object::relation(&name);
-            // To those who could make it, the statement itself will say that a table does not exist.
-            if name.origin == Origin::Cluster
-                && !self.catalog.contains(&name)
-                && self.catalog.may(Create, &object.parent())
-            {
-                return Ok(());
-            }
-            privileges.iter().try_for_each(|&privilege| self.catalog.require(privilege, &object))
-        };
+        let require = |name, privileges: &[Privilege]| self.require_on(name, privileges);
         let syntax = match (&statement.parsed.kind, statement.syntax()) {
             (StatementKind::Optimize(optimize), _) if optimize.is_for_erasure => {
                 return require(&optimize.table, &[Alter]);

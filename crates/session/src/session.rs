@@ -67,6 +67,8 @@ pub struct Session {
     /// What `arrivals` was when a description last confirmed the epoch.
     pub(crate) confirmed_arrivals: Mutex<Option<u64>>,
     pub(crate) deferral: Mutex<Deferral>,
+    /// That of the latest statement that ran beside its check of the epoch.
+    pub(crate) probation: Option<crossdock_coordinator::Probation>,
     /// Of the latest statement, for its entry in the audit trail.
     pub(crate) details: Details,
     /// Whether the statement keeps what it reads, where others may read it.
@@ -109,6 +111,7 @@ impl Session {
             arrivals: None,
             confirmed_arrivals: Mutex::default(),
             deferral: Mutex::default(),
+            probation: None,
             details: Details::default(),
             stores_rows: false,
             shows_exact_numbers: true,

@@ -67,8 +67,15 @@ pub(crate) async fn catalog_table(
     }
     let (catalog, mut versions) = (database.coordinator().catalog(), Vec::new());
     for table in catalog.tables().into_iter().filter(|table| rights.may_see(table)) {
+        let may_count = rights.may(Privilege::Select, &Object::relation(&table));
+        let shown = |version| match may_count {
+            true => version,
+            false => PastVersion { added_rows: None, total_rows: None, total_files: None, ..version },
+        };
         match catalog.history(&table).await {
-            Ok(history) => versions.extend(history.into_iter().map(|version| (table.clone(), version))),
+            Ok(history) => {
+                versions.extend(history.into_iter().map(|version| (table.clone(), shown(version))))
+            }
             Err(error) if error.kind == ErrorKind::UndefinedTable => {}
             Err(error) => return Err(error),
         }

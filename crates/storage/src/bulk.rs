@@ -23,9 +23,10 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::ServerName;
 
+use crate::identity::Identity;
 use crate::progress::{Direction, Progress};
 use crate::transport::{
-    CONNECT_TIMEOUT, IDLE_LIMIT, Identity, KEEP_ALIVE_INTERVAL, MAX_IDLE_CONNECTIONS, SILENCE_LIMIT,
+    CONNECT_TIMEOUT, IDLE_LIMIT, KEEP_ALIVE_INTERVAL, MAX_IDLE_CONNECTIONS, SILENCE_LIMIT,
 };
 use crate::watch::Contact;
 use crate::wire::{self, Admission, BULK_GREETING, BULK_PROTOCOL, BulkRequest, Challenge, Sealer, Verdict};
@@ -160,9 +161,7 @@ impl Bulk {
         if !receive::<Admission>(&mut socket).await?.is_ok_and(|seal| sealer.accepts(&[], &seal)) {
             return Err(Failure::Refused(wire::unproven(self.identity.get().is_some())));
         }
-        if *self.identity.get_or_init(|| challenge.identity) != challenge.identity {
-            return Err(Failure::Refused(wire::wrong_identity()));
-        }
+        self.identity.check(challenge.identity).map_err(Failure::Refused)?;
         Ok(Connection { socket, sealer })
     }
 

@@ -18,6 +18,7 @@ mod external;
 mod failover;
 mod fingerprints;
 mod hedge;
+mod identity;
 mod limiter;
 mod listing;
 mod local;
@@ -115,7 +116,10 @@ impl Storage {
         if urls.is_empty() {
             return Err(ErrorKind::Configuration.with("at least one store is needed"));
         }
-        let shards = urls.iter().map(|url| Shard::connect(url, secret, patience).map(Arc::new));
+        let shards = urls
+            .iter()
+            .zip(identity::Identity::list(urls.len()))
+            .map(|(url, identity)| Shard::connect(url, identity, secret, patience).map(Arc::new));
         Ok(Self::of(shards.collect::<Result<_>>()?, secret.clone()))
     }
 
@@ -182,14 +186,14 @@ impl Storage {
 
     /// Of each store that is one of ours and has answered.
     pub fn identities(&self) -> Vec<Option<u64>> {
-        self.shards.iter().map(|shard| shard.bulk.as_ref()?.identity().get().copied()).collect()
+        self.shards.iter().map(|shard| shard.bulk.as_ref()?.identity().get()).collect()
     }
 
     /// Takes another node's [`Self::identities`], rather than believing the first store to answer at each address.
     pub fn expecting(self, identities: &[Option<u64>]) -> Self {
         for (shard, identity) in self.shards.iter().zip(identities) {
             if let (Some(bulk), &Some(identity)) = (&shard.bulk, identity) {
-                bulk.identity().get_or_init(|| identity);
+                bulk.identity().expect(identity);
             }
         }
         self

@@ -17,9 +17,10 @@ use url::Url;
 
 use crate::bulk::Bulk;
 use crate::hedge::Hedger;
+use crate::identity::Identity;
 use crate::limiter::Limiter;
 use crate::presigned::Presigner;
-use crate::transport::{Identity, Transport};
+use crate::transport::Transport;
 use crate::unfinished::Bucket;
 use crate::watch::Contact;
 use crate::window::Window;
@@ -87,7 +88,7 @@ impl Shard {
         self.bulk.is_some() && !Url::parse(&self.url).is_ok_and(is_loopback)
     }
 
-    pub fn connect(url: &str, secret: &Secret, patience: Duration) -> Result<Self> {
+    pub fn connect(url: &str, identity: Identity, secret: &Secret, patience: Duration) -> Result<Self> {
         let invalid = |reason: &dyn std::fmt::Display| {
             let error = ErrorKind::Configuration.with(format!("cannot use the store \"{url}\": {reason}"));
             error
@@ -100,7 +101,6 @@ impl Shard {
         let (bucket, builder, transport, bulk) = match (parsed.scheme(), parsed.host_str()) {
             (scheme @ ("http" | "https"), Some(host)) if prefix.is_empty() => {
                 let address = format!("{host}:{}", parsed.port_or_known_default().unwrap_or_default());
-                let identity = Identity::default();
                 let transport = Transport::direct(secret, identity.clone(), contact.clone())?;
                 let builder = our_store(&address, secret);
                 let bulk = Bulk::new(address, secret, identity, contact.clone(), scheme == "https");

@@ -4,7 +4,7 @@
 //! a live machine acknowledges data and keep-alives whatever its processes do. So the short limit
 //! is TCP's, and the request's own is generous.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,6 +18,7 @@ use tokio_rustls::rustls;
 
 use crate::clock::{self, Reading};
 use crate::hedge::Hedger;
+use crate::identity::Identity;
 use crate::paced_client::PacedClient;
 use crate::watch::Contact;
 use crate::wire::{
@@ -34,9 +35,6 @@ pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(10);
 pub(crate) const MAX_IDLE_CONNECTIONS: usize = 32;
 const COPY_RESULT: &str = "CopyObjectResult";
-
-/// That of the first of our own stores to answer at an address.
-pub(crate) type Identity = Arc<OnceLock<u64>>;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Transport {
@@ -133,7 +131,7 @@ impl Transport {
     async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_ours = self.hedger.is_none();
         if let Some(identity) = self.identity.get() {
-            request.headers_mut().insert(IDENTITY_HEADER, HeaderValue::from(*identity));
+            request.headers_mut().insert(IDENTITY_HEADER, HeaderValue::from(identity));
         }
         let expected = expected_result(&request);
         let response = self.send_by_either_client(request).await.map_err(|error| {
@@ -145,7 +143,7 @@ impl Transport {
         let identity =
             response.headers().get(IDENTITY_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
         if let Some(identity) = identity {
-            self.identity.get_or_init(|| identity);
+            self.identity.check(identity).map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
         }
         let reading = Reading::of_answer(response.headers());
         *self.contact.clock.lock() = reading;

@@ -39,8 +39,13 @@ impl BulkService {
         Self { disk, proof_key: wire::proof_key(secret), traffic: Arc::default() }
     }
 
-    pub async fn serve(&self, mut socket: tokio::net::TcpStream) -> io::Result<()> {
+    pub async fn serve(
+        &self,
+        mut socket: tokio::net::TcpStream,
+        guest: &crossdock_link::Guest,
+    ) -> io::Result<()> {
         let sealer = tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut socket)).await??;
+        guest.admit();
         self.hand_to_thread(socket, None, sealer).await
     }
 

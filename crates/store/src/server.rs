@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use crossdock_link::{Guest, Lobby};
 use crossdock_protocol::{Result, Secret};
 use crossdock_resources::essential;
 use crossdock_storage::wire::{
@@ -16,6 +17,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -83,6 +85,7 @@ impl Server {
 
     pub async fn run(self, listener: TcpListener, shutdown: CancellationToken) {
         crossdock_link::bulk::send_unpaced(&listener);
+        let lobby = Lobby::new(MAX_CONNECTIONS / 4);
         let mut tasks = JoinSet::new();
         tasks.spawn(essential(tidy(self.disk.clone(), self.was_reached.clone())));
         tasks.spawn(add_missing_checksums(self.disk.clone()));
@@ -92,8 +95,10 @@ impl Server {
                 () = shutdown.cancelled() => break,
                 // An empty set answers `None` at once, and a loop that matched that would never yield.
                 Some(_) = tasks.join_next() => {}
-                accepted = listener.accept(), if tasks.len() < MAX_CONNECTIONS => match accepted {
-                    Ok((socket, _)) => drop(tasks.spawn(self.clone().serve_connection(socket))),
+                accepted = lobby.with_room(listener.accept()), if tasks.len() < MAX_CONNECTIONS => match accepted {
+                    Ok((socket, peer)) => {
+                        tasks.spawn(self.clone().serve_connection(socket, lobby.enter(peer.ip())));
+                    }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
                         tokio::time::sleep(Duration::from_millis(100)).await;
@@ -105,30 +110,31 @@ impl Server {
         self.disk.finish_work().await;
     }
 
-    async fn serve_connection(self, socket: TcpStream) {
-        if let Err(error) = self.converse(socket).await {
+    async fn serve_connection(self, socket: TcpStream, guest: Guest) {
+        if let Err(error) = guest.clone().unless_turned_out(self.converse(socket, guest)).await {
             tracing::debug!(%error, "a connection ended badly");
         }
     }
 
-    async fn converse(self, socket: TcpStream) -> std::io::Result<()> {
+    async fn converse(self, socket: TcpStream, guest: Guest) -> std::io::Result<()> {
         tune(&socket)?;
         let mut first = [0];
         tokio::time::timeout(CLIENT_PATIENCE, socket.peek(&mut first)).await??;
         match first[0] {
             TLS_HANDSHAKE_BYTE => {
                 let stream = tokio::time::timeout(CLIENT_PATIENCE, self.tls.accept(socket)).await??;
+                guest.admit();
                 match stream.get_ref().1.alpn_protocol() {
                     Some(BULK_PROTOCOL) => self.bulk.serve_encrypted(stream).await,
-                    _ => self.serve_http(stream, &self.encrypted_service).await,
+                    _ => self.serve_http(stream, &self.encrypted_service, &guest).await,
                 }
             }
             _ if self.require_tls => {
                 tracing::warn!(peer = %socket.peer_addr()?, "refused a client without TLS: name this store as https://");
                 Ok(())
             }
-            byte if byte == BULK_GREETING[0] => self.bulk.serve(socket).await,
-            _ => self.serve_http(socket, &self.plain_service).await,
+            byte if byte == BULK_GREETING[0] => self.bulk.serve(socket, &guest).await,
+            _ => self.serve_http(socket, &self.plain_service, &guest).await,
         }
     }
 
@@ -136,27 +142,33 @@ impl Server {
         &self,
         socket: impl AsyncRead + AsyncWrite + Unpin,
         service: &S3Service,
+        guest: &Guest,
     ) -> std::io::Result<()> {
         let served = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(CLIENT_PATIENCE)
             .max_header_size(MAX_HEADER_BYTES)
             .max_buf_size(CONNECTION_BUFFER_BYTES)
-            .serve_connection(TokioIo::new(socket), service_fn(|request| self.answer(request, service)));
+            .serve_connection(
+                TokioIo::new(socket),
+                service_fn(|request| self.answer(request, service, guest)),
+            );
         served.await.map_err(std::io::Error::other)
     }
 
     /// A client says which store it spoke to before, so one that comes back empty is never used.
     async fn answer(
         &self,
-        request: Request<Incoming>,
+        mut request: Request<Incoming>,
         service: &S3Service,
+        guest: &Guest,
     ) -> Result<Response<Body>, HttpError> {
         let mut response = if !may_be_parsed(request.headers(), request.method()) {
             refusal(StatusCode::FORBIDDEN)
         } else if request.headers().get(IDENTITY_HEADER).is_some_and(|known| known != self.identity) {
             refusal(StatusCode::GONE)
         } else {
+            request.extensions_mut().insert(guest.clone());
             service.call(request.map(Body::from)).await?
         };
         // Only a signed request gets such an answer.
@@ -177,8 +189,21 @@ fn s3_service(disk: &Arc<Disk>, secret: &Secret, clock_skew_seconds: u32) -> S3S
     config.presigned_url_max_skew_time_secs = clock_skew_seconds;
     let mut service = S3ServiceBuilder::new(Bucket::new(disk.clone()));
     service.set_auth(SimpleAuth::from_single(BUCKET, secret_key(secret).reveal()));
+    service.set_access(SignedOnly);
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.build()
+}
+
+struct SignedOnly;
+
+#[async_trait::async_trait]
+impl S3Access for SignedOnly {
+    /// A signature has been checked by now, if there is one.
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> s3s::S3Result<()> {
+        request.credentials().ok_or_else(|| s3s::s3_error!(AccessDenied, "Signature is required"))?;
+        request.extensions_mut().get().into_iter().for_each(Guest::admit);
+        Ok(())
+    }
 }
 
 fn refusal(status: StatusCode) -> Response<Body> {

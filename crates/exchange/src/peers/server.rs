@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_link::bulk::BulkStream;
+use crossdock_link::{Guest, Lobby};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::net::{TcpListener, TcpStream};
@@ -19,9 +20,6 @@ use tokio::task::JoinSet;
 use super::wire::{self, Header, Kind, STALL_LIMIT};
 use super::{Peers, bodies};
 use crate::regions::{Region, RegionWriter};
-
-/// Callers that have not yet proved the secret cannot hold more sockets than this.
-const MAX_HANDSHAKES: usize = 1024;
 
 /// This many offered bodies arrive at once. More would only share the same link, and overflow the queue in front of it.
 pub(super) const OFFERS_AT_ONCE: usize = 8;
@@ -57,14 +55,15 @@ pub(crate) async fn serve(listener: Arc<TcpListener>, peers: Arc<Peers>, service
     let max_open = 3 * peers.max_idle_streams;
     let offers = Semaphore::new(OFFERS_AT_ONCE);
     let server = Arc::new(Server { service, peers, offers, is_crowded: AtomicBool::new(false) });
+    let lobby = Lobby::new(server.peers.max_idle_streams.min(Lobby::USUAL_CAPACITY));
     let mut handshakes = JoinSet::new();
     let mut connections = JoinSet::new();
     loop {
         server.is_crowded.store(connections.len() + handshakes.len() > max_kept, Relaxed);
-        let has_room = handshakes.len() < MAX_HANDSHAKES && connections.len() + handshakes.len() < max_open;
+        let has_room = connections.len() + handshakes.len() < max_open;
         tokio::select! {
-            accepted = listener.accept(), if has_room => match accepted {
-                Ok((socket, _)) => drop(handshakes.spawn(server.clone().admit(socket))),
+            accepted = lobby.with_room(listener.accept()), if has_room => match accepted {
+                Ok((socket, peer)) => drop(handshakes.spawn(server.clone().admit(socket, lobby.enter(peer.ip())))),
                 // Usually the process is out of file descriptors, which takes a moment to pass.
                 Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
             },
@@ -79,9 +78,9 @@ pub(crate) async fn serve(listener: Arc<TcpListener>, peers: Arc<Peers>, service
 }
 
 impl<S: Service> Server<S> {
-    async fn admit(self: Arc<Self>, socket: TcpStream) -> Option<BulkStream> {
+    async fn admit(self: Arc<Self>, socket: TcpStream, guest: Guest) -> Option<BulkStream> {
         let name = self.peers.name_of(self.peers.own_id?);
-        let accepted = self.peers.links.accept(socket, name).await;
+        let accepted = guest.unless_turned_out(self.peers.links.accept(socket, name)).await;
         accepted.inspect_err(|error| tracing::debug!(%error, "refused a connection")).ok()
     }
 

@@ -26,6 +26,7 @@ use axum::extract::{Request, State};
 use axum::http::HeaderMap;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
+use crossdock_link::Guest;
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use crossdock_session::{Database, User};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -74,6 +75,7 @@ struct Door {
     closing: CancellationToken,
     /// Cancelled by the first call that logs in.
     login: CancellationToken,
+    guest: Guest,
 }
 
 /// Serves until dropped, which closes every connection.
@@ -81,7 +83,7 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
     let parted = Arc::new(PartedResults::new(gate.under_way.clone()));
     let bindings = Arc::<Bindings>::default();
     let own_gate = gate.clone();
-    let attend = move |Accepted { socket, arrival, state }, is_late| {
+    let attend = move |Accepted { socket, arrival, state }, guest, is_late| {
         if let Some(state) = state {
             bindings.adopt(Vec::deserialize(&state[UNUSED_BINDINGS]).unwrap_or_default());
         }
@@ -94,6 +96,7 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
             is_late,
             closing: if is_late { CancellationToken::new() } else { own_gate.closing.clone() },
             login: CancellationToken::new(),
+            guest,
         };
         attend(socket, Arc::new(door))
     };
@@ -149,7 +152,7 @@ impl Door {
                 .and_then(|token| self.database.users().redeem_token(token, address).ok()),
         };
         if user.is_some() {
-            self.login.cancel();
+            self.open();
         }
         // The parts of a result would need further connections to a port that is about to close.
         request.headers_mut().remove(options::CONNECTIONS_HEADER);
@@ -157,9 +160,14 @@ impl Door {
         let state = || json!({ UNUSED_BINDINGS: self.bindings.unused() });
         let response = relay::pass_on(&self.gate, request, self.arrival, session, state).await?;
         if Status::from_header_map(response.headers()).is_none_or(|end| end.code() != Code::Unauthenticated) {
-            self.login.cancel();
+            self.open();
         }
         Ok(response)
+    }
+
+    fn open(&self) {
+        self.guest.admit();
+        self.login.cancel();
     }
 
     /// Resolves only if the time to log in passes and no call has done so.
@@ -184,7 +192,7 @@ async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) 
     }
     match door.identify(request.uri().path(), request.headers()).await {
         Ok((user, is_logged_in)) => {
-            door.login.cancel();
+            door.open();
             let allowance = door.database.allowance(&user);
             request.extensions_mut().insert(door.arrival);
             request.extensions_mut().insert(ReaderOfParts(user.id));

@@ -8,12 +8,13 @@ use axum::body::{Body, HttpBody};
 use axum::extract::{FromRequestParts, Request, State};
 use axum::http::header::{AUTHORIZATION, CONNECTION};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{Extensions, HeaderMap, HeaderValue};
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Extension, Json};
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use crossdock_coordinator::Allowance;
+use crossdock_link::Guest;
 use crossdock_protocol::{ErrorKind, Result, Secret};
 use crossdock_session::{Database, User};
 use futures::{StreamExt, stream};
@@ -31,6 +32,15 @@ pub(super) struct Peer(pub IpAddr);
 /// Who is charged for the answer to a request, once they have logged in.
 #[derive(Clone, Default)]
 pub(super) struct Payer(pub Arc<OnceLock<Allowance>>);
+
+/// Makes a request, and its connection, `user`'s. It fails for one who has left too many answers unread.
+pub(super) fn admit(request: &Extensions, user: &User, database: &Database) -> Result<()> {
+    request.get().into_iter().for_each(Guest::admit);
+    if let Some(Payer(payer)) = request.get() {
+        payer.get_or_init(|| database.allowance(user)).charge(1)?;
+    }
+    Ok(())
+}
 
 /// A smaller answer soon lies in the kernel's buffers.
 const FREE_ANSWER_BYTES: u64 = 64 << 10;
@@ -85,10 +95,7 @@ impl FromRequestParts<Database> for LoggedIn {
         refuse_other_sites(&request.headers)?;
         let Peer(peer) = *request.extensions.get().expect("every connection says where it is from");
         let user = authenticate(&request.headers, peer, database).await?;
-        if let Some(Payer(payer)) = request.extensions.get() {
-            // This fails for one who has left too many answers unread.
-            payer.get_or_init(|| database.allowance(&user)).charge(1)?;
-        }
+        admit(&request.extensions, &user, database)?;
         database.audit().wait_for_room(&user).await;
         Ok(Self(user))
     }

@@ -21,6 +21,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use crossdock_coordinator::WorkerState;
+use crossdock_link::Guest;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::Database;
 use crossdock_storage::wire::MAX_HEADER_BYTES;
@@ -99,7 +100,7 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
         .layer(Extension(gate.under_way.clone()))
         .layer(map_response_with_state(gate.clone(), close_if_draining));
     let server = Server { router, database, gate };
-    let attend = move |accepted, is_late| server.clone().attend(accepted, is_late);
+    let attend = move |accepted, guest, is_late| server.clone().attend(accepted, guest, is_late);
     handover.http.serve_each(listener, tls, b"http/1.1", attend).await;
 }
 
@@ -111,9 +112,16 @@ struct Server {
 }
 
 impl Server {
-    async fn attend(self, Accepted { socket, arrival, .. }: Accepted, is_late: bool) -> Result<()> {
-        let service =
-            service_fn(|request: Request<Incoming>| self.answer(request.map(Body::new), arrival, is_late));
+    async fn attend(
+        self,
+        Accepted { socket, arrival, .. }: Accepted,
+        guest: Guest,
+        is_late: bool,
+    ) -> Result<()> {
+        let service = service_fn(|mut request: Request<Incoming>| {
+            request.extensions_mut().insert(guest.clone());
+            self.answer(request.map(Body::new), arrival, is_late)
+        });
         let connection = hyper::server::conn::http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)

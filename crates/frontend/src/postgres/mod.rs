@@ -24,10 +24,11 @@ mod wire;
 
 use std::sync::Arc;
 
+use crossdock_link::{Guest, Lobby};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::Database;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use self::cancel::CancelKeys;
@@ -37,9 +38,6 @@ use self::login::Greeting;
 use crate::handover::{Admission, GRACE, Gate};
 use crate::presence::while_present;
 use crate::sockets::{Tls, login_is_overdue};
-
-/// Counted apart from sessions, so that a cancel request gets in when the server is full.
-const MAX_LOGINS: usize = 1024;
 
 struct Server {
     database: Database,
@@ -60,14 +58,15 @@ pub async fn serve(
     let sessions = Semaphore::new(max_sessions);
     let server =
         Arc::new(Server { database, tls, cancel_keys: CancelKeys::default(), sessions, gate: gate.clone() });
-    let logins = Arc::new(Semaphore::new(MAX_LOGINS));
+    // Logins are counted apart from sessions, so that a cancel request gets in when the server is full.
+    let lobby = Lobby::new(Lobby::USUAL_CAPACITY);
     let mut connections = JoinSet::new();
-    while let Ok(login) = logins.clone().acquire_owned().await {
-        let Some((socket, peer, admission)) = gate.admit(&listener).await else { break };
+    while let Some((socket, peer, admission)) = lobby.with_room(gate.admit(&listener)).await {
         while connections.try_join_next().is_some() {}
-        let server = server.clone();
+        let (server, guest) = (server.clone(), lobby.enter(peer.ip()));
         connections.spawn(async move {
-            match while_present(socket, |socket| server.attend(socket, login, admission)).await {
+            let attending = while_present(socket, |socket| server.attend(socket, &guest, admission));
+            match guest.clone().unless_turned_out(attending).await {
                 Err(error) if error.kind == ErrorKind::Authentication => {
                     tracing::warn!(%peer, error = ?error.message, "refused a login")
                 }
@@ -82,12 +81,7 @@ pub async fn serve(
 }
 
 impl Server {
-    async fn attend(
-        &self,
-        socket: TcpStream,
-        login: OwnedSemaphorePermit,
-        admission: Admission,
-    ) -> Result<()> {
+    async fn attend(&self, socket: TcpStream, guest: &Guest, admission: Admission) -> Result<()> {
         let greeting = async {
             let accepted = self.gate.tunnels.accept(socket).await?;
             let client = accepted.arrival.client;
@@ -118,7 +112,7 @@ impl Server {
         let Ok(_place) = self.sessions.try_acquire() else {
             return wire.output.refuse(ErrorKind::Overloaded.with("too many clients already")).await;
         };
-        drop(login);
+        guest.admit();
         let backend = session.backend().clone();
         backend.set_client(client);
         let cancels = self.cancel_keys.register(introduction.key);

@@ -255,6 +255,7 @@ impl Session {
             );
         }
         let other = self.resolve_own(&key.foreign_table)?;
+        self.require_on(&key.foreign_table, &[crossdock_catalog::Privilege::Select])?;
         let kind = KeyKind::Foreign {
             schema: other.schema,
             table: other.name,

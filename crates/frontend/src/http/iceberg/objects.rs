@@ -38,7 +38,7 @@ use uuid::Uuid;
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::http::load::SILENCE_LIMIT;
-use crate::http::login::{Payer, Peer, charge_for_body};
+use crate::http::login::{Payer, Peer, admit, charge_for_body};
 
 const READ_BYTES: u64 = 1 << 20;
 const READS_AHEAD: usize = 2;
@@ -141,10 +141,7 @@ impl S3Access for Keys {
         if !OPERATIONS.contains(&request.s3_op().name()) {
             return Err(s3_error!(NotImplemented));
         }
-        if let Some(Payer(payer)) = request.extensions_mut().get() {
-            // This fails for one who has left too many answers unread.
-            payer.get_or_init(|| self.0.allowance(&user)).charge(1).map_err(failure)?;
-        }
+        admit(request.extensions_mut(), &user, &self.0).map_err(failure)?;
         self.0.audit().wait_for_room(&user).await;
         let address = request.extensions_mut().get::<Peer>().map(|peer| peer.0);
         request.extensions_mut().insert(user.at(address));
