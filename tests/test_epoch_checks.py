@@ -134,5 +134,5 @@ def test_the_list_of_queries_tells_nothing_of_what_they_read_before_the_check(ta
         assert watcher.execute(details, [QUERIES]).fetchall() == []
     is_released.set()
     list(map(outcome_of, sessions))
-    states = lambda: sorted(row[0] for row in watcher.execute(listed, [QUERIES]))
-    wait_until(lambda: states() == ["failed", "failed", "finished", "finished"], "the true states")
+    states = ["failed", "failed", "finished", "finished"]
+    wait_until(lambda: sorted(row[0] for row in watcher.execute(listed, [QUERIES])) == states, "the true states")

@@ -34,3 +34,15 @@ def test_a_long_text_is_changed_as_its_parts_are(cluster):
         assert cluster.query(sql) == [(True,)] * 3, call
     assert cluster.value("SELECT replace(repeat('a', 3000001), 'aaa', '')") == "a"
     assert cluster.value("SELECT reverse('a' || repeat('é', 2000000) || 'b') = 'b' || repeat('é', 2000000) || 'a'")
+
+
+def test_a_cancel_during_an_ilike_on_a_huge_text_restarts_no_worker(start_cluster):
+    cluster = start_cluster(workers=1, cores=1, memory_mib=12288)
+    cluster.query("CREATE TABLE t AS SELECT repeat('É', 99) || 'İ' AS letters, n::int FROM generate_series(1, 1000) AS s(n)")
+    [worker] = cluster.workers
+    idle_seconds = worker.cpu_seconds()
+    query = Running(cluster, "SELECT bool_or(repeat(letters, 2000000 + n) ILIKE '%éb%') FROM t")
+    query.wait_until(lambda: worker.cpu_seconds() > idle_seconds + 1, "the call began")
+    query.cancel()
+    wait_until(lambda: worker.attempt_threads() == 0, "the attempt to end")
+    check_no_restart(cluster, query.error)

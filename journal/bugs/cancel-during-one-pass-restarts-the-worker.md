@@ -8,7 +8,9 @@ Crash. Partly fixed.
 
 **Fix.** `piecewise.rs` applies `upper`, `lower`, `translate`, `replace` and `reverse` to about a MiB at a time. `initcap` and `format` check in their own loops.
 
-**Left.** `ILIKE` still lowers the case of a whole value in one pass, and the other kernels of the library take whole values too: `tests/known_issues/test_open_restarts.py`.
+`ILIKE` lowered its operands by another way, and now uses those pieces too.
+
+**Left.** The other kernels of the library take whole values. None is known to be slow enough.
 
 The same entry named lists whose huge values lie together. That did not repeat, and
 `test_a_table_whose_long_lists_lie_together_can_be_read` in `tests/test_wide_and_uneven.py` passes.

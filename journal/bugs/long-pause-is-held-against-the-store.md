@@ -7,7 +7,7 @@ Broken promise. Fixed.
 **Cause.** The check's time limit counted the coordinator's own pause, and ran out before the store was asked again.
 
 **Fix.** It counts a second at a time, as a login's limit already did. So do the check before a commit to another catalog, and the wait for a
-Flight client to claim its next part. A request that was already failing before the pause still counts it.
+Flight client to claim its next part. A request that was already failing before the pause was [mended later](statements-give-up-on-an-absent-bucket.md).
 
 **Test.** `tests/test_coordinator_faults.py::test_a_pause_is_not_held_against_the_store`
 

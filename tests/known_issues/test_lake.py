@@ -12,7 +12,7 @@ from lake.spark import attach_crossdock
 from pyiceberg.transforms import VoidTransform
 from test_attached_faults import wait_for_cleaning
 from test_clocks import with_a_table_dated_tomorrow
-from test_exports import EXPORT, is_copy_to, outage, place  # noqa: F401
+from test_exports import EXPORT, is_copy_to, place  # noqa: F401
 from test_large_folders import FILES_A_DAY, Bucket
 from test_spark import spark  # noqa: F401
 
@@ -115,10 +115,3 @@ def test_a_filter_on_partitions_shortens_the_listing_of_a_folder_whose_columns_a
     assert bucket.cluster.value(f"SELECT sum(n) FROM '{bucket.events}' WHERE year = 2026 AND day = 17") == FILES_A_DAY
     listed_files = len(bucket.objects.keys() & listed)
     assert listed_files < len(bucket.objects) / 2
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.IoError, reason="a new view's check gives up another party's bucket after 4 s")
-def test_a_new_view_outlasts_an_outage_of_its_bucket(place):
-    place.cluster.query(f"COPY (SELECT 1 AS n) TO '{place.url}/one.parquet'")
-    place.proxy.always(lambda _: True, outage(60))
-    place.cluster.query(f"CREATE VIEW v AS SELECT n FROM '{place.url}/one.parquet'")

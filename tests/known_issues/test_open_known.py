@@ -4,9 +4,6 @@ import time
 from contextlib import suppress
 
 import psycopg
-from lake.files import answer
-from lake.parties import Place
-from lake.proxy import s3_error
 
 
 def set_version(cluster, number):
@@ -43,20 +40,3 @@ def test_kn2_an_old_disk_is_not_served_though_its_only_witness_joined_later(star
         node.restore_snapshot(snapshot).start()
     first.start()
     assert not is_acknowledged or version_served(cluster) in (None, 2)
-
-
-@pytest.mark.xfail(strict=False, reason="kn59 in journal/open-bugs.md")
-def test_kn59_a_query_after_a_restart_waits_for_a_bucket_that_has_answered_before(start_cluster, seaweedfs):
-    cluster = start_cluster(workers=1)
-    place = Place(cluster, seaweedfs.client, seaweedfs.url)
-    place.put("events/a.csv", b"n\n1\n")
-    sql, away_until = f"SELECT n FROM '{place.url}/events'", 0
-    place.proxy.always(lambda _: time.monotonic() < away_until, lambda _: s3_error(500, "InternalError"))
-    assert cluster.query(sql) == [(1,)]
-    for restarts in False, True:
-        if restarts:
-            cluster.coordinator.restart()
-            cluster.restore()
-        away_until = time.monotonic() + 15
-        assert answer(cluster, sql) == [(1,)], f"{restarts=}"
-    place.proxy.stop()

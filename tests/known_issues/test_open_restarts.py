@@ -3,7 +3,6 @@ import pytest
 
 from harness import Running, wait_until
 from harness.cluster import preloading
-from harness.memory import check_no_restart
 
 # Stands for the kernel, which kills a worker whenever it reaches one task's comparison.
 FATAL_COMPARISON = """
@@ -15,19 +14,6 @@ int memcmp(const unsigned char *left, const unsigned char *right, size_t length)
     return 0;
 }
 """
-
-
-@pytest.mark.xfail(strict=False, reason="kn37 in journal/open-bugs.md")
-def test_kn37_a_cancel_during_an_ilike_on_a_huge_text_restarts_no_worker(start_cluster):
-    cluster = start_cluster(workers=1, cores=1, memory_mib=12288)
-    cluster.query("CREATE TABLE t AS SELECT repeat('É', 99) || 'İ' AS letters, n::int FROM generate_series(1, 1000) AS s(n)")
-    [worker] = cluster.workers
-    idle_seconds = worker.cpu_seconds()
-    query = Running(cluster, "SELECT bool_or(repeat(letters, 2000000 + n) ILIKE '%éb%') FROM t")
-    query.wait_until(lambda: worker.cpu_seconds() > idle_seconds + 1, "the call began")
-    query.cancel()
-    wait_until(lambda: worker.attempt_threads() == 0, "the attempt to end")
-    check_no_restart(cluster, query.error)
 
 
 @pytest.mark.xfail(strict=False, reason="kn38 in journal/open-bugs.md")

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crossdock_plan::{FileSplit, TableColumn, marked_as_uuid};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_resources::{blocking, blocking_with_permit, check_blocking_room};
-use crossdock_storage::{Storage, with_outage_patience};
+use crossdock_storage::{Storage, has_outage_patience, with_outage_patience};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::{ArrowBinaryType, ArrowStringType};
 use parquet::basic::{LogicalType, Type as PhysicalType};
@@ -99,6 +99,7 @@ impl EncodedFooter {
 impl Footer {
     /// For planning, where no attempt's share covers a footer. Large ones take turns, across the whole process.
     pub(crate) async fn read(file: &FileId, tail: &Bytes, storage: &Storage) -> Result<Arc<Self>> {
+        const MAX_OUTAGES: u32 = 8;
         static FETCHING: Semaphore = Semaphore::const_new(MAX_BYTES_IN_TURN);
         static DECODING: Semaphore = Semaphore::const_new(MAX_BYTES_IN_TURN);
         let permits = |bytes: usize| bytes.min(MAX_BYTES_IN_TURN) as u32;
@@ -106,10 +107,24 @@ impl Footer {
         let Some(range) = EncodedFooter::longer_tail(file, tail)? else {
             return EncodedFooter::in_tail(file, tail)?.decode();
         };
-        let fetching = FETCHING.acquire_many(permits((range.end - range.start) as usize)).await;
-        // Others wait for the turn, so it is not kept through a long outage.
-        let read = with_outage_patience(Duration::ZERO, read_tail(storage, file, range));
-        let (tail, file) = (read.await?, file.clone());
+        let mut outages = 0;
+        let (fetching, tail) = loop {
+            let fetching = FETCHING.acquire_many(permits((range.end - range.start) as usize)).await;
+            match with_outage_patience(Duration::ZERO, read_tail(storage, file, range.clone())).await {
+                Err(error)
+                    if error.kind == ErrorKind::StoreUnavailable
+                        && outages < MAX_OUTAGES
+                        && has_outage_patience() =>
+                {
+                    outages += 1
+                }
+                tail => break (fetching, tail?),
+            }
+            // Others wait for the turn, so an outage is waited out without it.
+            drop(fetching);
+            read_tail(storage, file, range.end - 1..range.end).await?;
+        };
+        let file = file.clone();
         let encoded = blocking(move || EncodedFooter::in_tail(&file, &tail)).await?;
         // The estimate leaves out the smaller parts.
         check_blocking_room(encoded.decoded_bytes / 2 * 3)?;

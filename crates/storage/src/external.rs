@@ -14,6 +14,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsAuthori
 use object_store::client::HttpRequest;
 use parking_lot::Mutex;
 
+use crate::Storage;
 use crate::hedge::Hedger;
 use crate::local::{self, LocalFiles};
 use crate::shard::{Objects, Shard};
@@ -33,16 +34,27 @@ tokio::task_local! {
     static OUTAGE_PATIENCE: Duration;
 }
 
-/// Lets the requests that `work` makes in this task wait so long for a bucket that has served this node before, and whose
-/// address is therefore right. Where calls are nested, the shortest patience holds.
+/// Lets the requests that `work` makes in this task wait so long for a bucket whose address is taken to be right: it has
+/// served this node, or is [not new](Storage::doubt_new_endpoints). Where calls are nested, the shortest patience holds.
 pub fn with_outage_patience<F: Future>(patience: Duration, work: F) -> impl Future<Output = F::Output> {
     OUTAGE_PATIENCE.scope(OUTAGE_PATIENCE.try_get().map_or(patience, |outer| outer.min(patience)), work)
+}
+
+pub fn has_outage_patience() -> bool {
+    OUTAGE_PATIENCE.try_get().is_ok_and(|patience| !patience.is_zero())
+}
+
+impl Storage {
+    /// From the first call on, an endpoint that is not among the `old` ones may be mistyped, until it has served a request.
+    pub fn doubt_new_endpoints(&self, old: impl Iterator<Item = Option<String>>) {
+        self.external.old_endpoints.get_or_init(|| old.collect());
+    }
 }
 
 impl Shard {
     /// How long to try again a request that finds the store away.
     pub fn outage_patience(&self) -> Duration {
-        let granted = OUTAGE_PATIENCE.try_get().ok().filter(|_| self.contact.has_served());
+        let granted = OUTAGE_PATIENCE.try_get().ok().filter(|_| self.contact.is_address_trusted());
         self.patience.max(granted.unwrap_or_default())
     }
 }
@@ -50,6 +62,7 @@ impl Shard {
 #[derive(Default)]
 pub(crate) struct ExternalStores {
     clients: Mutex<VecDeque<Client>>,
+    old_endpoints: std::sync::OnceLock<Vec<Option<String>>>,
     pub renewed_keys: Arc<RenewedKeys>,
 }
 
@@ -81,6 +94,9 @@ impl ExternalStores {
             of_bucket().find(|client| client.settings.get("endpoint") == grant.settings.get("endpoint"));
         let client = Client::connect(bucket, grant, sibling, &self.renewed_keys)?;
         let shard = client.shard.clone();
+        if self.old_endpoints.get().is_none_or(|old| old.contains(&grant.settings.get("endpoint").cloned())) {
+            shard.contact.trust_address();
+        }
         if clients.len() == MAX_CLIENTS {
             clients.pop_front();
         }

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::progress::Direction;
 use crate::shard::Shard;
+use crate::stopwatch::Stopwatch;
 use crate::window::{self, Place, Window};
 use crate::{Priority, Storage};
 
@@ -100,31 +101,27 @@ impl Storage {
 }
 
 /// Exponential back-off with jitter, for one request.
-struct Backoff {
-    began: Instant,
-    /// The first failure since the store last showed that it was alive.
-    failing_since: Option<Instant>,
+struct Backoff<'a> {
+    age: &'a Stopwatch,
+    /// Its age at the first failure since the store last showed that it was alive.
+    failing_since: Option<Duration>,
     pause: Duration,
     next_warning: Duration,
 }
 
-impl Backoff {
-    fn new() -> Self {
-        Self {
-            began: Instant::now(),
-            failing_since: None,
-            pause: FIRST_PAUSE,
-            next_warning: WARNING_INTERVAL,
-        }
+impl<'a> Backoff<'a> {
+    fn new(age: &'a Stopwatch) -> Self {
+        Self { age, failing_since: None, pause: FIRST_PAUSE, next_warning: WARNING_INTERVAL }
     }
 
     /// Pauses before the next try, or gives back the error if there is to be none.
     async fn pause_after(&mut self, mut error: Error, patience: Duration) -> Result<()> {
+        let age = self.age.read();
         let (waited, patience, longest_pause) = if error.kind == ErrorKind::Overloaded {
             self.failing_since = None;
-            (self.began.elapsed(), THROTTLED_PATIENCE, LONGEST_THROTTLED_PAUSE)
+            (age, THROTTLED_PATIENCE, LONGEST_THROTTLED_PAUSE)
         } else {
-            (self.failing_since.get_or_insert_with(Instant::now).elapsed(), patience, LONGEST_PAUSE)
+            (age.saturating_sub(*self.failing_since.get_or_insert(age)), patience, LONGEST_PAUSE)
         };
         if waited >= patience {
             error.kind = ErrorKind::StoreUnavailable;
@@ -157,23 +154,26 @@ impl Shard {
         demand: Demand,
         request: impl FnMut() -> F,
     ) -> Result<T> {
+        let age = Stopwatch::start();
         let lost = demand.lost_store_patience.map(|patience| self.contact.until_lost_for(patience));
         tokio::select! {
             biased;
             Some(()) = OptionFuture::from(lost) => {
                 Err(ErrorKind::StoreUnavailable.with(format!("store {} cannot be reached", self.url)))
             }
-            outcome = self.keep_trying(demand, request) => outcome,
+            outcome = self.keep_trying(demand, &age, request) => outcome,
+            never = age.run() => match never {},
         }
     }
 
     async fn keep_trying<T, F: Future<Output = Result<T>>>(
         &self,
         demand: Demand,
+        age: &Stopwatch,
         mut request: impl FnMut() -> F,
     ) -> Result<T> {
         let limiter = if demand.is_write { &self.writes } else { &self.reads };
-        let mut backoff = Backoff::new();
+        let mut backoff = Backoff::new(age);
         let mut refusals = 0;
         loop {
             let place =
@@ -194,7 +194,7 @@ impl Shard {
             }
             match outcome {
                 Ok(answer) => {
-                    self.contact.note_served();
+                    self.contact.trust_address();
                     permit.succeeded();
                     place.into_iter().for_each(Place::delivered);
                     return Ok(answer);

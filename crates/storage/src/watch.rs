@@ -34,8 +34,8 @@ const ANSWERING_WITHIN: Duration = Duration::from_millis(1300);
 pub(crate) struct Contact {
     last_heard: Mutex<Instant>,
     last_throttled: Mutex<Option<Instant>>,
-    /// Whether a request has ever succeeded.
-    has_served: AtomicBool,
+    /// Whether silence means an outage, and not a mistyped address.
+    is_address_trusted: AtomicBool,
     waiting: AtomicUsize,
     /// Asks for one check, though no request is waiting.
     is_doubted: AtomicBool,
@@ -55,7 +55,7 @@ impl Contact {
         Self {
             last_heard: Mutex::new(Instant::now()),
             last_throttled: Mutex::default(),
-            has_served: false.into(),
+            is_address_trusted: false.into(),
             waiting: 0.into(),
             // A node that has no way to a store should learn so before it is given work.
             is_doubted: true.into(),
@@ -78,12 +78,12 @@ impl Contact {
         *self.last_throttled.lock() >= Some(moment)
     }
 
-    pub fn note_served(&self) {
-        self.has_served.store(true, Relaxed);
+    pub fn trust_address(&self) {
+        self.is_address_trusted.store(true, Relaxed);
     }
 
-    pub fn has_served(&self) -> bool {
-        self.has_served.load(Relaxed)
+    pub fn is_address_trusted(&self) -> bool {
+        self.is_address_trusted.load(Relaxed)
     }
 
     /// The request may be served by another store, and then waits no longer. So the store is checked all the same.

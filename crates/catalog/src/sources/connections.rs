@@ -106,6 +106,8 @@ impl Catalog {
     /// A catalog is added only if it answers, and accepts the login.
     pub async fn create_connection(&self, mut connection: Connection, replace: bool) -> Result<()> {
         connection.check()?;
+        let endpoint = |old: &Connection| old.options.get("endpoint").cloned();
+        self.shared.files.storage.doubt_new_endpoints(self.connections().all.iter().map(endpoint));
         let options = self.connections().options_of(&connection)?;
         if connection.kind == ConnectionKind::Catalog {
             Client::new(&connection, options)?.check().await?;

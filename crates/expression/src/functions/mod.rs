@@ -26,7 +26,7 @@ mod math;
 mod number_format;
 mod numeric;
 mod pattern;
-mod piecewise;
+pub(crate) mod piecewise;
 mod powers;
 mod series;
 mod signature;

@@ -14,7 +14,7 @@ use crate::value::Value;
 const PIECE_BYTES: usize = 1 << 20;
 
 /// Runs `kernel` on pieces of its first argument if `function` allows that and the text is long, and otherwise once.
-pub(super) fn apply(
+pub(crate) fn apply(
     function: &str,
     arguments: Vec<Value>,
     rows: usize,

@@ -14,7 +14,7 @@ use crossdock_protocol::Result;
 use super::Room;
 use super::substrings::rows_containing;
 use crate::cast::cast;
-use crate::functions::{Pattern, to_lowercase};
+use crate::functions::{Pattern, piecewise, to_lowercase};
 use crate::stop::{self, MAX_UNCHECKED_STEPS};
 use crate::value::{Pair, Value};
 
@@ -116,7 +116,7 @@ pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
         only_string(&pattern).and_then(needle_of).is_some() && variable_bytes(&text, 1) <= MAX_LOWERED_BYTES
     };
     if ignore_case && (is_quicker_lowered() || !is_ascii()) {
-        return like(&text.map(to_lowercase)?, &pattern.map(to_lowercase)?, false);
+        return like(&lowered(text)?, &lowered(pattern)?, false);
     }
     let rows = Pair { left: &text, right: &pattern }.rows();
     let steps = |both: &[Value], rows| like_steps(&both[0], &both[1], ignore_case, rows);
@@ -142,6 +142,13 @@ pub fn like(text: &Value, pattern: &Value, ignore_case: bool) -> Result<Value> {
             _ => comparison::like(text, pattern)?,
         };
         Ok(Value { array: Arc::new(matches), constant: text.constant && pattern.constant })
+    })
+}
+
+fn lowered(text: Value) -> Result<Value> {
+    let rows = text.array.len();
+    stop::in_slices(&[text], rows, &|text, _| variable_bytes(&text[0], 1), &|text, rows| {
+        piecewise::apply("lower", text.to_vec(), rows, |piece| piece[0].map(to_lowercase))
     })
 }
 

@@ -299,7 +299,9 @@ impl Draft {
             }
         }
         let sql = LastingText { text: event.sql.clone().unwrap_or_default(), hides_values };
+        let sql = sql.after(event.error.as_ref());
         event.error = event.error.map(|error| sql.error(&error));
+        event.sql = event.sql.and(Some(sql.text));
         event
     }
 }

@@ -13,6 +13,7 @@ use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_plan::{Assignment, Extension, Query, TableColumn, TableRef, is_row, with_strings_as};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
+use crossdock_storage::with_outage_patience;
 
 use super::declarations::quoted;
 use super::incremental::{Inputs, Refresh};
@@ -20,7 +21,9 @@ use super::kinds::wrong_kind;
 use super::replace::urls_of;
 use super::unsupported;
 use super::write::positions_of;
+use crate::canceller::unless;
 use crate::pg_catalog::Facts;
+use crate::query::OUTAGE_PATIENCE;
 use crate::statement::parse_query;
 use crate::view_sources::check_resolved;
 use crate::{Session, Statement};
@@ -81,7 +84,9 @@ impl Session {
         replaces: bool,
     ) -> Result<(QueryEnvironment, Vec<String>)> {
         let stored = self.parse_view(query).await?;
-        let (context, pinned, _rows_charge) = self.pin_tables(&stored, Vec::new(), Facts::default()).await?;
+        let pin = Box::pin(self.pin_tables(&stored, Vec::new(), Facts::default()));
+        let (context, pinned, _rows_charge) =
+            unless(self.interruption(), with_outage_patience(OUTAGE_PATIENCE, pin)).await?;
         self.note_reads(&context);
         if context.tables.contains_key(name) && replaces {
             return Err(
