@@ -3,6 +3,7 @@ from decimal import Decimal
 
 import pyarrow as pa
 import pytest
+from harness.clients import flight
 from lake import files
 from lake.files import catalog_of, write
 from psycopg.errors import NumericValueOutOfRange
@@ -62,9 +63,19 @@ def test_a_scale_of_unknown_origin_refuses_given_digits(lake, unrecorded):
 
 
 @pytest.mark.parametrize("statement", [
-    "UPDATE {t} SET v = v * 1.1", "UPDATE {t} SET v = v + v / 10 WHERE v > 0.25", "INSERT OVERWRITE {t} SELECT sum(v * 1.1) FROM {t}",
-    "INSERT OVERWRITE {t} VALUES (34.7 / 3)", "MERGE INTO {t} USING (VALUES (1.1)) AS s(x) ON true WHEN MATCHED THEN UPDATE SET v = v * x"])
-def test_a_scale_of_unknown_origin_rounds_products_and_quotients(lake, unrecorded, statement):
+    "UPDATE {t} SET v = v * 1.1", "INSERT OVERWRITE {t} SELECT sum(v * 1.1) FROM {t}", "INSERT OVERWRITE {t} VALUES (10.5 * 1.1)",
+    "MERGE INTO {t} USING (VALUES (1.1)) AS s(x) ON true WHEN MATCHED THEN UPDATE SET v = v * x"])
+def test_a_scale_of_unknown_origin_rounds_a_product_only_once_it_is_declared(lake, unrecorded, statement):
+    with refused():
+        lake.query(statement.format(t=unrecorded))
+    lake.query(f"ALTER TABLE {unrecorded} ALTER v TYPE numeric(3, 1); {statement.format(t=unrecorded)}")
+    assert lake.value(f"TABLE {unrecorded}") == Decimal("11.6")
+
+
+@pytest.mark.parametrize("statement", [
+    "UPDATE {t} SET v = v + v / 10 WHERE v > 0.25", "INSERT OVERWRITE {t} VALUES (34.7 / 3)", "UPDATE {t} SET v = v / 3 * 3.3",
+    "UPDATE {t} SET v = round(v * 1.1, 1)"])
+def test_a_scale_of_unknown_origin_rounds_quotients(lake, unrecorded, statement):
     lake.query(statement.format(t=unrecorded))
     assert lake.value(f"TABLE {unrecorded}") == Decimal("11.6")
 
@@ -112,3 +123,26 @@ def test_another_tools_scale_is_not_declared_by_an_empty_first_version(lake, tab
         catalog_of(lake).load_table(f"public.{table}").update_schema().union_by_name(schema).commit()
     with refused():
         lake.query(f"INSERT INTO {table} VALUES (2, 0.25)")
+
+
+@pytest.mark.parametrize("statement", [
+    "UPDATE {t} SET v = v * v", "UPDATE {t} SET v = v * 1.00000001 + 1", "INSERT INTO {t} SELECT sum(v * v) FROM {t}",
+    "UPDATE {t} SET v = coalesce(v * v, v / 3)", "INSERT INTO {t} SELECT abs(-v * v)::numeric FROM {t} UNION ALL SELECT 1 / 3.0",
+    "UPDATE {t} SET v = v * 1.00000001::numeric(38, 18)", "CREATE OR REPLACE TABLE {t} AS SELECT ARRAY[v * v] AS v FROM {t}",
+    "COPY (SELECT v * v AS v FROM {t}) TO '{folder}/squares.parquet'"])
+def test_a_product_is_stored_whole_or_refused(lake, table, tmp_path, statement):
+    statement = statement.format(t=table, folder=tmp_path)
+    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1.000000001)")
+    with refused():
+        lake.query(statement)
+    lake.query(f"UPDATE {table} SET v = 1.00000001")
+    lake.query(statement)
+
+
+def test_a_product_that_is_only_shown_or_that_is_inexact_may_be_rounded(lake, table):
+    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1.000000001)")
+    with flight(lake) as connection, connection.cursor() as cursor:
+        cursor.execute(f"SELECT v * v FROM {table}")
+        assert cursor.fetchall() == [(Decimal("1.000000002"),)]
+    lake.query(f"INSERT OVERWRITE {table} SELECT unnest(ARRAY[round(v * v, 16), v * v / 1, v * v * (2 / 2.0)]) FROM {table}")
+    assert lake.query(f"TABLE {table}") == [(Decimal("1.000000002"),)] * 3

@@ -135,7 +135,7 @@ def test_a_plain_numeric_column_keeps_a_value_but_not_its_trailing_zeros(lake, t
 
 
 @pytest.mark.parametrize("value, stored", [
-    ("1 / 3.0", "0.3333333333333333"), ("v * v", "1.000000002"), ("1 - exp(-50.0)", "1"), ("(1 / 300::float8)::numeric", "0.0033333333333333"),
+    ("1 / 3.0", "0.3333333333333333"), ("v * v / 1", "1.000000002"), ("1 - exp(-50.0)", "1"), ("(1 / 300::float8)::numeric", "0.0033333333333333"),
     ("ln(v)", "0.000000001"), ("v / 3 * 3 - v", "0")])
 def test_an_inexact_value_is_stored_rounded_and_is_then_another_number(lake, table, value, stored):
     lake.query(f"CREATE TABLE {table} (v numeric, copy numeric); INSERT INTO {table} VALUES (1.000000001); UPDATE {table} SET copy = {value}")

@@ -126,7 +126,7 @@ def test_an_old_column_rounds_given_digits_only_if_its_scale_is_known_to_be_decl
     cluster = unpack(name)[0].restore()
     with pytest.raises(psycopg.errors.NumericValueOutOfRange):
         cluster.query("UPDATE computed SET total = 1.005")
-    cluster.query("UPDATE numbers SET money = money * 0.999; CALL expire_versions(numbers, 1)")
+    cluster.query("UPDATE numbers SET money = money * 999 / 1000; CALL expire_versions(numbers, 1)")
     if name.startswith("5eb2023"):
         with pytest.raises(psycopg.errors.NumericValueOutOfRange):
             cluster.query("UPDATE numbers SET money = 1.005")

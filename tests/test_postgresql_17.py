@@ -3,6 +3,10 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from lake import files
+from lake.files import write
+
+lake = files.lake
 
 RECORDED = [line.split(" => ") for line in (Path(__file__).parent / "postgresql_17.txt").read_text().splitlines()]
 
@@ -30,3 +34,13 @@ def test_each_row_has_its_own_pattern_that_may_end_in_an_escape(cluster):
     assert cluster.query(query.format("a")) == [(False,), (True,), (None,), (True,)]
     with pytest.raises(psycopg.errors.InvalidEscapeSequence):
         cluster.query(query.format("ab"))
+
+
+@pytest.mark.parametrize("ragged", [[[1], [2, 3]], [[], [2, 3]], [[2, 3], None]])
+def test_a_files_lists_of_unequal_lengths_are_given_no_false_dimensions(lake, tmp_path, ragged):
+    file = write(tmp_path / "a.parquet", {"id": [1, 2], "a": [ragged, [[1, 2, 3]]]})
+    assert lake.query(f"SELECT array_ndims(a), array_length(a, 1) FROM '{file}' ORDER BY id") == [(2, 2), (2, 1)]
+    for question, of_rectangle in [("array_dims(a)", "[1:1][1:3]"), ("array_length(a, 2)", 3), ("array_upper(a, 2)", 3)]:
+        assert lake.value(f"SELECT {question} FROM '{file}' WHERE id = 2") == of_rectangle
+        with pytest.raises(psycopg.errors.ArraySubscriptError):
+            lake.query(f"SELECT {question} FROM '{file}'")

@@ -420,9 +420,10 @@ def test_a_recursion_does_not_round_the_text_that_it_passes_on(cluster, table):
               UNION SELECT n + 1, {} FROM r WHERE n < 30) SELECT max(x) FROM r"""
     cluster.query(f"CREATE TABLE {table} (v numeric)")
     assert cluster.value(rows.format("1.000000000000000001", "x")) == Decimal("1.000000000000000001")
-    with pytest.raises(NumericValueOutOfRange):
-        cluster.query(f"INSERT INTO {table} " + rows.format("1.000000000000000001", "x"))
-    for text, step in [("0.3000000000000004", "x"), ("1.500000000000000000", "x"), ("100", "x * 1.05"), ("1000", "x + x / 3")]:
+    for text, step in [("1.000000000000000001", "x"), ("100", "x * 1.05")]:
+        with pytest.raises(NumericValueOutOfRange):
+            cluster.query(f"INSERT INTO {table} " + rows.format(text, step))
+    for text, step in [("0.3000000000000004", "x"), ("1.500000000000000000", "x"), ("100", "x * 105 / 100"), ("1000", "x + x / 3")]:
         cluster.query(f"INSERT INTO {table} " + rows.format(text, step))
     assert cluster.query(f"SELECT round(v, 2)::text FROM {table} ORDER BY v LIMIT 3") == [("0.30",), ("1.50",), ("411.61",)]
 

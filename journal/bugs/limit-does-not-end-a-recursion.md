@@ -48,3 +48,6 @@ A recursion that becomes `UNION` remembers its rows [while they fit in memory](m
 **Test.** `crates/sql/tests/logic/subqueries.slt` and `first_rows.slt`, and for what is left, `tests/known_issues/test_queries.py`
 
 **Found by** the outside review of 5eb2023.
+
+**Weighed later, and not built** (kn45). `EXISTS` could give each outer row a copy of an uncorrelated recursion, as `LIMIT` does. But no plan shows whether a recursion over a table
+goes round a cycle, so a finite hierarchy would be walked once for each outer row too. What is needed is one recursion that ends once every outer row has its match.

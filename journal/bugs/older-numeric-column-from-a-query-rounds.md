@@ -15,7 +15,7 @@ The evidence is the first snapshot, so the next commit or expiry copies it to th
 
 **Cost.** A column that was declared, but has no proof of that, refuses `1.005` until `ALTER COLUMN .. TYPE` declares it again.
 
-**What is left.** A product is rounded in an old column whose scale nobody declared. An empty table that an earlier build copied from a loaded one counts as declared.
+**What is left.** A quotient is rounded in an old column whose scale nobody declared. A product [no longer is](product-is-rounded-without-a-word.md). An empty table that an earlier build copied from a loaded one counts as declared.
 
 **Wrong guesses.** The type does not tell the origin: `0::numeric` gave `numeric(10, 0)`, which people also declare. Nor does the statement in the audit trail, whose sources may be gone.
 

@@ -1,6 +1,6 @@
 # A product or a sum that is stored differs in its 16th place
 
-Wrong answer. Documented.
+Wrong answer. Documented. A product [is now refused](product-is-rounded-without-a-word.md).
 
 **How it showed.** With 1.000000001 in a plain `numeric`, `SET v = v * v` stores 1.000000002, where PostgreSQL stores 1.000000002000000001.
 Text with more places loses them too, if it is cast and then goes through a recursion or is added to a quotient.

@@ -13,11 +13,10 @@ def test_uuids_can_be_appended_to_an_earlier_versions_export_of_them(lake, tmp_p
     assert answer(lake, f"SELECT count(key) FROM '{tmp_path}/out'") != REFUSED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Iceberg column has one scale, so a computed value is stored with 16 places")
-@pytest.mark.parametrize("value", ["v / 3", "v * v"], ids=["quotient", "product"])
-def test_a_stored_result_equals_the_same_result_computed_again(lake, table, value):
-    lake.query(f"CREATE TABLE {table} (v numeric, result numeric); INSERT INTO {table} VALUES (1.000000001); UPDATE {table} SET result = {value}")
-    assert lake.value(f"SELECT result = {value} FROM {table}")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Iceberg column has one scale, so a quotient is stored with 16 places")
+def test_a_stored_quotient_equals_the_same_quotient_computed_again(lake, table):
+    lake.query(f"CREATE TABLE {table} (v numeric, result numeric); INSERT INTO {table} VALUES (1.000000001); UPDATE {table} SET result = v / 3")
+    assert lake.value(f"SELECT result = v / 3 FROM {table}")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Arrow column has one scale")
@@ -41,3 +40,17 @@ def test_a_primary_key_refuses_a_duplicate(lake, table):
 def test_pg_depend_lists_the_views_of_a_table(lake, table):
     lake.query(f"CREATE TABLE {table} (id int); CREATE VIEW {table}_view AS TABLE {table}")
     assert lake.query(f"SELECT objid FROM pg_depend WHERE refobjid = '{table}'::regclass")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the answer is the exact one, where PostgreSQL loses digits or fails")
+@pytest.mark.parametrize("value, in_postgresql", [("s * s", REFUSED), ("sum(r)::float8", [(16777216,)]), ("round(b)", [(9007199254740992,)] * 2)])
+def test_narrow_types_lose_what_they_do_in_postgresql(lake, table, value, in_postgresql):
+    lake.query(f"CREATE TABLE {table} AS SELECT 200::smallint AS s, r::real, 9007199254740993 AS b FROM (VALUES (16777216), (1)) AS t(r)")
+    assert answer(lake, f"SELECT {value} FROM {table}") == in_postgresql
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow counts an interval's hours in 64 bits of nanoseconds")
+def test_flight_sends_centuries_of_hours_as_hours(lake):
+    with flight(lake) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT interval '3000000 hours'")
+        assert cursor.fetchone()[0].days == 0

@@ -1,6 +1,7 @@
 """Views that do not yet do what they should when their sources change."""
 import psycopg
 import pytest
+from test_old_views import store_as_an_earlier_version_did
 from test_stored_sql import run  # noqa: F401
 
 
@@ -16,3 +17,11 @@ def test_a_refresh_keeps_a_product_that_has_more_places_than_its_column(run):
     run("CREATE TABLE t (w numeric(12,9))", "CREATE MATERIALIZED VIEW m AS SELECT w * w AS square FROM t",
         "CREATE OR REPLACE TABLE t AS SELECT 1.0000000001::numeric(38,18) AS w", "REFRESH MATERIALIZED VIEW m")
     assert run("SELECT square > 1 FROM m") == [(True,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="5eb2023 did not record the zone of a view's author")
+def test_a_time_in_an_old_view_is_one_moment_for_all_readers(start_cluster):
+    cluster = start_cluster(workers=1)
+    store_as_an_earlier_version_did(cluster, "old", "SELECT timestamptz '2024-07-01 12:00' AS noon")
+    with cluster.connect(options="-c TimeZone=Asia/Tokyo") as tokyo:
+        assert tokyo.execute("TABLE old").fetchall() == cluster.query("TABLE old")

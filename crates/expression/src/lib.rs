@@ -35,8 +35,8 @@ pub use crossdock_batch::{take, trimmed};
 pub use evaluator::{Evaluator, Projection, fold, only_value};
 pub use functions::seed_draws;
 pub use functions::{
-    AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_CAST, EXACT_FORM,
-    FROM_STORED_NUMERIC, Function, Functions, NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, Resolved,
+    AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, CLIENT_CAST, EXACT_CAST,
+    EXACT_FORM, FROM_STORED_NUMERIC, Function, Functions, NEAR_FRACTION, ORDER_BUCKET, RANK_MARGIN, Resolved,
     SERIES_PART, SERIES_PART_VALUES, TO_CHAR_IN_FIXED_ZONE, WITH_PADDING, WITH_SECOND_DIGITS, WITHIN_LIMIT,
     functions, within,
 };

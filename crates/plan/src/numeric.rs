@@ -22,8 +22,11 @@ pub struct Numeric {
 pub enum Exactness {
     /// Somebody gave all its digits, so to lose one is an error.
     Exact,
-    /// It comes from a plain `numeric` column. It is exact, but its products are not.
+    /// It comes from a plain `numeric` column. It is exact.
     Stored,
+    /// It is a product of such a value, and may have more places than its type. To store it with fewer is an error,
+    /// but an Arrow client gets it rounded.
+    Product,
     /// It is rounded, unless that would leave too few digits.
     Inexact,
     /// It is a sum of inexact terms. They may cancel and leave only rounding errors, so it is rounded even to zero.
@@ -35,9 +38,10 @@ pub enum Exactness {
     Floating,
 }
 
-const LABELS: [(Exactness, &str); 6] = [
+const LABELS: [(Exactness, &str); 7] = [
     (Exactness::Exact, "exact"),
     (Exactness::Stored, "stored"),
+    (Exactness::Product, "product"),
     (Exactness::Inexact, "inexact"),
     (Exactness::Residual, "residual"),
     (Exactness::Mixed, "mixed"),

@@ -34,7 +34,7 @@ pub enum TypeModifier {
     /// The digits are those of a file, whose writer may have inferred them. A value with more places is refused.
     InferredScale,
     /// Another engine or an earlier version made the column, and left no record of where its digits came from.
-    /// A product or a quotient is rounded to them, but given digits are refused.
+    /// A quotient is rounded to them, but given digits and their products are refused.
     UnknownScale,
     /// Iceberg has no `smallint`, so a column of that type is an `integer` whose values fit in 16 bits.
     Smallint,

@@ -93,6 +93,8 @@ pub enum ErrorKind {
     TextTooLong,
     InvalidEscape,
     ArrayDimensions,
+    InvalidBuckets,
+    NullArgument,
 }
 
 impl ErrorKind {
@@ -123,6 +125,8 @@ impl ErrorKind {
             Self::InvalidPower => "2201F",
             Self::InvalidEscape => "22025",
             Self::ArrayDimensions => "2202E",
+            Self::InvalidBuckets => "2201G",
+            Self::NullArgument => "22004",
             Self::InvalidSubstring => "22011",
             Self::InvalidPattern => "2201B",
             Self::InvalidArgument => "22023",
@@ -188,12 +192,13 @@ impl ErrorKind {
             Syntax | UndefinedTable | UndefinedColumn | UndefinedFunction | UndefinedObject
             | AmbiguousColumn | AlreadyExists | Grouping | TypeMismatch | TooComplex | Unsupported
             | DivisionByZero | OutOfRange | InvalidText | InvalidDatetime | DatetimeOverflow
-            | InvalidLogarithm | InvalidPower | InvalidEscape | ArrayDimensions | InvalidSubstring
-            | InvalidPattern | InvalidArgument | Cardinality | BadFile | Authentication | Forbidden
-            | Protocol | Cancelled | NotEnoughWorkers | CrashesWorkers | UndefinedDatabase
-            | UndefinedStatement | UndefinedCursor | ActiveTransaction | FailedTransaction
-            | ReadOnlyTransaction | DuplicateColumn | WrongObjectType | HasDependents | NotNull
-            | Superseded | StoreLostData | Configuration | CannotConnectNow | TextTooLong | Internal => false,
+            | InvalidLogarithm | InvalidPower | InvalidEscape | ArrayDimensions | InvalidBuckets
+            | NullArgument | InvalidSubstring | InvalidPattern | InvalidArgument | Cardinality | BadFile
+            | Authentication | Forbidden | Protocol | Cancelled | NotEnoughWorkers | CrashesWorkers
+            | UndefinedDatabase | UndefinedStatement | UndefinedCursor | ActiveTransaction
+            | FailedTransaction | ReadOnlyTransaction | DuplicateColumn | WrongObjectType | HasDependents
+            | NotNull | Superseded | StoreLostData | Configuration | CannotConnectNow | TextTooLong
+            | Internal => false,
         }
     }
 }

@@ -21,7 +21,7 @@ use super::words::WordTable;
 use crate::cast::cast;
 use crate::functions;
 use crate::kernels::Room;
-use crate::kernels::rectangular::rectangular;
+use crate::kernels::rectangular::accumulated;
 use crate::kernels::temporal::{packed, scale_interval};
 use crate::{take, unshared_bytes};
 
@@ -86,7 +86,7 @@ impl Finish {
         match self {
             Self::List => {
                 list(members.groups().map(|rows| rows.len()), members.arguments[0].clone(), members)
-                    .and_then(rectangular)
+                    .and_then(accumulated)
             }
             Self::Join => {
                 join([Ok(members.arguments.clone())].into_iter(), members.groups().map(|rows| rows.len()), 0)

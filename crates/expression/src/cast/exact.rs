@@ -6,7 +6,7 @@
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type};
-use crossdock_plan::{Extension, Numeric, PLAIN_SCALE, matching_members, type_name};
+use crossdock_plan::{Exactness, Extension, Numeric, PLAIN_SCALE, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::moment::{Reading, parse_timestamp};
@@ -21,6 +21,18 @@ const MIN_ROUNDED_UNITS: f64 = 1e6;
 pub fn cast_exactly(array: &ArrayRef, target: &DataType, may_round: bool) -> Result<ArrayRef> {
     let converted = cast(array, target)?;
     check(array, &converted, may_round)?;
+    Ok(converted)
+}
+
+/// As [`cast_exactly`], but a product of stored values is rounded as a quotient is.
+pub fn cast_for_client(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    let converted = cast(array, target)?;
+    for_each_leaf(array, &converted, &|given, converted| match Numeric::of(given.data_type()) {
+        Some(Numeric { exactness: Exactness::Product, .. }) => {
+            check(&super::numeric::retyped(given, Numeric::INEXACT)?, converted, false)
+        }
+        _ => check(given, converted, false),
+    })?;
     Ok(converted)
 }
 

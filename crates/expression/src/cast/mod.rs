@@ -27,7 +27,7 @@ use arrow::datatypes::{
 use crossdock_plan::{Extension, map_parts, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 pub use escapes::check_escapes;
-pub use exact::{cast_exactly, cast_with_all_digits, has_digits, has_nanoseconds};
+pub use exact::{cast_exactly, cast_for_client, cast_with_all_digits, has_digits, has_nanoseconds};
 pub use extension::unwrapped;
 pub(crate) use extension::{with_padding, wrapped};
 pub use foreign::{check_map_keys, finer_than_microseconds, refuse_finer_times, refuse_invalid_values};

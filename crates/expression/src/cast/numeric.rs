@@ -24,7 +24,11 @@ pub(super) fn from_numeric(array: &ArrayRef, target: &DataType, on_failure: OnFa
     let rows = (0..array.len()).map(|row| array.is_valid(row).then_some(row));
     let converted: ArrayRef = match target {
         _ if let Some(numeric) = Numeric::of(target) => {
-            given_places::inherit(wrapped(unwrapped(array)?, Extension::Numeric(numeric))?, &[array])?
+            // Among inexact rows, all the digits of a product count as given.
+            let is_product = Numeric::of_operand(array.data_type()).exactness == Exactness::Product;
+            let joins_inexact = is_product && numeric.exactness >= Exactness::Inexact;
+            let source = if joins_inexact { retyped(array, Numeric::EXACT)? } else { array.clone() };
+            given_places::inherit(retyped(array, numeric)?, &[&source])?
         }
         DataType::Decimal128(..) => {
             let shape = Shape::of(target)?;
@@ -55,6 +59,10 @@ pub(super) fn from_numeric(array: &ArrayRef, target: &DataType, on_failure: OnFa
         _ => convert(&text::each(array, |row, text| numbers.write_text(row, text))?, target, on_failure)?,
     };
     on_failure.check(array, converted, |_| out_of_range(target))
+}
+
+pub(super) fn retyped(numbers: &ArrayRef, numeric: Numeric) -> Result<ArrayRef> {
+    wrapped(unwrapped(numbers)?, Extension::Numeric(numeric))
 }
 
 pub(crate) fn nearest_double(numbers: Numbers, row: usize) -> f64 {
@@ -153,7 +161,7 @@ pub(super) fn first_cut_number(
             quick.unwrap_or_else(|| numbers.get(row).compare(&kept.into())).is_eq()
         };
         let may_round = match numeric.exactness {
-            Exactness::Exact | Exactness::Stored => false,
+            Exactness::Exact | Exactness::Stored | Exactness::Product => false,
             Exactness::Inexact | Exactness::Residual | Exactness::Floating => scale >= PLAIN_SCALE.into(),
             Exactness::Mixed => scale >= numeric.scale.into(),
         };

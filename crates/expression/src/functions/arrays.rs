@@ -72,7 +72,7 @@ pub(super) fn all() -> Vec<Function> {
         builtin("array_dims", [overload(&[List], TEXT, describe_dimensions)]),
         builtin(
             "array_length array_upper",
-            [overload(&[List, Integer], COUNT, |arguments| bound(arguments, i32::MAX))],
+            [overload(&[List, Integer], COUNT, |arguments| bound(arguments, usize::MAX))],
         ),
         builtin("array_lower", [overload(&[List, Integer], COUNT, |arguments| bound(arguments, 1))]),
     ]
@@ -330,7 +330,7 @@ fn bucket(arguments: &Arguments) -> Result<ArrayRef> {
     let (order, is_known) = (order(elements(thresholds), &value.array)?, value.valid(arguments.rows));
     arguments.collect::<_, Int32Array>(|row| {
         if is_known.value(row) && span(thresholds, row).any(|index| elements(thresholds).is_null(index)) {
-            return Err(ErrorKind::InvalidArgument.with("thresholds array must not contain NULLs"));
+            return Err(ErrorKind::NullArgument.with("thresholds array must not contain NULLs"));
         }
         let reached = span(thresholds, row).take_while(|&index| order(index, value.index(row)).is_le());
         Ok(is_known.value(row).then(|| reached.count() as i32))
@@ -355,14 +355,27 @@ fn cardinality(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map::<Int32Type>(|row| Ok(array.value_length(lists.index(row))))
 }
 
-/// The length of each dimension. An empty array has no dimensions.
-fn dimensions(lists: &Value, row: usize) -> impl Iterator<Item = i32> {
-    let first = (lists.array.as_list::<i32>(), span(lists, row));
-    let levels = std::iter::successors(Some(first), |(lists, span)| {
-        let inner = lists.values().as_list_opt()?;
-        Some((inner, span_at(inner, span.clone().next()?)))
+/// The least and the greatest length in each dimension, which may differ in a file's lists. An empty array has no dimensions.
+fn dimensions(lists: &Value, row: usize) -> impl Iterator<Item = (usize, usize)> {
+    let first = (lists.array.as_list::<i32>(), lists.index(row)..lists.index(row) + 1);
+    let levels = std::iter::successors(Some(first), |(lists, rows)| {
+        let offsets = lists.value_offsets();
+        Some((lists.values().as_list_opt()?, offsets[rows.start] as usize..offsets[rows.end] as usize))
     });
-    levels.map(|(_, span)| span.len() as i32).take_while(|&length| length > 0)
+    levels
+        .map_while(|(lists, rows)| rows.map(|row| span_at(lists, row).len()).minmax().into_option())
+        .take_while(|&(_, greatest)| greatest > 0)
+}
+
+fn only_length((least, greatest): (usize, usize)) -> Result<i32> {
+    if least < greatest {
+        return Err(ErrorKind::ArrayDimensions
+            .with(format!(
+                "a dimension has no length, since its arrays have from {least} to {greatest} elements"
+            ))
+            .with_hint("Ask for the length of one of them, as in cardinality(element_at(a, 1))."));
+    }
+    Ok(greatest as i32)
 }
 
 fn count_dimensions(arguments: &Arguments) -> Result<ArrayRef> {
@@ -372,16 +385,18 @@ fn count_dimensions(arguments: &Arguments) -> Result<ArrayRef> {
 
 fn describe_dimensions(arguments: &Arguments) -> Result<ArrayRef> {
     arguments.map_text(|row, result| {
-        result.extend(dimensions(&arguments.values[0], row).map(|length| format!("[1:{length}]")));
+        for lengths in dimensions(&arguments.values[0], row) {
+            result.push_str(&format!("[1:{}]", only_length(lengths)?));
+        }
         Ok(!result.is_empty())
     })
 }
 
 /// The position in a dimension that is nearest to `limit`.
-fn bound(arguments: &Arguments, limit: i32) -> Result<ArrayRef> {
+fn bound(arguments: &Arguments, limit: usize) -> Result<ArrayRef> {
     let wanted = arguments.read::<Int64Type>(1);
     arguments.collect::<_, Int32Array>(|row| {
         let found = dimensions(&arguments.values[0], row).zip(1..).find(|(_, number)| *number == wanted(row));
-        Ok(found.map(|(length, _)| length.min(limit)))
+        found.map(|((least, greatest), _)| only_length((least.min(limit), greatest.min(limit)))).transpose()
     })
 }

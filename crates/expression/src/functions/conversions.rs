@@ -14,7 +14,7 @@ use super::numeric::trim_scales;
 use super::signature::Parameter::{Any, Integer, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
-use crate::cast::{cast, cast_exactly, unwrapped, with_padding};
+use crate::cast::{cast, cast_exactly, cast_for_client, unwrapped, with_padding};
 
 /// `(value, length)`: a cast to `varchar(length)`, or to an array of that.
 pub const AS_VARCHAR: &str = "cast.varchar";
@@ -32,6 +32,8 @@ pub const WITH_SECOND_DIGITS: &str = "cast.second_digits";
 pub const FROM_STORED_NUMERIC: &str = "cast.stored_numeric";
 /// `(value)`: a cast that fails rather than round.
 pub const EXACT_CAST: &str = "cast.exact";
+/// `(value)`: the same for a result that is only shown, in which a product may be rounded.
+pub const CLIENT_CAST: &str = "cast.for_client";
 /// `(value, column name, length)`: applies [`within`]. Without a length, the limit is that of a `smallint`.
 pub const WITHIN_LIMIT: &str = "cast.within_limit";
 
@@ -64,6 +66,10 @@ pub(super) fn all() -> Vec<Function> {
         builtin(
             EXACT_CAST,
             [overload(&[Any], SAME, |values| cast_exactly(&values.first()?, &values.result, false))],
+        ),
+        builtin(
+            CLIENT_CAST,
+            [overload(&[Any], SAME, |values| cast_for_client(&values.first()?, &values.result))],
         ),
         builtin(
             WITHIN_LIMIT,

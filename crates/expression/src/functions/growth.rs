@@ -110,7 +110,7 @@ pub(super) fn result_bytes(
             _,
         ) => all_arguments(),
         ("extension", _) if !matches!(Extension::of(result), Some(Extension::Char(_))) => 0,
-        ("extension" | super::EXACT_CAST | super::FROM_STORED_NUMERIC, [value]) => {
+        ("extension" | super::CLIENT_CAST | super::EXACT_CAST | super::FROM_STORED_NUMERIC, [value]) => {
             cast_bytes(&value.array, result) as i128
         }
         ("get_field", _) => 0,

@@ -103,7 +103,7 @@ pub(super) fn width_bucket(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 pub(super) fn invalid_buckets() -> crossdock_protocol::Error {
-    ErrorKind::InvalidArgument.with("width_bucket needs a positive count, and finite bounds that differ")
+    ErrorKind::InvalidBuckets.with("width_bucket needs a positive count, and finite bounds that differ")
 }
 
 /// Drops the trailing zeros of each number whose place in `target` has a [`Numeric`].

@@ -13,7 +13,7 @@ const PLAIN: u32 = PLAIN_SCALE as u32;
 /// A source of one row is a constant.
 pub fn inherit(result: ArrayRef, sources: &[&ArrayRef]) -> Result<ArrayRef> {
     let numeric = Numeric::of_operand(result.data_type());
-    if numeric.exactness < Exactness::Inexact {
+    if numeric.exactness < Exactness::Product {
         return Ok(result);
     }
     let mut given = Vec::new();
@@ -37,7 +37,7 @@ pub fn inherit(result: ArrayRef, sources: &[&ArrayRef]) -> Result<ArrayRef> {
 /// The given places of each row that has more than a plain `numeric`. `None` if no row has.
 pub fn of_rows(source: &ArrayRef) -> Result<Option<Vec<Option<u32>>>> {
     let numbers = Numbers::of(source)?;
-    let is_exact = Numeric::of_operand(source.data_type()).exactness < Exactness::Inexact;
+    let is_exact = Numeric::of_operand(source.data_type()).exactness < Exactness::Product;
     let of_row = |row| match is_exact {
         true if numbers.small(row).is_some_and(|small| small.scale <= PLAIN) => None,
         true => Some(numbers.get(row).trimmed().scale).filter(|&places| places > PLAIN),

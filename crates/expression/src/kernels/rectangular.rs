@@ -18,6 +18,15 @@ pub fn rectangular(arrays: ArrayRef) -> Result<ArrayRef> {
     Ok(arrays)
 }
 
+/// The same for the results of `array_agg`, to which a null beside other arrays is an error of its own.
+pub fn accumulated(arrays: ArrayRef) -> Result<ArrayRef> {
+    let has_nulls = arrays.as_list_opt::<i32>().is_some_and(|outer| outer.values().null_count() > 0);
+    rectangular(arrays).map_err(|error| match has_nulls {
+        true => ErrorKind::NullArgument.with("cannot accumulate null arrays"),
+        false => error,
+    })
+}
+
 fn have_same_dimensions(lists: &ListArray, rows: [usize; 2]) -> bool {
     let [length, other] = rows.map(|row| if lists.is_valid(row) { lists.value_length(row) } else { 0 });
     let inner = lists.values().as_list_opt().filter(|_| length > 0);

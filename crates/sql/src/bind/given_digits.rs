@@ -1,7 +1,7 @@
 //! Decides whether a value may be rounded for a column whose scale is of unknown origin.
 //!
-//! Such a column rounds a product or a quotient, as it must if its scale was declared. It refuses digits that somebody
-//! gave, as it must if its scale was inferred.
+//! Such a column rounds a quotient, which no column could hold. It refuses digits that somebody gave, and those of
+//! their products, as it must if its scale was inferred.
 
 use std::collections::HashMap;
 
@@ -10,6 +10,7 @@ use crossdock_plan::BinaryOperator::{Divide, Multiply};
 use crossdock_plan::{Assignment, Expression, ExpressionKind, WindowFunction, has_part, innermost};
 
 use crate::tree::{Column, Operator, Output, Scalar, Source, Tree};
+use crate::typing::numeric;
 
 /// How `value` is assigned to `column`. `input` has the columns that the value reads, if there are any.
 pub(super) fn assignment(
@@ -22,7 +23,7 @@ pub(super) fn assignment(
     Assignment { may_round: column.may_round || is_computed, ..column.clone() }
 }
 
-/// Whether `value` may have more places than `target`, other than through a product or a quotient.
+/// Whether `value` may have more places than `target`, other than through a quotient or a product of inexact values.
 fn may_exceed(tree: &Tree, input: Option<&Output>, value: &Expression, target: &DataType) -> bool {
     let &DataType::Decimal128(_, scale) = innermost(target) else { return true };
     let has_more_places = |part: &DataType| match *part {
@@ -33,14 +34,15 @@ fn may_exceed(tree: &Tree, input: Option<&Output>, value: &Expression, target: &
     let mut definitions = input.map(|input| definitions(tree, input)).unwrap_or_default();
     let mut pending = vec![value.clone()];
     while let Some(value) = pending.pop() {
-        let is_computed = matches!(value.kind, ExpressionKind::Binary(Multiply | Divide));
+        let adds_places = matches!(value.kind, ExpressionKind::Binary(Multiply | Divide));
+        let is_computed = adds_places && numeric::is_inexact(&value.data_type);
         let is_null = value.as_literal().is_some_and(|literal| literal.is_null());
         if is_computed || is_null || !has_part(&value.data_type, &has_more_places) {
             continue;
         }
         match value.identity().and_then(|column| definitions.get_mut(&column)) {
             Some(sources) => pending.append(sources),
-            None if value.operands.is_empty() => return true,
+            None if adds_places || value.operands.is_empty() => return true,
             None => pending.extend(value.operands),
         }
     }

@@ -13,7 +13,7 @@ use itertools::Itertools;
 
 use super::estimate::Estimator;
 use crate::sugar::pending::has_risky_step;
-use crate::tree::{Node, Operator, Scalar, Source, scalar};
+use crate::tree::{Column, Node, Operator, Scalar, Source, scalar};
 
 /// Writing out columns that read each other could double an expression at each level.
 const MAX_EXPRESSION_SIZE: usize = 200;
@@ -26,7 +26,13 @@ pub fn spare_rows_past_limits(node: Node) -> Node {
 
 /// The replacement of a correlated limit on rows that have an order before anything is computed from them.
 fn limit_first(limit: &Node) -> Option<Node> {
-    let Operator::Limit { skip, fetch: Some(fetch @ 1..) } = limit.operator else { return None };
+    let (operator, skip) = match limit.operator {
+        Operator::Limit { skip, fetch: Some(fetch @ 1..) } => {
+            (Operator::Limit { skip: 0, fetch: Some(skip.saturating_add(fetch)) }, skip)
+        }
+        Operator::LimitBy([skip, _]) if is_zero(skip, &limit.inputs[1]) => (limit.operator.clone(), 0),
+        _ => return None,
+    };
     let path =
         successors(Some(&limit.inputs[0]), |node| keeps_order(node).then(|| &node.inputs[0])).collect_vec();
     let (&source, steps) = path.split_last()?;
@@ -76,8 +82,14 @@ fn limit_first(limit: &Node) -> Option<Node> {
     if hides_a_join && !is_short(source) {
         return None;
     }
-    let first = source.clone().filter(tests).limit(0, Some(skip.saturating_add(fetch)));
+    let first = Node { operator, inputs: [&[source.clone().filter(tests)], &limit.inputs[1..]].concat() };
+    // A computed limit becomes a join, below which the later conditions would move.
+    let first = if first.inputs.len() > 1 { first.behind_barrier() } else { first };
     Some(later.into_iter().fold(first, Node::under).limit(skip, None))
+}
+
+fn is_zero(count: Column, counts: &Node) -> bool {
+    matches!(&counts.operator, Operator::Map(values) if values.contains(&(count, scalar::bigint(0))))
 }
 
 /// Every node is asked, since the estimates of filters can be far too low.

@@ -16,6 +16,7 @@ mod inner_limits;
 mod join_order;
 mod json_members;
 mod large_partitions;
+mod late_subqueries;
 mod long_inputs;
 mod ordered_sets;
 mod outer_rows;
@@ -48,6 +49,7 @@ pub fn drop_unused_work(tree: &mut Tree) -> Result<()> {
 pub fn optimize(tree: &mut Tree) -> Result<()> {
     duplicates::end_cycles(tree);
     recursion_limits::stop_at_limits(tree)?;
+    each_output(tree, |node, _| late_subqueries::limit_before_subqueries(node));
     each_output(tree, |node, _| deferred_errors::spare_rows_past_limits(node));
     each_output(tree, element_queries::compute_within_rows);
     each_output(tree, decorrelate::spell_out_limits);

@@ -48,6 +48,12 @@ pub fn scalar_call(name: &str, arguments: Vec<Expression>) -> Result<Expression>
         ("date_part" | "datepart", [field, day]) if day.data_type == DataType::Date32 => {
             vec![field.clone(), scalar::cast(day.clone(), &TIMESTAMP)]
         }
+        // PostgreSQL takes integers as doubles, which decides the bucket of a value on an edge.
+        ("width_bucket", [value, low, high, count])
+            if [value, low, high].iter().all(|number| number.data_type.is_integer()) =>
+        {
+            vec![scalar::cast(value.clone(), &DataType::Float64), low.clone(), high.clone(), count.clone()]
+        }
         ("octet_length", [value]) => vec![strings::with_padding(value.clone())],
         ("quote_literal" | "quote_nullable", [value]) => vec![convert(value.clone(), &super::TEXT)?],
         // PostgreSQL can round only a numeric to some digits.

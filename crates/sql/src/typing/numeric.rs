@@ -3,9 +3,9 @@
 //! A value is a decimal wherever PostgreSQL gives every row the same scale, and a [`Numeric`] elsewhere.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_expression::{EXACT_CAST, FROM_STORED_NUMERIC};
+use crossdock_expression::FROM_STORED_NUMERIC;
 use crossdock_plan::BinaryOperator::{self, Divide, Multiply};
-use crossdock_plan::Exactness::{Exact, Floating, Inexact, Mixed, Residual, Stored};
+use crossdock_plan::Exactness::{Exact, Floating, Inexact, Mixed, Product, Residual, Stored};
 use crossdock_plan::{Expression, ExpressionKind, NUMERIC, Numeric, PLAIN_SCALE, with_parts_replaced};
 
 use super::literals::magnitude;
@@ -20,6 +20,10 @@ const MAX_EXACT_SCALE: i8 = 28;
 
 pub fn is_exact(data_type: &DataType) -> bool {
     digits(data_type).is_some() || Numeric::of(data_type).is_some()
+}
+
+pub fn is_inexact(data_type: &DataType) -> bool {
+    data_type.is_floating() || Numeric::of_operand(data_type).exactness >= Inexact
 }
 
 /// The decimal with these digits, unless so many follow its point that everyday numbers could overflow it.
@@ -59,7 +63,7 @@ fn has_digits_that_a_double_loses(data_type: &DataType) -> bool {
 
 /// Keeps an inexact `result` from being rounded to fewer places than somebody gave one of its `sources`.
 fn keeping_given_places(result: Numeric, sources: [Numeric; 2]) -> Numeric {
-    let is_long = |source: &Numeric| source.exactness < Inexact && source.scale > PLAIN_SCALE;
+    let is_long = |source: &Numeric| source.exactness < Product && source.scale > PLAIN_SCALE;
     if result.exactness >= Inexact && sources.iter().any(is_long) {
         Numeric::new(result.scale, result.exactness.max(Mixed))
     } else {
@@ -157,7 +161,7 @@ fn product_type(types: [&DataType; 2]) -> Numeric {
         Exact => Numeric::new(scale.min(ROOMY_SCALE).max(wider.scale), Exact),
         inherited => {
             let scale = if scale <= ROOMY_SCALE { scale } else { wider.scale };
-            keeping_given_places(Numeric::new(scale, inherited.max(Inexact)), [ours, theirs])
+            keeping_given_places(Numeric::new(scale, inherited.max(Product)), [ours, theirs])
         }
     }
 }
@@ -165,7 +169,6 @@ fn product_type(types: [&DataType; 2]) -> Numeric {
 /// The type that `value` gets from a cast to `stored`, whose plain `numeric` parts are as a table holds them.
 pub fn plain_type(stored: &DataType, value: &Expression) -> DataType {
     let given = super::arrays::innermost(&value.data_type);
-    let is_inexact = |part: &DataType| part.is_floating() || Numeric::of_operand(part).exactness >= Inexact;
     let least = if crossdock_plan::has_part(given, &is_inexact) { Numeric::INEXACT } else { Numeric::EXACT };
     let own = Numeric::of_operand(given);
     with_plain_parts_as(stored, if own.exactness == Floating { least } else { least.merged(own) })
@@ -192,8 +195,8 @@ pub fn as_stored(value: &Expression) -> Option<&Expression> {
     value.operands.first().filter(|stored| is_read && stored.data_type == NUMERIC)
 }
 
-/// A value for a new table, an export or an Arrow client, whose columns have one scale each.
-pub fn with_fixed_scales(value: Expression) -> Expression {
+/// A value for a new table, an export or an Arrow client, whose columns have one scale each. `cast` converts it.
+pub fn with_fixed_scales(value: Expression, cast: &str) -> Expression {
     let fixed = crossdock_plan::with_fixed_scales(&value.data_type);
-    if fixed == value.data_type { value } else { scalar::call(EXACT_CAST, vec![value], fixed) }
+    if fixed == value.data_type { value } else { scalar::call(cast, vec![value], fixed) }
 }
