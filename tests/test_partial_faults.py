@@ -124,9 +124,12 @@ def test_a_coordinator_whose_own_disk_hangs_goes_on_committing(start_cluster, tm
 def test_an_output_is_uploaded_by_another_worker_if_its_producer_cannot(network, start_cluster):
     """One worker's path to the store loses all large packets, as with a wrong MTU."""
     cluster = start_cluster(workers=4, cores=1, network=network)
-    network.cut(cluster.workers[0], [cluster.stores[0].host], only="meta length > 1000")
+    producer = cluster.workers[0]
+    count_unsent = network.cut(producer, [cluster.stores[0].host], only="meta length > 1000")
     assert len(rows_of(Running(cluster, f"{EXPORT} ORDER BY digest", SMALL_TASKS))) == ROWS
-    assert tasks(cluster, "state <> 'committed'"), "the cut hit nothing"
+    assert count_unsent(), "the cut hit nothing"
+    assert tasks(cluster, f"""state = 'committed'
+                              AND worker_id IN (SELECT worker_id FROM system.workers WHERE host = '{producer.host}')""")
 
 
 def test_one_healthy_worker_of_two_goes_on_when_the_other_loses_its_peer_and_the_store(network, start_cluster):
