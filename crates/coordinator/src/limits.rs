@@ -50,8 +50,7 @@ impl Limits {
 
     pub(crate) fn check_scanned(&self, usage: impl FnOnce() -> Usage) -> Result<()> {
         let Some(limit) = self.max_scanned_bytes else { return Ok(()) };
-        let usage = usage();
-        if usage.cached_bytes + usage.fetched_bytes <= limit {
+        if usage().scanned_bytes <= limit {
             return Ok(());
         }
         let message = format!("the query has scanned more than its limit of {} MiB", limit >> 20);

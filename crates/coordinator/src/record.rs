@@ -425,6 +425,7 @@ fn combined(left: Usage, right: Usage) -> Usage {
         input_bytes: left.input_bytes + right.input_bytes,
         cached_bytes: left.cached_bytes + right.cached_bytes,
         fetched_bytes: left.fetched_bytes + right.fetched_bytes,
+        scanned_bytes: left.scanned_bytes + right.scanned_bytes,
         network_wait: left.network_wait + right.network_wait,
         spilled_bytes: left.spilled_bytes + right.spilled_bytes,
         peak_memory_bytes: left.peak_memory_bytes.max(right.peak_memory_bytes),

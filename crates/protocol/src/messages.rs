@@ -348,6 +348,8 @@ pub struct Usage {
     pub cached_bytes: u64,
     /// Bytes of tables that came from the store.
     pub fetched_bytes: u64,
+    /// Bytes of tables that a scan has used. Those that were only fetched ahead are left out, since they depend on timing.
+    pub scanned_bytes: u64,
     /// How long its thread stood still, waiting for the store or for other nodes.
     pub network_wait: Duration,
     pub spilled_bytes: u64,

@@ -73,6 +73,7 @@ struct Inner {
     input_bytes: AtomicU64,
     cached_bytes: AtomicU64,
     fetched_bytes: AtomicU64,
+    scanned_bytes: AtomicU64,
     spilled_bytes: Arc<AtomicU64>,
     spooled_bytes: AtomicU64,
     unreadable_input: OnceLock<AttemptId>,
@@ -95,6 +96,7 @@ impl Resources {
             input_bytes: AtomicU64::new(0),
             cached_bytes: AtomicU64::new(0),
             fetched_bytes: AtomicU64::new(0),
+            scanned_bytes: AtomicU64::new(0),
             spilled_bytes: Arc::default(),
             spooled_bytes: AtomicU64::new(0),
             unreadable_input: OnceLock::new(),
@@ -225,6 +227,12 @@ impl Resources {
         self.0.input_bytes.fetch_add(bytes, Relaxed);
     }
 
+    /// Bytes of a table that a scan has used, wherever they came from. They count as input too.
+    pub fn record_scanned(&self, bytes: u64) {
+        self.record_input(0, bytes);
+        self.0.scanned_bytes.fetch_add(bytes, Relaxed);
+    }
+
     /// Bytes of a table that the worker's cache supplied.
     pub fn record_cached(&self, bytes: u64) {
         self.0.cached_bytes.fetch_add(bytes, Relaxed);
@@ -259,6 +267,7 @@ impl Resources {
             input_bytes: self.0.input_bytes.load(Relaxed),
             cached_bytes: self.0.cached_bytes.load(Relaxed),
             fetched_bytes: self.0.fetched_bytes.load(Relaxed),
+            scanned_bytes: self.0.scanned_bytes.load(Relaxed),
             network_wait: Duration::from_nanos(self.0.waited_nanoseconds.load(Relaxed)),
             spilled_bytes: self.0.spilled_bytes.load(Relaxed),
             peak_memory_bytes: self.0.share.peak() as u64,

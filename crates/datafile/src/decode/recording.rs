@@ -150,7 +150,7 @@ pub(crate) struct CachedChunk {
 impl CachedChunk {
     pub fn read(&mut self, rows: &Rows) -> Result<Column> {
         if let Some((resources, stored_bytes)) = self.unreported.take() {
-            resources.record_input(0, stored_bytes);
+            resources.record_scanned(stored_bytes);
             resources.record_cached(stored_bytes);
         }
         self.chunk.read(rows)

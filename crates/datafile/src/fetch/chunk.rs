@@ -205,7 +205,7 @@ impl ChunkBytes {
         let block = self.next_block();
         self.block_start = block.range.start;
         self.block = self.opened.blocks.take(&self.opened.origin, block)?;
-        self.opened.blocks.resources().record_input(0, self.block.len() as u64);
+        self.opened.blocks.resources().record_scanned(self.block.len() as u64);
         Ok(())
     }
 

@@ -182,7 +182,7 @@ impl BufRead for Download {
             && let Some(fetch) = self.ahead.take().or_else(|| self.request(self.position))
         {
             self.window = self.resources.join(fetch).map_err(io::Error::other)?;
-            self.resources.record_input(0, self.window.len() as u64);
+            self.resources.record_scanned(self.window.len() as u64);
             self.resources.record_fetched(self.window.len() as u64);
             let next = self.position + self.window.len() as u64;
             if next < self.range.end {
