@@ -253,7 +253,7 @@ def test_erasure_leaves_no_bound_partition_or_key_in_any_file(start_cluster):
         cluster.query("DELETE FROM t WHERE v > 'l'")
 
     for layout, delete in [("", delete_by_sql), ("WITH (delete_mode = 'merge-on-read')", delete_by_sql), ("PARTITION BY (v)", delete_by_sql),
-                           ("PARTITION BY (v)", lambda: load().delete("v = 'personal'")), ("", delete_by_equality)]:
+                           ("PARTITION BY (v)", lambda: load().delete("v = 'personal'")), ("WITH (trust_statistics = true)", delete_by_equality)]:
         cluster.query(f"CREATE OR REPLACE TABLE t {layout} AS SELECT 'earlier' AS v")
         cluster.query("INSERT INTO t VALUES ('kept'), ('personal')")
         delete()

@@ -11,7 +11,7 @@ from fuzz import digits
 from fuzz.engines import postgres_programs, postgres_server
 from harness import require
 from harness.clients import flight, http
-from lake.files import catalog_of, lake, table, write  # noqa: F401
+from lake.files import catalog_of, lake, table, trusting_lake, write  # noqa: F401
 from psycopg.errors import NumericValueOutOfRange
 
 SHARES = "SELECT amount / sum(amount) OVER () AS share FROM (VALUES (0.01), (3000000000), (7)) AS t(amount) ORDER BY 1"
@@ -233,7 +233,8 @@ def test_a_parameter_keeps_all_its_digits(cluster, form):
 
 
 @pytest.mark.parametrize("condition", ["v = 1.50", "v < 4 / 3.0", "v IN (1.5, 1.25)", "v + 1 < 2.5", "floor(v) = 1", "d < 4 / 3.0", "d / 100 < 0.02"])
-def test_a_condition_on_a_plain_numeric_skips_files(lake, tmp_path, condition):
+def test_a_condition_on_a_plain_numeric_skips_files(trusting_lake, tmp_path, condition):
+    lake = trusting_lake
     values = {"low": [Decimal("1.25"), Decimal("1.5")], "high": [Decimal(10 + n) for n in range(1000)]}
     for name, part in values.items():
         write(tmp_path / f"{name}.parquet", {"v": pa.array(part, pa.decimal128(38, 16)), "d": pa.array(part, pa.decimal128(9, 2))})

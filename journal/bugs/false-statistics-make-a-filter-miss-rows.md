@@ -1,14 +1,11 @@
 # Another program's false statistics make a filter miss rows
 
-Wrong answer (kn14). Partly fixed.
+Wrong answer (kn14). Fixed for the statistics of columns.
 
-**How it shows.** A file read in place holds 777777, and its footer says that the greatest value is 3. `WHERE x > 10` skips it.
+**How it showed.** A file read in place holds 777777, and its footer says that the greatest value is 3. `WHERE x > 10` skips it.
 
-**What is fixed.** False bounds no longer change a top-N query, `min` or `max`. See
-[the page on unchecked bounds](partial-aggregates-trust-unchecked-bounds.md).
-
-**What is left.** Filters, runtime filters of joins and the matching of delete files still go by the statistics of the writers that
-[are believed](../trusting-other-programs.md).
+**Cause.** Filters, runtime filters of joins and equality deletes went by the statistics of the writers that [are believed](../trusting-other-programs.md).
+Top-N queries were [mended earlier](partial-aggregates-trust-unchecked-bounds.md).
 
 **Why no reader that skips can be right.** Take two files that differ only in one value inside a row group's pages, within the stated
 bounds in the first and outside them in the second. A reader that skips those pages sees the same bytes in both, and so gives both
@@ -16,13 +13,25 @@ the same answer. One of them is wrong. So being right means reading each filtere
 
 | Way | Why not |
 |---|---|
-| Never skip by unchecked statistics | It is right, and now takes one call of `Bounds::only_checked` at each place. But a query for one day of a lake would open all its files, and read the column for all its years |
 | Check each file once, and remember it | The first query costs as much. We cannot write beside another party's files, so the catalog would hold an entry for every file that was ever read |
 | Check a row group when a query happens to read it whole | The query that skips it is wrong until then, and gives other rows afterwards. Answers would depend on what other users have run |
 | A setting that believes nothing | The default would stay as it is. A load already checks everything |
 
-So this is a choice of cost, and not a proof that no fix exists.
+**Fix.** Unchecked bounds, counts, page indexes and Bloom filters rule nothing out. A row group that they call empty has only its filter's columns fetched, until a row passes.
+Partitions still prune. `trust_statistics`, on a location, a catalog or a table, brings the skipping back. The first try missed that a kept plan outlasted a change of that option.
 
-**Test.** `tests/known_issues/test_false_statistics.py`, an expected failure.
+**Cost.** A query for 1,000 neighbouring ids among 20 million rows in 100 local files of pyarrow's, on two workers. It is a development build on a busy machine, so only the ratios mean much.
+
+| | Trusted: first run, median of six more | Not trusted |
+|---|---|---|
+| A folder | 153 ms, 48 ms | 428 ms, 123 ms |
+| A registered Iceberg table | 26 ms, 24 ms | 349 ms, 92 ms |
+
+The cost grows with the rows in the partitions that are left, so on billions of unpartitioned rows a short query becomes a scan of one column. Tables that Crossdock has loaded or written since a3f88f76 pay nothing.
+Another tool's equality delete now applies to every older file of its partition, so all of those must be rewritten before it goes.
+
+**What is left.** A manifest's partition values, their summary in the list of manifests, and the range of paths in a position delete are still believed.
+
+**Test.** `tests/test_unchecked_bounds.py`. Equality deletes have no test with false bounds.
 
 **Found by** the review of the manual's known issues at a3f88f76.

@@ -24,6 +24,15 @@ def lake(cluster, tmp_path, monkeypatch):
 
 
 @pytest.fixture
+def trusting_lake(cluster, tmp_path):
+    """The shared cluster, which trusts the statistics of the files in `tmp_path`."""
+    name = f"files_{secrets.token_hex(4)}"
+    cluster.query(f"CREATE LOCATION {name} '{tmp_path}' WITH (trust_statistics)")
+    yield cluster
+    cluster.query(f"DROP LOCATION {name}")
+
+
+@pytest.fixture
 def table(cluster):
     """A name for a table, which is dropped afterwards."""
     name = f"t{secrets.token_hex(5)}"

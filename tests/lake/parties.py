@@ -20,8 +20,12 @@ class Lake:
         self.bucket, self.theirs = self.warehouse.name, RestCatalog("theirs", **self.warehouse.properties)
         self.theirs.create_namespace("sales")
         self.catalog, self.files = Proxy(server.catalog_url), Proxy(server.url)
-        cluster.query(f"""CREATE CATALOG lake '{self.catalog.url}' WITH (warehouse = 's3://{self.bucket}', {KEYS},
-                          client_id = '{ACCESS_KEY}', client_secret = '{SECRET_KEY}', endpoint = '{self.files.url}')""")
+        self.attach()
+
+    def attach(self, *options):
+        endpoint = f"endpoint = '{self.files.url}'"
+        self.cluster.query(f"""CREATE OR REPLACE CATALOG lake '{self.catalog.url}' WITH (warehouse = 's3://{self.bucket}', {KEYS},
+                               client_id = '{ACCESS_KEY}', client_secret = '{SECRET_KEY}', {', '.join([endpoint, *options])})""")
 
     def stop(self):
         self.catalog.stop()

@@ -57,6 +57,7 @@ struct EqualityList {
     list: Arc<EqualityFiles>,
     /// Each file's sequence number, and its range in each of the columns.
     files: Vec<(i64, Vec<KeyRange>)>,
+    trusts_statistics: bool,
 }
 
 /// What one file's statistics say of one column. A bound that is `None` is unknown.
@@ -213,15 +214,18 @@ impl EqualityList {
         entries.sort_by_key(Entry::sequence);
         let columns = field_ids.iter().map(|&field_id| table.version.key_column(field_id));
         let columns: Vec<_> = columns.collect::<Result<_>>()?;
-        let files =
-            entries.iter().map(|&entry| (entry.sequence(), KeyRange::of_each(entry, &columns))).collect();
+        let trusts_statistics = table.trusts_statistics();
+        let files = entries
+            .iter()
+            .map(|&entry| (entry.sequence(), KeyRange::of_each(entry, &columns, trusts_statistics)))
+            .collect();
         let ids = entries.iter().map(|&entry| table.file_id(entry)).collect::<Result<_>>()?;
-        Ok(Self { list: EqualityFiles::new(columns, ids)?, files })
+        Ok(Self { list: EqualityFiles::new(columns, ids)?, files, trusts_statistics })
     }
 
     fn applying_to(&self, data: Entry) -> Option<EqualityDeletes> {
         let older = self.files.partition_point(|(sequence, _)| *sequence <= data.sequence());
-        let own = KeyRange::of_each(data, &self.list.columns);
+        let own = KeyRange::of_each(data, &self.list.columns, self.trusts_statistics);
         let may_match = |(_, deleted): &(i64, Vec<KeyRange>)| {
             deleted.iter().zip(&own).all(|(deleted, own)| deleted.may_overlap(own))
         };
@@ -232,13 +236,17 @@ impl EqualityList {
 }
 
 impl KeyRange {
-    fn of_each(entry: Entry, columns: &[TableColumn]) -> Vec<Self> {
-        columns.iter().map(|column| Self::of(entry, column)).collect()
+    fn of_each(entry: Entry, columns: &[TableColumn], trusts_statistics: bool) -> Vec<Self> {
+        columns.iter().map(|column| Self::of(entry, column, trusts_statistics)).collect()
     }
 
-    fn of(entry: Entry, column: &TableColumn) -> Self {
+    fn of(entry: Entry, column: &TableColumn, trusts_statistics: bool) -> Self {
         let bounds = match entry.manifest.columns.get(&column.field_id) {
-            Some(found) => found.bounds.of_one(entry.position).widened_to(&column.data_type),
+            Some(found) => found
+                .bounds
+                .of_one(entry.position)
+                .for_skipping(trusts_statistics)
+                .widened_to(&column.data_type),
             None => Bounds::unknown(&column.data_type, 1),
         };
         Self {

@@ -43,6 +43,8 @@ pub(crate) struct Files {
     pub reader: Reader,
     /// What the ids of the table's files have in common.
     pub version: FileVersion,
+    /// Whether the table's location or catalog has `trust_statistics`.
+    pub trusts_statistics: bool,
     manifests: Arc<Cache<ManifestKey, Arc<Manifest>>>,
     /// The locations in which any table may have files. `Catalog::connections` keeps this current.
     pub connections: Arc<Mutex<Arc<Connections>>>,
@@ -79,6 +81,7 @@ impl Files {
             storage,
             reader,
             version: FileVersion::Unique,
+            trusts_statistics: false,
             manifests: Arc::new(manifests),
             connections: Arc::default(),
             recent: Arc::new(Cache::new(sizes.recent_files, Bytes::len)),

@@ -90,7 +90,7 @@ pub(crate) fn target(folder: String, files: &Files, table: &TableMetadata) -> Re
     let columns = columns_of(table, table.current_schema())?;
     Ok(WriteTarget {
         folder,
-        files: TableFiles { access: files.storage.access().clone(), format: FileFormat::Parquet },
+        files: TableFiles::new(files.storage.access().clone(), FileFormat::Parquet),
         is_one_file: false,
         partitioning: partitioning_of(table.default_partition_spec(), &columns)?,
         columns,

@@ -139,6 +139,7 @@ pub use lineage::Lineage;
 pub use locks::TableLock;
 pub use maintenance::{Claim, MAINTENANCE, Precedence};
 pub use outline::SUFFIX as OUTLINE_SUFFIX;
+pub use provenance::TRUST_STATISTICS;
 pub use read_set::{ReadSet, outside_read_set};
 pub use replaced_columns::RESCALED_COPY;
 use requester::Reliances;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
-use crossdock_datafile::prune::{Bounds, Outcomes};
+use crossdock_datafile::prune::{Bounds, may_match};
 use crossdock_plan::{DeleteFile, Literal, Scan, TableColumn, Transform};
 use crossdock_protocol::{FileVersion, Result};
 use datafusion_common::ScalarValue;
@@ -179,7 +179,7 @@ impl Manifest {
     /// Which of `files` may hold rows for `scan`. With `tops`, only for the first rows in those orders.
     pub fn files_for(&self, scan: &Scan, tops: &[Top]) -> Vec<usize> {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
-        let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.files.len(), &bounds).may_be_true;
+        let wanted = may_match(scan, self.files.len(), |column| self.bounds(column));
         let wanted =
             self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan, bounds));
         let first = may_be_first(scan, tops, self.files.len(), |column| self.bounds(column));

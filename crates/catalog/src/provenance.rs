@@ -11,6 +11,8 @@ use uuid::Uuid;
 
 /// A manifest has this in its header if Crossdock has computed or checked all the statistics in it.
 pub(crate) const CHECKED_PROPERTY: &str = "crossdock.checked-statistics";
+/// The property of a table that sets [`crossdock_plan::TableFiles::trusts_statistics`].
+pub const TRUST_STATISTICS: &str = "crossdock.trust-statistics";
 /// DuckDB has cut upper bounds to this length without rounding them up.
 pub(crate) const TRUNCATED_BOUND_BYTES: usize = 16;
 

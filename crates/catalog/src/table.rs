@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crossdock_datafile::prune::{Bounds, Outcomes};
+use crossdock_datafile::prune::{Bounds, may_match};
 use crossdock_plan::{
     Codec, DeleteFile, FileFormat, FileSplit, NameCorrection, Naming, PartitionKey, Scan, SortKey,
     TableColumn, TableFiles,
@@ -19,6 +19,7 @@ use crate::files::Files;
 use crate::layout::NAME_MAPPING;
 use crate::lineage::{self, Lineage};
 use crate::manifest::{File, Manifest};
+use crate::provenance::TRUST_STATISTICS;
 use crate::subset::Subset;
 use crate::top::{Containers, Top, may_be_first};
 use crate::version::{CONCURRENT_READS, ListedManifest, ManifestList, Version};
@@ -149,7 +150,17 @@ impl Table {
             Subset::DeletedPositions(_) => FileFormat::DeletedPositions,
             _ => self.version.format.clone(),
         };
-        TableFiles { access: self.files.storage.access().clone(), format }
+        TableFiles {
+            access: self.files.storage.access().clone(),
+            format,
+            trusts_statistics: self.trusts_statistics(),
+        }
+    }
+
+    /// See [`TableFiles::trusts_statistics`].
+    pub(crate) fn trusts_statistics(&self) -> bool {
+        self.files.trusts_statistics
+            || self.properties().get(TRUST_STATISTICS).is_some_and(|value| value == "true")
     }
 
     /// The parts of files that may hold rows for `scan`. With `tops`, only for the first rows in those orders.
@@ -471,8 +482,7 @@ impl Opened {
     }
 
     fn groups_for(&self, scan: &Scan, tops: &[Top]) -> Vec<usize> {
-        let bounds = |column: usize| self.bounds(&scan.columns[column]);
-        let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.groups.len(), &bounds).may_be_true;
+        let wanted = may_match(scan, self.groups.len(), |column| self.bounds(column));
         let first = may_be_first(scan, tops, self.groups.len(), |column| self.bounds(column));
         (&wanted & &first).set_indices().filter(|&group| self.groups[group].1 > 0).collect()
     }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
-use crossdock_datafile::prune::{Bounds, Outcomes};
+use crossdock_datafile::prune::{Bounds, may_match};
 use crossdock_plan::{AsOf, FileFormat, PartitionKey, Scan, SortKey, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::clock;
@@ -238,7 +238,7 @@ impl ManifestList {
     /// Which of the manifests may have files for `scan`.
     pub fn may_match(&self, scan: &Scan) -> BooleanBuffer {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
-        let wanted = Outcomes::of_filter(scan.filter.as_ref(), self.manifests.len(), &bounds).may_be_true;
+        let wanted = may_match(scan, self.manifests.len(), |column| self.bounds(column));
         self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan, bounds))
     }
 

@@ -351,6 +351,16 @@ impl TableColumn {
 pub struct TableFiles {
     pub access: Access,
     pub format: FileFormat,
+    /// Whether statistics that Crossdock has not checked may rule rows out, which spares reading the filter's columns.
+    /// Off because false ones would hide rows. Turn it on for a large table whose writers are known to be sound. See
+    /// journal/bugs/false-statistics-make-a-filter-miss-rows.md.
+    pub trusts_statistics: bool,
+}
+
+impl TableFiles {
+    pub fn new(access: Access, format: FileFormat) -> Self {
+        Self { access, format, trusts_statistics: false }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -32,16 +32,34 @@ const SECRETS: &[&str] = &[
     "user",
     "password",
 ];
-const OF_A_LOCATION: &[&str] =
-    &["credential", "endpoint", "region", "anonymous", "writable", "administrators_only", "except"];
-const OF_A_CATALOG: &[&str] =
-    &["credential", "endpoint", "region", "warehouse", "scope", "oauth2_server_uri", "signing_name"];
+const OF_A_LOCATION: &[&str] = &[
+    "credential",
+    "endpoint",
+    "region",
+    "anonymous",
+    "writable",
+    "administrators_only",
+    "except",
+    TRUST_OPTION,
+];
+const OF_A_CATALOG: &[&str] = &[
+    "credential",
+    "endpoint",
+    "region",
+    "warehouse",
+    "scope",
+    "oauth2_server_uri",
+    "signing_name",
+    TRUST_OPTION,
+];
 // All are off unless given, and none has a gain to measure. `anonymous` sends no keys, which a private bucket
 // would refuse: turn it on for a public one. `writable` allows exports, which can replace files: turn it on
 // for a folder that is meant for them. See journal/data-in-place.md. `administrators_only` shuts out other
 // users, for whom locations are mostly made: turn it on for files that they must not read. See
 // journal/bugs/closed-location-is-open-inside-another.md.
-const FLAGS: &[&str] = &["anonymous", "writable", "administrators_only"];
+const FLAGS: &[&str] = &["anonymous", "writable", "administrators_only", TRUST_OPTION];
+/// See [`crossdock_plan::TableFiles::trusts_statistics`].
+const TRUST_OPTION: &str = "trust_statistics";
 /// The options that the storage client takes as they are.
 const OF_STORAGE: &[&str] = &["access_key_id", "secret_access_key", "session_token", "endpoint", "region"];
 
@@ -251,6 +269,14 @@ impl Connections {
         Some(Grant { prefix: chosen.url.clone(), exceptions, settings, vended: None })
     }
 
+    /// Whether the most specific location that holds `url` has `trust_statistics`.
+    pub fn trusts_statistics_at(&self, url: &str) -> bool {
+        let as_folder = format!("{}/", canonical_url(url));
+        let locations = self.all.iter().filter(|connection| connection.kind == ConnectionKind::Location);
+        let holders = locations.filter(|location| as_folder.starts_with(&location.url));
+        holders.max_by_key(|location| location.url.len()).is_some_and(Connection::trusts_statistics)
+    }
+
     /// Its own options, and those of the credential that it names.
     fn options_of(&self, connection: &Connection) -> Result<Options> {
         let Some(name) = connection.options.get("credential") else { return Ok(connection.options.clone()) };
@@ -268,6 +294,10 @@ pub(crate) fn storage_settings(options: &Options) -> Options {
 }
 
 impl Connection {
+    pub(crate) fn trusts_statistics(&self) -> bool {
+        self.has_flag(TRUST_OPTION)
+    }
+
     fn has_flag(&self, name: &str) -> bool {
         self.options.get(name).is_some_and(|value| value == "true")
     }

@@ -111,8 +111,13 @@ impl Catalog {
         if needs_empty_folder {
             self.check_empty(&storage, &destination).await?;
         }
-        let target =
-            WriteTarget { folder, files: TableFiles { access, format }, is_one_file, columns, partitioning };
+        let target = WriteTarget {
+            folder,
+            files: TableFiles::new(access, format),
+            is_one_file,
+            columns,
+            partitioning,
+        };
         Ok(Export { destination, storage, target, lease, staging })
     }
 

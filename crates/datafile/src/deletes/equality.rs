@@ -70,7 +70,7 @@ impl Equalities {
                 clear_matches(&deleted)?;
                 continue;
             }
-            let filter = within_bounds(&list.columns, split, footer, group);
+            let filter = within_bounds(&list.columns, split, footer, group, source.files.trusts_statistics);
             read_keys(source, list, deletes.range.clone(), filter, |deleted, _| {
                 if deleted.is_empty() { Ok(true) } else { clear_matches(&deleted).map(|()| true) }
             })?;
@@ -155,9 +155,10 @@ fn within_bounds(
     split: &FileSplit,
     footer: &Footer,
     group: usize,
+    trusts_statistics: bool,
 ) -> Option<Expression> {
     let conditions = columns.iter().enumerate().filter_map(|(index, column)| {
-        let bounds = footer.bounds(&split.in_file(column));
+        let bounds = footer.bounds(&split.in_file(column)).for_skipping(trusts_statistics);
         let key = Expression::column(index, column.data_type.clone());
         let compare = |operator, bounds: &ArrayRef| {
             let bound = ScalarValue::try_from_array(bounds, group).ok().filter(|bound| !bound.is_null())?;

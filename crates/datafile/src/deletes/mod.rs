@@ -47,7 +47,7 @@ impl Deletes {
     ) -> Self {
         let source = Source {
             reader: reader.clone(),
-            files: TableFiles { access: scan.files.access.clone(), format: FileFormat::Parquet },
+            files: TableFiles { format: FileFormat::Parquet, ..scan.files.clone() },
             resources: resources.clone(),
             memory: memory.clone(),
         };

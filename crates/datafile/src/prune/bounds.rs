@@ -65,7 +65,12 @@ impl Bounds {
     /// Forgets what is only another program's word.
     pub fn only_checked(self) -> Self {
         let unchecked = !&self.is_checked;
-        self.forgetting(&unchecked)
+        if unchecked.count_set_bits() == 0 { self } else { self.forgetting(&unchecked) }
+    }
+
+    /// Keeps what may rule rows out. See [`crossdock_plan::TableFiles::trusts_statistics`].
+    pub fn for_skipping(self, trusts_statistics: bool) -> Self {
+        if trusts_statistics { self } else { self.only_checked() }
     }
 
     /// A lower bound above the upper one shows damage, or a writer that sorts in another order.

@@ -14,7 +14,7 @@ use arrow::compute::kernels::cmp;
 use arrow::datatypes::DataType;
 pub use bounds::Bounds;
 pub(crate) use bounds::nans_among;
-use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Numeric, UnaryOperator};
+use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, Numeric, Scan, TableColumn, UnaryOperator};
 use datafusion_common::ScalarValue;
 
 /// A longer `IN` list is judged by its least and greatest value.
@@ -30,6 +30,12 @@ pub struct Outcomes {
 
 /// Gives a column's bounds for every container.
 pub type BoundsOf<'a> = &'a dyn Fn(usize) -> Bounds;
+
+/// Which of `count` containers may hold a row that passes the scan's filter.
+pub fn may_match(scan: &Scan, count: usize, bounds_of: impl Fn(&TableColumn) -> Bounds) -> BooleanBuffer {
+    let bounds = |column: usize| bounds_of(&scan.columns[column]).for_skipping(scan.files.trusts_statistics);
+    Outcomes::of_filter(scan.filter.as_ref(), count, &bounds).may_be_true
+}
 
 impl Outcomes {
     /// No filter at all is true of every row.

@@ -47,6 +47,8 @@ pub(super) struct Selected {
     pub group: usize,
     /// The tests that some of its rows may fail.
     pub tests: Vec<usize>,
+    /// Whether unchecked statistics say that no row passes.
+    pub is_said_to_be_empty: bool,
 }
 
 pub(super) struct Group {
@@ -181,8 +183,9 @@ impl Group {
         let (tested, others): (Vec<_>, Vec<_>) =
             selected.fields(job).into_iter().partition(|(column, _)| is_tested(column));
         let expects_rows = selected.tests.is_empty() || latest_had_rows.unwrap_or(!is_likely_empty);
-        let defers = !expects_rows
-            && selected.bytes_of(others.iter().filter_map(|&(_, field)| field)) >= MIN_DEFERRED_BYTES;
+        let defers = selected.is_said_to_be_empty
+            || !expects_rows
+                && selected.bytes_of(others.iter().filter_map(|&(_, field)| field)) >= MIN_DEFERRED_BYTES;
 
         let bulky = selected.bulky_columns(job);
         let open = |(column, field): (usize, Option<usize>)| {

@@ -94,7 +94,9 @@ impl Probing {
                     }
                 }
             }
-            if let Some((bounds, places)) = probe.page_index_ranges() {
+            if let Some((bounds, places)) =
+                probe.page_index_ranges().filter(|_| job.may_skip_by(&selected.footer))
+            {
                 wanted.extend([(Index::PageBounds(test), bounds), (Index::PagePlaces, places)]);
             }
         }
@@ -210,7 +212,8 @@ impl<'a> Probe<'a> {
 
     /// `None` unless the file has a filter that may rule the row group out.
     fn bloom_filter_range(&self) -> Option<Range<u64>> {
-        let is_believed = self.selected.footer.trust.covers_counts_and_filters();
+        let footer = &self.selected.footer;
+        let is_believed = self.job.may_skip_by(footer) && footer.trust.covers_counts_and_filters();
         let range = bloom_filter_range(self.chunk).filter(|_| is_believed)?;
         // A tiny filter holds few values, each of which is probably there. That is not worth a short
         // query's round trip.

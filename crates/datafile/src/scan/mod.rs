@@ -26,7 +26,7 @@ use crate::cache::ScanKind;
 use crate::deletes::Deletes;
 use crate::fetch::Blocks;
 use crate::memory::{Held, Memory};
-use crate::prune::Outcomes;
+use crate::prune::{BoundsOf, Outcomes};
 use crate::{Footer, Reader};
 
 /// What is the same for every row group of a scan.
@@ -38,6 +38,7 @@ struct Job {
     tests: Vec<Test>,
     output: Vec<usize>,
     schema: SchemaRef,
+    trusts_statistics: bool,
 }
 
 pub(crate) struct Scanner {
@@ -69,7 +70,8 @@ impl Scanner {
             false => ScanKind::Full,
         };
         let blocks = Blocks::new(reader, resources.clone(), kind);
-        let job = Job { blocks, resources, memory, columns, tests, output, schema };
+        let trusts_statistics = scan.files.trusts_statistics;
+        let job = Job { blocks, resources, memory, columns, tests, output, schema, trusts_statistics };
         Ok(Self { job, deletes, prefetcher: Prefetcher::new(splits), current: None, remnants })
     }
 
@@ -119,6 +121,11 @@ impl Job {
             && self.resources.memory_bytes() > self.blocks.reader().largest_share_bytes / 4 * 3
     }
 
+    /// Whether the file's statistics and indexes may rule rows out.
+    fn may_skip_by(&self, footer: &Footer) -> bool {
+        self.trusts_statistics || footer.has_checked_statistics()
+    }
+
     /// The compressed size of this scan's columns in one row group.
     fn stored_bytes(&self, footer: &Footer, group: usize) -> u64 {
         let chunks = self
@@ -128,17 +135,14 @@ impl Job {
         chunks.flatten().map(|chunk| chunk.compressed_size() as u64).sum()
     }
 
-    /// The row groups of `split` that may hold a row that passes, each with the tests that its
-    /// statistics leave open.
-    fn select(&self, footer: &Arc<Footer>, held: &Arc<Held>, split: &FileSplit) -> VecDeque<Selected> {
-        let count = footer.row_groups().len();
-        let bounds = |column: usize| footer.bounds(&split.in_file(&self.columns[column]));
+    /// Which of `count` row groups may hold a row that passes, and the outcomes of each test that is a predicate.
+    fn judge(&self, count: usize, bounds: BoundsOf) -> (BooleanBuffer, Vec<Option<Outcomes>>) {
         let mut wanted = BooleanBuffer::new_set(count);
         let mut verdicts = Vec::new();
         for test in &self.tests {
             verdicts.push(match &test.kind {
                 TestKind::Predicate { predicate, .. } => {
-                    let outcomes = Outcomes::of_filter(Some(predicate), count, &bounds);
+                    let outcomes = Outcomes::of_filter(Some(predicate), count, bounds);
                     wanted = &wanted & &outcomes.may_be_true;
                     Some(outcomes)
                 }
@@ -158,6 +162,17 @@ impl Job {
                 }
             });
         }
+        (wanted, verdicts)
+    }
+
+    /// The row groups of `split` that may hold a row that passes, each with the tests that its
+    /// statistics leave open.
+    fn select(&self, footer: &Arc<Footer>, held: &Arc<Held>, split: &FileSplit) -> VecDeque<Selected> {
+        let count = footer.row_groups().len();
+        let stated = |column: usize| footer.bounds(&split.in_file(&self.columns[column]));
+        let (wanted, verdicts) =
+            self.judge(count, &|column| stated(column).for_skipping(self.trusts_statistics));
+        let likely = if self.may_skip_by(footer) { wanted.clone() } else { self.judge(count, &stated).0 };
         let is_settled =
             |test: usize, group| verdicts[test].as_ref().is_some_and(|known| known.is_always_true(group));
         let skipped = footer.row_groups_in(&split.range).filter(|&group| !wanted.value(group));
@@ -172,6 +187,7 @@ impl Job {
                     _footer_memory: held.clone(),
                     group,
                     tests,
+                    is_said_to_be_empty: !likely.value(group),
                 }
             })
             .collect()

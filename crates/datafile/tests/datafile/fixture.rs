@@ -98,7 +98,7 @@ pub fn scan_of(columns: Vec<TableColumn>, filter: Option<Expression>) -> Scan {
     Scan {
         source: SourceId(0),
         table,
-        files: Default::default(),
+        files: TableFiles { trusts_statistics: true, ..TableFiles::default() },
         output: (0..columns.len()).collect(),
         columns,
         filter,

@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use crossdock_catalog::{KEEP_SECONDS, KEEP_VERSIONS, MAINTENANCE, QUERY, Table};
+use crossdock_catalog::{KEEP_SECONDS, KEEP_VERSIONS, MAINTENANCE, QUERY, TRUST_STATISTICS, Table};
 use crossdock_plan::TableColumn;
 pub(crate) use crossdock_plan::{always_quoted, quoted};
 use crossdock_protocol::{ErrorKind, Result};
@@ -32,6 +32,7 @@ pub(super) const OPTIONS: &[(&str, &str, Values)] = &[
     ("keep_versions", KEEP_VERSIONS, Values::NumberFrom(1)),
     ("keep_seconds", KEEP_SECONDS, Values::NumberFrom(0)),
     ("maintenance", MAINTENANCE, Values::OneOf(&["on", "off"])),
+    ("trust_statistics", TRUST_STATISTICS, Values::OneOf(&["true", "false"])),
     ("delete_mode", DELETE_MODE, MODES),
     ("update_mode", UPDATE_MODE, MODES),
     ("merge_mode", MERGE_MODE, MODES),

@@ -183,7 +183,9 @@ impl Folder {
                 .into_iter()
                 .for_each(|grant| access.add(grant));
         }
-        Ok(self.catalog.shared.files.with_access(&access, FileVersion::Unique))
+        let mut files = self.catalog.shared.files.with_access(&access, FileVersion::Unique);
+        files.trusts_statistics = self.roots()?.iter().all(|root| connections.trusts_statistics_at(root));
+        Ok(files)
     }
 
     /// Tries every pattern of `folders`, so that `listings` agree when they are pinned. The outermost go first, and

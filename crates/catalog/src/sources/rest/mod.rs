@@ -259,7 +259,9 @@ impl AttachedCatalog {
         let identity =
             Uuid::from_u128(xxh3_128(format!("{} {}", self.client.url, text("table-uuid")).as_bytes()));
         let (access, renewal) = vendor.open(std::mem::take(&mut loaded.vended)).await?;
-        Ok((self.shared.files.with_access(&access, FileVersion::OfTable(identity)), renewal))
+        let mut files = self.shared.files.with_access(&access, FileVersion::OfTable(identity));
+        files.trusts_statistics = self.client.trusts_statistics;
+        Ok((files, renewal))
     }
 }
 
