@@ -59,3 +59,19 @@ def test_a_deleted_object_is_noticed_under_another_url(place, seen, later):  # n
     check_is_noticed(place.cluster, f"SELECT count(*) FROM '{place.url}/{later}'",
                      lambda: place.client.delete_object(Bucket=place.bucket, Key="events/day=1/b.csv"), 2, 1,
                      first_query=f"SELECT count(*) FROM '{place.url}/{seen}'")
+
+
+@pytest.mark.parametrize("seen, later", [("events/day=1", "events"), ("events", "events/*/*/*.csv"), ("events/day=1/hour=1", "events")])
+def test_a_folder_that_vanishes_is_noticed_from_above(place, seen, later):  # noqa: F811
+    for day in 1, 2:
+        place.put(f"events/day={day}/hour=1/a.csv", b"n\n1\n")
+    time.sleep(3)  # Dates have whole seconds, and must not be what gives the change away.
+    place.cluster.query(f"SELECT count(*) FROM '{place.url}/{seen}'")
+    query = f"SELECT count(*) FROM '{place.url}/{later}'"
+    with closing(place.cluster.connect()) as connection:
+        connection.execute(BEGIN)
+        place.client.delete_object(Bucket=place.bucket, Key="events/day=1/hour=1/a.csv")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute(query)
+        connection.execute(f"ROLLBACK; {BEGIN}")
+        assert connection.execute(query).fetchall() == [(1,)]

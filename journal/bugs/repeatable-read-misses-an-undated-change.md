@@ -21,4 +21,5 @@ at the start of the retry, was rejected: a report over n folders would fail n ti
 
 **Found later** by the outside test of fixes at e8ceb65e: a look at `events` told nothing about `events/day=1`, since each listing was compared only with its like (t4g).
 Each folder's own files are now remembered too, from whatever listing. So the same memory holds half as many names, or fewer if folders are small.
-A subfolder that vanishes whole is still missed by a listing above it of a kind that was not taken before. See `test_a_deleted_object_is_noticed_under_another_url`.
+So are the subfolders that lead to each file, up to the bucket, and a listing from above misses one that has vanished whole. Only folders that were seen to hold a file
+are remembered, since some services list empty ones at one level and not at all levels. See `test_a_deleted_object_is_noticed_under_another_url` and `test_a_folder_that_vanishes_is_noticed_from_above`.

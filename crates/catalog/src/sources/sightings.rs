@@ -4,7 +4,7 @@
 //! They show only beside an earlier look, so the coordinator remembers its last at each folder and attached table. A
 //! change lies somewhere between two looks. So it may have come after any snapshot that is older than the second.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -60,17 +60,46 @@ impl Sightings {
             new.noticed = if has_changed { Some(Instant::now()) } else { old.noticed };
             places.bytes -= old.bytes();
         }
-        let noticed = new.noticed;
-        places.bytes += new.bytes();
-        places.by_hash.insert(place, new);
-        if places.bytes > MAX_BYTES {
-            places.forget_older_half();
+        places.keep(place, new)
+    }
+
+    /// Like [`Self::see`], for a place whose names become known a few at a time. It adds those that were `found`.
+    /// If the look has shown `all` that can be there, any other has gone.
+    pub fn see_some(&self, place: &str, found: &[&str], all: Option<&[&str]>) -> Option<Instant> {
+        let hash = |name: &&str| xxh3_64(name.as_bytes());
+        let place = hash(&place);
+        let mut new =
+            Sighting { names: Vec::new(), complete_until_ms: 0, seen: Instant::now(), noticed: None };
+        let mut places = self.0.lock();
+        if let Some(old) = places.by_hash.remove(&place) {
+            places.bytes -= old.bytes();
+            new = Sighting { seen: new.seen, ..old };
         }
-        noticed
+        if let Some(all) = all {
+            let all: HashSet<_> = all.iter().map(hash).collect();
+            if new.names.extract_if(.., |name| !all.contains(name)).count() > 0 {
+                new.noticed = Some(Instant::now());
+            }
+        }
+        new.names.extend(found.iter().map(hash));
+        new.names.sort_unstable();
+        new.names.dedup();
+        places.keep(place, new)
     }
 }
 
 impl Places {
+    /// Returns when a change was last noticed.
+    fn keep(&mut self, place: u64, sighting: Sighting) -> Option<Instant> {
+        let noticed = sighting.noticed;
+        self.bytes += sighting.bytes();
+        self.by_hash.insert(place, sighting);
+        if self.bytes > MAX_BYTES {
+            self.forget_older_half();
+        }
+        noticed
+    }
+
     fn forget_older_half(&mut self) {
         let mut times: Vec<_> = self.by_hash.values().map(|sighting| sighting.seen).collect();
         times.sort_unstable();

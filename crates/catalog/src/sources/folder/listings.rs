@@ -177,6 +177,18 @@ impl Listings {
             for file in files.filter(is_shown) {
                 by_parent.entry(folders_above(file.0).next().unwrap_or(&folder)).or_default().push(file);
             }
+            let filled = by_parent.iter().filter(|(_, files)| !files.is_empty()).map(|(&parent, _)| parent);
+            let mut subfolders = subfolders_leading_to(filled);
+            subfolders.entry(&folder).or_default();
+            let listed: Vec<_> = listing.folders.iter().map(String::as_str).collect();
+            for (parent, found) in subfolders {
+                let all = match depth {
+                    Depth::OneLevel => (parent == folder).then_some(&listed[..]),
+                    Depth::AllLevels => (parent.len() >= folder.len()).then_some(&found[..]),
+                };
+                noticed =
+                    noticed.max(sightings.see_some(&format!("{service} folders {parent}"), &found, all));
+            }
             for (parent, files) in by_parent {
                 noticed = noticed.max(sightings.see(
                     &format!("{service} files {parent}"),
@@ -281,6 +293,22 @@ impl Listing {
         }
         part
     }
+}
+
+/// For each of `folders` and each folder above them, its subfolders on the way to them. No way leads through a hidden one.
+fn subfolders_leading_to<'a>(folders: impl Iterator<Item = &'a str>) -> HashMap<&'a str, Vec<&'a str>> {
+    let mut subfolders: HashMap<_, Vec<_>> = HashMap::new();
+    for folder in folders {
+        subfolders.entry(folder).or_default();
+        let children = std::iter::once(folder).chain(folders_above(folder));
+        for (child, parent) in children.zip(folders_above(folder)) {
+            if is_hidden(&child[parent.len() + 1..], true) {
+                break;
+            }
+            subfolders.entry(parent).or_default().push(child);
+        }
+    }
+    subfolders
 }
 
 /// From the folder that holds `url` up to its bucket.
