@@ -1,11 +1,13 @@
 """A location that is one partition of a Delta Lake table, whose log lies above it."""
+import re
+
 import psycopg
 import pytest
 from harness.s3 import REGION
 from lake.catalogs import KEYS
 from lake.files import write
 from lake.proxy import s3_error
-from test_exports import place  # noqa: F401
+from test_exports import parquet_of, place  # noqa: F401
 
 
 @pytest.mark.parametrize("folder", ["orders/region=north", "link"])
@@ -45,3 +47,14 @@ def test_a_partition_is_refused_if_its_keys_cannot_look_for_a_log(place):  # noq
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="plain_folder"):
         place.cluster.query(query.format(""))
     assert place.cluster.query(query.format(", plain_folder => true")) == [(1,)]
+
+
+def test_the_data_folder_of_an_iceberg_table_is_refused_if_its_keys_cannot_look_for_a_log(place):  # noqa: F811
+    place.proxy.always(lambda request: not re.search("orders(/|%2F)data", request.path), lambda _: s3_error(403, "AccessDenied"))
+    query = f"SELECT count(*) FROM read_parquet('{place.url}/orders/data'{{}})"
+    place.put("orders/data/part-0.parquet", parquet_of(n=[1]))
+    assert place.cluster.value(query.format("")) == 1
+    place.put("orders/data/00000-0-a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11.parquet", parquet_of(n=[1]))
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="plain_folder"):
+        place.cluster.query(query.format(""))
+    assert place.cluster.value(query.format(", plain_folder => true")) == 2

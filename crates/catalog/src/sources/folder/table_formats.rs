@@ -86,10 +86,7 @@ pub(super) async fn check_listed(
                     probes.push(async move {
                         match probe(&storage, &log).await? {
                             Some(found) => check(&found),
-                            None if !is_plain
-                                && *log_name == DELTA_LOG
-                                && leads_into_partition(folder, file) =>
-                            {
+                            None if !is_plain && *log_name == DELTA_LOG && leads_into_table(folder, file) => {
                                 Err(doubt_about(folder))
                             }
                             None => Ok(()),
@@ -154,9 +151,12 @@ async fn probe(storage: &Storage, folder: &str) -> Result<Option<Vec<ListedFile>
     }
 }
 
-/// Whether the way from `folder` to `file` begins as that from a table to a file of one of its partitions.
-fn leads_into_partition(folder: &str, file: &str) -> bool {
-    file[folder.len() + 1..].split_once('/').is_some_and(|(name, _)| name.contains('='))
+/// Whether the way from `folder` to `file` begins with a partition, or is that from an Iceberg table to a data file.
+fn leads_into_table(folder: &str, file: &str) -> bool {
+    static WAY: LazyLock<Regex> = LazyLock::new(|| {
+        regex(r"^([^/]*=[^/]*/|data/(.*/)?(\d{5}-\d+|\d{8}_\d{6}_\d{5}_[a-z0-9]{5})-[0-9a-f-]{36})")
+    });
+    WAY.is_match(&file[folder.len() + 1..])
 }
 
 fn doubt_about(folder: &str) -> Error {
