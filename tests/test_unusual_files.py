@@ -74,3 +74,39 @@ def test_an_unknown_part_of_a_tables_past_does_not_close_it(lake, member, item):
     if member == "partition-specs":
         with pytest.raises(psycopg.errors.FeatureNotSupported, match="unknown transform"):
             lake.cluster.query("DELETE FROM lake.sales.t")
+
+
+@pytest.mark.parametrize("hours", [-2, 25])
+def test_a_time_outside_the_day_is_refused(local, tmp_path, hours):
+    path = write(tmp_path / "a.parquet", {"n": [1], "t": pa.array([hours * 3_600_000_000]).view(pa.time64("us"))})
+    assert local.value(f"SELECT n FROM '{path}'") == 1
+    with pytest.raises(psycopg.Error, match='column "t".*out of range'):
+        local.query(f"SELECT t::text FROM '{path}'")
+
+
+@pytest.mark.parametrize("meaning", ["interval day", "interval year to month", "pandas.period"])
+def test_an_interval_of_spark_or_a_period_of_pandas_is_no_number(local, tmp_path, meaning):
+    span = pa.field("span", pa.int32() if "month" in meaning else pa.int64())
+    fields = [{"name": "n", "type": {"type": "array", "elementType": "long"}}, {"name": "span", "type": meaning}]
+    notes = {"org.apache.spark.sql.parquet.row.metadata": json.dumps({"type": "struct", "fields": fields})}
+    if meaning == "pandas.period":
+        span, notes = span.with_metadata({"ARROW:extension:name": meaning}), None
+    schema = pa.schema([("n", pa.list_(pa.int64())), span], notes)
+    path = write(tmp_path / "a.parquet", pa.table({"n": [[1]], "span": [3]}, schema))
+    assert local.value(f"SELECT n FROM '{path}'") == [1]
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="duration"):
+        local.query(f"SELECT span FROM '{path}'")
+    assert local.value(f"SELECT span FROM read_parquet('{path}', columns => 'span bigint')") == 3
+
+
+def test_folders_whose_escapes_are_not_utf8_stay_apart(local, tmp_path):
+    for name in "M%FCller", "M%F6ller":
+        write(tmp_path / f"people/who={name}/a.csv", "n\n1\n")
+    assert local.query(f"SELECT who FROM '{tmp_path}/people' ORDER BY 1") == [("M%F6ller",), ("M%FCller",)]
+
+
+@pytest.mark.parametrize("name, lacking, holding", [("a.csv", "n\n1\n", "n,k\n2,3.1\n"), ("a.parquet", {"n": [1]}, {"n": [2], "k": [3.1]})])
+def test_a_load_does_not_turn_a_folders_label_into_a_number(local, tmp_path, name, lacking, holding):
+    write(tmp_path / "runs/k=3.10" / name, lacking)
+    write(tmp_path / "runs/k=3.1" / name, holding)
+    assert "create the table first" in local.command("load", "--server", local.http_url, "runs", tmp_path / "runs").stderr

@@ -10,6 +10,7 @@ mod text_file;
 mod widen;
 
 use std::collections::BTreeMap;
+use std::collections::HashSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -219,7 +220,9 @@ fn infer_columns(
 ) -> Result<Vec<TableColumn>> {
     let mut inference = Inference::default();
     let by_part = in_parallel(parts, |part| part.infer().with_context(|| part.file.input.blame()))?;
+    let mut names_by_part = HashSet::new();
     for (part, found) in parts.iter().zip(by_part) {
+        names_by_part.insert(found.names());
         inference.add(found).with_context(|| part.file.input.blame())?;
     }
     let mut columns = if parts.is_empty() {
@@ -234,8 +237,19 @@ fn infer_columns(
         }
     }
     for column in from_folders {
-        if !columns.iter().any(|known| known.name.eq_ignore_ascii_case(&column.name)) {
-            columns.push(TableColumn::new(0, &column.name, column.inferred_type()));
+        match columns.iter().find(|known| known.name.eq_ignore_ascii_case(&column.name)) {
+            None => columns.push(TableColumn::new(0, &column.name, column.inferred_type())),
+            Some(known) if column.is_misread_as(&known.data_type) => {
+                let lacks_it =
+                    |names: &Vec<String>| !names.iter().any(|name| name.eq_ignore_ascii_case(&column.name));
+                if names_by_part.iter().chain(&parquet::names_by_file(parquet_files)?).any(lacks_it) {
+                    bail!(
+                        "column \"{}\" has another type in the files than in the folders' names: create the table first",
+                        column.name
+                    );
+                }
+            }
+            Some(_) => {}
         }
     }
     Ok(columns)

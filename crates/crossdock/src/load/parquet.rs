@@ -55,6 +55,14 @@ pub fn infer_columns(inputs: &[Input]) -> Result<Vec<TableColumn>> {
     Ok((1..).zip(columns).map(|(field_id, column)| TableColumn { field_id, ..column }).collect())
 }
 
+/// The names of each file's columns.
+pub fn names_by_file(inputs: &[Input]) -> Result<Vec<Vec<String>>> {
+    let files: Vec<_> = inputs.iter().filter(|input| !input.is_pipe()).collect();
+    in_parallel(&files, |input| {
+        Ok(open(input)?.footer.fields().iter().map(|field| field.name().clone()).collect())
+    })
+}
+
 impl ParquetFile {
     /// A column that does not fit the table's `columns` keeps its own type, and the coordinator says what is wrong.
     /// The file that `defines_table` must have the very types of the columns, and not narrower ones.

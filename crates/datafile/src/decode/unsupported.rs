@@ -1,18 +1,21 @@
 //! Types whose stored values mean something else than they show, and so are not inferred.
 //!
-//! A duration is stored as a bare integer, and only the writer's Arrow schema has its unit. A variant is stored as a
+//! A duration is stored as a bare integer, and only the writer's own schema has its unit. A variant is stored as a
 //! struct of bytes. A query that declares such a column's type gets what is stored, and so does a load
 //! into a table that exists.
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, Field, TimeUnit};
 use crossdock_plan::{TableColumn, has_part, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{LogicalType, Type as PhysicalType};
 use parquet::schema::types::Type;
+use serde_json::Value;
 
 use super::evolution::{all_leaves, fits_by, place_of};
 use crate::Footer;
+
+const SPARK_SCHEMA: &str = "org.apache.spark.sql.parquet.row.metadata";
 
 impl Footer {
     pub fn refuse_unsupported_type(&self, field: usize, column: &TableColumn) -> Result<()> {
@@ -63,23 +66,50 @@ impl Footer {
             if is_in_variant(schema.get_column_root(leaf), &stored.path().parts()[1..]) {
                 return Some("a variant");
             }
-            let is_bare =
-                stored.physical_type() == PhysicalType::INT64 && stored.logical_type_ref().is_none();
+            let is_bare = matches!(stored.physical_type(), PhysicalType::INT32 | PhysicalType::INT64)
+                && stored.logical_type_ref().is_none();
             (is_bare && self.durations().binary_search(&leaf).is_ok()).then_some("a duration")
         })
     }
 
-    /// There are none if the Arrow schema is missing or does not fit the file.
+    /// There are none if Spark's or Arrow's schema is missing or does not fit the file.
     fn durations(&self) -> &[usize] {
         self.durations.get_or_init(|| {
             let notes = self.arrow.metadata().file_metadata().key_value_metadata();
-            let Ok(schema) = parquet_to_arrow_schema(self.arrow.parquet_schema(), notes) else {
-                return Vec::new();
+            let sparks = notes.into_iter().flatten().find(|note| note.key == SPARK_SCHEMA);
+            let are_durations = match sparks.and_then(|note| serde_json::from_str(note.value.as_ref()?).ok())
+            {
+                Some(schema) => intervals_of_spark(&schema),
+                None => parquet_to_arrow_schema(self.arrow.parquet_schema(), notes)
+                    .map(|schema| {
+                        schema.fields().iter().flat_map(|field| durations_of_arrow(field)).collect()
+                    })
+                    .unwrap_or_default(),
             };
-            let leaves = schema.fields().iter().flat_map(|field| leaf_types(field.data_type()));
-            let durations = leaves.enumerate().filter(|(_, leaf)| matches!(leaf, DataType::Duration(_)));
-            durations.map(|(place, _)| place).collect()
+            (0..are_durations.len()).filter(|&leaf| are_durations[leaf]).collect()
         })
+    }
+}
+
+/// For each leaf of `field`. A period of pandas is the duration since 1970.
+fn durations_of_arrow(field: &Field) -> Vec<bool> {
+    let is_period = field.extension_type_name() == Some("pandas.period");
+    let mut are_durations = Vec::new();
+    for leaf in leaf_types(field.data_type()) {
+        are_durations.push(is_period || matches!(leaf, DataType::Duration(_)));
+    }
+    are_durations
+}
+
+/// For each leaf of a type in Spark's JSON.
+fn intervals_of_spark(data_type: &Value) -> Vec<bool> {
+    match data_type {
+        Value::String(name) => vec![name.starts_with("interval ")],
+        Value::Array(fields) => fields.iter().flat_map(|field| intervals_of_spark(&field["type"])).collect(),
+        _ => {
+            let parts = ["fields", "elementType", "keyType", "valueType", "sqlType"];
+            parts.iter().filter_map(|part| data_type.get(part)).flat_map(intervals_of_spark).collect()
+        }
     }
 }
 

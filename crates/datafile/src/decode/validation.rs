@@ -15,7 +15,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BinaryViewArray, Scalar, StringViewArray};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::DataType;
-use crossdock_expression::{cast, shown};
+use crossdock_expression::{cast, refuse_invalid_values, shown};
 use crossdock_plan::{Extension, TableColumn, has_part};
 use crossdock_protocol::{ErrorKind, Result};
 
@@ -43,6 +43,7 @@ impl Footer {
             Some(Extension::Json | Extension::Jsonb | Extension::TimeTz) => is_unchecked(),
             Some(Extension::Char(_) | Extension::Varchar | Extension::Numeric(_)) | None => {
                 column.folder_value().is_some()
+                    || self.checksums.is_none() && has_times(column)
                     || column.drops_padding() && is_unchecked()
                     || column.scan.zone_of_local_times.is_some() && self.has_local_times(field)
             }
@@ -61,9 +62,18 @@ impl Footer {
     }
 }
 
+/// Some writers store durations as times, which may then lie outside the day.
+fn has_times(column: &TableColumn) -> bool {
+    has_part(&column.data_type, &|part| matches!(part, DataType::Time64(_)))
+}
+
 /// `is_text` says that the file has strings, so that none is a UUID's bytes.
 pub(super) fn validated(values: ArrayRef, column: &TableColumn, is_text: bool) -> Result<ArrayRef> {
     let Some(extension) = column.extension().filter(|extension| !extension.is_string()) else {
+        if has_times(column) {
+            refuse_invalid_values(&values)
+                .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))?;
+        }
         let values = if column.drops_padding() { without_padding(&values) } else { values };
         return check_against_folder(&values, column).map(|()| values);
     };

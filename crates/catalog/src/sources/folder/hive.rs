@@ -70,7 +70,7 @@ impl PathColumn {
     }
 
     /// Whether the names are labels, such as `007`, that would lose their spelling as values of `data_type`.
-    pub(super) fn is_misread_as(&self, data_type: &DataType) -> bool {
+    pub fn is_misread_as(&self, data_type: &DataType) -> bool {
         (data_type.is_numeric() || *data_type == DataType::Boolean)
             && self.keys.iter().flatten().any(|key| key.text_for(data_type).is_some())
             && self.inferred_type() == DataType::Utf8View
@@ -98,7 +98,8 @@ pub fn shared_depth(paths: &[impl AsRef<str>]) -> usize {
 /// From the `name=value` folders of `path`, outermost first. Every folder below [`shared_depth`] counts. From there up, a
 /// folder of another kind ends the search.
 pub fn keys_of(path: &str, shared_depth: usize) -> Vec<Key> {
-    let decoded = |text: &str| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    // Escapes that are not UTF-8 stay as they are written, so that two names do not become one.
+    let decoded = |text: &str| percent_decode_str(text).decode_utf8().unwrap_or(text.into()).into_owned();
     let key = |folder: &&str| {
         let (name, value) = folder.split_once('=').filter(|(name, _)| !name.is_empty())?;
         Some(Key { name: decoded(name), value: (value != NULL).then(|| decoded(value)) })
