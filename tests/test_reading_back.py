@@ -52,6 +52,7 @@ def test_random_exports_are_read_back_with_their_options(lake, tmp_path, seed): 
 @pytest.mark.parametrize("names, rows", [
     ("fruit, shade", [("apple", "red"), ("pear", "green")]), ("red", [("red",), ("blue",)]), ('"7", "3"', [(6, 4), (8, 2)]),
     ('"Sales Rep", "Sales Territory"', [("Ann Lee", "North"), ("Bob Roe", "South")]), ('"Sales Rep", "Sales Territory"', [("Ann", "North")] * 10),
+    ('"Sales Rep"', [("Ann",), ("Bob",)]), ('"Sales Rep", "Home Base"', [("Ann", "Kiel")]), ('"#12"', [(13,), (14,)]),
 ])
 def test_an_exports_header_is_known_without_an_option(lake, tmp_path, names, rows):  # noqa: F811
     values = ", ".join(f"({', '.join(map(repr, row))})" for row in rows)
@@ -79,6 +80,10 @@ def test_nulls_are_told_from_values(lake, tmp_path, text, options, rows):  # noq
     ("USA\nGermany\nFrance\n", "header => false", [("USA",), ("Germany",), ("France",)]),
     ("eBay\nAmazon\n", "header => false", [("eBay",), ("Amazon",)]),
     ("Ann,Kiel\n", "header => false", [("Ann", "Kiel")]),
+    ('"Ann","Kiel"\n', "header => false", [("Ann", "Kiel")]),
+    ("iPhone,1999\nGalaxy,899\n", "header => false", [("iPhone", 1999), ("Galaxy", 899)]),
+    ("Artikel;Preis, netto\nTee;2,50\n", "delimiter => ';'", [("Tee", "2,50")]),
+    ("name\tcity, state\nAnn\tAustin, TX\n", "delimiter => '\t'", [("Ann", "Austin, TX")]),
     ('"#12"\n13\n14\n', "header => false", [("#12",), ("13",), ("14",)]),
     ('"#red"\nblue\n', "header => false", [("#red",), ("blue",)]),
     ('"007"\n12\n13\n', "header => false", [("007",), ("12",), ("13",)]),
@@ -97,7 +102,8 @@ def test_an_ordinary_header_above_words_needs_no_option(lake, tmp_path, header):
     assert lake.query(f"SELECT * FROM '{path}'") == [("Ann", "Kiel"), ("Bob", "Ulm")]
 
 
-@pytest.mark.parametrize("text, columns", [('"007"\n12\n13\n', "s text"), ('"1","2"\n3,4\n5,6\n', "a int, b int"), ('"red"\nblue\npink\n', "s text")])
+@pytest.mark.parametrize("text, columns", [('"007"\n12\n13\n', "s text"), ('"1","2"\n3,4\n5,6\n', "a int, b int"), ('"red"\nblue\npink\n', "s text"),
+                                           (",0\nGalaxy,899\nPixel,799\n", "product text, price int")])
 def test_quotes_do_not_make_a_header_of_what_fits_the_declared_columns(lake, tmp_path, text, columns):  # noqa: F811
     query = f"SELECT count(*) FROM read_csv('{write(tmp_path / 'a.csv', text)}', columns => '{columns}'{{}})"
     with pytest.raises(psycopg.errors.BadCopyFileFormat, match="header =>"):
@@ -108,3 +114,27 @@ def test_quotes_do_not_make_a_header_of_what_fits_the_declared_columns(lake, tmp
 def test_an_export_without_rows_is_read_back(lake, tmp_path):  # noqa: F811
     lake.query(f"""COPY (SELECT 1 AS "Rep", 2 AS "Territory" WHERE false) TO '{tmp_path}/a.csv'""")
     assert lake.query(f"""SELECT "Rep" FROM '{tmp_path}/a.csv'""") == []
+
+
+@pytest.mark.parametrize("text", ["customerId\nC001\nC002\n", "CustomerID\nALFKI\nANATR\n", "ProductCode\nS10_1678\n", "Hostname\nweb-01\n",
+                                  "IBAN\nDE89370400\n", "Ticker\nAAPL\n", "Website\nx.org\n", "OrderID,CustomerID,OrderDate\n"])
+def test_an_ordinary_header_of_one_column_or_without_rows_needs_no_option(lake, tmp_path, text):  # noqa: F811
+    assert lake.value(f"SELECT count(*) FROM '{write(tmp_path / 'a.csv', text)}'") == text.count("\n") - 1
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_random_exports_keep_their_names_and_rows_without_any_option(lake, tmp_path, seed):  # noqa: F811
+    chance = random.Random(seed)
+    with lake.connect() as connection:
+        for number in range(100):
+            types = chance.choices(["text"] * 5 + list(VALUES), k=chance.choice([1, 1, 2, 3]))
+            names = chance.sample([*NAMES, "<18", "18+", "Sales Rep", "007"], len(types))
+            if names == ["x|y"]:
+                continue  # An expected failure in known_issues/test_open_files.py.
+            listed = ", ".join(f'"{name}"' for name in names)
+            query = f"SELECT * FROM ({random_rows(chance, types)}) v({listed}) LIMIT {chance.choice([0, 99, 99, 99])}"
+            path = tmp_path / f"{number}.csv"
+            lake.query(f"COPY ({query}) TO '{path}'")
+            print(path.read_bytes()[:200])
+            cursor = connection.execute(f"SELECT * FROM '{path}'")
+            assert ([column.name for column in cursor.description], cursor.rowcount) == (names, len(lake.query(query)))

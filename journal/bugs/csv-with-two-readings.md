@@ -35,4 +35,19 @@ byte a table with a title. A first row that holds a usual name, such as `Order`,
 | An export with `"Sales Rep","Sales Territory"` was refused (t4f, from this fix) | A space always explained quotes | Not if a row has one without quotes, or if several such names are above ten rows |
 | `USA` above `Germany`, and `Ann,Kiel` alone, were headers (t4h) | One column was a majority, and no values below were a sign | Both now take a usual word, or an identifier's spelling |
 
-Still taken for headers: `adidas` above `Nike`, which is spelled like `fruit` above `Apple`, and `"Ann","Kiel"` alone, which is like an export without rows.
+**Found later still** by the outside tests of fixes (t8b, t8d) and of files at b27f5502 (h2a, h2b). The tests are in the same file.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Exports with `"Sales Rep"` or `"<18"` were refused or gained a row (t4f, t8d). `"Ann","Kiel"` alone was lost (t4h) | Quotes were an export's only mark, and other programs quote rows alike. Four exceptions tried to tell them apart | The exceptions are gone. Quotes decide around a plain word, or after a byte order mark. An export adds that mark as its last resort |
+| `customerId` above `C001` was refused (t8b) | It was one unknown word | Two usual names may be joined |
+| `iPhone,1999`, and `,0` with declared columns, were pivot tables' headers (h2a) | A small first letter was a name's style, and the declaration was not asked | Both are in doubt |
+| `Tee;2,50` was cut at the comma (h2b) | The likelier of two delimiters won | That is an error |
+
+Ending the header with CRLF and the rows with LF would have been a quieter mark, but PostgreSQL's `COPY` refuses mixed line ends.
+
+Two shorter rules for the whole were rejected. "The first line is always the header" loses a row of every file without one. "Words above words are always
+an error" refuses `name,city`. Any rule between them goes by spelling, and must treat alike two files that are spelled alike.
+So `adidas` above `Nike` is still a header, as `fruit` above `Apple` is, and so is `,0` above `Galaxy,899`, which pandas writes for a series.
+A file with a byte order mark whose only row is all in needless quotes now passes for an export without rows.
+An export whose every name holds a delimiter can still need `header`, since Excel writes `"Lee, Ann"` after that mark too.

@@ -1,6 +1,5 @@
 """Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
-import time
-from contextlib import closing, suppress
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -28,21 +27,28 @@ def test_fi1_kn22_text_that_looks_like_a_titled_table_or_like_prices_stays_text(
     assert place.cluster.query(f"SELECT * FROM '{place.url}/a.csv'") == [(value,) for value in values]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t4g in journal/open-bugs.md")
-def test_t4g_a_folder_that_vanishes_is_noticed_from_above(place):  # noqa: F811
-    for day in 1, 2:
-        place.put(f"events/day={day}/a.csv", b"n\n1\n")
-    time.sleep(7)  # The objects' dates must not be what refuses the read.
-    place.cluster.query(f"SELECT * FROM '{place.url}/events/day=1'")
-    with closing(place.cluster.connect()) as connection, suppress(psycopg.errors.SerializationFailure):
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-        place.client.delete_object(Bucket=place.bucket, Key="events/day=1/a.csv")
-        assert connection.execute(f"SELECT count(*) FROM '{place.url}/events'").fetchall() == [(2,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t4h in journal/open-bugs.md")
-@pytest.mark.parametrize("text", [b"adidas\nNike\nPuma\n", b'"Ann","Kiel"\n'])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t4h and h2a in journal/open-bugs.md")
+@pytest.mark.parametrize("text", [b"adidas\nNike\nPuma\n", b",0\nGalaxy,899\nPixel,799\n"])
 def test_t4h_a_first_row_that_is_spelled_like_a_header_is_kept_or_refused(place, text):  # noqa: F811
     place.put("a.csv", text)
     with suppress(psycopg.errors.BadCopyFileFormat):
         assert place.cluster.value(f"SELECT count(*) FROM '{place.url}/a.csv'") == text.count(b"\n")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.BadCopyFileFormat, reason="t8d in journal/open-bugs.md")
+def test_t8d_an_export_whose_every_name_needs_quotes_is_read_back(place):  # noqa: F811
+    place.cluster.query(f"""COPY (SELECT 'red' AS "x|y") TO '{place.url}/a.csv'""")
+    assert place.cluster.query(f"SELECT * FROM '{place.url}/a.csv'") == [("red",)]
+
+
+@pytest.mark.xfail(strict=True, reason="h2g in journal/open-bugs.md")
+def test_h2g_a_declared_length_is_enforced(place):  # noqa: F811
+    place.put("a.csv", b"v\nabc\n")
+    with pytest.raises(psycopg.Error):
+        place.cluster.query(f"SELECT v FROM read_csv('{place.url}/a.csv', columns => 'v varchar(2)')")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="h2h in journal/open-bugs.md")
+def test_h2h_a_late_key_in_another_case_is_not_the_column(place):  # noqa: F811
+    place.put("a.json", b'{"id":1,"e":1}\n' * 200_000 + b'{"id":3,"E":456}\n')
+    assert place.cluster.query(f"SELECT e FROM '{place.url}/a.json' WHERE id = 3") == [(None,)]

@@ -12,12 +12,11 @@ use crossdock_plan::CsvDialect;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::faults::Position;
+use super::input::BYTE_ORDER_MARK;
 use super::naming::are_names;
 use super::quoting::needs_quotes;
 use super::records::Record;
 use super::scalars::type_of_all;
-
-const MANY_ROWS: usize = 10;
 
 /// A record that is not a blank line.
 pub(super) struct Line {
@@ -141,7 +140,8 @@ impl<'a> Column<'a> {
                 field.len() > 1 && field.contains(char::is_lowercase) && !field.contains(char::is_numeric);
             is_plain.then(|| field.starts_with(char::is_uppercase))
         };
-        let own = style(self.first);
+        let is_brand = self.first.starts_with(char::is_lowercase) && self.first.contains(char::is_uppercase);
+        let own = style(self.first).filter(|_| !is_brand);
         own.is_some() && !self.below.is_empty() && self.below.iter().all(|(field, _)| style(field) != own)
     }
 
@@ -179,10 +179,7 @@ fn reads_as_names(lines: &[Line], dialect: &CsvDialect) -> bool {
     let columns = Column::all_of(lines, dialect).into_iter();
     let columns: Vec<_> =
         columns.map(|it| (it.first, it.below.iter().map(|(field, _)| *field).collect())).collect();
-    let is_empty_export =
-        lines[0].is_quoted_regardless(dialect) && columns.iter().all(|(_, below)| Vec::is_empty(below));
     are_names(&columns)
-        || is_empty_export
         || lines[0].filled().all(|field| dialect.sampled_names.iter().any(|name| name == field))
 }
 
@@ -212,6 +209,7 @@ fn verdict_by_kinds(lines: &[Line], dialect: &CsvDialect, declared: usize) -> Ve
         column.kind == Kind::Word && column.below.iter().all(|(field, _)| *field != column.first)
     };
     match verdict_as_pivot(&columns) {
+        Some(_) if !dialect.declared.is_empty() && names + declared == 0 && values > 0 => Verdict::Doubtful,
         Some(verdict) => verdict,
         None if values > 0 && names + declared == 0 => Verdict::Row,
         None if values == 0 && columns.iter().all(is_unique_word) => Verdict::NoEvidence,
@@ -287,28 +285,26 @@ fn is_alone_in_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
         && rows.iter().flat_map(Line::unquoted).any(|field| !field.is_empty() && field != dialect.null)
 }
 
-/// Whether the first line alone has quotes, and what it holds does not explain them. Some programs also quote what
-/// has a space or a `#`, or could be taken for a number.
+/// Whether the first line alone has quotes, and they cannot be for what it holds. Some programs quote all but plain
+/// words, so it takes such a word above a row without quotes, or else the byte order mark that an export adds.
 pub(super) fn is_header_by_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
-    if !is_alone_in_quotes(lines, dialect) || lines[0].record.field_count() != lines[1].record.field_count() {
-        return false;
+    let [first, rows @ ..] = lines else { return false };
+    let Position { bytes, lines: lines_above } = first.record.position;
+    if bytes == BYTE_ORDER_MARK.len() as u64 && lines_above == Some(0) {
+        return first.is_quoted_regardless(dialect)
+            && rows.iter().all(|row| {
+                !row.has_needless_quotes(dialect) && row.record.field_count() == first.record.field_count()
+            });
     }
-    let (first, rows) = (&lines[0].record, &lines[1..]);
-    let is_several = first.field_count() > 1;
-    let is_harmless = |sign: char| {
-        sign.is_alphanumeric()
-            || "_-.()/?%".contains(sign)
-            || rows.iter().flat_map(Line::unquoted).any(|field| field.contains(sign))
-    };
-    let is_plain = |field: &str| {
-        let is_padded = field.len() > 1 && field.starts_with('0');
+    let is_plain_word = |field: &str| {
         !needs_quotes(field, dialect)
             && !stands_for_null(field)
-            && field.chars().all(is_harmless)
-            && (Kind::of(field) == Kind::Word || is_several && !is_padded)
+            && field.chars().all(|sign| sign.is_alphanumeric() || "_-.()/?%".contains(sign))
+            && Kind::of(field) == Kind::Word
     };
-    // It is no chance if several fields of one line have a reason for quotes, and none of many others has.
-    first.fields().any(is_plain) || is_several && rows.len() >= MANY_ROWS && lines[0].has_only_words()
+    is_alone_in_quotes(lines, dialect)
+        && first.record.field_count() == rows[0].record.field_count()
+        && first.record.fields().any(is_plain_word)
 }
 
 pub(super) fn is_declared(field: &str, dialect: &CsvDialect) -> bool {

@@ -91,6 +91,12 @@ impl Layout {
         if !is_whole && lacks_records && heads[0].fault.is_none() {
             return Ok(None);
         }
+        if let Some(rival) = heads[1..].iter().find(|other| other.rivals(&heads[0], dialect)) {
+            let [one, other] = [&heads[0], rival].map(|head| char::from(head.syntax.delimiter));
+            return Err(ErrorKind::BadFile
+                .with(format!("its delimiter could be {one:?} or {other:?}"))
+                .with_hint("Give delimiter => '...', or --delimiter for a load."));
+        }
         let mut title = 0;
         let may_have_title = dialect.skipped_lines.is_none()
             && dialect.has_header.is_none()
@@ -222,6 +228,15 @@ impl Head {
         first.field_count() > 1
             && !(0..first.field_count()).any(is_cut)
             && self.lines.iter().all(|line| line.record.field_count() == first.field_count())
+    }
+
+    /// Whether this delimiter gives a table, as the `likeliest` does. One that cuts fewer fields and is always followed
+    /// by a space is punctuation.
+    fn rivals(&self, likeliest: &Self, dialect: &CsvDialect) -> bool {
+        let (is_named_by_file, _, most_fields) = likeliest.plausibility(dialect);
+        let (_, is_table, fields) = self.plausibility(dialect);
+        let is_punctuation = self.syntax.skips_spaces && fields < most_fields;
+        is_table && fields > 1 && self.fault.is_none() && !is_named_by_file && !is_punctuation
     }
 
     /// The delimiter with the greatest result is taken for the file's. A file that is named `.tsv` prefers tabs.

@@ -16,7 +16,7 @@ const USUAL_NAMES: &str = "\
     username uuid val value vendor version word year zip zone adresse artikel bemerkung beschreibung \
     bezeichnung datum kategorie kunde land nachname nummer ort plz stadt straße titel vorname wert nom \
     pays prénom titre valeur ville apellido ciudad código nombre país valor cidade città cognome nome naam \
-    plaats";
+    plaats iban isbn isin ean ticker website";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Spelling {
@@ -82,7 +82,10 @@ fn words_of(field: &str) -> impl Iterator<Item = &str> {
     field.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty())
 }
 
+/// Two usual names may be joined, as in `Hostname` or `customerId`.
 fn is_usual(word: &str) -> bool {
     let word = word.to_lowercase();
-    USUAL_NAMES.split(' ').any(|usual| matches!(word.strip_prefix(usual), Some("" | "s")))
+    let is_one =
+        |word: &str| USUAL_NAMES.split(' ').any(|usual| matches!(word.strip_prefix(usual), Some("" | "s")));
+    is_one(&word) || USUAL_NAMES.split(' ').filter_map(|usual| word.strip_prefix(usual)).any(is_one)
 }

@@ -10,6 +10,7 @@ use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 
+use super::input::BYTE_ORDER_MARK;
 use super::layout::Layout;
 use super::quoting::needs_quotes;
 use crate::WrittenFile;
@@ -71,25 +72,23 @@ fn write_csv(batch: &RecordBatch, dialect: &CsvDialect, text: &mut Vec<u8>) -> R
     Ok(())
 }
 
-/// Puts the header before the first `rows`. If a reader could not tell it from them, quotes set it apart.
+/// Puts the header before the first `rows`, in the plainest form that a reader tells from them: as it is, in quotes, or
+/// in quotes after a byte order mark.
 fn with_header(rows: &[u8], target: &WriteTarget, dialect: &CsvDialect) -> Vec<u8> {
-    let text_of = |quotes_all| {
-        let mut text = Vec::new();
-        write_record(
-            target.columns.iter().map(|column| Some(column.name.as_str())),
-            dialect,
-            quotes_all,
-            &mut text,
-        );
+    let text_of = |mark: &[u8], quotes_all| {
+        let mut text = mark.to_vec();
+        let names = target.columns.iter().map(|column| Some(column.name.as_str()));
+        write_record(names, dialect, quotes_all, &mut text);
         text.extend(rows);
         text
     };
-    let plain = text_of(false);
-    let layout = Layout::of(&plain, true, &CsvDialect { has_header: None, ..dialect.clone() });
-    match layout {
-        Ok(Some(layout)) if layout.first_row.bytes as usize == plain.len() - rows.len() => plain,
-        _ => text_of(true),
-    }
+    let reading = CsvDialect { has_header: None, ..dialect.clone() };
+    let is_read_back = |text: &Vec<u8>| {
+        let layout = Layout::of(text, true, &reading).ok().flatten();
+        layout.is_some_and(|layout| layout.first_row.bytes as usize == text.len() - rows.len())
+    };
+    let mut unmarked = [false, true].into_iter().map(|quotes_all| text_of(b"", quotes_all));
+    unmarked.find(is_read_back).unwrap_or_else(|| text_of(BYTE_ORDER_MARK, true))
 }
 
 fn write_record<'a>(
