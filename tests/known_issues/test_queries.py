@@ -30,7 +30,7 @@ def test_a_row_past_a_correlated_limit_does_not_fail(cluster, first):
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="each reader of a correlated WITH query gets a copy of it")
-@pytest.mark.parametrize("value", ["random()", "last_value(n) OVER (ORDER BY n % 2)"])
+@pytest.mark.parametrize("value", ["random()", "nth_value(n, 2) OVER (ORDER BY n % 2)"])
 def test_a_correlated_with_query_whose_rows_can_vary_is_read_twice(cluster, value):
     varying = f"SELECT max(x) AS x FROM (SELECT {value} AS x FROM generate_series(1, 5) n WHERE n > m) computed"
     both = f"WITH varying AS ({varying}) SELECT a.x = b.x FROM varying a, varying b"

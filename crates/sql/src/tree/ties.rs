@@ -40,7 +40,9 @@ pub fn follows_arrival(call: &WindowCall) -> bool {
 }
 
 fn is_left_to_chance(operator: &Operator) -> bool {
-    let is_beyond_help = |(_, call): &(Column, WindowCall)| picks_among_ties(call) && needs_peers(call);
+    let is_beyond_help = |(_, call): &(Column, WindowCall)| {
+        picks_among_ties(call) && needs_peers(call) && !takes_last_peer(call)
+    };
     matches!(operator, Operator::Window { calls, .. } if calls.iter().any(is_beyond_help))
         || operator.expressions().into_iter().any(Expression::is_volatile)
 }
@@ -77,6 +79,14 @@ fn needs_peers(call: &WindowCall) -> bool {
                 || !(is_whole(frame) || frame.units == FrameUnits::Rows)
         }
     }
+}
+
+/// Whether a call gives the last of a row's peers, as `last_value` does by default. They can be its partition instead.
+fn takes_last_peer(call: &WindowCall) -> bool {
+    matches!(&call.function, WindowFunction::Positional { function, ignore_nulls: false, .. } if function == "last_value")
+        && call.frame.units != FrameUnits::Rows
+        && call.frame.end == FrameBound::CurrentRow
+        && call.frame.exclusion.is_none()
 }
 
 fn is_round(node: &Node) -> bool {
@@ -134,14 +144,26 @@ fn settled(mut node: Node, read: &ColumnSet, columns: &Columns) -> Node {
                 && order.is_empty()
                 && (is_round(input) || has_no_ties(input, columns)) => {}
         Operator::Window { partition, order, calls } => {
-            let picking: Vec<_> = calls.extract_if(.., |(_, call)| picks_among_ties(call)).collect();
-            if !picking.is_empty() {
-                let order = total(if order.is_empty() { input.order() } else { order }, input);
-                *input = input.take().under(Operator::Window {
-                    partition: partition.clone(),
-                    order,
-                    calls: picking,
-                });
+            let peers = partition.iter().copied().chain(order.iter().map(|key| Column(key.column)));
+            let mut last_peers = calls.extract_if(.., |(_, call)| takes_last_peer(call)).collect_vec();
+            for (_, call) in &mut last_peers {
+                call.frame = Frame {
+                    units: FrameUnits::Rows,
+                    start: FrameBound::Unbounded,
+                    end: FrameBound::Unbounded,
+                    exclusion: None,
+                };
+            }
+            let picking = calls.extract_if(.., |(_, call)| picks_among_ties(call)).collect_vec();
+            let settled_order = total(if order.is_empty() { input.order() } else { order }, input);
+            for (partition, calls) in [(peers.unique().collect(), last_peers), (partition.clone(), picking)] {
+                if !calls.is_empty() {
+                    *input = input.take().under(Operator::Window {
+                        partition,
+                        order: settled_order.clone(),
+                        calls,
+                    });
+                }
             }
             if calls.is_empty() {
                 return input.take();
