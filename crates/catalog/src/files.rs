@@ -31,6 +31,8 @@ use crate::{CacheSizes, OUTLINE_SUFFIX, checksum, entry, manifest_list, metadata
 pub(crate) const METADATA_SUFFIX: &str = "metadata.json";
 /// Of a manifest, a list of them, or a table's metadata. Each is held whole, and a user chooses which file is taken for one.
 pub(crate) const LARGEST_METADATA_BYTES: u64 = 256 << 20;
+/// What even the smallest cached manifest holds, with its key.
+const MANIFEST_ENTRY_BYTES: usize = 2 << 10;
 const CONCURRENT_DELETIONS: usize = 16;
 const COMMIT_BUFFER_BYTES: usize = 2 << 20;
 
@@ -76,7 +78,9 @@ struct WriteBuffer {
 
 impl Files {
     pub fn new(storage: Storage, reader: Reader, sizes: CacheSizes) -> Self {
-        let manifests = Cache::new(sizes.manifests, |manifest: &Arc<Manifest>| manifest.memory_bytes());
+        let manifests = Cache::new(sizes.manifests, |manifest: &Arc<Manifest>| {
+            MANIFEST_ENTRY_BYTES + manifest.memory_bytes()
+        });
         Self {
             storage,
             reader,
@@ -286,11 +290,15 @@ impl Files {
     pub async fn current_metadata(&self, path: &str) -> Result<TableMetadata> {
         /// A snapshot's summary is a map of short strings.
         const MEMORY_PER_JSON_BYTE: usize = 4;
+        /// A schema indexes its columns in several ways.
+        const MEMORY_PER_COLUMN: usize = 256;
         let load = async {
             let (metadata, json) = self.using_recent().stored_metadata(path).await?;
+            let columns: usize =
+                metadata.schemas_iter().map(|schema| schema.as_struct().fields().len()).sum();
             Ok(Arc::new(ParsedMetadata {
                 metadata,
-                memory_bytes: MEMORY_PER_JSON_BYTE * json.to_string().len(),
+                memory_bytes: MEMORY_PER_JSON_BYTE * json.to_string().len() + MEMORY_PER_COLUMN * columns,
             }))
         };
         Ok(self.parsed.get_or_load(path.to_owned(), load).await?.metadata.clone())
@@ -452,3 +460,6 @@ pub(crate) fn refused(error: iceberg::Error) -> Error {
 pub(crate) fn damaged(path: &str, error: impl std::fmt::Display) -> Error {
     ErrorKind::Corrupt.with(format!("{path} is damaged: {error}"))
 }
+
+#[cfg(test)]
+mod charges;

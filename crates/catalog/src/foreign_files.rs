@@ -119,7 +119,9 @@ impl FileSet {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.0.capacity() * (size_of::<u64>() + 1)
+        /// A cache holds the path of its metadata twice.
+        const KEY_BYTES: usize = 512;
+        KEY_BYTES + self.0.capacity() * (size_of::<u64>() + 1)
     }
 }
 

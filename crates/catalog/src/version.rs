@@ -212,7 +212,10 @@ impl Version {
 
     /// A rough figure.
     pub fn memory_bytes(&self) -> usize {
-        self.data.memory_bytes()
+        /// What even the smallest holds.
+        const FIXED_BYTES: usize = 4 << 10;
+        FIXED_BYTES
+            + self.data.memory_bytes()
             + self.deletes.memory_bytes()
             + (self.columns.len() + self.key_columns.len()) * 512
     }

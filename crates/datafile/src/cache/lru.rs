@@ -73,6 +73,10 @@ impl<K: Clone + Eq + Hash, V: Clone> Cache<K, V> {
         }
     }
 
+    pub fn charged_bytes(&self) -> usize {
+        self.state.lock().bytes
+    }
+
     /// Evicts whatever no longer fits.
     pub fn set_limit(&self, limit_bytes: usize) {
         if self.limit_bytes.swap(limit_bytes, Relaxed) > limit_bytes {

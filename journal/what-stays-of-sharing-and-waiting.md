@@ -1,0 +1,20 @@
+# What stays of the hints, waits and leftovers
+
+These open bugs lose no data and change no answer. Each was read against the code, and no fix for it was built. The table says which cannot be fixed, and which only were not.
+
+| Id | What happens | Why it stays |
+|---|---|---|
+| kn31 | A query's time, `max_scanned_mib` and the order of its joins hint at a view's hidden rows | A filter must read the rows that it hides, so time cannot be hidden. The other two tell the same thing, how much the view reads. A limit that left hidden rows out would limit nothing |
+| kn31 | A shared result tells that somebody has asked the same | Both may read the table. Keeping results by user would end the documented sharing between a dashboard's users, and the workers' caches would still tell which files were read |
+| kn31 | A closed table gives 42501, and an absent one 42P01 | Fixable. But PostgreSQL does the same, and programs take 42P01 as their cue to create a table or to wait for it |
+| kn36 | After 32 abandoned steps the coordinator drains and starts again | An allocation cannot fail, so abandoned work keeps its thread and its memory. A higher count only moves the restart. The fix is to plan in a process that can be ended. We know of no statement that still gets past the charges, so there is no test |
+| kn38 | A task that has its workers killed costs 33 restarts | [Counting was tried](bugs/task-kills-a-thousand-workers.md). A guilty task and an unlucky one look the same without evidence from the kernel |
+| kn39 | A very late file stays | Only a listing finds it, and a deleter that trusts listings can delete a restored table. Our own store could refuse writes to a closed folder, but would have to remember every such folder. A bucket cannot |
+| kn41 | Uploads stay without the right to list them | A worker can die before it learns an upload's id, so recording ids cannot find them all. A lifecycle rule on the bucket can |
+| kn48 | Writes wait for two absent neighbours | A log of missed deletions would be new durable state that can go back too. The wait is safe |
+| kn51 | A long task starts over beside endless ones | Nothing tells it from an endless one. Suspending an attempt keeps its memory, which is what the next needs. Operators would have to save their state |
+| kn52 | A client waits two hours after a loss of power | No fix is possible. A machine without power sends nothing, and a server cannot set its client's keep-alive. The only URL that we print is on loopback, and `crossdock sql` asks by itself |
+| kn53 | A vanished client is noticed late before Linux 6.15, and a long cut counts as vanishing | We already read the unanswered probes, but older kernels send one only every 2 minutes. Until then a slow reader and a vanished one look the same. So do a cut and a vanished machine, until the cut ends |
+
+`tests/known_issues` shows kn38, kn39, kn41, kn48, and the errors of kn31. It also shows kn54, in which a user's idle cursors hold up their other large results.
+That one is fixable: a stalled reader would have to give back its buffers, and later read them from the spool again.

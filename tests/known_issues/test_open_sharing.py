@@ -1,0 +1,65 @@
+"""Open bugs, by their ids in journal/open-bugs.md. Each test asserts what should hold."""
+from contextlib import ExitStack
+
+import psycopg
+import pytest
+from harness import Running, wait_until
+from harness.clients import new_user
+from harness.cluster import preloading
+from harness.tap import Tap
+from test_failing_disks import SLOW_DISK
+from test_s3 import LARGE_WRITE, ONE_TASK
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kn31 in journal/open-bugs.md")
+def test_kn31_an_error_does_not_tell_whether_a_closed_table_exists(start_cluster):
+    cluster, codes = start_cluster(workers=1), set()
+    cluster.query("CREATE TABLE closed (n int)")
+    with cluster.connect(*new_user(cluster, "none")) as connection:
+        for table in "closed", "absent":
+            with pytest.raises(psycopg.Error) as error:
+                connection.execute(f"TABLE {table}")
+            codes.add(error.value.sqlstate)
+    assert len(codes) == 1
+
+
+@pytest.mark.xfail(strict=False, raises=psycopg.OperationalError, reason="kn54 in journal/open-bugs.md")
+def test_kn54_a_users_idle_cursors_hold_up_none_of_their_other_results(start_cluster):
+    cluster = start_cluster(workers=1, coordinator_options=["--client-memory", "128MiB"])
+    with ExitStack() as stack:
+        for number in range(12):
+            connection = stack.enter_context(cluster.connect(options="-c statement_timeout=20s"))
+            connection.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT md5(n::text) FROM generate_series({number}, 1000000) AS s(n)")
+            assert connection.execute("FETCH 1 FROM c").fetchall()
+
+
+@pytest.mark.xfail(strict=False, raises=psycopg.OperationalError, reason="kn59 in journal/open-bugs.md")
+def test_kn59_a_query_waits_for_a_spool_that_is_very_slow_on_every_store(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, stores=2, start=False)
+    source = SLOW_DISK.replace('strstr(path, "/tables/") && strstr(path, ".parquet")', 'strstr(path, "/spool/")')
+    environment = preloading(tmp_path, source) | {"SLOW_FROM": str(tmp_path)}
+    for store in cluster.stores:
+        store.environment |= environment
+    with cluster.restore().connect(options="-c statement_timeout=200s") as connection:
+        assert connection.execute("SELECT md5(n::text) FROM generate_series(1, 3000000) AS s(n)").rowcount == 3_000_000
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="kn41 in journal/open-bugs.md")
+def test_kn41_a_killed_workers_upload_is_aborted_without_the_right_to_list_uploads(start_cluster, seaweedfs):
+    def uploads():
+        return seaweedfs.client.list_multipart_uploads(Bucket=tap.bucket).get("Uploads")
+
+    def refuse(request):
+        if request.method == "GET" and "uploads" in request.path.partition("?")[2]:
+            return Tap.refusal(403, "AccessDenied")
+        return "partNumber" in request.path and Tap.refusal(503, "SlowDown")
+
+    tap = Tap(seaweedfs)
+    tap.rule = refuse
+    cluster = start_cluster(workers=1, store_urls=[f"s3://{tap.bucket}/crossdock"], environment=tap.environment)
+    write = Running(cluster, LARGE_WRITE, ONE_TASK)
+    write.wait_until(uploads, "an upload began")
+    cluster.workers[0].kill()
+    write.cancel()
+    cluster.restore()
+    wait_until(lambda: not uploads(), "the upload to be aborted")
