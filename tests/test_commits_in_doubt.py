@@ -130,7 +130,7 @@ def test_the_audit_trail_has_the_text_of_a_change_whose_client_has_hung_up(start
         wire.socket.shutdown(socket.SHUT_WR)
         wire.tags()
     may_go_on.set()
-    assert wait_until(lambda: cluster.query("SELECT sql FROM system.audit WHERE sql LIKE 'CREATE%'"), "the statement's row") == [("CREATE SCHEMA reports /* ... */ ",)]
+    assert wait_until(lambda: cluster.query("SELECT sql FROM system.audit WHERE sql LIKE 'CREATE%'"), "the statement's row") == [(sql,)]
 
 
 @pytest.mark.parametrize("change", ["DROP USER {}", "ALTER USER {} PASSWORD 'another'"])

@@ -269,11 +269,11 @@ def test_a_crash_loses_only_the_last_seconds_and_old_files_expire(start_cluster)
     for path in ancient:
         os.utime(path, (time.time() - 3 * 86400,) * 2)
     cluster.coordinator.restart()
-    cluster.restore().query("SELECT 'a' AS recent")
+    cluster.restore().query("SELECT 'a' /* recent */")
     wait_until(lambda: history_files(cluster) and not history_files(cluster) & ancient, "old files to expire")
-    wait_until(lambda: "AS recent" in str([pyarrow.parquet.read_table(path)["sql"].to_pylist() for path in history_files(cluster)]), "a batch")
+    wait_until(lambda: "/* recent */" in str([pyarrow.parquet.read_table(path)["sql"].to_pylist() for path in history_files(cluster)]), "a batch")
     cluster.coordinator.restart()
-    assert cluster.restore().query("SELECT sql FROM system.history WHERE sql LIKE 'SELECT ...%'") == [("SELECT ... AS recent",)]
+    assert cluster.restore().query("SELECT sql FROM system.history WHERE sql LIKE 'SELECT ...%'") == [("SELECT ... /* recent */",)]
 
 
 def test_the_trail_has_both_histories_after_a_backup_was_copied_over_the_store(start_cluster, tmp_path):
@@ -336,11 +336,11 @@ def test_a_real_prometheus_scrapes_and_raises_an_alert(start_cluster, tmp_path):
 def test_a_crash_loses_no_event_of_the_trail_and_repeats_none(start_cluster, is_store_away):
     cluster = start_cluster(workers=1)
     with Wire(cluster) as slow_reader:
-        slow_reader.send(message(b"Q", f"WITH noted AS (SELECT 1) {flooding_query()} ORDER BY n"))
+        slow_reader.send(message(b"Q", f"{flooding_query()} ORDER BY /* noted */ n"))
         assert next(slow_reader.until_ready())[0] == "T"
-        cluster.query("CREATE SCHEMA noted_and_stored")
+        cluster.query("CREATE SCHEMA /* noted */ stored")
         cluster.query("TABLE system.audit")
-        cluster.query("CREATE SCHEMA noted_latest")
+        cluster.query("CREATE SCHEMA /* noted */ latest")
         if is_store_away:
             cluster.stores[0].pause()
             time.sleep(6)  # A batch is due, and stays on its way.

@@ -62,7 +62,6 @@ WITH_VALUES = [
     "SELECT 'Private9' FROM t",
     "SELECT 'user=u,password=Private9'",
     "SELECT a FROM t -- WHERE a = 'Private9'\n LIMIT 1",
-    "SELECT a /* the password is Private9 */ FROM t -- WHERE length(a) = 987654321\n LIMIT 1",
     'SELECT a FROM t WHERE a = "other" OR a = "Private9"',
     'INSERT INTO t VALUES ("Private9")',
     'UPDATE t SET a = "Private9"',

@@ -22,7 +22,7 @@ def office(scene):
     """The user is a writer, and each of FOR_ADMINISTRATORS has the secret."""
     (scene.folder / "pay.csv").write_text(f"note\n{SECRET}\n")
     scene.admin("ALTER USER {user} ROLE write", f"CREATE LOCATION {{s}} '{scene.folder}' WITH (administrators_only)",
-                f"CREATE EXTERNAL TABLE {{s}}.pay LOCATION '{scene.folder}/pay.csv'", f'SELECT 1 AS "{SECRET}"',
+                f"CREATE EXTERNAL TABLE {{s}}.pay LOCATION '{scene.folder}/pay.csv'", f"SELECT 1 /* {SECRET} */ AS n",
                 "CREATE VIEW {s}.mine AS SELECT sql AS note FROM system.audit WHERE user_name = current_user AND sql LIKE '%employees%'")
     yield scene
     scene.admin("DROP LOCATION {s}")

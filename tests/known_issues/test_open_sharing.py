@@ -63,3 +63,10 @@ def test_kn41_a_killed_workers_upload_is_aborted_without_the_right_to_list_uploa
     write.cancel()
     cluster.restore()
     wait_until(lambda: not uploads(), "the upload to be aborted")
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="kn28 in journal/open-bugs.md")
+def test_kn28_a_bare_word_in_a_comment_is_not_kept(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("SELECT /* log in with Private9 */ 1")
+    assert "Private9" not in str(cluster.query("TABLE system.audit"))

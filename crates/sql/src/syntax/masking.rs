@@ -1,9 +1,9 @@
-//! A statement's text without its literals and comments, any of which may be a secret or a value that is later erased.
+//! A statement's text without its literals, any of which may be a secret or a value that is later erased.
 
 use sqlparser::tokenizer::Token;
 
 use super::lexer;
-use super::secrets::MASK;
+use super::secrets::{MASK, secrets_in_string};
 
 #[derive(Default)]
 pub struct Masked {
@@ -55,9 +55,12 @@ fn is_one_of(written: &str, keywords: &[&str]) -> bool {
     keywords.iter().any(|keyword| written.eq_ignore_ascii_case(keyword))
 }
 
-/// A comment can hold anything, and so can the rest of a text that could not be read.
+/// Tools tag their statements with comments, so those stay unless they hold a string or a marked secret.
 fn comments(between_tokens: &str) -> &str {
-    if between_tokens.trim().is_empty() { between_tokens } else { " /* ... */ " }
+    let may_hold_a_value = between_tokens.contains(['\'', '$'])
+        || between_tokens.len() > 1
+            && secrets_in_string(&between_tokens.to_ascii_lowercase()).next().is_some();
+    if may_hold_a_value { " /* ... */ " } else { between_tokens }
 }
 
 #[cfg(test)]
@@ -65,11 +68,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_names_are_left() {
+    fn only_names_and_tags_are_left() {
         for (text, expected) in [
             (
                 "/* a */ insert into \"t'\" VALUES (-1.5e3, 'a''b', e'c', $$d$$, $1, NULL)",
-                " /* ... */ insert into \"t'\" VALUES (-..., ..., ..., ..., $1, NULL)",
+                "/* a */ insert into \"t'\" VALUES (-..., ..., ..., ..., $1, NULL)",
             ),
             ("DELETE FROM t WHERE a = 7 -- or b = 'c'", "DELETE FROM t WHERE a = ... /* ... */ "),
             ("SELECT job 'a' /* password=b */, e'c'", "SELECT job ... /* ... */ , ..."),
@@ -79,7 +82,7 @@ mod tests {
             ),
             ("SELECT trim(both FROM '/a') FROM '/b'", "SELECT trim(both FROM ...) FROM '/b'"),
             ("SET a TO 's3://b'", "SET a TO ..."),
-            ("WAIT FOR JOB 'j' -- tag", "WAIT FOR JOB 'j' /* ... */ "),
+            ("WAIT FOR JOB 'j' -- tag", "WAIT FOR JOB 'j' -- tag"),
             ("SELECT 'cut sho", "SELECT /* ... */ "),
         ] {
             assert_eq!(with_literals_masked(text, 100).text, expected);

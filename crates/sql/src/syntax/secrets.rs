@@ -75,7 +75,7 @@ fn without_closing_quote(literal: &str) -> &str {
 
 /// As in `s3://user:SECRET@host/path?token=SECRET`, `host=there password = 'SECRET'` and `{"password": "SECRET"}`.
 /// Each format ends a value in its own way, so a named secret is taken to reach to the end.
-fn secrets_in_string(lowered: &str) -> impl Iterator<Item = Range<usize>> {
+pub(super) fn secrets_in_string(lowered: &str) -> impl Iterator<Item = Range<usize>> {
     let named = start_of_named_secret(lowered).map(|start| start..lowered.len());
     let limit = named.as_ref().map_or(lowered.len(), |named| named.start);
     let mut end = 0;
