@@ -80,7 +80,11 @@ async fn check_file(files: Files, name: &TableRef, file: &FileId, columns: Vec<T
     let scan = Scan {
         source: SourceId(0),
         table: name.clone(),
-        files: TableFiles { access: files.storage.access().clone(), format: FileFormat::Parquet },
+        files: TableFiles {
+            access: files.storage.access().clone(),
+            format: FileFormat::Parquet,
+            trusts_statistics: false,
+        },
         filter: None,
         output: (0..columns.len()).collect(),
         columns,
