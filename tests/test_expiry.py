@@ -157,3 +157,25 @@ def test_a_rollback_is_refused_only_past_a_change_to_a_narrower_type(cluster, t,
     with pytest.raises(psycopg.errors.FeatureNotSupported) if is_refused else nullcontext():
         cluster.query(f"CALL rollback_to_version({t}, 1)")
     assert cluster.query(f"SELECT note, code FROM {t}") == ([] if is_refused else [("long", "HAM")])
+
+
+@pytest.mark.parametrize("keep_versions", [2, 100])
+def test_the_rewrite_of_an_expiry_pushes_out_no_version(start_cluster, keep_versions):
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE TABLE t WITH (keep_versions = {keep_versions}) AS SELECT n FROM generate_series(1, 100) AS s(n)")
+    cluster.query("DELETE FROM t WHERE n = 7")
+    for _ in range(2):
+        cluster.query("CALL expire_versions(t, 2)")
+        assert cluster.value("SELECT count(*) FROM t FOR VERSION AS OF 1") == 100
+
+
+def test_erasure_follows_the_mode_of_its_block_and_not_the_default(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT n FROM generate_series(1, 100) AS s(n)")
+    with cluster.connect() as connection:
+        connection.execute("SET default_transaction_read_only = on")
+        for sql in "BEGIN READ WRITE", "DELETE FROM t WHERE n = 7", "CALL expire_versions(t, 1)", "COMMIT":
+            connection.execute(sql)
+        with pytest.raises(psycopg.errors.ReadOnlySqlTransaction):
+            connection.execute("CALL expire_versions(t, 1)")
+    assert cluster.value("SELECT count(*) FROM system.table_versions WHERE table_name = 't'") == 1

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import psycopg
 import pytest
 from harness import wait_until
+from harness.clients import new_user
 from test_changes import latest, sqlstate
 from test_iceberg import catalog_of, no_proxy, rows_of  # noqa: F401
 
@@ -183,3 +184,17 @@ def test_a_rollback_can_be_undone_and_fails_the_changes_that_it_overtakes(cluste
     assert (cluster.value(count), sqlstate(cluster, f"CALL rollback_to_version({t}, 9)")) == (95, "42704")
     cluster.query(f"ALTER TABLE {t} ALTER note TYPE varchar(4)")
     assert sqlstate(cluster, f"CALL rollback_to_version({t}, 1)") == "0A000"
+
+
+@pytest.mark.parametrize("limit", ["max_queries", "max_scanned_mib"])
+def test_maintenance_has_none_of_an_administrators_limits(start_cluster, limit):
+    cluster = start_cluster(workers=1, cores=4)
+    cluster.query("CREATE TABLE t (s text)")
+    cluster.query(f"ALTER ROLE admin SET {limit} = 1")
+    with cluster.connect(*new_user(cluster, "write")) as other, cluster.connect() as report:
+        # A report that is being read holds the administrator's one place.
+        report.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 100000000) AS s(g); FETCH 1 FROM c")
+        for _ in range(70):
+            other.execute("INSERT INTO t SELECT md5(random()::text) FROM generate_series(1, 3000)")
+        compactions = "SELECT 1 FROM system.table_versions WHERE table_name = 't' AND operation = 'replace'"
+        wait_until(lambda: other.execute(compactions).fetchall(), "a compaction", timeout_s=90, interval_s=0.5)

@@ -358,3 +358,18 @@ def test_unchecked_statistics_prove_nothing_for_partial_aggregates(start_cluster
         assert pq.read_metadata(path).row_group(0).column(0).statistics.max == 3
     for condition, total in [("WHERE x < 10", 30), ("", 30 + 5 * 777_777)][::step]:
         assert cluster.value(f"SELECT sum(x) FROM '{tmp_path}/' {condition}") == total
+
+
+def test_an_earlier_refresh_does_not_undo_a_later_one_that_had_nothing_to_do(start_cluster):
+    cluster = start_cluster(workers=1, reuse=True)
+    cluster.query("CREATE TABLE s AS SELECT 1 AS n; CREATE MATERIALIZED VIEW m AS SELECT * FROM s")
+    cluster.query("REFRESH MATERIALIZED VIEW m")
+    assert cluster.value("SELECT count(*) FROM system.table_versions WHERE table_name = 'm'") == 1
+    cluster.query("INSERT INTO s VALUES (2)")
+    with cluster.connect() as earlier:
+        earlier.execute("BEGIN; REFRESH MATERIALIZED VIEW m")
+        cluster.query("DELETE FROM s WHERE n = 2")
+        cluster.query("REFRESH MATERIALIZED VIEW m")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            earlier.execute("COMMIT")
+    assert cluster.query("TABLE m") == [(1,)]

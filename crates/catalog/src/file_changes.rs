@@ -42,6 +42,8 @@ pub(crate) struct PositionDeletes {
 pub enum Rewrite {
     /// The rows stay the same.
     Compaction,
+    /// A compaction that nobody asked for by name. Its version does not count among those that a table keeps.
+    Upkeep,
     /// Some rows are changed or deleted.
     Rows,
     /// The change also relies on there being no other rows, as when it overwrites a table, or inserts
@@ -107,7 +109,8 @@ impl Removals {
             self.touched.entry(url).or_insert(reading.sequence);
         }
         self.removed.extend(removed);
-        self.changes_rows |= rewrite != Rewrite::Compaction;
+        self.changes_rows |= !matches!(rewrite, Rewrite::Compaction | Rewrite::Upkeep);
+        self.is_maintenance |= rewrite == Rewrite::Upkeep;
         self.is_exclusive |= rewrite == Rewrite::Exclusive;
         if self.readings.last() != Some(&reading) {
             self.readings.push(reading);

@@ -111,6 +111,17 @@ impl Transaction {
         Some(Claim { claims, number, folder })
     }
 
+    /// Whether a transaction that began before now may replace the table's files, or one has committed since the snapshot.
+    pub fn is_contested(&self, name: &TableRef) -> Result<bool> {
+        let (folder, seen) = self.locate(name)?;
+        // A claim outlasts its commit, so in this order no rival slips through.
+        let is_claimed = self.catalog.shared.claims.check_unclaimed(&folder).is_err();
+        let root = self.catalog.shared.ledger.root();
+        Ok(is_claimed
+            || root.pointer_in(&folder).map(|latest| latest.last_write())
+                != seen.as_ref().map(|seen| seen.last_write()))
+    }
+
     /// Commits a compaction. It fails with `Overloaded` if the table is claimed, and may then be called again.
     pub async fn commit_as_maintenance(&self) -> Result<()> {
         let mut attempt = self.clone();

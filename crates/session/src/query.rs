@@ -226,8 +226,7 @@ impl Session {
         self.canceller.aim_at(handle.control());
         self.backend.status.lock().query = Some(handle.control());
         self.details.queries.lock().push(handle.id());
-        let mut limits = self.database.users().limits_of(&self.user, &self.seat);
-        limits.floor = self.floor.or(limits.floor);
+        let limits = self.limits();
         let time_left = self.time_left(limits.time_left);
         handle.limit(crossdock_coordinator::Limits { time_left, ..limits });
         let deadline = time_left.map(|time_left| {
@@ -246,9 +245,16 @@ impl Session {
         Some(timeout.saturating_sub(self.waited + self.canceller.elapsed()))
     }
 
+    pub(crate) fn limits(&self) -> crossdock_coordinator::Limits {
+        match self.floor {
+            None => self.database.users().limits_of(&self.user, &self.seat),
+            floor => crossdock_coordinator::Limits { floor, ..Default::default() },
+        }
+    }
+
     /// Resolves if the statement is cancelled or runs out of time. The time of one that is not yet executing counts from now.
     pub fn interruption(&self) -> impl Future<Output = Error> + use<> {
-        let longest = self.database.users().limits_of(&self.user, &self.seat).time_left;
+        let longest = self.limits().time_left;
         self.canceller().interruption(self.time_left(longest))
     }
 

@@ -57,7 +57,7 @@ pub struct Session {
     pub(crate) backend: Arc<Backend>,
     pub(crate) warnings: Vec<String>,
     pub(crate) seat: Seat,
-    /// If set, its queries take their turns as this group, and not as their user.
+    /// If set, its queries take their turns as this group, and have none of their user's limits.
     pub(crate) floor: Option<crossdock_coordinator::Floor>,
     allowance: Allowance,
     /// Was begun while the statement waited for the catalog, and becomes its first query.
@@ -134,13 +134,15 @@ impl Session {
         }
     }
 
-    /// A session that works for this one's statement, outside its transaction.
-    pub(crate) fn session_apart(&self) -> Self {
+    /// A session that works for this one's statement, outside its transaction. It may write whatever the default mode is,
+    /// so the statement must have passed [`Self::permit_change`].
+    pub(crate) fn session_apart(&self) -> Result<Self> {
         let mut session = self.database.session(self.user.clone());
         session.settings = self.settings.clone();
         session.seat = self.seat.clone();
         session.details = self.details.clone();
-        session
+        session.settings.set_read_only_by_default(false)?;
+        Ok(session)
     }
 
     /// For a client that is sent the batches themselves, which must then have their columns' types.

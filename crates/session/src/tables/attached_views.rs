@@ -67,7 +67,8 @@ impl Session {
             self.catalog.check_rights_can_follow(name)?;
             self.check_no_table_has(&TableRef { name: simple_name(new_name)?, ..name.clone() }).await?;
         }
-        let mut session = self.session_apart();
+        self.permit_change()?;
+        let mut session = self.session_apart()?;
         session.catalog = self.catalog.apart();
         session.canceller = self.canceller();
         let outcome = session.change(statement, Vec::new()).await?;

@@ -194,7 +194,7 @@ impl Session {
         self.permit_change()?;
         self.require_on_target(statement)?;
         let name = self.resolve(name);
-        let limits = self.database.users().limits_of(&self.user, &self.seat);
+        let limits = self.limits();
         let runs_queries = !matches!(statement.syntax(), Some(ast::Statement::Truncate(_)));
         let wait = async {
             // The gates come first, as they do for a session that has a cursor open. The other order could deadlock.

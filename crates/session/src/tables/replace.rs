@@ -128,7 +128,8 @@ impl Session {
         }
         if !files.is_empty() {
             let order = if order.is_empty() { table.sort_order().to_vec() } else { order };
-            self.compact_in_order(statement, &name, &table, &files, order).await?;
+            let rewrite = if optimize.is_for_erasure { Rewrite::Upkeep } else { Rewrite::Compaction };
+            self.compact_in_order(statement, &name, &table, &files, order, rewrite).await?;
         }
         Ok(files.len())
     }
@@ -169,7 +170,8 @@ impl Session {
         table: &Table,
         files: &[DataFile],
     ) -> Result<usize> {
-        self.compact_in_order(statement, name, table, files, table.sort_order().to_vec()).await
+        self.compact_in_order(statement, name, table, files, table.sort_order().to_vec(), Rewrite::Compaction)
+            .await
     }
 
     async fn compact_in_order(
@@ -179,6 +181,7 @@ impl Session {
         table: &Table,
         files: &[DataFile],
         order: Vec<SortKey>,
+        rewrite: Rewrite,
     ) -> Result<usize> {
         let chosen = files.iter().map(|file| (file.url.clone(), Default::default())).collect();
         let rows = Rows {
@@ -190,7 +193,7 @@ impl Session {
         let mut append = self.catalog.begin_append(name).await?;
         self.write_rows(statement, rows, &mut append).await?;
         let file_count = append.file_count();
-        let added = self.catalog.replace(append, urls_of(files), Rewrite::Compaction)?;
+        let added = self.catalog.replace(append, urls_of(files), rewrite)?;
         if let Some(expected) = files.iter().map(DataFile::live_rows).sum::<Option<u64>>()
             && added != expected
         {

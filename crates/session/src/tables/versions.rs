@@ -66,10 +66,9 @@ impl Session {
     /// files that still hold deleted rows are rewritten first.
     async fn expire_now(&mut self, statement: &Statement, name: &TableRef, keep: usize) -> Result<()> {
         let has_rewritten = self.rewrite_files_with_deleted_rows(statement, name).await?;
-        // The new version has the same rows as the one before it, and must not push out another that was asked for.
         let keeps_deleted_rows = has_rewritten && keep > 1;
         let is_incomplete = keep == 1 && self.has_deleted_rows(name).await?;
-        let expired = self.catalog.expire_versions(name, keep + usize::from(keeps_deleted_rows)).await?;
+        let expired = self.catalog.expire_versions(name, keep).await?;
         if keeps_deleted_rows || expired.keeps_deleted_rows {
             let warning = "deleted rows stay in the store until the versions that were kept have expired too; \
                 to erase them now, keep 1 version";
@@ -140,7 +139,7 @@ impl Session {
         {
             optimize.is_for_erasure = true;
         }
-        let mut session = self.session_apart();
+        let mut session = self.session_apart()?;
         let outcome = Box::pin(session.change(&rewrite, Vec::new())).await?;
         Ok(!matches!(outcome, Outcome::Done(tag) if tag == "OPTIMIZE 0"))
     }

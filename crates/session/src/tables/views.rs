@@ -191,7 +191,13 @@ impl Session {
             refresh = handle.attend(inputs.plan_refresh(view, &query, &mut pinned)).await?;
         }
         let (query, removed) = match refresh {
-            Refresh::Nothing => return handle.succeed().map(|()| 0),
+            Refresh::Nothing => {
+                // A refresh that has read older sources needs a version to conflict with.
+                if self.catalog.is_contested(name)? {
+                    handle.attend(self.catalog.remove(name, HashSet::new(), Rewrite::Exclusive)).await?;
+                }
+                return handle.succeed().map(|()| 0);
+            }
             Refresh::Append(gained) => (*gained, HashSet::new()),
             Refresh::Recompute => (query, urls_of(&handle.attend(view.data_files(None)).await?)),
         };
