@@ -16,11 +16,11 @@ expected failure there, or none yet.
 | lk1 | An `INSERT` into an attached table loses a column's values if `ALTER COLUMN .. TYPE numeric` commits meanwhile | Fixed |
 | lk2 | `ALTER COLUMN .. TYPE numeric` turns the column to NULL in every other branch of the table | Fixed |
 | tb3 | `rollback_to_version` empties a column that was rewritten and renamed | Fixed |
-| op1 | A drill or a restore runs a job again that has already committed outside the cluster | Partly fixed. Left: a bucket, a volume or a home of `up` that is put back in place looks like a failover (t5e) |
+| op1 | A drill or a restore runs a job again that has already committed outside the cluster | Partly fixed. Left: an export that was taken away, keys that cannot list or read, expired snapshots of format 1, and an earlier build's run |
 | op3 | The audit trail's cleaner deletes another program's files under `history/` | Fixed |
 | kn4 | A table made from Parquet rounds later writes to the file's scale, which pyarrow only inferred: 0.25 is acknowledged and stored as 0.3. Also after our own export and reload | Fixed |
-| kn5 | A `numeric` column that 5eb2023 made from a query rounds: 19.99 becomes 20 | Partly fixed. Left: products still round |
-| kn8 | Stored values are rounded to 16 places without a word: `SET v = v * v`, any quotient, and the exact `x` in `coalesce(x, a / b)` or a `UNION`. A sum of tiny quotients becomes 0. `DELETE ... WHERE ratio <> a / b` then deletes rows that PostgreSQL keeps | Partly fixed. Left: stored quotients and products keep 16 places. `test_values.py` |
+| kn5 | A `numeric` column that 5eb2023 made from a query rounds: 19.99 becomes 20 | Fixed |
+| kn8 | Stored values are rounded to 16 places without a word: `SET v = v * v`, any quotient, and the exact `x` in `coalesce(x, a / b)` or a `UNION`. A sum of tiny quotients becomes 0. `DELETE ... WHERE ratio <> a / b` then deletes rows that PostgreSQL keeps | Partly fixed. Left: stored quotients keep 16 places, also with a product added. `test_values.py` |
 | lk10 | `DROP TABLE ... RESTRICT` drops an attached table that a view reads | Fixed |
 | tb5 | Each tag on an old version makes one of the newest `keep_versions` expire | Fixed |
 | cl1 | `COPY FROM` drops a carriage return that ends a row's last value, where PostgreSQL refuses the data | Fixed |
@@ -45,7 +45,7 @@ expected failure there, or none yet.
 | fi3 | A filter misses rows of an Iceberg table whose imported Parquet has timestamps in milliseconds | Fixed |
 | fi4 | An imported file's own column overrides its identity partition, and then no filter finds the row | Fixed |
 | kn11 | In SeaweedFS's catalog, a column that another engine drops and adds again shows the dropped values, in files without field ids | Fixed |
-| kn23 | A table format's log above the location, or above what its keys may list, is not seen, so deleted rows are read | Partly fixed. Left: keys that cannot list above the location |
+| kn23 | A table format's log above the location, or above what its keys may list, is not seen, so deleted rows are read | Partly fixed. Left: other formats than Iceberg, with keys that cannot list above the location |
 | fi1 | A CSV export of one column loses rows when it is read back, if values hold bars or semicolons | Partly fixed. Left: a name that looks like a title. `test_open_files.py` |
 | fi2 | A CSV export without a header loses leading spaces when it is read back, even with `delimiter` | Fixed |
 | fi6 | A CSV file of one column without a header has no rows if all are null | Fixed |
@@ -57,22 +57,22 @@ expected failure there, or none yet.
 | tb11 | `INSERT OVERWRITE` keeps the old rows of the partition NaN | Fixed |
 | kn13 | `REPEATABLE READ` that first reads a folder or an attached table in a later statement misses a deletion, a rename or the end of a long upload | Partly fixed. Left: a state that this coordinator had not seen. `test_lake.py` |
 | kn18 | A question about functions that cannot be planned gets no rows. `pg_depend` and `pg_rewrite` are empty, `relpages` is 0, and an attached table that is not loaded shows 0 for `reltuples` and `relnatts` | Partly fixed. Left: `pg_depend` is empty. `test_values.py` |
-| va1 | Arrays of arrays of unequal lengths are accepted, and their dimensions are then false | Partly fixed. Left: `array_dims` of ragged lists from files (read, not run) |
+| va1 | Arrays of arrays of unequal lengths are accepted, and their dimensions are then false | Fixed |
 | va3 | A `LIKE` pattern that ends in its escape character matches, instead of failing | Fixed |
 | va4 | `to_number` pads its result to the places of the format | Fixed |
 | va2 | A fractional power just under a power of ten has one more digit than PostgreSQL's | Fixed |
 | lk3 | After a coordinator's crash, a job reads an attached table with the columns of its last write, and not those that it pinned | Fixed |
-| lk4 | A job's export is done twice if the coordinator dies as it ends | Partly fixed. Left: a single exported file that is taken away during the failover is written again |
+| lk4 | A job's export is done twice if the coordinator dies as it ends | Partly fixed. Left: a single exported file that is taken away during the failover is written again. `test_open_jobs.py` |
 | tb8 | One `UPDATE` is offered for resuming under two ids, and both commit | Fixed |
 | ru3 | Partial aggregates take unchecked statistics as proof, so even a query without a filter gets a wrong sum | Fixed |
 | kn15 | Damage in another program's file without checksums gives a wrong answer. Its sound second copy is not read, and never repairs it | Partly fixed. Left: buckets, and stores that were copied without their attributes |
 | op14 | After a takeover from 5eb2023, that coordinator answers without a write that its successor has acknowledged | Fixed |
 | kn24 | A write that had failed shows after `recover` or a restore, if both stores went back to before its withdrawal (simulation, seed 3289) | Fixed |
-| kn14 | False statistics in another program's Parquet or manifests make a filter miss rows | Open, `test_false_statistics.py` |
-| kn16 | Views and defaults of 5eb2023 read a time in the reader's zone. Its scripts over Spark's timestamps change meaning | Open |
+| kn14 | False statistics in another program's Parquet or manifests make a filter miss rows | Fixed for columns' statistics, [at a cost](bugs/false-statistics-make-a-filter-miss-rows.md). Left: summaries of partitions, and the paths of position deletes |
+| kn16 | Views and defaults of 5eb2023 read a time in the reader's zone. Its scripts over Spark's timestamps change meaning | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
 | kn17 | Other engines may misread files that earlier versions wrote. Structs loaded with another table's field ids must be loaded again | Open |
-| kn19 | By default Flight rounds quotients to 16 places, and sends over 292 years of hours as days. Flight's JDBC driver cuts fractions and shifts timestamps. ADBC repeats old parameters | Open |
-| kn20 | Listed differences from PostgreSQL: `sum(real)`, `round` of an integer, `smallint` does not overflow, byte order of strings, zones before 1970, `clock_timestamp()` stands still, ill-typed statements are answered, keys are not enforced. Not listed: a filter above `DISTINCT` or a window that tells `1.0` from `1.00` | Open |
+| kn19 | By default Flight rounds quotients to 16 places, and sends over 292 years of hours as days. Flight's JDBC driver cuts fractions and shifts timestamps. ADBC repeats old parameters | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
+| kn20 | Listed differences from PostgreSQL: `sum(real)`, `round` of an integer, `smallint` does not overflow, byte order of strings, zones before 1970, `clock_timestamp()` stands still, ill-typed statements are answered, keys are not enforced. Not listed: a filter above `DISTINCT` or a window that tells `1.0` from `1.00` | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
 | kn25 | A version's date can be wrong if all clocks were, or another tool wrote it. Old changes of columns have no date. `FOR TIMESTAMP AS OF` then picks wrongly | Open |
 
 ## Security
@@ -84,13 +84,13 @@ expected failure there, or none yet.
 | se1 | Jobs that a new password has stopped run again and commit, if the coordinator crashes just after | Fixed |
 | se2 | A marked secret is masked only up to its first `&`, and the rest is kept in the audit trail | Fixed |
 | se3 | An `INSERT` job that has ended keeps a value in its error, and `WAIT FOR JOB` copies it to the audit trail | Fixed |
-| kn28 | A secret in a plain string, a comment or a quoted name enters the history and the trail. The log has the text of every `INSERT` | Partly fixed. Left: names, and bare words in comments |
+| kn28 | A secret in a plain string, a comment or a quoted name enters the history and the trail. The log has the text of every `INSERT` | Partly fixed. Left: names, and bare words in comments. `test_open_sharing.py` |
 | tb4 | Erasure does not happen, with no warning, if another tool has lately expired a version | Partly fixed. Left: the other tool's files stay an hour, with a warning |
-| kn29 | Erased rows stay in the cache of a worker that was away during a restart of the coordinator, or 65,536 deletions. Versions that expire by themselves may not erase deleted rows | Partly fixed. Left: automatic expiry rewrites no file |
+| kn29 | Erased rows stay in the cache of a worker that was away during a restart of the coordinator, or 65,536 deletions. Versions that expire by themselves may not erase deleted rows | Fixed |
 | op12 | `up` opens all of the machine's files again after one start without its store's folder | Fixed |
-| kn30 | A replaced coordinator that is cut off lets a dropped user, or an old password, list and cancel queries. For a second it runs queries, whose state and counts show in `system.queries` | Open |
-| kn31 | A query's time, `max_scanned_mib` and join order hint at a view's hidden rows. Shared results tell what others have asked. Errors tell whether a table exists | Open |
-| kn32 | Signing out does not revoke a token. A plain S3 client's requests can be replayed for 15 minutes. A stranger can use up a port's connections, or stop the coordinator by forwarding one store's address to another | Partly fixed. Left: all but the sign-out |
+| kn30 | A replaced coordinator that is cut off lets a dropped user, or an old password, list and cancel queries. For a second it runs queries, whose state and counts show in `system.queries` | Partly fixed. Left: listing and cancelling the user's own queries |
+| kn31 | A query's time, `max_scanned_mib` and join order hint at a view's hidden rows. Shared results tell what others have asked. Errors tell whether a table exists | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
+| kn32 | Signing out does not revoke a token. A plain S3 client's requests can be replayed for 15 minutes. A stranger can use up a port's connections, or stop the coordinator by forwarding one store's address to another | Partly fixed. Left: the replay, floods, and an address that is forwarded during a start |
 
 ## Crashes, leaks and hangs
 
@@ -99,35 +99,35 @@ expected failure there, or none yet.
 | kn34 | The coordinator's memory grows with each commit, and with reads. Documented: 33 to 180 KB a commit. Seen: 1.4 MB with 20 text columns and 7 MB with 200, up to 4.4 GiB | Fixed |
 | kn69 | Not on record before; it shares kn34's cause. After filters on many text columns of some hundred files, a small worker fails unrelated queries with 53200, and goes on doing so | Fixed |
 | ru5 | One query for a third value of a column makes the coordinator hold 600 MiB outside every budget | Fixed |
-| kn36 | Coordinators and stores have no ceiling on memory. After 32 abandoned steps the coordinator restarts itself, and fails everybody's queries | Open |
+| kn36 | Coordinators and stores have no ceiling on memory. After 32 abandoned steps the coordinator restarts itself, and fails everybody's queries | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
 | st1 | A write to very many partitions restarts the worker three times | Fixed |
 | st2 | Rows with very many nulls restart the worker, and a sort, write or MERGE that should finish gets 53200 | Fixed |
-| op10 | One worker with a damaged or stray `cluster-id` stops the coordinator, and keeps it stopped | Partly fixed. Left: a drill's worker. A fix lost data, and was undone. `test_open_drills.py` |
-| op11 | A drill's coordinator calls the live one, and stops it if the second store is away | Partly fixed. Left: a second drill on the same machines. `test_open_drills.py` |
-| op5 | A file that a store's disk cannot read counts as an outage, and not as damage | Partly fixed. Left: an unreadable lease or listing |
+| op10 | One worker with a damaged or stray `cluster-id` stops the coordinator, and keeps it stopped | Partly fixed. Left: a drill's worker on a bucket, or after a full restart since the backup. `test_open_drills.py` |
+| op11 | A drill's coordinator calls the live one, and stops it if the second store is away | Fixed |
+| op5 | A file that a store's disk cannot read counts as an outage, and not as damage | Partly fixed. Left: an unreadable folder. `test_open_disks.py` |
 | op8 | No coordinator can start while a store is too full to catch up | Fixed |
 | op9 | On a disk that is out of inodes, no table can be dropped and no coordinator starts | Fixed |
-| op13 | The manual's upgrade for containers leaves a cluster of a7173281 unable to write | Open |
+| op13 | The manual's upgrade for containers leaves a cluster of a7173281 unable to write | Fixed |
 | ex3 | Workers that reach only the coordinator and each other hold a query up for some seconds for every task that they ran | Fixed |
 | kn35 | In a soak the coordinator went from 165 to 204 threads. Never explained | Open |
-| kn37 | A column of lists whose few huge values lie together restarts the worker, and with it other queries' attempts. So does a cancel during one pass over a huge value | Partly fixed. Left: `ILIKE`; the lists were not tried. `test_open_restarts.py` |
+| kn37 | A column of lists whose few huge values lie together restarts the worker, and with it other queries' attempts. So does a cancel during one pass over a huge value | Partly fixed. Left: the lists were not tried |
 | kn38 | A task that has its worker killed by the kernel costs 33 to 100 restarts | Open after an attempt, `test_open_restarts.py` |
-| kn39 | A stalled node's file stays for ever if it comes an hour late, or after 256 writes and a new coordinator | Open |
+| kn39 | A stalled node's file stays for ever if it comes an hour late, or after 256 writes and a new coordinator | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
 | kn40 | Files stay after a commit in doubt to another catalog, or a write there during which the coordinator stops (on our stores, together with them) | Open |
-| kn41 | Without the right to list uploads, those of a killed worker stay. An upgrade that is given up leaves its copies | Open |
+| kn41 | Without the right to list uploads, those of a killed worker stay. An upgrade that is given up leaves its copies | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
 | kn42 | Seen once, never explained: a worker ended without a word under the fuzzer | Open |
 | kn43 | Seen once, never explained: two metadata files outlasted their dropped table. The causes of a leftover `COPY` file and a leftover upload were only inferred | Open |
 | kn44 | Nothing looks for damage in copies that no query reads, and other tools get a copy's bytes unchecked | Partly fixed. Left: nothing looks for damage in the background |
 | kn45 | `LIMIT`, `EXISTS` or `IN` does not end some correlated recursions round a cycle | Open |
 | kn46 | Every commit waits for the second store. Every statement and login waits for the first. No coordinator starts or takes over without all stores | Open |
 | kn47 | While the second store is away, reads and logins stop once most workers have restarted. `recover` does not help | Partly fixed. Left: it takes `recover`. `test_outages.py` |
-| kn48 | If a second store goes before its neighbour has caught up, writes wait for both | Open |
+| kn48 | If a second store goes before its neighbour has caught up, writes wait for both | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
 | kn49 | If the coordinator is lost with half of the workers, as with one of two machines, writes wait for an operator | Open, and [argued](waits-that-safety-needs.md) |
 | kn50 | After the stores restart, one worker that is gone for good keeps the coordinator from starting until `recover` | Open, and [argued](waits-that-safety-needs.md) |
-| kn51 | Beside endless tasks, a long task starts over again and again, and takes many times as long. Moved from KI to NH by e443337d | Open |
-| kn52 | A client waits two hours after the coordinator's machine loses power | Open |
-| kn53 | Before Linux 6.15, a vanished client that had stopped reading holds its query for 4 minutes. A cut of over 10 s can count as vanishing | Open |
-| kn54 | A user's slow readers hold up that user's other large results, or fail them with 53300 | Open |
+| kn51 | Beside endless tasks, a long task starts over again and again, and takes many times as long. Moved from KI to NH by e443337d | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
+| kn52 | A client waits two hours after the coordinator's machine loses power | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
+| kn53 | Before Linux 6.15, a vanished client that had stopped reading holds its query for 4 minutes. A cut of over 10 s can count as vanishing | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
+| kn54 | A user's slow readers hold up that user's other large results, or fail them with 53300 | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
 
 ## Other broken promises
 
@@ -153,15 +153,15 @@ expected failure there, or none yet.
 | fi9 | A query gives up after 2 s on a catalog that throttles in the protocol's own way | Fixed |
 | cl2 | `COMMIT` saves a transaction's writes though the query of its `WITH HOLD` cursor fails | Fixed |
 | va5 | Comparing two stored decimals of different scales fails with an overflow | Fixed |
-| kn55 | A row past a `LIMIT`, or one that a join drops, can fail the query | Open |
+| kn55 | A row past a `LIMIT`, or one that a join drops, can fail the query | Partly fixed. Left: windows, computed offsets, large inputs, and subqueries in the select list under a computed limit. `test_queries.py` |
 | kn56 | `DROP ... CASCADE` keeps dependent views | Open |
 | kn57 | The upgrade fails some views, and the `REFRESH` of some materialized views. Old and new exports of UUIDs cannot share a folder | Partly fixed. Left: `REFRESH`, exports of UUIDs, and replaced tables that are read in part |
-| kn58 | Needless refusals: a correlated `WITH` read twice, `ALL TABLES IN SCHEMA` when attached, a `void` partition field, a renamed column's old name. A filter does not shorten an inferred listing | Open |
-| kn59 | A statement fails after 4 s if another party's bucket is away during a view's check or a long footer, or has not answered this coordinator yet, as after a failover. A spool that takes 15 s on every store fails a query. A pause counts against a request that was already failing | Open, `test_open_known.py` |
+| kn58 | Needless refusals: a correlated `WITH` read twice, `ALL TABLES IN SCHEMA` when attached, a `void` partition field, a renamed column's old name. A filter does not shorten an inferred listing | Partly fixed. Left: a correlated `WITH` with `random()` or frames of peers, an old name beside other programs' files, and the listing |
+| kn59 | A statement fails after 4 s if another party's bucket is away during a view's check or a long footer, or has not answered this coordinator yet, as after a failover. A spool that takes 15 s on every store fails a query. A pause counts against a request that was already failing | Partly fixed. Left: the slow spool |
 | kn60 | After a coordinator's clock was ahead, Spark cannot expire versions, and times are refused. A clock that jumps expires tokens | Open |
 | kn61 | Statements fail with 57P01 when one of several stores returns old or empty. If the first loses its disk after a withdrawal, only a restore starts the cluster. A result whose client has rows can fail with XX001. Workers' copies are not synced | Open |
 | kn62 | A cancel can overtake its statement, comes after buffered rows, and waits for a paused node. An administrator cannot cancel for others while the first store is away. A cancelled write can be resumed if the workers that recorded that are lost with the coordinator. Leases trust clocks across a suspend | Partly fixed. Left: all but the cancelled read that could be resumed |
-| kn70 | Inside a transaction, changes to attached tables and users, exports and `expire_versions` commit by themselves, so a `DELETE` stays if the `INSERT` after it fails. An erasure that fails after the commit gives only a warning | Open |
+| kn70 | Inside a transaction, changes to attached tables and users, exports and `expire_versions` commit by themselves, so a `DELETE` stays if the `INSERT` after it fails. An erasure that fails after the commit gives only a warning | Partly fixed. Left: attached tables, users and exports |
 | kn63 | The judge excuses a Flight statement that fails with 28P01 in a handover to a clock that is a day ahead | Open |
 | kn64 | A standby had to write after "up to half" of the workers died with the coordinator, and now "under half". The check of promises mends the workers' fault after 10 s if a successor waits | `tests/test_needed_waits.py` demands the wait |
 | kn65 | Tests that a lost worker is given up were replaced by tests of `recover`. Tests of a store's outage now log in beforehand | `tests/test_needed_waits.py` demands the wait |
@@ -180,23 +180,23 @@ Worst first.
 
 | Id | What happens | State |
 |---|---|---|
-| op15 | A commit is acknowledged without its files, if both stores lose them while the first restarts during a withdrawal | [Open](bugs/commit-outlasts-its-files-across-a-restart.md), with no expected failure |
-| t8c | `DROP` takes another engine's write to a branch that the transaction had copied | Open, `test_open_drops.py` |
+| op15 | A commit is acknowledged without its files, if both stores lose them while the first restarts during a withdrawal | Fixed |
+| t8c | `DROP` takes another engine's write to a branch that the transaction had copied | Fixed |
 | t4a | Loaded rows became unreadable once their version expired after a rename (a regression) | Fixed |
 | t7a | An old disk was served, since its witness was taken for a drill's; and a restore after a move hung (regressions) | Fixed |
 | t4c | 0.25 is stored as 0.3 in a column that PyIceberg added | Fixed |
-| t4e | `DROP` takes another engine's write if the copy named the present version | Open: a fix lost other rows (t8a), and was undone. `test_open_drops.py` |
+| t4e | `DROP` takes another engine's write if the copy named the present version | Fixed |
 | t5a | After a crash, an `INSERT` job fills an attached table's new column with a dropped one's values | Fixed |
 | up1 | After an upgrade from 5eb2023, the columns of JSON files change places | Fixed |
 | t4d | A quoted first row of a CSV file is dropped (a regression) | Fixed |
 | t4b | An imported file's renamed column reads null once its old name is used again | Fixed |
-| t4g | `REPEATABLE READ` misses a deletion under a folder that was seen from above | Partly fixed. Left: a subfolder that vanishes whole. `test_open_files.py` |
+| t4g | `REPEATABLE READ` misses a deletion under a folder that was seen from above | Fixed |
 | t4h | Some CSV files of words lose their first row | Partly fixed, `test_open_files.py` |
 | t4i | Given digits beside a quotient are lost through `round`, `trunc` and `generate_series` | Fixed |
 | t2c | Rewrites, `INSERT OVERWRITE` and `ALTER` mistreat another tool's padded `char(n)` (with t2d and t2g) | Fixed |
-| t6e | `jsonb` that another tool wrote inside an array does not equal the same document | Open, `test_open_access.py` |
-| t5e | A home of `up` that is restored in place runs its export job again | Open, `test_open_jobs.py` |
-| t7e | After `cp -r` of one store, a longer damaged copy of another tool's file replaces the sound one | Partly fixed. Left: a flipped bit gives a wrong answer. `test_open_disks.py` |
+| t6e | `jsonb` that another tool wrote inside an array does not equal the same document | Fixed, but for files that earlier builds rewrote |
+| t5e | A home of `up` that is restored in place runs its export job again | Fixed |
+| t7e | After `cp -r` of one store, a longer damaged copy of another tool's file replaces the sound one | Partly fixed. Left: a flipped bit while the other store is away |
 | t6a | After a crash the trail showed uncommitted writes as done, and lacked some events. Exports lost their destination, and some errors kept values | Fixed |
 | t7d | A store that started on an unfinished copy later calls the sound file damaged (a regression) | Partly fixed. Left: a copy with a flipped bit. `test_open_disks.py` |
 | t7f | Earlier builds' views and external tables over CSV of words do not open (a regression) | Fixed |
@@ -211,14 +211,46 @@ Worst first.
 | ex7 | Throttled S3 fails a statement after 2 minutes | Fixed |
 | t2a | Queries and writes lose their vended keys (with t2b and t2f) | Fixed |
 | t2e | A table whose data lies in another bucket cannot be changed | Fixed |
-| t4f | An export of text with capitalized names is refused when it is read (a regression) | Partly fixed. Left: one column, or under ten rows (t8d) |
+| t4f | An export of text with capitalized names is refused when it is read (a regression) | Fixed |
 | t5b | A statement that reads the catalog's views cannot go on after an unrelated `CREATE TABLE` (a regression) | Fixed |
 | t5c | A temporary table made every commit buffer its held cursors (a regression) | Fixed |
-| t5d | After a crash on S3, a job succeeds 15 s before its `_SUCCESS` exists | Open, `test_open_jobs.py` |
-| t8b | Some ordinary CSV files are refused until they are given `header` (a regression) | Open for files of one column, `test_open_headers.py` |
-| t8d | An export without values whose names look like numbers gains its header as a row | Open, `test_open_headers.py` |
+| t5d | After a crash on S3, a job succeeds 15 s before its `_SUCCESS` exists | Fixed |
+| t8b | Some ordinary CSV files are refused until they are given `header` (a regression) | Partly fixed. Left: an unusual name above one column of words |
+| t8d | An export without values whose names look like numbers gains its header as a row | Partly fixed. Left: an export without rows whose names look like values, or one whose every name holds a delimiter. `test_open_files.py` |
 | op16 | A deposed coordinator's files stayed, its successor's writes waited for it after its exit, and a withdrawn commit lost to later ones | Fixed |
-| ru6 | Now and then `max_scanned_mib` fails a query that needs far less | Open, `test_open_limits.py` |
+| ru6 | Now and then `max_scanned_mib` fails a query that needs far less | Fixed |
+
+## Found since b27f5502
+
+Worst first.
+
+| Id | What happens | State |
+|---|---|---|
+| h1e | With `keep_versions = 2`, `expire_versions(t, 2)` destroys the version before a `DELETE` | Open |
+| h2a | CSV without a header loses a first row such as `,0` or `iPhone,1999` | Partly fixed. Left: `,0` without declared columns. `test_open_files.py` |
+| f2a | CSV without a header loses a first row that holds `Valid` (a regression) | Fixed |
+| f2b | A lone quoted row of CSV after a byte order mark is lost (a regression) | Fixed, but for a row of only words (kn22) |
+| h1b | An earlier, open `REFRESH` commits over a later one, and a deleted row returns | Open |
+| h1h | With `pg_temp` first in the search path, a job that creates a table succeeds and leaves none | Open |
+| h2b | Of two delimiters that fit, one is chosen in silence | Fixed |
+| h2c | A load merges the folders `k=3.10` and `k=3.1` | Fixed |
+| h2d | Times outside the day and Spark's intervals are misread, and folders' names that are not UTF-8 merge (with h2e and h2f) | Fixed |
+| h2h | After the sample, the JSON key `E` is read as the column `e` | Open, `test_open_files.py` |
+| h2j | A crash during a local export leaves a file that other programs read | Open, with no expected failure |
+| h1c | A long export or another table's open write delays erasure without a word | Open |
+| h1d | A job that crashes while committing leaves a manifest with an erased value | Open |
+| h3d | After a restore into a bucket, erased rows stay in files that were written after the backup | Open |
+| h3a | One store's dead disk stops the cluster (a regression) | Open |
+| h3b | After a restore on the former standby, the second coordinator stops both (a regression) | Open |
+| h1i | On S3, an export in flight makes a takeover last 33 s (a regression) | Open |
+| h1a | Maintenance runs under an administrator's limits, and can deadlock | Open |
+| h3c | A read-only third store holds writes up for minutes | Open |
+| h3e | On a full single store, `system.audit` cannot be read | Open |
+| h3f | One short copy of an audit file fails `system.audit` | Open |
+| h1f | Jobs ignore `result_cache = off` | Open |
+| h1g | Erasure fails in `BEGIN READ WRITE` if the session defaults to read-only | Open |
+| h2g | `varchar(n)`, `char(n)` and `timestamp(p)` that are declared for files are ignored | Open, `test_open_files.py` |
+| h2i | Exporting one new file fails some concurrent reads of its local folder with XX001 | Open, with no expected failure |
 
 ## No fix is asked for
 
@@ -233,8 +265,8 @@ Worst first.
 ## Also open
 
 - r16: a key with two slashes fails every query that lists it (`test_open_files.py`). r10 is the listing of kn58. r12, r15 and r21 are fixed.
-- PyIceberg's appends pass the limits of `smallint` and `varchar(n)`. Nothing is cut.
-- What is left of kn34 and kn69: deleted files' entries stay in the bounded caches until they age out, no test compares a cache's charge with the allocator's count, and a worker that is short of memory does not give up footers.
+- In an attached catalog, other engines' appends pass the limits of `smallint` and `varchar(n)`. Nothing is cut.
+- What is left of kn34 and kn69: deleted files' entries stay in the bounded caches until they age out, only the catalog's caches are tested against the allocator's count, and a worker that is short of memory does not give up footers.
 
 ## Unexplained sightings
 
@@ -242,14 +274,15 @@ Worst first.
 - The mix's p99 was 1.27 s in one round. A check of repeated pages saw 20 under load, where 15 are allowed.
 - Workers that are all silent are given up after 12 s, where the promise says 5.
 - Seen once: `arrow.bool8` is ingested as integers, and an `arrow.uuid` parameter comes back as bytes.
-- Seen once: a user with only `INSERT` can read a table's count of rows. `REFERENCES` needs no right on its table.
+- Seen once, in a check of promises on S3 (seed 1090104): a cancel took 9 s to pass a draining coordinator, which breaks D56.
+- Seen once each: a load of JSON stores null despite a `DEFAULT`, unsampled files' extra members and fields vanish under `*`, a dbt snapshot with a quotient gains a false row, and a false warning of equality deletes.
 - Seen once: `test_exports.py::test_the_patterns_of_one_query_agree_about_a_file_that_another_program_changes[moved]` failed. Its output was not kept, and 40 more runs passed.
 - Seen once each: a first `up` failed beside other `up`s, and `up --workers 1` served an old store though other workers' folders were kept.
 - In runs of the check of promises: a client died once. In three runs a paused node exited, just as the shell that had started them ended.
 
 ## Open, with no expected failure
 
-What is left of kn1, kn23, kn28, kn29, kn32, lk4, op5, tb4 and va1. kn16, kn17, kn25, kn30, kn31, and most of kn35 to kn70.
+What is left of op1, t7e, kn14, kn23, kn30, kn32 and tb4, and parts of kn20 and kn55. h2i, h2j, kn17, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, kn62, kn63, kn67 and kn68.
 
 ## Fixes that no outside test has tried
 
@@ -269,11 +302,12 @@ tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37
 - kn34 with temporary tables and writes that are rolled back.
 - Most tests run with reuse off, which is not the default.
 - In docs/security.md: D72's links, D76, D170, the spacing of logins, rights in attached catalogs, and `DROP LOCATION` during an export.
-- A bucket that is copied back without deleting keeps later files, so erased rows may stay (seen once).
 - Backup and restore under load, and kills during a restore. Upgrades of `up`, with TLS, and `RESUME QUERY` across builds.
 - A `recover` for lost workers lapses if a background commit comes before it is read. A commit that has landed waits 2 minutes for its witness, and cannot be cancelled.
 - On S3, `RESUME QUERY` of a write to another catalog may give 42704, though the error advises it.
-- A crash between the `RENAME` of an attached table and its check leaves the late row under the new name. `stage` drops its new table without the guard of kn6.
-- `Vendor::grants` may take a read-only location's keys for writes. Vended `s3.sse.*` settings appear to be ignored.
+- Vended `s3.sse.*` settings appear to be ignored.
+- `--require-tls` on one of three stores hangs queries (seen twice). A damaged `identity` file stops a store without naming a remedy. A standby with a wrong list of stores may fail only at the failover.
+- Jobs past the limit of 1,000 queries may fail for good. Undoing a rollback may not conflict with an open `MERGE`. CSV `COPY` drops a final `\.` without a newline.
+- An administrator's totals count a failed query whose epoch was never confirmed.
 - `FENCING_TIMEOUT` and `MARK_TIMEOUT` ignore throttling.
-- Integer `width_bucket`, two error codes, and the last digit of 2 in 4,000 powers differ from PostgreSQL 17's.
+- The last digit of 2 in 4,000 powers differs from PostgreSQL 17's.

@@ -15,16 +15,20 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 The table above does not count these. [The list of open bugs](../open-bugs.md) has their states.
 
+- [A stranger could use up a port's connections, or stop the coordinator](a-stranger-stops-the-cluster.md)
 - [`ALTER` and `DROP` lose values beside other writers](alter-beside-other-writers.md)
+- [Any right on a table showed its count of rows, and a foreign key needed none](any-right-shows-a-tables-size.md)
 - [Arrays of arrays of unequal lengths are accepted](arrays-of-unequal-lengths-are-accepted.md)
 - [The audit trail's cleaner deletes another program's files](audit-cleaner-deletes-another-programs-files.md)
 - [A drill or a restore runs a job again that has already written outside](backup-runs-a-job-again.md)
 - [A bucket that was put back is served before a late worker is heard](bucket-that-is-put-back-is-served-at-once.md)
+- [`width_bucket` of integers differs from PostgreSQL's on an edge](buckets-of-integers-differ.md)
 - [A cancel during one pass over a huge text restarts the worker](cancel-during-one-pass-restarts-the-worker.md)
 - [A read whose cancel was acknowledged just before a crash can be resumed](cancelled-read-can-be-resumed.md)
 - [A query gives up on a catalog that throttles by 503](catalog-that-throttles-by-503.md)
 - [Changing a `char(n)` to `varchar` brings another tool's padding back](change-of-type-brings-padding-back.md)
 - [A coordinator that is closing deletes what its statements need to be resumed](closing-coordinator-cleans-up-after-resumable-statements.md)
+- [Comments, and strings in double quotes, stayed in the trail and the log](comments-and-quoted-names-last.md)
 - [Changes commit though a query of their transaction would have failed](commit-beside-an-unfinished-query.md)
 - [A commit names files that its bucket has lost](commit-names-files-that-the-bucket-lost.md)
 - [A commit is acknowledged that no worker remembers](commit-without-a-connected-worker-has-no-witness.md)
@@ -38,9 +42,12 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A drill's coordinator stops the live one](drill-challenges-the-live-coordinator.md)
 - [A worker that served a drill stops the live coordinator](drill-worker-stops-the-live-coordinator.md)
 - [Dropping an attached table takes another engine's write with it](drop-takes-another-engines-write.md)
+- [An earlier refresh committed over a later one](earlier-refresh-undid-a-later-one.md)
 - [A job's submission does more, or less, than was asked](effects-beside-a-submitted-job.md)
 - [Erased rows stay in the cache of a worker that was away](erased-rows-stay-in-the-cache-of-a-returning-worker.md)
+- [Erasure failed in a read-write block of a read-only session](erasure-in-a-read-write-block.md)
 - [Erasure waits for an hour behind another tool's expiry](erasure-waits-for-another-tools-expiry.md)
+- [An expiry destroyed a version that it was asked to keep](expiry-pushed-out-a-version.md)
 - [An export hides that the coordinator must restart](export-hides-that-the-coordinator-must-restart.md)
 - [A CSV export is read back without some rows or leading spaces](exported-values-are-taken-for-syntax.md)
 - [Another program's false statistics make a filter miss rows](false-statistics-make-a-filter-miss-rows.md)
@@ -61,8 +68,13 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [Parquet files with and without a time zone can be queried together, but not loaded](local-times-beside-instants.md)
 - [A location inside a Delta table gives deleted rows](location-inside-a-delta-table.md)
 - [A longer, damaged copy replaces the sound one](longer-damaged-copy-replaces-the-sound-one.md)
+- [Maintenance had an administrator's limits](maintenance-had-an-administrators-limits.md)
+- [An attached catalog refuses `ALL TABLES IN SCHEMA`, a `void` field and a renamed column's name](needless-refusals-in-attached-catalogs.md)
+- [Another tool's `jsonb` inside an array does not equal the same document](nested-jsonb-of-other-tools-is-not-normalized.md)
 - [One `UPDATE` is offered for resuming under two ids, and both commit](one-update-is-resumed-twice.md)
 - [An old disk is served if its only witness joined later](only-witness-joined-after-the-old-disk.md)
+- [Another tool's append passes the limit of a `smallint` or a `varchar(n)`](other-tools-pass-the-limits-of-columns.md)
+- [A long write to another table puts off an erasure](other-writes-put-off-an-erasure.md)
 - [`INSERT OVERWRITE` keeps a partition that another tool has padded](overwrite-keeps-a-padded-partition.md)
 - [`INSERT OVERWRITE` keeps the old rows of the partition NaN](overwrite-keeps-the-partition-of-nan.md)
 - [Partial aggregates take unchecked statistics as proof](partial-aggregates-trust-unchecked-bounds.md)
@@ -70,7 +82,10 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [By default, rows and passwords cross the network in the clear](plain-by-default.md)
 - [Powers, `width_bucket` and newer literals differ from PostgreSQL 17's](powers-buckets-and-literals-differ-from-postgresql-17.md)
 - [A prepared `RESUME QUERY` keeps its versions as long as its connection lasts](prepared-resumption-keeps-its-versions.md)
+- [A product is rounded without a word when it is stored](product-is-rounded-without-a-word.md)
+- [A read-only location lends its keys to writes in an attached catalog](read-only-location-lends-its-keys-to-writes.md)
 - [`recover` does not end the stop of reads while the second store is away](recover-needs-the-second-store.md)
+- [A rename and the undoing of a creation lack the guard that drops have](rename-and-staging-lack-the-guard-of-drops.md)
 - [A query loses its vended keys if its table is renamed](renamed-table-loses-its-vended-keys.md)
 - [`REPEATABLE READ` misses a change that leaves no date](repeatable-read-misses-an-undated-change.md)
 - [Writes wait for a replaced coordinator that has found out and exited](replaced-coordinator-exits-before-it-is-asked.md)
@@ -82,29 +97,36 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [Reuse takes a query over its scan limit](reuse-takes-a-query-over-its-scan-limit.md)
 - [A rewrite respells another tool's text](rewrite-respells-another-tool-s-text.md)
 - [A rollback is refused after a harmless change of a column's type](rollback-refused-after-a-harmless-change-of-type.md)
+- [Small entries of the catalog's caches were charged too little](small-cache-entries-are-charged-too-little.md)
 - [`CREATE TABLE AS` does not outlast its first vended keys](staged-table-outlasts-its-vended-keys.md)
 - [A standby deletes a dropped table's files as they are restored](standby-deletes-files-as-a-bucket-is-restored.md)
+- [Some statements gave up on another party's bucket after 4 s](statements-give-up-on-an-absent-bucket.md)
+- [Some statements commit by themselves inside a transaction](statements-in-a-block-commit-by-themselves.md)
 - [Partial aggregates for every value of a column are charged to nobody](states-for-every-value-are-charged-to-nobody.md)
 - [A store serves damaged bytes](store-serves-damaged-bytes.md)
 - [A store that restarts without some files is called ready](store-that-lacks-files-is-called-ready.md)
 - [A store's server returns while its work on the disk goes on](store-writes-after-it-has-stopped.md)
+- [A subquery in the select list fails for a row that `ORDER BY .. LIMIT` drops](subquery-fails-for-a-row-past-the-limit.md)
 - [A successor writes `_SUCCESS` into a folder that no longer has the data](successor-marks-an-emptied-folder.md)
 - [The sweeper deletes files whose URL it cannot map](sweeper-deletes-files-whose-url-it-cannot-map.md)
 - [Each tag on an old version makes one of the newest expire](tags-push-out-the-newest-versions.md)
 - [Old tags push out the newest versions in Iceberg's format version 1](tags-push-out-versions-in-format-version-1.md)
 - [A coordinator of 5eb2023 answers without its successor's write](takeover-ignores-an-earlier-builds-lease.md)
 - [A task that outlasts its vended keys never finishes](task-outlasts-its-vended-keys.md)
+- [The test of a cut upload says that its fault hit nothing](test-of-a-cut-upload-misses-its-fault.md)
 - [A test of `REPEATABLE READ` writes its files within a tick of the snapshot](test-writes-files-within-a-tick-of-its-snapshot.md)
 - [Caches of metadata hold many times what they are charged (kn34, kn69)](text-bounds-keep-whole-blocks.md)
 - [A bucket that fails a few of its requests now and then counts as lost](three-failed-probes-lose-a-store.md)
 - [Throttled reads fail statements with 58030 after 2 minutes, where 10 are promised](throttled-epoch-check-fails-after-two-minutes.md)
 - [`to_number` pads its result to the places of the format](to-number-pads-its-result.md)
+- [A query that ran beside a failed check of the epoch showed its state and counts](unconfirmed-queries-show-their-counts.md)
 - [A file that the disk cannot read counts as an outage](unreadable-file-counts-as-an-outage.md)
 - [`up` creates a new cluster though its workers remember one, and cannot restore](up-creates-a-cluster-beside-its-workers.md)
 - [`up` opens the machine's files again after a start without its store (op12)](up-reopens-local-files.md)
 - [An upgrade from a7173281 leaves the cluster waiting](upgrade-from-format-2-leaves-the-cluster-waiting.md)
 - [After an upgrade from 5eb2023, the columns of files change places or types (up1, up4)](upgrade-moves-the-columns-of-files.md)
 - [The upgrade leaves views of wide tables unreadable for good (up2)](upgrade-overfills-the-views.md)
+- [Some values in files and folders change their meaning](values-in-files-and-folders-change-their-meaning.md)
 - [Rows with very many nulls restart the worker](very-many-nulls-restart-the-worker.md)
 - [With many views, statements fail just after the upgrade (up5)](views-fail-just-after-the-upgrade.md)
 - [What a query does not need fails it](what-a-query-does-not-need-fails-it.md)
