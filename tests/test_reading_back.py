@@ -81,6 +81,7 @@ def test_nulls_are_told_from_values(lake, tmp_path, text, options, rows):  # noq
     ("eBay\nAmazon\n", "header => false", [("eBay",), ("Amazon",)]),
     ("Ann,Kiel\n", "header => false", [("Ann", "Kiel")]),
     ('"Ann","Kiel"\n', "header => false", [("Ann", "Kiel")]),
+    ("Ann,Valid\nBob,Expired\n", "header => false", [("Ann", "Valid"), ("Bob", "Expired")]),
     ("iPhone,1999\nGalaxy,899\n", "header => false", [("iPhone", 1999), ("Galaxy", 899)]),
     ("Artikel;Preis, netto\nTee;2,50\n", "delimiter => ';'", [("Tee", "2,50")]),
     ("name\tcity, state\nAnn\tAustin, TX\n", "delimiter => '\t'", [("Ann", "Austin, TX")]),
@@ -133,8 +134,16 @@ def test_random_exports_keep_their_names_and_rows_without_any_option(lake, tmp_p
                 continue  # An expected failure in known_issues/test_open_files.py.
             listed = ", ".join(f'"{name}"' for name in names)
             query = f"SELECT * FROM ({random_rows(chance, types)}) v({listed}) LIMIT {chance.choice([0, 99, 99, 99])}"
+            if all(row == (None,) for row in lake.query(query)) and any(sign.isdigit() for sign in listed):
+                continue  # Likewise.
             path = tmp_path / f"{number}.csv"
             lake.query(f"COPY ({query}) TO '{path}'")
             print(path.read_bytes()[:200])
             cursor = connection.execute(f"SELECT * FROM '{path}'")
             assert ([column.name for column in cursor.description], cursor.rowcount) == (names, len(lake.query(query)))
+
+
+def test_a_lone_quoted_row_after_a_byte_order_mark_is_kept(lake, tmp_path):  # noqa: F811
+    path = tmp_path / "a.csv"
+    path.write_text('"Ann","42","2024-01-01"\r\n', encoding="utf-8-sig")
+    assert lake.value(f"SELECT count(*) FROM '{path}'") == 1

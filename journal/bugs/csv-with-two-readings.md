@@ -51,3 +51,8 @@ an error" refuses `name,city`. Any rule between them goes by spelling, and must 
 So `adidas` above `Nike` is still a header, as `fruit` above `Apple` is, and so is `,0` above `Galaxy,899`, which pandas writes for a series.
 A file with a byte order mark whose only row is all in needless quotes now passes for an export without rows.
 An export whose every name holds a delimiter can still need `header`, since Excel writes `"Lee, Ann"` after that mark too.
+
+**Two regressions of dd391834** (f2a and f2b, found by the outside test of that commit). `Ann,Valid` was taken for a header, since `Valid` is `val` and `id`:
+a capital must now begin the second name. And a file of one quoted row after a byte order mark was taken for an export without rows, even if it held numbers and dates.
+Such a line is a row again, so an export without rows whose names look like values still gains one (t8d). The two files have the same bytes, and to lose a row is worse.
+Both cases are in `test_reading_back.py`.

@@ -292,6 +292,7 @@ pub(super) fn is_header_by_quotes(lines: &[Line], dialect: &CsvDialect) -> bool 
     let Position { bytes, lines: lines_above } = first.record.position;
     if bytes == BYTE_ORDER_MARK.len() as u64 && lines_above == Some(0) {
         return first.is_quoted_regardless(dialect)
+            && (!rows.is_empty() || first.has_only_words())
             && rows.iter().all(|row| {
                 !row.has_needless_quotes(dialect) && row.record.field_count() == first.record.field_count()
             });

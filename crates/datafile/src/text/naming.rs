@@ -16,7 +16,7 @@ const USUAL_NAMES: &str = "\
     username uuid val value vendor version word year zip zone adresse artikel bemerkung beschreibung \
     bezeichnung datum kategorie kunde land nachname nummer ort plz stadt straße titel vorname wert nom \
     pays prénom titre valeur ville apellido ciudad código nombre país valor cidade città cognome nome naam \
-    plaats iban isbn isin ean ticker website";
+    plaats iban isbn isin ean ticker website hostname";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Spelling {
@@ -82,10 +82,13 @@ fn words_of(field: &str) -> impl Iterator<Item = &str> {
     field.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty())
 }
 
-/// Two usual names may be joined, as in `Hostname` or `customerId`.
+/// Two usual names may be joined if a capital begins the second, as in `customerId` but not in `Valid`.
 fn is_usual(word: &str) -> bool {
-    let word = word.to_lowercase();
-    let is_one =
-        |word: &str| USUAL_NAMES.split(' ').any(|usual| matches!(word.strip_prefix(usual), Some("" | "s")));
-    is_one(&word) || USUAL_NAMES.split(' ').filter_map(|usual| word.strip_prefix(usual)).any(is_one)
+    let is_one = |word: &str| {
+        let word = word.to_lowercase();
+        USUAL_NAMES.split(' ').any(|usual| matches!(word.strip_prefix(usual), Some("" | "s")))
+    };
+    let mut halves = word.match_indices(char::is_uppercase).map(|(place, _)| word.split_at(place));
+    is_one(word)
+        || halves.any(|(one, other)| one.ends_with(char::is_lowercase) && is_one(one) && is_one(other))
 }
