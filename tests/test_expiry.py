@@ -5,7 +5,6 @@ from contextlib import nullcontext
 import psycopg
 import pyarrow
 import pytest
-from harness import wait_until
 from test_iceberg import catalog_of, no_proxy  # noqa: F401
 
 
@@ -54,22 +53,6 @@ def test_a_rollback_takes_back_an_expiry_that_waits_for_the_commit(cluster, t, e
     insert(cluster, t, 1)
     warnings_of(cluster, f"BEGIN; DELETE FROM {t} WHERE id = 7; SAVEPOINT s; CALL expire_versions({t}, 1)", ending)
     assert versions(cluster, t) == left
-
-
-@pytest.mark.parametrize(("ending", "left"), [("ROLLBACK", [1, 2]), ("COMMIT", [2])])
-def test_an_expiry_after_begin_waits_for_the_commit_even_if_the_table_is_unchanged(cluster, t, ending, left):
-    insert(cluster, t, 1)
-    assert warnings_of(cluster, "BEGIN", f"CALL expire_versions({t}, 1)", ending) == []
-    assert versions(cluster, t) == left
-
-
-@pytest.mark.long
-def test_a_deleted_row_leaves_its_file_once_its_last_version_has_expired_by_itself(cluster, t):
-    cluster.query(f"ALTER TABLE {t} SET (keep_versions = 1, delete_mode = 'merge-on-read')")
-    cluster.query(f"DELETE FROM {t} WHERE id = 7")
-    assert sorted(iceberg(cluster, t).inspect.files()["record_count"].to_pylist()) == [1, 100]
-    wait_until(lambda: versions(cluster, t)[0] > 2, "the file to be rewritten, and its versions to expire", timeout_s=240)
-    assert iceberg(cluster, t).inspect.all_files()["record_count"].to_pylist() == [99]
 
 
 def test_an_expiry_warns_if_a_kept_version_has_rows_that_the_current_one_lacks(cluster, t):

@@ -5,9 +5,11 @@ from contextlib import suppress
 import psycopg
 import pytest
 from harness import wait_until
+from harness.clients import new_user
 from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, s3_error
 from lake.spark import attach_crossdock
+from pyiceberg.transforms import VoidTransform
 from test_attached_faults import wait_for_cleaning
 from test_clocks import with_a_table_dated_tomorrow
 from test_exports import EXPORT, is_copy_to, place  # noqa: F401
@@ -77,6 +79,33 @@ def test_spark_can_expire_versions_after_a_coordinator_whose_clock_was_ahead(spa
     assert cluster.value("SELECT count(*) FROM system.table_versions") == 1
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.UndefinedObject, reason="ALL TABLES IN SCHEMA knows only the cluster's own schemas")
+def test_rights_are_granted_and_revoked_on_all_tables_in_an_attached_schema(lake):
+    lake.make([1])
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query(f"GRANT SELECT ON ALL TABLES IN SCHEMA lake.sales TO {login[0]}")
+    with lake.cluster.connect(*login) as connection:
+        assert connection.execute("TABLE lake.sales.t").fetchall() == [(1,)]
+        lake.cluster.query(f"REVOKE SELECT ON ALL TABLES IN SCHEMA lake.sales FROM {login[0]}")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("TABLE lake.sales.t")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="the writer has no void transform")
+def test_a_table_with_a_void_partition_field_can_be_changed(lake):
+    lake.make([1, 2]).update_spec().add_field("n", VoidTransform(), "dropped").commit()
+    lake.cluster.query("UPDATE lake.sales.t SET n = 3 WHERE n = 2")
+    assert lake.their_numbers() == [1, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DuplicateColumn, reason="a name mapping keeps old names, even if no file needs them")
+def test_a_renamed_columns_name_is_free_where_all_files_have_field_ids(lake):
+    lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 1 AS n")
+    lake.cluster.query("ALTER TABLE lake.sales.t RENAME n TO old")
+    lake.cluster.query("ALTER TABLE lake.sales.t ADD n text")
+    assert lake.cluster.query("SELECT old, n FROM lake.sales.t") == [(1, None)]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="inferring a folder's columns needs its whole listing")
 def test_a_filter_on_partitions_shortens_the_listing_of_a_folder_whose_columns_are_inferred(place):
     bucket = Bucket(place)
@@ -86,10 +115,3 @@ def test_a_filter_on_partitions_shortens_the_listing_of_a_folder_whose_columns_a
     assert bucket.cluster.value(f"SELECT sum(n) FROM '{bucket.events}' WHERE year = 2026 AND day = 17") == FILES_A_DAY
     listed_files = len(bucket.objects.keys() & listed)
     assert listed_files < len(bucket.objects) / 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change to an attached table commits by itself")
-def test_a_failed_transaction_leaves_an_attached_table_as_it_was(lake):
-    lake.make([1])
-    error_of(lake.cluster, "BEGIN; DELETE FROM lake.sales.t; INSERT INTO lake.sales.t VALUES (1 / 0); COMMIT")
-    assert lake.their_numbers() == [1]

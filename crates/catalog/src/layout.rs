@@ -322,10 +322,6 @@ pub(crate) fn children_of(field: &NestedField) -> Vec<&NestedFieldRef> {
 
 pub(crate) fn partitioning_of(spec: &PartitionSpec, columns: &[TableColumn]) -> Result<Vec<PartitionKey>> {
     let keys = spec.fields().iter().map(|field| {
-        if field.transform == IcebergTransform::Void {
-            // Its own column may have been dropped, and any other gives the same nulls.
-            return Ok(PartitionKey { column: 0, transform: Transform::Void });
-        }
         let column = columns.iter().position(|column| column.field_id == field.source_id);
         let key = column
             .zip(from_iceberg_transform(field.transform))
@@ -344,7 +340,6 @@ fn to_iceberg_transform(transform: Transform) -> IcebergTransform {
         Transform::Month => IcebergTransform::Month,
         Transform::Day => IcebergTransform::Day,
         Transform::Hour => IcebergTransform::Hour,
-        Transform::Void => IcebergTransform::Void,
         Transform::Bucket(count) => IcebergTransform::Bucket(count),
         Transform::Truncate(width) => IcebergTransform::Truncate(width),
     }
@@ -383,20 +378,6 @@ pub(crate) fn with_name_mapping(
     let current: Vec<_> = metadata.current_schema().as_struct().fields().iter().map(mapped_by_name).collect();
     let added = given.iter().flat_map(NameMapping::fields).chain(&current);
     let mapped = with_names(known.map_or_else(Vec::new, |known| known.fields().to_vec()), added.collect())?;
-    with_mapped_fields(metadata, mapped)
-}
-
-pub(crate) fn without_mapped_name(metadata: TableMetadata, name: &str) -> Result<TableMetadata> {
-    let Some(mapping) = name_mapping(&metadata)? else { return Ok(metadata) };
-    let fields = mapping.fields().iter().map(|field| {
-        let names = field.names().iter().filter(|other| *other != name).cloned().collect();
-        let members = field.fields().iter().map(|member| MappedField::clone(member)).collect();
-        MappedField::new(field.field_id(), names, members)
-    });
-    with_mapped_fields(metadata, fields.filter(|field| !field.names().is_empty()).collect())
-}
-
-fn with_mapped_fields(metadata: TableMetadata, mapped: Vec<MappedField>) -> Result<TableMetadata> {
     let property = (NAME_MAPPING.to_owned(), serde_json::json!(NameMapping::new(mapped)).to_string());
     built(changing(metadata, None)?.set_properties(HashMap::from([property])))
 }

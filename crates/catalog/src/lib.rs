@@ -43,7 +43,6 @@ mod files;
 mod fit;
 mod foreign;
 mod foreign_files;
-mod foreign_limits;
 mod foreign_snapshots;
 mod history;
 mod interruption;

@@ -42,7 +42,7 @@ pub(super) async fn run(database: &Database, folder: &str, is_idle: bool, has_lo
     }
     session.catalog.take_snapshot();
     let table = session.table(&name).await?;
-    let files = policy::next_step(catalog, &name, &table, is_idle).await?;
+    let files = policy::choose(table.data_files(None).await?, is_idle);
     if files.is_empty() || !table.is_maintained() {
         return Ok(Step::default());
     }

@@ -157,7 +157,7 @@ impl Schedule {
         };
         let is_idle = self.is_idle();
         if self.may_need_compaction(&table) {
-            let files = policy::next_step(catalog, &name, &table, is_idle).await?;
+            let files = policy::choose(table.data_files(None).await?, is_idle);
             if !files.is_empty() && self.compact(database, folder, &table).await? {
                 return Ok(Some(Duration::ZERO));
             }

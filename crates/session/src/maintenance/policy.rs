@@ -5,9 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use crossdock_catalog::{Catalog, DataFile, Table};
-use crossdock_plan::TableRef;
-use crossdock_protocol::Result;
+use crossdock_catalog::DataFile;
 
 /// Each tier's largest size, and how many writes of that size make a partition's files worth merging.
 const TIERS: [(u64, usize); 3] = [(128 << 10, 4), (2 << 20, 8), (32 << 20, 16)];
@@ -21,23 +19,7 @@ const DELETED_ONE_IN: u64 = 10;
 const STEP_BYTES: u64 = 256 << 20;
 const STEP_FILES: usize = 4096;
 
-/// An idle table that needs nothing else sheds the deleted rows whose last version has expired.
-pub(super) async fn next_step(
-    catalog: &Catalog,
-    name: &TableRef,
-    table: &Table,
-    is_idle: bool,
-) -> Result<Vec<DataFile>> {
-    let chosen = choose(table.data_files(None).await?, is_idle);
-    if !(chosen.is_empty() && is_idle && table.has_delete_files()) {
-        return Ok(chosen);
-    }
-    let expired = catalog.files_with_expired_rows(name).await?;
-    let files = table.data_files(None).await?.into_iter();
-    Ok(within_one_step(files.filter(|file| file.deleted.by_position > 0 && expired.contains(&file.url))))
-}
-
-fn choose(files: Vec<DataFile>, is_idle: bool) -> Vec<DataFile> {
+pub(super) fn choose(files: Vec<DataFile>, is_idle: bool) -> Vec<DataFile> {
     let tier_of = |file: &DataFile| TIERS.iter().position(|&(bytes, _)| file.bytes < bytes);
     let is_tiny = |tier: usize| tier < TIERS.len() - 1;
     let merges_all_tiny =
@@ -59,12 +41,9 @@ fn choose(files: Vec<DataFile>, is_idle: bool) -> Vec<DataFile> {
         others.append(&mut merged);
     }
     others.retain(|file| has_many_deletes(file, is_idle));
-    within_one_step(merged.into_iter().chain(others))
-}
 
-fn within_one_step(files: impl Iterator<Item = DataFile>) -> Vec<DataFile> {
     let mut bytes = 0;
-    let step = files.take(STEP_FILES).take_while(|file| {
+    let step = merged.into_iter().chain(others).take(STEP_FILES).take_while(|file| {
         bytes += file.bytes;
         bytes - file.bytes < STEP_BYTES
     });

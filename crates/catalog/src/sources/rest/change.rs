@@ -3,12 +3,11 @@
 //! The statement opens the table. From then on the transaction gathers its changes in a [`Draft`], as it does at home,
 //! and reads of the table see that draft. Only the commit differs: [`AttachedWrite`] sends it to the other catalog.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{MappedField, NestedFieldRef, Operation, SchemaRef, SnapshotRef, TableMetadata};
+use iceberg::spec::{NestedFieldRef, Operation, SchemaRef, SnapshotRef, TableMetadata};
 use parking_lot::Mutex;
 
 use super::AttachedWrite;
@@ -16,8 +15,7 @@ use crate::draft::Draft;
 use crate::file_changes::concurrent_update;
 use crate::files::Files;
 use crate::history::now_ms;
-use crate::layout::{name_is_taken, name_mapping};
-use crate::metadata::references;
+use crate::layout::{NAME_MAPPING, name_is_taken};
 use crate::names::{changed_meanwhile, quoted};
 use crate::provenance::Provenance;
 use crate::snapshot::new_snapshot_id;
@@ -140,35 +138,22 @@ impl OpenTable {
     }
 
     /// Fails if `after` gives a column the name of an earlier one, which files without field ids would take for that one.
-    /// The name mapping should show this, but some catalogs prune it. So the earlier schemas are asked too.
+    /// The name mapping should show this, but some catalogs prune it. So the earlier schemas are asked.
     pub(super) async fn check_no_name_is_reused(
         &self,
         before: &TableMetadata,
         after: &TableMetadata,
     ) -> Result<()> {
-        let Some(mapping) = name_mapping(before)? else { return Ok(()) };
         let is_reused = |field: &&NestedFieldRef| {
             let holder_in =
                 |schema: &SchemaRef| schema.as_struct().field_by_name(&field.name).map(|holder| holder.id);
-            let mapped = mapping.fields().iter().filter(|mapped| mapped.names().contains(&field.name));
-            let mut holders =
-                after.schemas_iter().filter_map(holder_in).chain(mapped.filter_map(MappedField::field_id));
-            holder_in(before.current_schema()) != Some(field.id) && holders.any(|id| id != field.id)
+            holder_in(before.current_schema()) != Some(field.id)
+                && after.schemas_iter().filter_map(holder_in).any(|id| id != field.id)
         };
         let reused = after.current_schema().as_struct().fields().iter().find(is_reused);
-        let Some(field) = reused else { return Ok(()) };
-        let references = references(before)?;
-        let branches = references.iter().filter(|(_, reference)| reference.is_branch());
-        let heads: Vec<_> = branches
-            .filter_map(|(name, _)| before.snapshot_for_ref(name))
-            .chain(before.current_snapshot())
-            .collect();
-        let mut manifests = HashMap::new();
-        for head in heads {
-            let list = self.files.manifest_list(head).await?;
-            manifests.extend(list.into_iter().map(|listed| (listed.manifest_path.clone(), listed)));
-        }
-        for listed in manifests.into_values() {
+        let reused = reused.filter(|_| before.properties().contains_key(NAME_MAPPING));
+        let Some((field, snapshot)) = reused.zip(before.current_snapshot()) else { return Ok(()) };
+        for listed in self.files.manifest_list(snapshot).await? {
             // Only the files that we wrote are known to have field ids.
             if self
                 .files

@@ -1,0 +1,13 @@
+# The fixes of ac84a7aa lost values, and were undone
+
+ac84a7aa fixed t6e, the rest of kn29, parts of kn58 and kn70, and other tools' appends past a column's limit. It also added the seeded test of every `ALTER` against a model.
+**The outside test of that commit** found three regressions:
+
+- f3a: an `ALTER` of an attached table gave a mapped name to another column while a file still needed it. The check saw only the final schema's names and the branches' heads.
+  It must compare the mappings before and after, and look at every snapshot's files.
+- f3b: PyIceberg could not append 200,000 rows to 20 `varchar(100)` columns, since the check of limits scanned them all at once within 128 MiB.
+  That check also let trailing spaces pass a limit (f3d).
+- f3f: `OPTIMIZE` stripped the padding of a `char(n)` in a struct. Our writer pads those, but the normalization took unpadded text for our spelling.
+
+f3a loses values, which is worse than any of the bugs that were fixed, so the whole commit was reverted, with its tests. The expected failures are back.
+Void partitions, `ALL TABLES IN SCHEMA`, expiry that waits for `COMMIT` and the rewrites of kn29 held under that test, and can return as they were, as can the seeded test.
