@@ -238,3 +238,19 @@ def test_catching_up_under_another_list_of_buckets_deletes_no_needed_file(start_
     cluster.coordinator.start()
     assert serves_or_exits(cluster)
     assert len(files) == 49 and files <= service.keys(copy) and files <= service.keys(first)
+
+
+@pytest.mark.parametrize("position, share", [(0, 0.5), (1, 0)])
+def test_a_copy_of_the_audit_trail_that_was_cut_short_is_passed_over(start_cluster, position, share):
+    cluster = start_cluster(workers=1, stores=2, worker_options=["--cache-limit", "0"])
+    question = "SELECT count(*) FROM system.audit WHERE sql LIKE 'CREATE SCHEMA%'"
+    for number in range(1, 13):
+        cluster.query(f"CREATE SCHEMA s{number}")
+        assert cluster.value(question) == number
+    folders = [store.dir / "objects/history" for store in cluster.stores]
+    files = [file for file in folders[position].glob("*.parquet") if (folders[1 - position] / file.name).exists()]
+    assert files
+    for file in files:
+        sound = file.read_bytes()
+        file.write_bytes(sound[:int(len(sound) * share)])
+    assert cluster.value(question) == 12

@@ -56,7 +56,7 @@ pub(crate) async fn wait_for_stores(storage: &Storage) -> Result<()> {
     let mut probes = 0;
     loop {
         match storage.probe().await {
-            Err(error) if error.kind == ErrorKind::StoreUnavailable => {
+            Err(error) if matches!(error.kind, ErrorKind::StoreUnavailable | ErrorKind::Io) => {
                 if probes % PROBES_BETWEEN_REMINDERS == 0 {
                     tracing::info!(%error, "waiting for the stores");
                 }

@@ -133,7 +133,7 @@ impl Storage {
     }
 
     /// Like [`Self::get_versioned`], for an object that has a checksum, and a copy on any second store. One that the disk
-    /// fails to read time after time comes back empty, so that it is replaced like a damaged one.
+    /// fails to read time after time, while it takes writes, comes back empty, so that it is replaced like a damaged one.
     /// The store sends no bytes if it still has the `known` version.
     pub async fn get_again(
         &self,
@@ -160,6 +160,7 @@ impl Storage {
                 Err(error) if error.kind == ErrorKind::Io => {}
                 outcome => return outcome,
             }
+            self.until_disk_works(self.locate(path)?.0).await?;
             let Some(found) = self.find(path).await? else { return Ok(None) };
             let version = Version(UpdateVersion { e_tag: found.e_tag, version: None });
             versions.retain(|earlier| *earlier == version);
@@ -168,6 +169,16 @@ impl Storage {
             }
             versions.push(version);
             tokio::time::sleep(REREAD_PAUSE).await;
+        }
+    }
+
+    /// A disk that takes no write has failed as a whole. That is an outage, and says nothing of any one object.
+    async fn until_disk_works(&self, shard: &Shard) -> Result<()> {
+        const PATH: &str = "catalog/disk-probe";
+        let (location, demand) = (parse(PATH)?, Demand { has_other_copies: false, ..self.write(0) });
+        match shard.retry(demand, PATH, || shard.objects.put(&location, "probe".into())).await {
+            Err(error) if error.kind != ErrorKind::DiskFull => Err(error),
+            _ => Ok(()),
         }
     }
 

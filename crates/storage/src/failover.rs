@@ -204,6 +204,8 @@ impl Shard {
             () = self.until_excluded() => {}
             () = self.until_lost_or_stuck(direction) => {}
             () = self.contact.until_failure(), if matches!(direction, Direction::Read) => {}
+            // One of our stores whose disk has failed still answers probes.
+            () = self.contact.until_failures_persist(), if self.bulk.is_some() => {}
         }
     }
 }

@@ -324,7 +324,11 @@ impl Storage {
         // A file has the time and the size of its later copy.
         copies.dedup_by(|(_, second), (_, first)| {
             let is_copy = second.path == first.path;
-            if is_copy && second.modified > first.modified {
+            if is_copy && first.path.starts_with(HISTORY_FOLDER) {
+                // These never change, and no manifest has their sizes. A shorter copy has been cut short.
+                first.modified = first.modified.max(second.modified);
+                first.bytes = first.bytes.max(second.bytes);
+            } else if is_copy && second.modified > first.modified {
                 (first.modified, first.bytes) = (second.modified, second.bytes);
             }
             is_copy

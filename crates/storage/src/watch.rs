@@ -28,6 +28,8 @@ const TRIES_OF_A_PROBE: u32 = 6;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A store in doubt that answers is heard from more often than this.
 const ANSWERING_WITHIN: Duration = Duration::from_millis(1300);
+/// A request that keeps failing is tried more often than this.
+const LONGEST_GAP_IN_FAILURES: Duration = Duration::from_secs(2);
 
 /// What this node's own requests have shown of one store.
 #[derive(Debug)]
@@ -95,6 +97,19 @@ impl Contact {
     /// Returns when the next request finds the store unavailable.
     pub async fn until_failure(&self) {
         self.has_failed.notified().await;
+    }
+
+    /// Returns once requests have kept finding it unavailable for as long as it takes to find a store lost.
+    pub async fn until_failures_persist(&self) {
+        loop {
+            self.until_failure().await;
+            let began = Instant::now();
+            while timeout(LONGEST_GAP_IN_FAILURES, self.until_failure()).await.is_ok() {
+                if began.elapsed() >= CHECK_INTERVAL + CHECK_TIMEOUT {
+                    return;
+                }
+            }
+        }
     }
 
     pub fn wait(&self) -> Waiting<'_> {
