@@ -86,7 +86,7 @@ expected failure there, or none yet.
 | se3 | An `INSERT` job that has ended keeps a value in its error, and `WAIT FOR JOB` copies it to the audit trail | Fixed |
 | kn28 | A secret in a plain string, a comment or a quoted name enters the history and the trail. The log has the text of every `INSERT` | Partly fixed. Left: names, and bare words in comments. `test_open_sharing.py` |
 | tb4 | Erasure does not happen, with no warning, if another tool has lately expired a version | Partly fixed. Left: the other tool's files stay an hour, with a warning |
-| kn29 | Erased rows stay in the cache of a worker that was away during a restart of the coordinator, or 65,536 deletions. Versions that expire by themselves may not erase deleted rows | Fixed |
+| kn29 | Erased rows stay in the cache of a worker that was away during a restart of the coordinator, or 65,536 deletions. Versions that expire by themselves may not erase deleted rows | Partly fixed. Left: automatic expiry rewrites no file. [A fix was undone](bugs/checks-of-other-tools-values-were-undone.md) |
 | op12 | `up` opens all of the machine's files again after one start without its store's folder | Fixed |
 | kn30 | A replaced coordinator that is cut off lets a dropped user, or an old password, list and cancel queries. For a second it runs queries, whose state and counts show in `system.queries` | Partly fixed. Left: listing and cancelling the user's own queries |
 | kn31 | A query's time, `max_scanned_mib` and join order hint at a view's hidden rows. Shared results tell what others have asked. Errors tell whether a table exists | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
@@ -156,12 +156,12 @@ expected failure there, or none yet.
 | kn55 | A row past a `LIMIT`, or one that a join drops, can fail the query | Partly fixed. Left: windows, computed offsets, large inputs, and subqueries in the select list under a computed limit. `test_queries.py` |
 | kn56 | `DROP ... CASCADE` keeps dependent views | Open |
 | kn57 | The upgrade fails some views, and the `REFRESH` of some materialized views. Old and new exports of UUIDs cannot share a folder | Partly fixed. Left: `REFRESH`, exports of UUIDs, and replaced tables that are read in part |
-| kn58 | Needless refusals: a correlated `WITH` read twice, `ALL TABLES IN SCHEMA` when attached, a `void` partition field, a renamed column's old name. A filter does not shorten an inferred listing | Partly fixed. Left: a correlated `WITH` with `random()` or frames of peers, an old name beside other programs' files, and the listing |
+| kn58 | Needless refusals: a correlated `WITH` read twice, `ALL TABLES IN SCHEMA` when attached, a `void` partition field, a renamed column's old name. A filter does not shorten an inferred listing | Fixed only for a correlated `WITH` with `last_value`. [A fix was undone](bugs/checks-of-other-tools-values-were-undone.md) |
 | kn59 | A statement fails after 4 s if another party's bucket is away during a view's check or a long footer, or has not answered this coordinator yet, as after a failover. A spool that takes 15 s on every store fails a query. A pause counts against a request that was already failing | Partly fixed. Left: the slow spool |
 | kn60 | After a coordinator's clock was ahead, Spark cannot expire versions, and times are refused. A clock that jumps expires tokens | Open |
 | kn61 | Statements fail with 57P01 when one of several stores returns old or empty. If the first loses its disk after a withdrawal, only a restore starts the cluster. A result whose client has rows can fail with XX001. Workers' copies are not synced | Open |
 | kn62 | A cancel can overtake its statement, comes after buffered rows, and waits for a paused node. An administrator cannot cancel for others while the first store is away. A cancelled write can be resumed if the workers that recorded that are lost with the coordinator. Leases trust clocks across a suspend | Partly fixed. Left: all but the cancelled read that could be resumed |
-| kn70 | Inside a transaction, changes to attached tables and users, exports and `expire_versions` commit by themselves, so a `DELETE` stays if the `INSERT` after it fails. An erasure that fails after the commit gives only a warning | Partly fixed. Left: attached tables, users and exports |
+| kn70 | Inside a transaction, changes to attached tables and users, exports and `expire_versions` commit by themselves, so a `DELETE` stays if the `INSERT` after it fails. An erasure that fails after the commit gives only a warning | Open. [A fix was undone](bugs/checks-of-other-tools-values-were-undone.md) |
 | kn63 | The judge excuses a Flight statement that fails with 28P01 in a handover to a clock that is a day ahead | Open |
 | kn64 | A standby had to write after "up to half" of the workers died with the coordinator, and now "under half". The check of promises mends the workers' fault after 10 s if a successor waits | `tests/test_needed_waits.py` demands the wait |
 | kn65 | Tests that a lost worker is given up were replaced by tests of `recover`. Tests of a store's outage now log in beforehand | `tests/test_needed_waits.py` demands the wait |
@@ -194,7 +194,7 @@ Worst first.
 | t4h | Some CSV files of words lose their first row | Partly fixed, `test_open_files.py` |
 | t4i | Given digits beside a quotient are lost through `round`, `trunc` and `generate_series` | Fixed |
 | t2c | Rewrites, `INSERT OVERWRITE` and `ALTER` mistreat another tool's padded `char(n)` (with t2d and t2g) | Fixed |
-| t6e | `jsonb` that another tool wrote inside an array does not equal the same document | Fixed, but for files that earlier builds rewrote |
+| t6e | `jsonb` that another tool wrote inside an array does not equal the same document | Open, `test_open_access.py`. [A fix was undone](bugs/checks-of-other-tools-values-were-undone.md) |
 | t5e | A home of `up` that is restored in place runs its export job again | Fixed |
 | t7e | After `cp -r` of one store, a longer damaged copy of another tool's file replaces the sound one | Partly fixed. Left: a flipped bit while the other store is away |
 | t6a | After a crash the trail showed uncommitted writes as done, and lacked some events. Exports lost their destination, and some errors kept values | Fixed |
@@ -226,29 +226,35 @@ Worst first.
 
 | Id | What happens | State |
 |---|---|---|
-| h1e | With `keep_versions = 2`, `expire_versions(t, 2)` destroys the version before a `DELETE` | Open |
+| h1e | With `keep_versions = 2`, `expire_versions(t, 2)` destroys the version before a `DELETE` | Fixed |
 | h2a | CSV without a header loses a first row such as `,0` or `iPhone,1999` | Partly fixed. Left: `,0` without declared columns. `test_open_files.py` |
 | f2a | CSV without a header loses a first row that holds `Valid` (a regression) | Fixed |
 | f2b | A lone quoted row of CSV after a byte order mark is lost (a regression) | Fixed, but for a row of only words (kn22) |
-| h1b | An earlier, open `REFRESH` commits over a later one, and a deleted row returns | Open |
-| h1h | With `pg_temp` first in the search path, a job that creates a table succeeds and leaves none | Open |
+| h1b | An earlier, open `REFRESH` commits over a later one, and a deleted row returns | Fixed |
+| h1h | With `pg_temp` first in the search path, a job that creates a table succeeds and leaves none | Open. Untried: have `check_detachable` resolve the name |
 | h2b | Of two delimiters that fit, one is chosen in silence | Fixed |
 | h2c | A load merges the folders `k=3.10` and `k=3.1` | Fixed |
 | h2d | Times outside the day and Spark's intervals are misread, and folders' names that are not UTF-8 merge (with h2e and h2f) | Fixed |
+| f3c | After `DROP COLUMN` of an attached table whose files lack field ids, an earlier version reads that column as null | Open |
+| f2c | A duration that PyArrow adds to a file of Spark's reads as a number, and an integer can be refused (a regression of h2e's fix) | Open. `durations` matches Spark's note by position, and prefers it to Arrow's |
+| f2f | `REPEATABLE READ` misses a folder that vanishes, if the earlier read named its file in full | Open |
 | h2h | After the sample, the JSON key `E` is read as the column `e` | Open, `test_open_files.py` |
 | h2j | A crash during a local export leaves a file that other programs read | Open, with no expected failure |
-| h1c | A long export or another table's open write delays erasure without a word | Open |
-| h1d | A job that crashes while committing leaves a manifest with an erased value | Open |
-| h3d | After a restore into a bucket, erased rows stay in files that were written after the backup | Open |
-| h3a | One store's dead disk stops the cluster (a regression) | Open |
-| h3b | After a restore on the former standby, the second coordinator stops both (a regression) | Open |
-| h1i | On S3, an export in flight makes a takeover last 33 s (a regression) | Open |
-| h1a | Maintenance runs under an administrator's limits, and can deadlock | Open |
-| h3c | A read-only third store holds writes up for minutes | Open |
-| h3e | On a full single store, `system.audit` cannot be read | Open |
-| h3f | One short copy of an audit file fails `system.audit` | Open |
-| h1f | Jobs ignore `result_cache = off` | Open |
-| h1g | Erasure fails in `BEGIN READ WRITE` if the session defaults to read-only | Open |
+| h1c | A long export or another table's open write delays erasure without a word | Open, `test_open_erasure.py` |
+| h1d | A job that crashes while committing leaves a manifest with an erased value | Open. `delete_waste_in` takes only files of rows from a committed folder |
+| h3d | After a restore into a bucket, erased rows stay in files that were written after the backup | Open, `test_open_restores_and_full_stores.py` |
+| f3e | One `"` in a comment inverts the masking of quoted names in the trail | Open |
+| h3a | One store's dead disk stops the cluster (a regression) | Fixed |
+| h3b | After a restore on the former standby, the second coordinator stops both (a regression) | Fixed |
+| h1i | On S3, an export in flight makes a takeover last 33 s (a regression) | Open. Untried: await `settle_restored` only once workers can join |
+| h1a | Maintenance runs under an administrator's limits, and can deadlock | Fixed |
+| h3c | A read-only third store holds writes up for minutes | Fixed |
+| h3e | On a full single store, `system.audit` cannot be read | Open, `test_open_restores_and_full_stores.py` |
+| h3f | One short copy of an audit file fails `system.audit` | Fixed |
+| f2d | A view of a3f88f76 over CSV that two delimiters fit fails after the upgrade (a regression of h2b's fix) | Open. The upgrade must give it `delimiter` |
+| f2e | Flight refuses a product beside a quotient with 22003 (a regression of kn8's fix) | Open. `cast_for_client` no longer sees that it is a product |
+| h1f | Jobs ignore `result_cache = off` | Open. `Settings::chosen` leaves the setting out |
+| h1g | Erasure fails in `BEGIN READ WRITE` if the session defaults to read-only | Fixed |
 | h2g | `varchar(n)`, `char(n)` and `timestamp(p)` that are declared for files are ignored | Open, `test_open_files.py` |
 | h2i | Exporting one new file fails some concurrent reads of its local folder with XX001 | Open, with no expected failure |
 
@@ -265,7 +271,7 @@ Worst first.
 ## Also open
 
 - r16: a key with two slashes fails every query that lists it (`test_open_files.py`). r10 is the listing of kn58. r12, r15 and r21 are fixed.
-- In an attached catalog, other engines' appends pass the limits of `smallint` and `varchar(n)`. Nothing is cut.
+- Other engines' appends pass the limits of `smallint` and `varchar(n)`. Nothing is cut. [A fix was undone](bugs/checks-of-other-tools-values-were-undone.md).
 - What is left of kn34 and kn69: deleted files' entries stay in the bounded caches until they age out, only the catalog's caches are tested against the allocator's count, and a worker that is short of memory does not give up footers.
 
 ## Unexplained sightings
@@ -274,6 +280,8 @@ Worst first.
 - The mix's p99 was 1.27 s in one round. A check of repeated pages saw 20 under load, where 15 are allowed.
 - Workers that are all silent are given up after 12 s, where the promise says 5.
 - Seen once: `arrow.bool8` is ingested as integers, and an `arrow.uuid` parameter comes back as bytes.
+- Seen once under load: in `test_a_bucket_that_was_put_back…[empty-standby]` the coordinator refused the bucket instead of waiting. The test's copy may be torn, or a later object may remain.
+- Seen once each: exports to CSV and JSON refuse long products that text could hold, and the folders `M%FCller` and `M%25FCller` become one value.
 - Seen once, in a check of promises on S3 (seed 1090104): a cancel took 9 s to pass a draining coordinator, which breaks D56.
 - Seen once each: a load of JSON stores null despite a `DEFAULT`, unsampled files' extra members and fields vanish under `*`, a dbt snapshot with a quotient gains a false row, and a false warning of equality deletes.
 - Seen once: `test_exports.py::test_the_patterns_of_one_query_agree_about_a_file_that_another_program_changes[moved]` failed. Its output was not kept, and 40 more runs passed.
@@ -282,11 +290,11 @@ Worst first.
 
 ## Open, with no expected failure
 
-What is left of op1, t7e, kn14, kn23, kn30, kn32 and tb4, and parts of kn20 and kn55. h2i, h2j, kn17, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, kn62, kn63, kn67 and kn68.
+What is left of op1, t7e, kn14, kn23, kn30, kn32 and tb4, and parts of kn20 and kn55. h1d, h1f, h1h, h1i, h2i, h2j, f2c to f2f, f3c, f3e, kn29, kn70, kn17, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, kn62, kn63, kn67 and kn68.
 
 ## Fixes that no outside test has tried
 
-tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37, ex3, ex5 to ex7, t2a, t2e, up1 to up5, and those of t4a to t7f.
+tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37, ex3, ex5 to ex7, t2a, t2e, up1 to up5, and those of t4a to t7f. h1a, h1b, h1e, h1g, h3a to h3c, h3f, f2a and f2b.
 
 ## Tests that a checker found weaker
 
@@ -294,6 +302,8 @@ tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37
 - `steps_two_and_three` in `test_bucket_restores.py` repeats step 3 freely, and t3a's case of a backup beside a standby went with the manual's old steps.
 - The test of an earlier build's lease counts the time of starting.
 - `a_tiny_share_changes_nothing` gives `array_agg` lists of one length, `saving_lets_an_output_pass_through_workers_…` waits up to 60 s for its bytes to be freed.
+- The equality case of `test_erasure_leaves_no_bound_partition_or_key_in_any_file` needs `trust_statistics`: without it a key outlasts `OPTIMIZE ... WHERE`, with a warning.
+  The test of skipping by `numeric`, and `scan_of` in `datafile`, trust statistics too.
 - Unchecked: the cases of st1 and st2 lost their controls, and `test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved` has another fault.
 
 ## Untried leads

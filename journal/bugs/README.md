@@ -27,6 +27,7 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A read whose cancel was acknowledged just before a crash can be resumed](cancelled-read-can-be-resumed.md)
 - [A query gives up on a catalog that throttles by 503](catalog-that-throttles-by-503.md)
 - [Changing a `char(n)` to `varchar` brings another tool's padding back](change-of-type-brings-padding-back.md)
+- [The fixes of ac84a7aa lost values, and were undone](checks-of-other-tools-values-were-undone.md)
 - [A coordinator that is closing deletes what its statements need to be resumed](closing-coordinator-cleans-up-after-resumable-statements.md)
 - [Comments, and strings in double quotes, stayed in the trail and the log](comments-and-quoted-names-last.md)
 - [Changes commit though a query of their transaction would have failed](commit-beside-an-unfinished-query.md)
@@ -38,6 +39,7 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [CSV with two readings is read by a guess](csv-with-two-readings.md)
 - [One damaged byte in a worker's checkpoint stops the coordinator](damaged-checkpoint-file-stops-the-coordinator.md)
 - [An attached table whose data path is in another bucket cannot be changed](data-path-in-another-bucket-cannot-be-written.md)
+- [One store's dead disk stops the coordinator](dead-disk-stops-the-coordinator.md)
 - [A disk that is out of inodes keeps the cluster down](disk-without-inodes-keeps-the-cluster-down.md)
 - [A drill's coordinator stops the live one](drill-challenges-the-live-coordinator.md)
 - [A worker that served a drill stops the live coordinator](drill-worker-stops-the-live-coordinator.md)
@@ -84,6 +86,7 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A prepared `RESUME QUERY` keeps its versions as long as its connection lasts](prepared-resumption-keeps-its-versions.md)
 - [A product is rounded without a word when it is stored](product-is-rounded-without-a-word.md)
 - [A read-only location lends its keys to writes in an attached catalog](read-only-location-lends-its-keys-to-writes.md)
+- [A third store whose disk is read-only holds up writes](read-only-third-store-holds-up-writes.md)
 - [`recover` does not end the stop of reads while the second store is away](recover-needs-the-second-store.md)
 - [A rename and the undoing of a creation lack the guard that drops have](rename-and-staging-lack-the-guard-of-drops.md)
 - [A query loses its vended keys if its table is renamed](renamed-table-loses-its-vended-keys.md)
@@ -97,6 +100,8 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [Reuse takes a query over its scan limit](reuse-takes-a-query-over-its-scan-limit.md)
 - [A rewrite respells another tool's text](rewrite-respells-another-tool-s-text.md)
 - [A rollback is refused after a harmless change of a column's type](rollback-refused-after-a-harmless-change-of-type.md)
+- [Starting the second coordinator stops a restored cluster](second-coordinator-stops-a-restored-cluster.md)
+- [A copy that was cut short fails `system.audit`](short-copy-fails-the-audit-trail.md)
 - [Small entries of the catalog's caches were charged too little](small-cache-entries-are-charged-too-little.md)
 - [`CREATE TABLE AS` does not outlast its first vended keys](staged-table-outlasts-its-vended-keys.md)
 - [A standby deletes a dropped table's files as they are restored](standby-deletes-files-as-a-bucket-is-restored.md)
