@@ -222,7 +222,7 @@ Worst first.
 
 ## Found since b27f5502
 
-Worst first.
+Worst first. The cases of h1f, h1h, f2c, f2e, f3c and f3e are in `test_open_crossings.py`.
 
 | Id | What happens | State |
 |---|---|---|
@@ -290,7 +290,7 @@ Worst first.
 
 ## Open, with no expected failure
 
-What is left of op1, t7e, kn14, kn23, kn30, kn32 and tb4, and parts of kn20 and kn55. h1d, h1f, h1h, h1i, h2i, h2j, f2c to f2f, f3c, f3e, kn29, kn70, kn17, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, kn62, kn63, kn67 and kn68.
+What is left of op1, t7e, kn14, kn23, kn30, kn32 and tb4, and parts of kn20 and kn55. h1d, h1i, h2i, h2j, f2d, f2f, kn29, kn70, kn17, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, kn62, kn63, kn67 and kn68.
 
 ## Fixes that no outside test has tried
 
@@ -308,6 +308,7 @@ tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37
 
 ## Untried leads
 
+- h3b's fix has a restore give up 1,000 revisions past the named one. That may reopen op7, and nobody has checked it.
 - JDBC, S3 and full disks under 300 queries. A handover during a result in parts. Adoption on 60 workers.
 - kn34 with temporary tables and writes that are rolled back.
 - Most tests run with reuse off, which is not the default.

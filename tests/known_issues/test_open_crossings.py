@@ -1,0 +1,78 @@
+"""Open bugs that show where two features meet."""
+import json
+from contextlib import suppress
+from datetime import timedelta
+from decimal import Decimal
+
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness.clients import flight
+from lake.parties import error_of
+
+
+def is_open(bug):
+    return pytest.mark.xfail(reason=f"{bug} in journal/open-bugs.md")
+
+
+@is_open("h1f")
+def test_a_job_obeys_result_cache_off(start_cluster):
+    cluster = start_cluster(workers=1, reuse=True)
+    cluster.query("CREATE TABLE s AS SELECT 1 AS n; CREATE MATERIALIZED VIEW m AS SELECT * FROM s")
+    with cluster.connect() as connection:
+        connection.execute("SET result_cache = off")
+        connection.execute("SUBMIT JOB 'j' AS REFRESH MATERIALIZED VIEW m")
+        connection.execute("WAIT FOR JOB 'j'")
+    assert cluster.value("SELECT count(*) FROM system.table_versions WHERE table_name = 'm'") == 2
+
+
+@is_open("h1h")
+def test_a_job_that_succeeds_has_made_its_table(start_cluster):
+    with start_cluster(workers=1).connect() as connection, suppress(psycopg.errors.FeatureNotSupported):
+        connection.execute("SET search_path = pg_temp, public")
+        connection.execute("SUBMIT JOB 'j' AS CREATE TABLE made AS SELECT 1 AS n")
+        connection.execute("WAIT FOR JOB 'j'")
+        assert connection.execute("TABLE made").fetchall() == [(1,)]
+
+
+@is_open("f2c")
+def test_a_duration_that_pyarrow_adds_to_a_file_of_spark_is_no_number(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    note = json.dumps({"type": "struct", "fields": [{"name": "n", "type": "long"}]})
+    table = pa.table({"n": [1], "d": [timedelta(hours=1)]}, metadata={"org.apache.spark.sql.parquet.row.metadata": note})
+    pq.write_table(table, tmp_path / "a.parquet")
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        cluster.query(f"SELECT d FROM '{tmp_path}/a.parquet'")
+
+
+@is_open("f2e")
+def test_flight_rounds_a_product_also_beside_a_quotient(start_cluster, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE n (v numeric); INSERT INTO n VALUES (1.000000001)")
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT CASE WHEN v > 1 THEN v * v ELSE v / 2 END FROM n")
+        assert cursor.fetchall() == [(Decimal("1.000000002"),)]
+
+
+@is_open("f3c")
+def test_a_tag_keeps_the_values_of_a_column_that_was_dropped_later(lake):
+    rows = pa.table({"a": [1, 2], "b": [10, 20]})
+    table = lake.theirs.create_table("sales.t", rows.schema)
+    url = f"{table.location()}/data/plain.parquet"
+    with table.io.new_output(url).create() as file:
+        pq.write_table(rows, file)
+    table.add_files([url])
+    table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "v1").commit()
+    lake.cluster.query("ALTER TABLE lake.sales.t DROP a")
+    assert lake.cluster.query("SELECT a FROM lake.sales.t FOR VERSION AS OF 'v1' ORDER BY b") == [(1,), (2,)]
+
+
+@is_open("f3e")
+def test_a_quoted_name_is_not_kept_after_a_comment_with_a_quote(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (a text)")
+    assert error_of(cluster, 'SELECT a /* 5" disk */ FROM t WHERE a = "Private9"')
+    assert "Private9" not in str(cluster.query("TABLE system.audit")) + cluster.coordinator.log()
