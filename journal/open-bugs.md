@@ -294,7 +294,7 @@ What is left of op1, t7e, kn14, kn23, kn30, kn32 and tb4, and parts of kn20 and 
 
 ## Fixes that no outside test has tried
 
-tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37, ex3, ex5 to ex7, t2a, t2e, up1 to up5, and those of t4a to t7f. h1a, h1b, h1e, h1g, h3a to h3c, h3f, f2a and f2b.
+tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37, ex3, ex5 to ex7, t2a, t2e, up1 to up5, and those of t4a to t7f. h1a, h1b, h1e, h1g, h3a to h3c, h3f, f2a and f2b. op15, op10, op11, op5, t5d, t5e, t7e, t4e and t8c were only read.
 
 ## Tests that a checker found weaker
 
@@ -308,6 +308,9 @@ tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37
 
 ## Untried leads
 
+- A copy of an attached table `AS OF` a recent time misses `note_read_as_of_now`, so a later `DROP` may take a row. `rename_if_unchanged` does not confirm the epoch.
+- `read_unless_contradicted` may serve a damaged copy that has no checksums if the other's are late. t7d has no safe automatic fix, but a command could take the checksums again.
+- A restored job compares its file's date with the coordinator's clock, and so may overwrite a newer file.
 - h3b's fix has a restore give up 1,000 revisions past the named one. That may reopen op7, and nobody has checked it.
 - JDBC, S3 and full disks under 300 queries. A handover during a result in parts. Adoption on 60 workers.
 - kn34 with temporary tables and writes that are rolled back.
