@@ -261,8 +261,13 @@ impl Catalog {
             _background: Arc::new([background, commits]),
         };
         catalog.connections();
-        sources::staging::settle_restored(&catalog.shared).await;
         Ok(catalog)
+    }
+
+    /// Finds out which of a predecessor's exports were completed. Call it before any query, and only once workers can
+    /// join, since its commits need a witness.
+    pub async fn settle_exports(&self) {
+        sources::staging::settle_restored(&self.shared).await
     }
 
     pub fn epoch(&self) -> Epoch {

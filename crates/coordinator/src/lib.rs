@@ -270,7 +270,7 @@ impl Coordinator {
             epoch: catalog.epoch(),
         };
         let load = Arc::<Mutex<Load>>::default();
-        Ok(Self(Arc::new(Parts {
+        let coordinator = Self(Arc::new(Parts {
             started: std::time::Instant::now(),
             _checkpointing: crossdock_resources::spawn(essential(adoption::saving::run(
                 control.clone(),
@@ -304,7 +304,9 @@ impl Coordinator {
             tenure,
             janitor,
             _threads: threads,
-        })))
+        }));
+        coordinator.catalog().settle_exports().await;
+        Ok(coordinator)
     }
 
     pub fn catalog(&self) -> &Catalog {
