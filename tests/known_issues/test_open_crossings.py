@@ -1,6 +1,5 @@
 """Open bugs that show where two features meet."""
 import json
-from contextlib import suppress
 from datetime import timedelta
 from decimal import Decimal
 
@@ -25,15 +24,6 @@ def test_a_job_obeys_result_cache_off(start_cluster):
         connection.execute("SUBMIT JOB 'j' AS REFRESH MATERIALIZED VIEW m")
         connection.execute("WAIT FOR JOB 'j'")
     assert cluster.value("SELECT count(*) FROM system.table_versions WHERE table_name = 'm'") == 2
-
-
-@is_open("h1h")
-def test_a_job_that_succeeds_has_made_its_table(start_cluster):
-    with start_cluster(workers=1).connect() as connection, suppress(psycopg.errors.FeatureNotSupported):
-        connection.execute("SET search_path = pg_temp, public")
-        connection.execute("SUBMIT JOB 'j' AS CREATE TABLE made AS SELECT 1 AS n")
-        connection.execute("WAIT FOR JOB 'j'")
-        assert connection.execute("TABLE made").fetchall() == [(1,)]
 
 
 @is_open("f2c")

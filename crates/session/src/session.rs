@@ -278,6 +278,13 @@ impl Session {
         });
         self.user = self.database.users().refresh(&self.user)?;
         self.check_transaction(statement)?;
+        if statement
+            .resumption
+            .as_ref()
+            .is_some_and(|resumption| matches!(resumption.source, crate::resumption::Source::Job(_)))
+        {
+            self.check_lasting(statement)?;
+        }
         if !statement.leaves_inserts_gathered() {
             self.finish_ingestions().await?;
         }

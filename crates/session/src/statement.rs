@@ -324,13 +324,18 @@ impl Statement {
 
     /// Whether its only effect is on the statements that follow it in the same session.
     pub fn lasts_for_the_session(&self) -> bool {
-        use ast::Statement::{CreateTable, CreateView, Declare, Set, StartTransaction};
-        let is_temporary = |name| crossdock_sql::any_table_name(name).schema == TEMPORARY_SCHEMA;
+        use ast::Statement::{Declare, Set, StartTransaction};
+        matches!(self.syntax(), Some(Set(_) | StartTransaction { .. } | Declare { .. }))
+            || self.changes_settings()
+            || self.creates_a_temporary(|name| crossdock_sql::any_table_name(name).schema == TEMPORARY_SCHEMA)
+    }
+
+    /// `is_temporary` says whether a name alone makes a new table or view temporary.
+    pub(crate) fn creates_a_temporary(&self, is_temporary: impl Fn(&ast::ObjectName) -> bool) -> bool {
         match self.syntax() {
-            Some(CreateTable(create)) => create.temporary || is_temporary(&create.name),
-            Some(CreateView(create)) => create.temporary || is_temporary(&create.name),
-            Some(Set(_) | StartTransaction { .. } | Declare { .. }) => true,
-            _ => self.changes_settings(),
+            Some(ast::Statement::CreateTable(create)) => create.temporary || is_temporary(&create.name),
+            Some(ast::Statement::CreateView(create)) => create.temporary || is_temporary(&create.name),
+            _ => false,
         }
     }
 

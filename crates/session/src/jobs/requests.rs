@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use arrow::array::RecordBatch;
+use crossdock_catalog::TEMPORARY_SCHEMA;
 use crossdock_catalog::commit_unless;
 use crossdock_coordinator::QueryStatus;
 use crossdock_protocol::{ErrorKind, Result};
@@ -172,18 +173,28 @@ impl Session {
         // A position would count from the start of the job's statement, and not from that of the client's text.
         let parsed = self.parse_afresh(sql.to_owned()).await;
         for statement in parsed.map_err(|error| crossdock_protocol::Error { position: None, ..error })? {
-            let writes =
-                statement.changes_tables() || matches!(statement.parsed.kind, StatementKind::Export(_));
-            if !writes || !statement.begins_with_a_query() || statement.lasts_for_the_session() {
-                let hint = "Use INSERT, UPDATE, DELETE, MERGE, CREATE TABLE AS, a materialized view, OPTIMIZE, or COPY to a URL.";
-                return Err(ErrorKind::Unsupported
-                    .with("a job must write a lasting table, or export")
-                    .with_hint(hint));
-            }
+            self.check_lasting(&statement)?;
             if statement.parameter_count() > 0 || statement.has_masked_secrets() {
                 return Err(ErrorKind::Unsupported
                     .with("a job's statement is stored, so it cannot have parameters or secrets"));
             }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the statement's effect outlasts the session. The schemas of the search path may come and go, so a
+    /// job is checked again each time that it runs.
+    pub(crate) fn check_lasting(&self, statement: &crate::Statement) -> Result<()> {
+        let refusal = || ErrorKind::Unsupported.with("a job must write a lasting table, or export");
+        let writes = statement.changes_tables() || matches!(statement.parsed.kind, StatementKind::Export(_));
+        if !writes || !statement.begins_with_a_query() || statement.lasts_for_the_session() {
+            let hint = "Use INSERT, UPDATE, DELETE, MERGE, CREATE TABLE AS, a materialized view, OPTIMIZE, or COPY to a URL.";
+            return Err(refusal().with_hint(hint));
+        }
+        if statement.creates_a_temporary(|name| {
+            self.place_anywhere(name, false).is_ok_and(|placed| placed.schema == TEMPORARY_SCHEMA)
+        }) {
+            return Err(refusal().with_hint("The search path begins with pg_temp. Name the table's schema."));
         }
         Ok(())
     }

@@ -1,0 +1,16 @@
+"""A job runs with its submitter's settings."""
+import psycopg
+import pytest
+
+
+@pytest.mark.parametrize("path", ["pg_temp, public", "missing, pg_temp, public"])
+def test_a_job_is_refused_if_the_search_path_would_make_its_table_temporary(start_cluster, path):
+    with start_cluster(workers=1).connect() as connection:
+        connection.execute(f"SET search_path = {path}")
+        for kind in "TABLE", "MATERIALIZED VIEW":
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="Name the table's schema"):
+                connection.execute(f"SUBMIT JOB 'j' AS CREATE {kind} made AS SELECT 1 AS n")
+        for job, sql in enumerate(["CREATE TABLE public.made AS SELECT 1 AS n", "INSERT INTO made SELECT n + 1 FROM made"]):
+            connection.execute(f"SUBMIT JOB '{job}' AS {sql}")
+            connection.execute(f"WAIT FOR JOB '{job}'")
+        assert connection.execute("SELECT n FROM made ORDER BY n").fetchall() == [(1,), (2,)]
