@@ -14,3 +14,13 @@ def test_a_job_is_refused_if_the_search_path_would_make_its_table_temporary(star
             connection.execute(f"SUBMIT JOB '{job}' AS {sql}")
             connection.execute(f"WAIT FOR JOB '{job}'")
         assert connection.execute("SELECT n FROM made ORDER BY n").fetchall() == [(1,), (2,)]
+
+
+def test_a_job_obeys_result_cache_off(start_cluster):
+    cluster = start_cluster(workers=1, reuse=True)
+    cluster.query("CREATE TABLE s AS SELECT 1 AS n; CREATE MATERIALIZED VIEW m AS SELECT * FROM s")
+    with cluster.connect() as connection:
+        connection.execute("SET result_cache = off")
+        connection.execute("SUBMIT JOB 'j' AS REFRESH MATERIALIZED VIEW m")
+        connection.execute("WAIT FOR JOB 'j'")
+    assert cluster.value("SELECT count(*) FROM system.table_versions WHERE table_name = 'm'") == 2

@@ -15,17 +15,6 @@ def is_open(bug):
     return pytest.mark.xfail(reason=f"{bug} in journal/open-bugs.md")
 
 
-@is_open("h1f")
-def test_a_job_obeys_result_cache_off(start_cluster):
-    cluster = start_cluster(workers=1, reuse=True)
-    cluster.query("CREATE TABLE s AS SELECT 1 AS n; CREATE MATERIALIZED VIEW m AS SELECT * FROM s")
-    with cluster.connect() as connection:
-        connection.execute("SET result_cache = off")
-        connection.execute("SUBMIT JOB 'j' AS REFRESH MATERIALIZED VIEW m")
-        connection.execute("WAIT FOR JOB 'j'")
-    assert cluster.value("SELECT count(*) FROM system.table_versions WHERE table_name = 'm'") == 2
-
-
 @is_open("f2c")
 def test_a_duration_that_pyarrow_adds_to_a_file_of_spark_is_no_number(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)

@@ -85,11 +85,10 @@ impl Facts {
     }
 
     fn digest(&self) -> Option<Key> {
-        Key::builder("statement")
-            .with(self.parsed.text())
-            .with(&self.literals())
-            .with(&self.settings.chosen())
-            .finish()
+        let mut settings = self.settings.chosen();
+        // It changes only how the result is reached, and two coordinators may differ in its default.
+        settings.remove("result_cache");
+        Key::builder("statement").with(self.parsed.text()).with(&self.literals()).with(&settings).finish()
     }
 }
 

@@ -125,9 +125,7 @@ impl Settings {
     /// Returns the values that the client has chosen, and that may bear on what a statement does.
     pub fn chosen(&self) -> BTreeMap<String, String> {
         let all = self.at_login.iter().chain(&self.for_session).chain(&self.for_block);
-        let relevant = all.filter(|(name, _)| {
-            !["application_name", "session_authorization", "result_cache"].contains(name)
-        });
+        let relevant = all.filter(|(name, _)| !["application_name", "session_authorization"].contains(name));
         relevant.map(|(&name, value)| (name.to_owned(), value.clone())).collect()
     }
 
