@@ -57,3 +57,29 @@ def test_a_restored_cluster_outlasts_the_start_of_its_second_coordinator(start_c
     wait_until(lambda: not second.is_running() or second.log().count("standing by") > earlier, "the second to decide")
     assert first.is_running() and second.is_running(), first.log()[-400:]
     assert rows_or_error(cluster, "SELECT a FROM t ORDER BY a", host=first.host) == [(1,), (3,)]
+
+
+def test_the_second_coordinator_can_start_alone_after_a_restore_by_the_standby(start_cluster, tmp_path):
+    cluster = start_cluster(workers=0, coordinator_options=["--standby"])
+    serving, [store] = cluster.coordinator, cluster.stores
+    standby = cluster.add_node("coordinator", list(serving.options))
+    cluster.add_worker(f"{serving.host}:{cluster.worker_port},{standby.host}:{cluster.worker_port}")
+    cluster.restore().query("CREATE TABLE t AS SELECT 1 AS a")
+    backup = store.copy_disk(tmp_path / "backup")
+    cluster.query("INSERT INTO t VALUES (2)")
+    stop(standby, *cluster.workers, serving, store)
+    store.swap_disk(backup).start()
+    cluster.workers[0].start()
+
+    def is_restored():
+        if not standby.is_running():
+            standby.environment = standby.environment | {"CROSSDOCK_RESTORE_REVISION": re.findall(r"--restore-revision (\d+)", standby.log())[-1]}
+            standby.start()
+        return rows_or_error(cluster, "TABLE t", host=standby.host) == [(1,)]
+
+    assert standby.start().wait() != 0
+    wait_until(is_restored, "the backup")
+    stop(standby)
+    serving.start()
+    cluster.wait_for_workers(1)
+    assert cluster.query("TABLE t") == [(1,)]

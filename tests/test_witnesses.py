@@ -119,6 +119,30 @@ def test_a_restore_revision_that_is_left_in_place_gives_up_nothing_more(start_cl
     assert refusal(coordinator) != coordinator.options[-1]
 
 
+def test_a_late_worker_objects_to_the_loss_of_one_write_more_than_a_restore_names(start_cluster, tmp_path):
+    """The restore is called off, and its option stays. Then the machine of the store and the coordinator goes back."""
+    cluster = start_cluster(workers=1)
+    coordinator, [store] = cluster.coordinator, cluster.stores
+    set_version(cluster, 1)
+    backup = store.copy_disk(tmp_path / "backup")
+    set_version(cluster, 2)
+    coordinator.kill()
+    latest = store.copy_disk(tmp_path / "latest")
+    shutil.copytree(coordinator.dir, tmp_path / "coordinator")
+    store.swap_disk(backup).start()
+    coordinator.options += ["--restore-revision", refusal(coordinator.start())]
+    store.swap_disk(latest).start()
+    set_version(cluster.restore(), 3)
+    for node in cluster.nodes:
+        node.kill()
+    store.swap_disk(backup).start()
+    wait_for_words(start_with_a_new_log(coordinator.swap_disk(tmp_path / "coordinator")), "(absent: ")
+    cluster.recover()
+    cluster.wait_for_workers(0)
+    cluster.workers[0].start()
+    assert refusal(coordinator) != coordinator.options[-1]
+
+
 def contents(bucket):
     found = {}
     for key in bucket.keys():  # noqa: SIM118

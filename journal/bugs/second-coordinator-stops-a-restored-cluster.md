@@ -6,9 +6,14 @@ Outage. Fixed.
 
 **Cause.** The restore gave up only the revision that was named. The other coordinator alone remembered one more, its resignation.
 
-**Fix.** A restore gives up 1,000 more revisions, and its own history begins above those. Forgiving only the rest of the term would miss a takeover that no worker saw. Forgiving all up to the clock would let an option that is left in place excuse a second accident.
+**Fix.** A restore excuses a coordinator's memory of 1,000 more revisions, and its own history begins above those. Forgiving only the rest of the term would miss a takeover that no worker saw. Forgiving all up to the clock would let an option that is left in place excuse a second accident.
 
-**Cost.** A node that was absent from the restore does not object to the loss of those revisions.
+**A bug of the fix.** The first version excused workers too, which reopened a part of op7. Writes made after a restore stayed safe. But if the option had been left in place after a restore that was called off,
+a late worker that remembered the next few writes joined without a word. Every acknowledged write has a worker as its witness, so a worker's memory now has no excuse.
+A coordinator keeps an objecting worker's memory as its own. Excusing that at every start kept the simulation from progress (seeds 782 and 1092), so only a standby forgets, beside another's lease.
+The test is `test_a_late_worker_objects_to_the_loss_of_one_write_more_than_a_restore_names`.
+
+**Cost.** A coordinator that was absent from the restore does not object to the loss of those revisions.
 
 **Test.** `tests/test_restored_pair.py`.
 

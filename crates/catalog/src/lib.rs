@@ -157,7 +157,7 @@ pub use sources::rest::{AttachedCatalog, AttachedWrite};
 pub use subset::{DataFile, RowsToSkip};
 pub use succession::{Placement, Placer};
 pub use table::{ColumnStatistics, Table, TableStatistics};
-pub use takeover::{Takeover, is_contradicted_by};
+pub use takeover::{Takeover, excuses_standby, is_contradicted_by};
 pub use top::Top;
 pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 pub use types::table_type;

@@ -288,6 +288,11 @@ pub async fn is_contradicted_by(storage: &Storage, commit: Checkpoint) -> Result
     Ok(root.is_none_or(|root| root.cluster == commit.cluster && !root.includes(commit)))
 }
 
+/// See [`crossdock_commit::Head::excuses_standby`].
+pub async fn excuses_standby(storage: &Storage, commit: Checkpoint) -> Result<bool> {
+    Ok(RootStore::new(storage).read_first().await?.is_some_and(|root| root.excuses_standby(commit)))
+}
+
 /// Iceberg names files by their whole URLs, so a copy's tables would still read the original's files.
 async fn check_location(storage: &Storage, root: &Root, location: &str) -> Result<()> {
     for (position, original) in &root.other_locations {

@@ -12,13 +12,11 @@ use uuid::Uuid;
 
 use crate::errors::{self, Obstacle};
 use crate::head::{Head, Member, Predecessor, Recovery};
+use crate::lineage::UNWITNESSED_REVISIONS;
 use crate::stored::{Layout, Stored};
 
 /// Each successor tells this many of the latest coordinators that they have been replaced.
 const MAX_ADDRESSES: usize = 8;
-/// A coordinator that is stopped may alone remember commits past the revision that a restore names: resignations and
-/// takeovers need no witness. So this many more are given up. A restored history begins above them, and so is never excused.
-const UNWITNESSED_REVISIONS: u64 = 1000;
 
 /// What the stores hold. The members must be read in their order, so that a commit in between shows no contradiction.
 pub struct Survey<R, V> {
@@ -291,11 +289,12 @@ impl Candidate {
         let is_unbroken = restore.is_none() && self.follows_directly(survey, last);
         lineage.unbroken_takeovers = if is_unbroken { lineage.unbroken_takeovers + 1 } else { 0 };
         if let Some(restore) = restore {
-            let given_up = restore.given_up + UNWITNESSED_REVISIONS;
-            lineage.give_up(given_up);
+            lineage.give_up(restore.given_up);
+            // The restored history begins above these, so that no second restore with the same option excuses it.
+            let excused = restore.given_up + UNWITNESSED_REVISIONS;
             let ours = self.memories(survey).filter(|memory| memory.cluster == last.cluster);
             head.epoch.0 = ours.map(|memory| memory.epoch).fold(last.epoch, Ord::max).0 + 1;
-            head.revision = last.revision.max(given_up).max(restore.fresh_revision) + 1;
+            head.revision = last.revision.max(excused).max(restore.fresh_revision) + 1;
         }
 
         head.predecessors.extend(self.predecessor(survey, last));

@@ -124,6 +124,13 @@ impl Head {
             }
     }
 
+    /// Whether a standby may forget `commit`, as one that a restore gave up unseen. A worker's memory has no such excuse,
+    /// and every write that was acknowledged has a worker as its witness.
+    pub fn excuses_standby(&self, commit: Checkpoint) -> bool {
+        commit.cluster == self.cluster
+            && self.lineage.as_ref().is_some_and(|lineage| lineage.may_end_given_up_history(commit))
+    }
+
     /// Whether `commit` is proved to have been made on a copy of the stores, so that this root rightly lacks it.
     pub fn is_beside(&self, commit: Checkpoint) -> bool {
         self.lineage.as_ref().is_some_and(|lineage| lineage.ran_elsewhere(Branch::of(commit.coordinator)))

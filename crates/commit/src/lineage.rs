@@ -14,11 +14,17 @@ use crate::Branch;
 /// Bounds the root's size. A node that has been away for more takeovers than this is no witness.
 const MAX_TERMS: usize = 128;
 const MAX_COPIES: usize = 16;
+/// A coordinator that is stopped may alone remember commits past the revision that a restore names, since resignations
+/// and takeovers need no witness. It is excused for so many.
+pub const UNWITNESSED_REVISIONS: u64 = 1000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lineage {
     /// Nothing is known of the commits up to this revision, and no memory of one counts against the root.
     since: u64,
+    /// The latest revision that a restore has given up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    given_up: Option<u64>,
     /// The earlier coordinators, oldest first, each with its last revision.
     terms: VecDeque<(Uuid, u64)>,
     /// How many of the latest takeovers were by a node that knew its predecessor, on stores that had kept running.
@@ -37,6 +43,12 @@ impl Lineage {
     /// No memory of a commit up to `revision` counts against the root from now on. That of a later one still does.
     pub fn give_up(&mut self, revision: u64) {
         self.since = self.since.max(revision);
+        self.given_up = self.given_up.max(Some(revision));
+    }
+
+    /// Whether `commit` may be one that no worker saw, at the end of a history that was given up.
+    pub fn may_end_given_up_history(&self, commit: Checkpoint) -> bool {
+        self.given_up.is_some_and(|given_up| commit.revision <= given_up + UNWITNESSED_REVISIONS)
     }
 
     /// `last` is the last commit of the coordinator that is being replaced.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use crossdock_catalog::is_contradicted_by;
+use crossdock_catalog::{excuses_standby, is_contradicted_by};
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result, Secret};
 use crossdock_resources::{CheckpointFile, spawn};
 use crossdock_storage::{Storage, Version};
@@ -262,7 +262,7 @@ impl Lease {
             self.observed.released_by =
                 seen.checkpoint.filter(|_| seen.is_released).map(|last| last.coordinator);
             // A holder that serves less than we remember must be stopped.
-            let is_wrong = self.compare_memories(seen.checkpoint).await?;
+            let is_wrong = self.compare_memories(seen).await?;
             if is_wrong || seen.is_released || seen.holder == self.document.holder {
                 return Ok(true);
             }
@@ -277,8 +277,8 @@ impl Lease {
     }
 
     /// Keeps the holder's checkpoint if it says more than our own. Returns whether we alone know that the store has lost writes.
-    async fn compare_memories(&self, theirs: Option<Checkpoint>) -> Result<bool> {
-        let Some(theirs) = theirs else { return Ok(false) };
+    async fn compare_memories(&self, seen: &Document) -> Result<bool> {
+        let Some(theirs) = seen.checkpoint else { return Ok(false) };
         // A lease that came back with the root is no evidence for that root.
         let is_live = self.observed.has_seen_serving;
         let is_news = match self.file.latest() {
@@ -287,7 +287,7 @@ impl Lease {
                 ours != theirs
             }
             Some(ours) => match (self.is_lost(theirs).await?, self.is_lost(ours).await?) {
-                (false, true) => return Ok(true),
+                (false, true) => return Ok(!self.forget_if_given_up(ours, seen).await?),
                 (true, false) => true,
                 _ => is_live && ours.cluster == theirs.cluster && ours.revision < theirs.revision,
             },
@@ -296,6 +296,18 @@ impl Lease {
             self.file.set(theirs).save_unless_hung().await;
         }
         Ok(false)
+    }
+
+    /// Returns whether `ours` is forgotten. If the lease was last held from here, it may be the memory of a worker that
+    /// stopped us, and stays.
+    async fn forget_if_given_up(&self, ours: Checkpoint, seen: &Document) -> Result<bool> {
+        let is_excused = seen.addresses.postgres != self.document.addresses.postgres
+            && within_time(excuses_standby(&self.store, ours)).await?;
+        if is_excused {
+            let beginning = Checkpoint { revision: 0, coordinator: Uuid::nil(), ..ours };
+            self.file.set(beginning).save_unless_hung().await;
+        }
+        Ok(is_excused)
     }
 
     /// A damaged root proves nothing. The takeover reads its copy too, and checks that against what we remember.
