@@ -1,4 +1,5 @@
 """A write that was confirmed is never undone in silence: a worker remembers it, and that worker is asked."""
+import json
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,7 @@ import pytest
 
 from harness import Relay, wait_until
 from harness.cluster import Node, preloading
+from lake.proxy import Proxy, s3_error
 from test_commit_dates import cluster_that_loses_the_second_store, has_marker
 from test_old_disks import VERSION, listed_workers, refusal, set_version, this_life_of
 
@@ -175,7 +177,8 @@ def test_a_bucket_that_was_put_back_is_not_served_before_a_late_worker_is_heard(
     set_version(cluster, 2)
     coordinator.kill(wipe_disk=folder == "empty")
     witness.kill()
-    put_back(bucket, backup)
+    # A renewal may still be on its way. The space gives the lease a new ETag, so that it cannot land: see the next test.
+    put_back(bucket, {key: body + b" " if key.endswith("/lease.json") else body for key, body in backup.items()})
     if folder != "empty":
         (Node.restore_snapshot if folder == "a snapshot" else Node.swap_disk)(coordinator, copy)
     forgetful.start()
@@ -185,6 +188,27 @@ def test_a_bucket_that_was_put_back_is_not_served_before_a_late_worker_is_heard(
     witness.start()
     refusal(coordinator)
     assert "coordinating" not in coordinator.log()
+
+
+def test_a_renewal_of_the_lease_that_lands_in_a_bucket_that_was_put_back_is_a_witness(start_cluster, bucket):
+    proxy, renewals = Proxy(bucket.url), []
+    options = bucket.cluster_options | {"environment": bucket.environment | {"AWS_ENDPOINT_URL": proxy.url}}
+    cluster = start_cluster(workers=1, coordinator_options=["--standby"], **options)
+    set_version(cluster, 1)
+    proxy.always(lambda request: request.method == "PUT" and request.path.partition("?")[0].endswith("/lease.json"),
+                 lambda request: renewals.append(request) or s3_error(503, "SlowDown"))
+    wait_until(lambda: renewals, "a renewal to be held back")
+    backup = contents(bucket)
+    set_version(cluster, 2)
+    saved = json.loads(backup["crossdock/catalog/root.json"])["revision"]
+    wait_until(lambda: (json.loads(renewals[-1].body)["checkpoint"] or {}).get("revision", 0) > saved, "a renewal with a later commit")
+    cluster.coordinator.kill(wipe_disk=True)
+    cluster.workers[0].kill()
+    put_back(bucket, backup)
+    assert renewals[-1].forward()[0] == 200
+    proxy.rules.clear()
+    refusal(cluster.coordinator.start())
+    proxy.stop()
 
 
 def test_a_recovery_of_a_bucket_holds_for_one_start(start_cluster, bucket):
