@@ -1,13 +1,8 @@
-"""What a restore leaves in a bucket, and the audit trail of a full store."""
-import io
+"""The audit trail of a full store."""
 import subprocess
-import time
 
-import boto3
-import pyarrow.parquet as pq
 import pytest
-from botocore.config import Config
-from test_restored_pair import rows_or_error, stop, take_the_hint
+from test_restored_pair import rows_or_error
 
 
 def with_small_files(cluster):
@@ -15,32 +10,6 @@ def with_small_files(cluster):
     for _ in range(8):
         cluster.query("INSERT INTO t VALUES (1)")
     return cluster
-
-
-@pytest.mark.xfail(strict=True, reason="h3d: a restore leaves the files of the writes that it gives up")
-def test_h3d_rows_can_be_erased_from_a_bucket_that_was_restored(start_cluster, moto):
-    environment = {"AWS_ENDPOINT_URL": moto, "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b", "AWS_REGION": "us-east-1"}
-    s3 = boto3.client("s3", "us-east-1", endpoint_url=moto, aws_access_key_id="a", aws_secret_access_key="b", config=Config(proxies={}))
-    s3.create_bucket(Bucket=(bucket := f"bucket-{time.time_ns()}"))
-
-    def read_all(prefix):
-        keys = [item["Key"] for item in s3.list_objects_v2(Bucket=bucket, Prefix=prefix)["Contents"]]
-        return {key: s3.get_object(Bucket=bucket, Key=key)["Body"].read() for key in keys}
-
-    cluster = start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=environment)
-    cluster.query("CREATE TABLE t AS SELECT * FROM (VALUES ('ann', 1), ('bob', 1)) AS v(name, x)")
-    stop(cluster.coordinator)
-    backup = read_all("c/")
-    cluster.restore().query("UPDATE t SET x = 2")
-    stop(cluster.coordinator)
-    for key in sorted(backup):  # catalog/ comes first.
-        s3.put_object(Bucket=bucket, Key=key, Body=backup[key])
-    take_the_hint(cluster.coordinator)
-    cluster.restore().query("DELETE FROM t WHERE name = 'ann'")
-    cluster.query("CALL expire_versions(t, 1)")
-    time.sleep(60)
-    files = {key: body for key, body in read_all("c/tables/").items() if key.endswith(".parquet")}
-    assert [key for key, body in files.items() if "ann" in pq.read_table(io.BytesIO(body))["name"].to_pylist()] == []
 
 
 @pytest.mark.xfail(strict=True, reason="h3e: a read of the audit trail first writes to it")

@@ -44,6 +44,7 @@ mod fit;
 mod foreign;
 mod foreign_files;
 mod foreign_snapshots;
+mod given_up;
 mod history;
 mod interruption;
 mod late_files;
