@@ -462,12 +462,28 @@ impl Session {
         Ok(())
     }
 
-    async fn look_up_audit_trail(&self, name: &TableRef, pinned: &mut Pinned) -> Result<Table> {
-        let Some(table) = self.database.audit().table().await? else {
-            return audit::empty_table().map(Table::Rows);
-        };
-        pinned.insert(name.clone(), table.clone());
-        Ok(stored(&table, table.columns()))
+    async fn look_up_audit_trail(
+        &self,
+        name: &TableRef,
+        pinned: &mut Pinned,
+        facts: &mut Facts,
+    ) -> Result<Table> {
+        match self.database.audit().table().await? {
+            (None, rest) => rest.map_or_else(audit::empty_table, Ok).map(Table::Rows),
+            (Some(table), None) => {
+                pinned.insert(name.clone(), table.clone());
+                Ok(stored(&table, table.columns()))
+            }
+            (Some(table), Some(rest)) => {
+                facts.parts_of_trail =
+                    [(audit::STORED, stored(&table, table.columns())), (audit::UNSTORED, Table::Rows(rest))]
+                        .into();
+                pinned.insert(TableRef::current(system::SCHEMA, audit::STORED), table);
+                let parts = [audit::STORED, audit::UNSTORED]
+                    .map(|part| format!("SELECT * FROM {}.{part}", system::SCHEMA));
+                Ok(Table::View(View::new(parts.join(" UNION ALL "))))
+            }
+        }
     }
 
     async fn look_up(
@@ -491,7 +507,8 @@ impl Session {
         }
         if is_in_system {
             match name.name.as_str() {
-                "audit" => return self.look_up_audit_trail(name, pinned).await.map(Some),
+                "audit" => return self.look_up_audit_trail(name, pinned, facts).await.map(Some),
+                part @ (audit::STORED | audit::UNSTORED) => return Ok(facts.parts_of_trail.remove(part)),
                 "history" => return Ok(Some(Table::View(View::new(audit::HISTORY.into())))),
                 "grants" => return Ok(Some(Table::Rows(self.grants()?))),
                 _ => {}

@@ -180,7 +180,7 @@ impl Files {
             let (path, author, batch) =
                 (leftover.path.clone(), leftover.author, leftover.batch.unwrap_or(RECOVERED_BATCH));
             let events = blocking(move || Ok(leftover.events()?)).await?;
-            let has_it = |file: &Listed| file.author == author && (file.first..=file.last).contains(&batch);
+            let has_it = |file: &Listed| file.holds(author, batch);
             if !events.is_empty() && !self.list().await?.0.iter().any(has_it) {
                 self.put(author, batch, batch, &events).await?;
             }
@@ -251,7 +251,37 @@ impl Files {
     pub async fn table(&self) -> Result<Option<Arc<Table>>> {
         // A failure is reported, and tried again, in the background.
         timeout(COPY_INTERVAL, self.has_recovered.subscribe().wait_for(|&has| has)).await.ok();
+        self.table_of(self.list().await?.0).await
+    }
+
+    /// For a store that takes no batch: its files, and the events that are in none of them.
+    pub async fn table_and_rest(&self) -> Result<(Option<Arc<Table>>, RecordBatch)> {
+        // The listing comes last, so a batch that is stored meanwhile is counted once.
+        let leftovers = self.ledger.lock().leftovers();
+        let mut batches = blocking(move || {
+            let mut batches = Vec::new();
+            for leftover in leftovers() {
+                match leftover.events() {
+                    Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                    events => {
+                        batches.push((leftover.author, leftover.batch.unwrap_or(RECOVERED_BATCH), events?))
+                    }
+                }
+            }
+            Ok(batches)
+        })
+        .await?;
+        let written = self.written.lock().await;
+        let mut rest = self.waiting.lock().events.clone();
+        batches.push((self.author, written.next_batch, written.unsent.clone()));
         let (live, _) = self.list().await?;
+        drop(written);
+        batches.retain(|(author, batch, _)| !live.iter().any(|file| file.holds(*author, *batch)));
+        rest.extend(batches.into_iter().flat_map(|(.., events)| events));
+        Ok((self.table_of(live).await?, blocking(move || batch_of(&rest)).await?))
+    }
+
+    async fn table_of(&self, live: Vec<Listed>) -> Result<Option<Arc<Table>>> {
         let files: Vec<_> = live.into_iter().map(|file| file.object).collect();
         if files.is_empty() {
             return Ok(None);
@@ -387,6 +417,10 @@ fn path_of((epoch, random): Author, first: u64, last: u64) -> String {
 }
 
 impl Listed {
+    fn holds(&self, author: Author, batch: u64) -> bool {
+        self.author == author && (self.first..=self.last).contains(&batch)
+    }
+
     /// Returns `None` unless a coordinator could have written exactly this path. Other files are never read or deleted.
     fn of(object: Object) -> Option<Self> {
         let name = object.path.rsplit('/').next()?.strip_suffix(".parquet")?;

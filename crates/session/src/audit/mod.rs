@@ -31,7 +31,10 @@ use self::files::Files;
 use crate::{Outcome, Statement, User};
 
 /// In the schema `system`. Only administrators may read them, or views that they own.
-pub(crate) const TABLES: [&str; 2] = ["audit", "history"];
+pub(crate) const TABLES: [&str; 4] = ["audit", "history", STORED, UNSTORED];
+/// While the store is full, `system.audit` is the union of these two.
+pub(crate) const STORED: &str = "_stored_events";
+pub(crate) const UNSTORED: &str = "_unstored_events";
 
 /// The query of `system.history`.
 pub(crate) const HISTORY: &str = "SELECT query_id, started_at, user_name, address, sql, objects, sqlstate, error, \
@@ -177,10 +180,15 @@ impl Audit {
         self.files.close().await
     }
 
-    /// With everything that has ended so far.
-    pub(crate) async fn table(&self) -> Result<Option<Arc<Table>>> {
-        self.files.flush().await?;
-        self.files.table().await
+    /// With everything that has ended so far. The rows are the events for which the store has no room.
+    pub(crate) async fn table(&self) -> Result<(Option<Arc<Table>>, Option<RecordBatch>)> {
+        match self.files.flush().await {
+            Ok(()) => Ok((self.files.table().await?, None)),
+            Err(error) if error.kind == ErrorKind::DiskFull => {
+                self.files.table_and_rest().await.map(|(table, rest)| (table, Some(rest)))
+            }
+            Err(error) => Err(error),
+        }
     }
 }
 

@@ -39,6 +39,8 @@ pub(crate) struct Facts {
     question: Option<(crossdock_sql::Statement, Vec<ScalarValue>)>,
     namespaces: Option<Vec<Vec<String>>>,
     relations: Option<Vec<(u64, Relation)>>,
+    /// The tables behind `system.audit`, which were taken at one moment.
+    pub parts_of_trail: std::collections::HashMap<&'static str, crossdock_sql::Table>,
 }
 
 impl Facts {
