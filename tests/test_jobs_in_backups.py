@@ -5,6 +5,8 @@ import subprocess
 import psycopg
 import pytest
 from harness import crossdock
+from lake.parties import Place, error_of
+from lake.proxy import s3_error
 from test_bucket_restores import download, upload
 from test_local_restore import up
 from test_store_upkeep import Service, back_up, restore, start_drill, stop
@@ -103,8 +105,10 @@ def run_jobs_and_roll_back(cluster, folder, meanwhile=lambda: None):
 
 
 @pytest.mark.parametrize("expires", [False, True], ids=["its snapshot stays", "its snapshot has expired"])
-def test_no_job_writes_outside_again_after_every_volume_has_gone_back(lake, tmp_path, expires):
-    table = lake.make([0])
+@pytest.mark.parametrize("version", [1, 2])
+def test_no_job_writes_outside_again_after_every_volume_has_gone_back(lake, tmp_path, expires, version):
+    table = lake.make([0], properties={"format-version": str(version)})
+    assert table.format_version == version
     cluster = with_waiting_jobs(lake.cluster, folder := tmp_path / "exports")
     cluster.query(f"SUBMIT JOB 'attached' AS INSERT INTO lake.sales.t {ROWS}")
 
@@ -129,6 +133,28 @@ def test_no_job_exports_again_after_the_bucket_has_gone_back_with_every_volume(s
         service.client.delete_object(Bucket=bucket, Key=key)
     upload(service, bucket, backup)
     assert_nothing_is_exported_twice(cluster.restore(), folder)
+
+
+@pytest.mark.parametrize("goes_back", [True, False], ids=["every volume goes back", "a failover on a bucket"])
+def test_a_job_whose_keys_may_not_list_exports_once(start_cluster, seaweedfs, bucket, tmp_path, goes_back):
+    cluster = start_cluster(workers=1, **{} if goes_back else bucket.cluster_options)
+    place, may_write = Place(cluster, seaweedfs.client, seaweedfs.url), []
+    place.proxy.always(lambda request: "list-type" in request.path, lambda _: s3_error(403, "AccessDenied"))
+    place.proxy.always(lambda request: ".parquet" in request.path and not may_write, lambda _: s3_error(503, "SlowDown"))
+    cluster.query(f"SUBMIT JOB 'out' AS COPY ({ROWS}) TO '{place.url}/out' (APPEND)")
+    for node in cluster.coordinator, *cluster.stores:
+        node.kill()
+    may_write.append(True)
+    if goes_back:
+        snapshots = {node: node.copy_disk(tmp_path / f"snapshot-of-{node.name}") for node in cluster.nodes}
+        wait_for_jobs(cluster.restore())
+        for node, snapshot in snapshots.items():
+            node.kill()
+            put_back_in_place(snapshot, node.dir)
+    error = error_of(cluster.restore(), "WAIT FOR JOB 'out'")
+    assert "may not list" in str(error) if goes_back else not error
+    assert len(place.visible()) == 1
+    place.proxy.stop()
 
 
 def test_a_local_cluster_that_is_put_back_does_not_export_again(tmp_path):

@@ -26,6 +26,10 @@ So the ids of a job's files and snapshots begin with a hash of the job (`sources
 Failing every such job was rejected, since every failover on S3 is such a takeover. So was a marker that stays in the destination, which its owner would have to clear away.
 
 That costs one listing or `HEAD`. A job that never landed also fails then, if someone else has written its file or expired those snapshots meanwhile.
-No trace shows if the files have been taken away, if the keys may not list or read, if the snapshot has expired from a table of format version 1, or if an earlier build ran the job. It then runs again.
+A table of format version 1 has no sequence numbers, so its chain of parents must reach back to the submission.
+Keys that may not list show nothing. Their job fails after a *cold* start, which no standby watched and no listed worker outlived, and goes on after any other.
+
+**Left.** No trace shows if the files have been taken away. Every disk and the destination then hold the same bytes as after a power cut before the job ran, when it must go on.
+Nor does one show if an earlier build ran the job, since its files and snapshots look like those of any other statement. In both cases it runs again.
 
 **Test.** tests/test_jobs_in_backups.py.

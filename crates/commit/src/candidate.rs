@@ -245,17 +245,20 @@ impl Candidate {
         if !survey.is_on_a_service() || head.workers.is_empty() || !survey.is_certain() {
             return survey.is_certain();
         }
-        let is_still_running = |(name, listed): (&String, &Member)| {
-            self.workers.get(name).is_some_and(|worker| worker.process == listed.process)
-        };
         match self.origin {
             Origin::Standby => true,
             Origin::CopiedFolder => false,
             Origin::Folder => {
                 self.own.is_some_and(|own| own.coordinator == head.coordinator)
-                    && (head.has_resigned || head.workers.iter().any(is_still_running))
+                    && (head.has_resigned || self.has_running_worker_of(head))
             }
         }
+    }
+
+    fn has_running_worker_of(&self, head: &Head) -> bool {
+        head.workers.iter().any(|(name, listed): (&String, &Member)| {
+            self.workers.get(name).is_some_and(|worker| worker.process == listed.process)
+        })
     }
 
     fn memories<'a, R, V>(&'a self, survey: &'a Survey<R, V>) -> impl Iterator<Item = Checkpoint> {
@@ -288,6 +291,9 @@ impl Candidate {
         let lineage = Arc::make_mut(head.lineage.get_or_insert_default());
         let is_unbroken = restore.is_none() && self.follows_directly(survey, last);
         lineage.unbroken_takeovers = if is_unbroken { lineage.unbroken_takeovers + 1 } else { 0 };
+        if !is_unbroken && self.origin != Origin::Standby && !self.has_running_worker_of(last) {
+            lineage.last_cold_start = head.epoch.0;
+        }
         if let Some(restore) = restore {
             lineage.give_up(restore.given_up);
             // The restored history begins above these, so that no second restore with the same option excuses it.

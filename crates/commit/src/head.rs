@@ -147,6 +147,11 @@ impl Head {
         self.epoch.0 <= epoch.0 + takeovers as u64
     }
 
+    /// Whether there has been a takeover since `epoch` that no running process could vouch for.
+    pub fn has_started_cold_since(&self, epoch: Epoch) -> bool {
+        self.lineage.as_ref().is_some_and(|lineage| lineage.last_cold_start > epoch.0)
+    }
+
     /// Fails unless what was `found` on the first store is this root, or a later commit of the same coordinator.
     pub fn check_still_stored(&self, found: Option<&Head>) -> Result<()> {
         match found {

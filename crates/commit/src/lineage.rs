@@ -30,6 +30,9 @@ pub struct Lineage {
     /// How many of the latest takeovers were by a node that knew its predecessor, on stores that had kept running.
     #[serde(default)]
     pub unbroken_takeovers: usize,
+    /// The latest epoch that began after the stores, the coordinators and the listed workers may all have been down.
+    #[serde(default)]
+    pub last_cold_start: u64,
     /// The latest branches that were proved to have run on other stores. The proof may not outlast a restart.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     copies: Vec<Branch>,

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use crossdock_protocol::{Epoch, Error, ErrorKind, Result};
 use crossdock_storage::{ListedFile, Storage};
-use iceberg::spec::{FormatVersion, TableMetadata};
+use iceberg::spec::{FormatVersion, SnapshotRef, TableMetadata};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -30,6 +30,8 @@ pub struct JobOrigin {
     is_from_backup: bool,
     /// Whether nothing rules that out.
     may_be_from_backup: bool,
+    /// Whether every node has been down at once since, as in a restore that nobody can notice.
+    has_had_cold_start: bool,
 }
 
 impl Catalog {
@@ -41,6 +43,7 @@ impl Catalog {
             submitted,
             is_from_backup: self.was_restored_since(epoch),
             may_be_from_backup: !self.shared.ledger.root().is_unbroken_since(epoch),
+            has_had_cold_start: self.shared.ledger.root().has_started_cold_since(epoch),
         }
     }
 }
@@ -81,8 +84,10 @@ pub(super) async fn check_folder(catalog: &Catalog, storage: &Storage, folder: &
     let Some(job) = suspect() else { return Ok(()) };
     let exports = Exports::now(catalog);
     let mut files = match storage.list_files(folder, usize::MAX).await {
-        // Keys that may only write see nothing, at a failover either.
-        Err(error) if error.kind == ErrorKind::Configuration => return Ok(()),
+        // Keys that may only write see nothing. A mere failover must still run their jobs on.
+        Err(error) if error.kind == ErrorKind::Configuration => {
+            return refuse_if(job.has_had_cold_start, "its keys may not list its folder");
+        }
         listed => listed?,
     };
     files.retain(|file| author_of(&file.id.url).is_some_and(|id| id.as_u64_pair().0 == job.mark));
@@ -105,11 +110,22 @@ pub(super) fn check_table(table: &TableMetadata) -> Result<()> {
     let has_landed =
         table.snapshots().any(|snapshot| snapshot.snapshot_id() >> UNMARKED_BITS == job.snapshot_mark());
     refuse_if(has_landed, "the table has its commit already")?;
-    let earlier =
-        table.snapshots().filter(|snapshot| snapshot.timestamp_ms() <= milliseconds_of(job.submitted));
-    let sequence = earlier.map(|snapshot| snapshot.sequence_number()).max().unwrap_or(0);
-    let has_gap = table.format_version() != FormatVersion::V1 && !has_all_snapshots_after(table, sequence);
+    let has_gap = !has_all_snapshots_since(table, milliseconds_of(job.submitted));
     refuse_if(has_gap, "the table's history no longer shows whether it has committed")
+}
+
+fn has_all_snapshots_since(table: &TableMetadata, date_ms: i64) -> bool {
+    let is_earlier = |snapshot: &&SnapshotRef| snapshot.timestamp_ms() <= date_ms;
+    if table.format_version() == FormatVersion::V1 {
+        // It has no sequence numbers, so the chain of parents must reach back that far.
+        let chain = std::iter::successors(table.current_snapshot(), |snapshot| {
+            table.snapshot_by_id(snapshot.parent_snapshot_id()?)
+        });
+        return table.current_snapshot().is_none()
+            || chain.take(table.snapshots().len()).any(|snapshot| is_earlier(&snapshot));
+    }
+    let sequence = table.snapshots().filter(is_earlier).map(|snapshot| snapshot.sequence_number()).max();
+    has_all_snapshots_after(table, sequence.unwrap_or(0))
 }
 
 fn refuse_if(has_trace: bool, trace: &str) -> Result<()> {
