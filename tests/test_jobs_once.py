@@ -3,9 +3,11 @@ import itertools
 import re
 import secrets
 import threading
+from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
-from harness import wait_until
+from harness import Relay, wait_until
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from lake.parties import Lake, Place, error_of
 from lake.proxy import Proxy
@@ -41,6 +43,32 @@ def place(start_cluster, seaweedfs, store, monkeypatch):
     place = Place(start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=keys), seaweedfs.client, seaweedfs.url)
     yield place
     place.proxy.stop()
+
+
+class OwnStore:
+    """Stands between the coordinator and one of our stores, with the `once` of a `Proxy`. Not all of that traffic is HTTP,
+    so a write to the catalog is seen on the store's disk, before its answer is passed on."""
+
+    def __init__(self, cluster, node):
+        self.rules, self._folder, self._seen, self._lock = [], node.dir / "objects/catalog", {}, threading.Lock()
+        self.relay = Relay(node.host, cluster.store_port)
+        self.relay.cut_when(self._look)
+
+    def _look(self):
+        with self._lock:
+            for file in self._folder.glob("*.json"):
+                with suppress(FileNotFoundError):
+                    if self._seen.get(file) != (body := file.read_bytes()):
+                        self._seen[file] = body
+                        self._report(SimpleNamespace(method="PUT", path=f"/catalog/{file.name}", forward=lambda: None))
+
+    def _report(self, request):
+        for matches, act in list(self.rules):
+            if matches(request):
+                act(request)
+
+    def once(self, matches, act):
+        self.rules.append((matches, act))
 
 
 class Crash:
@@ -80,13 +108,29 @@ def is_step(request):
 
 @pytest.mark.parametrize("kind", JOBS)
 def test_a_job_takes_effect_once_after_a_crash_at_any_step(place, store, seaweedfs, kind):
+    crash_at_each_step(place, [store], seaweedfs, kind)
+
+
+@pytest.mark.parametrize("count", [1, 2], ids=["one store", "two stores"])
+@pytest.mark.parametrize("kind", JOBS)
+def test_a_job_takes_effect_once_after_a_crash_at_any_step_on_our_own_stores(start_cluster, seaweedfs, monkeypatch, kind, count):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = start_cluster(start=False, workers=1, stores=count)
+    stores = [OwnStore(cluster, node) for node in cluster.stores]
+    cluster.coordinator.options[1] = ",".join(f"http://{store.relay.address}" for store in stores)
+    place = Place(cluster.restore(), seaweedfs.client, seaweedfs.url)
+    crash_at_each_step(place, stores, seaweedfs, kind)
+    place.proxy.stop()
+
+
+def crash_at_each_step(place, stores, seaweedfs, kind):
     cluster, lake = place.cluster, Lake(place.cluster, seaweedfs)
     for step in itertools.count():
         name = f"t{step}"
         prepare, statement, result = (text.format(t=name, url=place.url) for text in JOBS[kind])
         cluster.query(prepare)
         job = [f"SUBMIT JOB '{name}' AS {statement}", f"WAIT FOR JOB '{name}'"]
-        has_crashed = Crash(cluster, [store, place.proxy, lake.catalog, lake.files], is_step, step).during(job)
+        has_crashed = Crash(cluster, [*stores, place.proxy, lake.catalog, lake.files], is_step, step).during(job)
         for sql in job:
             cluster.restore().query(sql)
         assert cluster.query(f"SELECT n FROM {result} ORDER BY n") == [(1,), (2,), (3,)], f"after a crash at step {step}"

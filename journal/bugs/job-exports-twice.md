@@ -20,4 +20,4 @@ A multipart copy whose id is in the receipt would tell, since the upload vanishe
 **A job succeeded before its `_SUCCESS` existed** (t5d, from the outside test of this fix). The successor left the mark to the cleaner, which waits for the lease. Without a crash, too, the job's end was committed before the mark.
 Now the successor writes the mark itself, and the job ends with the commit after the mark.
 
-**Test.** tests/test_jobs_once.py kills the coordinator after each step of each kind of job.
+**Test.** tests/test_jobs_once.py kills the coordinator after each step of each kind of job, on S3 and on one and two of our own stores.
