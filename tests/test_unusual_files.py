@@ -1,6 +1,6 @@
 """What is unusual in a file or a table fails only the queries that cannot do without it."""
 import json
-from datetime import datetime, timezone
+from datetime import datetime, timedelta, timezone
 from decimal import Decimal
 
 import psycopg
@@ -97,6 +97,17 @@ def test_an_interval_of_spark_or_a_period_of_pandas_is_no_number(local, tmp_path
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="duration"):
         local.query(f"SELECT span FROM '{path}'")
     assert local.value(f"SELECT span FROM read_parquet('{path}', columns => 'span bigint')") == 3
+
+
+def test_durations_are_known_after_pyarrow_has_changed_the_columns_of_sparks_file(local, tmp_path):
+    types = {"dropped": "interval day", "n": "long", "spans": {"type": "array", "elementType": "interval day"}}
+    note = json.dumps({"type": "struct", "fields": [{"name": name, "type": kind} for name, kind in types.items()]})
+    columns = {"n": [1], "spans": [[3]], "added": [timedelta(hours=1)]}
+    path = write(tmp_path / "a.parquet", pa.table(columns, metadata={"org.apache.spark.sql.parquet.row.metadata": note}))
+    assert local.value(f"SELECT n FROM '{path}'") == 1
+    for column in "spans", "added":
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="duration"):
+            local.query(f"SELECT {column} FROM '{path}'")
 
 
 def test_folders_whose_escapes_are_not_utf8_stay_apart(local, tmp_path):

@@ -1,9 +1,6 @@
 """Open bugs that show where two features meet."""
-import json
-from datetime import timedelta
 from decimal import Decimal
 
-import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -13,17 +10,6 @@ from lake.parties import error_of
 
 def is_open(bug):
     return pytest.mark.xfail(reason=f"{bug} in journal/open-bugs.md")
-
-
-@is_open("f2c")
-def test_a_duration_that_pyarrow_adds_to_a_file_of_spark_is_no_number(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1)
-    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
-    note = json.dumps({"type": "struct", "fields": [{"name": "n", "type": "long"}]})
-    table = pa.table({"n": [1], "d": [timedelta(hours=1)]}, metadata={"org.apache.spark.sql.parquet.row.metadata": note})
-    pq.write_table(table, tmp_path / "a.parquet")
-    with pytest.raises(psycopg.errors.FeatureNotSupported):
-        cluster.query(f"SELECT d FROM '{tmp_path}/a.parquet'")
 
 
 @is_open("f2e")

@@ -4,8 +4,10 @@
 //! struct of bytes. A query that declares such a column's type gets what is stored, and so does a load
 //! into a table that exists.
 
+use std::collections::HashMap;
+
 use arrow::datatypes::{DataType, Field, TimeUnit};
-use crossdock_plan::{TableColumn, has_part, type_name};
+use crossdock_plan::{TableColumn, has_part, map_parts, type_name};
 use crossdock_protocol::{ErrorKind, Result};
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{LogicalType, Type as PhysicalType};
@@ -72,21 +74,18 @@ impl Footer {
         })
     }
 
-    /// There are none if Spark's or Arrow's schema is missing or does not fit the file.
+    /// The leaves that Arrow's or Spark's schema calls durations. Either schema may be missing.
     fn durations(&self) -> &[usize] {
         self.durations.get_or_init(|| {
             let notes = self.arrow.metadata().file_metadata().key_value_metadata();
+            let arrows = parquet_to_arrow_schema(self.arrow.parquet_schema(), notes);
+            let arrows = arrows.iter().flat_map(|schema| schema.fields());
+            let by_arrow: Vec<_> = arrows.flat_map(|field| durations_of_arrow(field)).collect();
             let sparks = notes.into_iter().flatten().find(|note| note.key == SPARK_SCHEMA);
-            let are_durations = match sparks.and_then(|note| serde_json::from_str(note.value.as_ref()?).ok())
-            {
-                Some(schema) => intervals_of_spark(&schema),
-                None => parquet_to_arrow_schema(self.arrow.parquet_schema(), notes)
-                    .map(|schema| {
-                        schema.fields().iter().flat_map(|field| durations_of_arrow(field)).collect()
-                    })
-                    .unwrap_or_default(),
-            };
-            (0..are_durations.len()).filter(|&leaf| are_durations[leaf]).collect()
+            let sparks = sparks.and_then(|note| serde_json::from_str(note.value.as_ref()?).ok());
+            let by_spark =
+                intervals_of_spark(&DataType::Struct(self.fields().clone()), &sparks.unwrap_or_default());
+            (0..by_spark.len()).filter(|&leaf| by_spark[leaf] || by_arrow.get(leaf) == Some(&true)).collect()
         })
     }
 }
@@ -101,15 +100,26 @@ fn durations_of_arrow(field: &Field) -> Vec<bool> {
     are_durations
 }
 
-/// For each leaf of a type in Spark's JSON.
-fn intervals_of_spark(data_type: &Value) -> Vec<bool> {
-    match data_type {
-        Value::String(name) => vec![name.starts_with("interval ")],
-        Value::Array(fields) => fields.iter().flat_map(|field| intervals_of_spark(&field["type"])).collect(),
-        _ => {
-            let parts = ["fields", "elementType", "keyType", "valueType", "sqlType"];
-            parts.iter().filter_map(|part| data_type.get(part)).flat_map(intervals_of_spark).collect()
+/// For each leaf of `stored`, given its type in Spark's JSON. PyArrow keeps that note as it adds, drops or moves
+/// columns, so members are matched by name.
+fn intervals_of_spark(stored: &DataType, noted: &Value) -> Vec<bool> {
+    let noted = noted.get("sqlType").unwrap_or(noted);
+    match stored {
+        DataType::Struct(members) => {
+            let fields = noted["fields"].as_array().into_iter().flatten();
+            let types: HashMap<_, _> = fields.map(|field| (field["name"].as_str(), &field["type"])).collect();
+            let type_of = |member: &Field| *types.get(&Some(member.name().as_str())).unwrap_or(&&Value::Null);
+            members
+                .iter()
+                .flat_map(|member| intervals_of_spark(member.data_type(), type_of(member)))
+                .collect()
         }
+        DataType::List(element) => intervals_of_spark(element.data_type(), &noted["elementType"]),
+        _ if let Some([key, value]) = map_parts(stored) => {
+            [intervals_of_spark(key, &noted["keyType"]), intervals_of_spark(value, &noted["valueType"])]
+                .concat()
+        }
+        _ => vec![noted.as_str().is_some_and(|name| name.starts_with("interval ")); leaf_types(stored).len()],
     }
 }
 
