@@ -73,3 +73,27 @@ def test_files_that_are_away_are_awaited_through_a_restart_and_new_views_are_lef
     wait_until(lambda: "upgraded the catalog" in cluster.coordinator.log(), "the upgrade")
     assert cluster.query("TABLE earlier") == [("apple",)]
     assert cluster.query("TABLE later") == [(1, " x"), (2, " y")]
+
+
+@pytest.mark.parametrize("format", [1, 2, 3])
+def test_stored_queries_keep_the_delimiter_that_their_build_chose(cluster, tmp_path, format):
+    cases = {"tie": ("name,tags|more\nAnn,x|y\n", [("Ann", "x|y")]), "most": ("Artikel;Menge;Preis,netto\nTee;1;2,50\n", [("Tee", 1, "2,50")]),
+             "padded": ("name, tags|more\nAnn, x|y\n", [("Ann", "x|y" if format == 3 else " x|y")]),
+             "words": ("fruit,tree|bush\napple,oak|fir\n", [("apple", "oak|fir")])}
+    views = {}
+    for name in cases:
+        path = write(tmp_path / f"{name}.csv", PADDED)
+        views[name] = {"query": f"SELECT * FROM read_files('{path}')", "environment": {}, "is_external_table": True}
+        views[f"{name}_count"] = {"query": f"SELECT count(*) FROM '{path}'", "environment": {"time_zone": "UTC"} if format == 2 else {}}
+        if format == 3:
+            cluster.query(f"CREATE EXTERNAL TABLE {name} LOCATION '{path}'; CREATE VIEW {name}_count AS SELECT count(*) FROM '{path}'")
+    if format == 3:
+        store_as_a3f88f76_did(cluster)
+    else:
+        store_old_views(cluster, views, format)
+    for name, (text, _) in cases.items():
+        write(tmp_path / f"{name}.csv", text)
+    cluster.restore()
+    for name, (_, rows) in cases.items():
+        assert cluster.query(f"TABLE {name}") == rows
+        assert cluster.value(f"TABLE {name}_count") == 1

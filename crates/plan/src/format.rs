@@ -34,6 +34,8 @@ pub struct CsvDialect {
     pub delimiter: u8,
     /// Whether a file that shows another of the usual delimiters is read by that.
     pub detects_delimiter: bool,
+    /// Whether a space that follows every delimiter belongs to no value.
+    pub detects_padding: bool,
     pub quote: Option<u8>,
     /// What comes before a quote inside quotes, if that is not another quote.
     pub escape: Option<u8>,
@@ -55,6 +57,7 @@ impl Default for CsvDialect {
         Self {
             delimiter: b',',
             detects_delimiter: true,
+            detects_padding: true,
             quote: Some(b'"'),
             escape: None,
             null: String::new(),

@@ -226,6 +226,9 @@ pub(super) async fn mark_success(storage: &Storage, folder: &str) -> Result<()> 
 fn check_unambiguous(dialect: &CsvDialect) -> Result<()> {
     let refused = |reason: &str| Err(ErrorKind::InvalidArgument.with(reason));
     let Some(quote) = dialect.quote else { return refused("an export needs a quote character") };
+    if dialect.detects_padding && !dialect.detects_delimiter {
+        return refused("the delimiter of an export must be one character");
+    }
     if quote == dialect.delimiter {
         return refused("the delimiter and the quote must be different");
     }

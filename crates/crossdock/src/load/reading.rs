@@ -74,6 +74,7 @@ impl Reading {
         let dialect = CsvDialect {
             delimiter: self.delimiter.unwrap_or(usual.delimiter),
             detects_delimiter: self.delimiter.is_none(),
+            detects_padding: self.delimiter.is_none(),
             null: self.null.clone().unwrap_or_default(),
             is_empty_null: true,
             has_header: (self.header || self.no_header).then_some(self.header),

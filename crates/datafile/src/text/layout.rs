@@ -67,26 +67,7 @@ impl Layout {
                 .with("it seems to be in UTF-16LE or UTF-16BE")
                 .with_hint(ENCODING_HINT));
         }
-        let (start, named) = after_skipped_lines(bytes, dialect);
-        let mut delimiters = vec![dialect.delimiter];
-        match named {
-            _ if !dialect.detects_delimiter => {}
-            Some(named) => delimiters = vec![named],
-            None => delimiters.extend(USUAL_DELIMITERS.iter().filter(|&&it| it != dialect.delimiter)),
-        }
-        let read = |delimiter| {
-            let syntax =
-                Syntax { delimiter, quote: dialect.quote, escape: dialect.escape, ..Syntax::default() };
-            let head = Head::read(bytes, start, is_whole, syntax);
-            let padded = Syntax { skips_spaces: true, ..syntax };
-            if dialect.detects_delimiter && head.is_padded() {
-                Head::read(bytes, start, is_whole, padded)
-            } else {
-                head
-            }
-        };
-        let mut heads: Vec<_> = delimiters.into_iter().map(read).collect();
-        heads.sort_by_key(|head| std::cmp::Reverse(head.plausibility(dialect)));
+        let (start, mut heads) = Head::candidates(bytes, is_whole, dialect);
         let lacks_records = heads[0].lines.len() < if bytes.len() < 1 << 20 { 6 } else { 1 };
         if !is_whole && lacks_records && heads[0].fault.is_none() {
             return Ok(None);
@@ -116,11 +97,17 @@ impl Layout {
             return Err(fault.at(position));
         }
         let layout = Self::of_table(head.syntax, &head.lines[title..], start, dialect)?;
-        if head.syntax.skips_spaces && !layout.has_header {
+        if dialect.detects_delimiter && head.syntax.skips_spaces && !layout.has_header {
             Head::read(bytes, start, is_whole, Syntax { skips_spaces: false, ..head.syntax })
                 .check_padding_is_even()?;
         }
         Ok(Some(layout))
+    }
+
+    /// The likeliest syntax, and whether the file is refused because it could have another.
+    pub(super) fn likeliest_syntax(bytes: &[u8], is_whole: bool, dialect: &CsvDialect) -> (Syntax, bool) {
+        let (_, heads) = Head::candidates(bytes, is_whole, dialect);
+        (heads[0].syntax, heads[1..].iter().any(|other| other.rivals(&heads[0], dialect)))
     }
 
     fn of_table(syntax: Syntax, lines: &[Line], start: Position, dialect: &CsvDialect) -> Result<Self> {
@@ -173,6 +160,31 @@ impl Layout {
 }
 
 impl Head {
+    /// Where the records begin, and their reading by each possible delimiter. The likeliest comes first.
+    fn candidates(bytes: &[u8], is_whole: bool, dialect: &CsvDialect) -> (Position, Vec<Self>) {
+        let (start, named) = after_skipped_lines(bytes, dialect);
+        let mut delimiters = vec![dialect.delimiter];
+        match named {
+            _ if !dialect.detects_delimiter => {}
+            Some(named) => delimiters = vec![named],
+            None => delimiters.extend(USUAL_DELIMITERS.iter().filter(|&&it| it != dialect.delimiter)),
+        }
+        let read = |delimiter| {
+            let syntax =
+                Syntax { delimiter, quote: dialect.quote, escape: dialect.escape, ..Syntax::default() };
+            let head = Self::read(bytes, start, is_whole, syntax);
+            let padded = Syntax { skips_spaces: true, ..syntax };
+            if dialect.detects_padding && head.is_padded() {
+                Self::read(bytes, start, is_whole, padded)
+            } else {
+                head
+            }
+        };
+        let mut heads: Vec<_> = delimiters.into_iter().map(read).collect();
+        heads.sort_by_key(|head| std::cmp::Reverse(head.plausibility(dialect)));
+        (start, heads)
+    }
+
     fn read(bytes: &[u8], start: Position, is_whole: bool, syntax: Syntax) -> Self {
         let mut reader = RecordReader::new(&bytes[start.bytes as usize..], syntax);
         let mut head = Self { syntax, lines: Vec::new(), fault: None };
@@ -231,12 +243,38 @@ impl Head {
     }
 
     /// Whether this delimiter gives a table, as the `likeliest` does. One that cuts fewer fields and is always followed
-    /// by a space is punctuation.
+    /// by a space is punctuation. One that would spoil the declared columns, or a first column of keys, is part of a value.
     fn rivals(&self, likeliest: &Self, dialect: &CsvDialect) -> bool {
         let (is_named_by_file, _, most_fields) = likeliest.plausibility(dialect);
         let (_, is_table, fields) = self.plausibility(dialect);
         let is_punctuation = self.syntax.skips_spaces && fields < most_fields;
-        is_table && fields > 1 && self.fault.is_none() && !is_named_by_file && !is_punctuation
+        let is_in_value = || match [likeliest, self].map(|head| head.fits_declaration(dialect)) {
+            [true, false] => true,
+            [false, true] => false,
+            _ => !likeliest.syntax.skips_spaces && likeliest.begins_with_keys() && !self.begins_with_keys(),
+        };
+        is_table
+            && fields > 1
+            && self.fault.is_none()
+            && !is_named_by_file
+            && !is_punctuation
+            && !is_in_value()
+    }
+
+    /// Judges by the last line, which is the least likely to be a header.
+    fn fits_declaration(&self, dialect: &CsvDialect) -> bool {
+        self.lines.last().is_some_and(|Line { record, .. }| {
+            record.field_count() == dialect.declared.len()
+                && record.fields().map(str::trim).zip(&dialect.declared).all(|(field, (_, data_type))| {
+                    field.is_empty() || field == dialect.null || is_value_of(field, data_type)
+                })
+        })
+    }
+
+    /// Whether the first field of every line has digits and no letters, as a number or a date has.
+    fn begins_with_keys(&self) -> bool {
+        let mut fields = self.lines.iter().map(|line| line.record.field(0));
+        fields.all(|field| field.contains(char::is_numeric) && !field.contains(char::is_alphabetic))
     }
 
     /// The delimiter with the greatest result is taken for the file's. A file that is named `.tsv` prefers tabs.

@@ -3,13 +3,14 @@
 use std::io::{Cursor, Read};
 
 use bytes::{Buf, Bytes};
-use crossdock_plan::TextFormat;
+use crossdock_plan::{CsvDialect, TextFormat};
 use crossdock_protocol::{FileId, Result};
 use crossdock_storage::Storage;
 use parking_lot::Mutex;
 
 use super::input::{Text, explain};
 use super::layout::Layout;
+use super::records::Syntax;
 use super::rows::{Rows, Survey};
 
 const FETCHED_BYTES: u64 = 512 << 10;
@@ -76,6 +77,11 @@ impl Sample {
     /// `None` unless the file can be read as CSV.
     pub fn layout(&self, format: &TextFormat) -> Option<Layout> {
         Layout::read(&mut Text::new(Cursor::new(self.text.clone())), format.csv.as_ref()?).ok()
+    }
+
+    /// The likeliest syntax, and whether the file is refused because it could have another.
+    pub fn likeliest_syntax(&self, dialect: &CsvDialect) -> (Syntax, bool) {
+        Layout::likeliest_syntax(&self.text, self.is_whole_file, dialect)
     }
 
     pub fn survey(&self, format: &TextFormat) -> Result<Survey> {

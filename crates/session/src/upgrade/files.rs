@@ -15,8 +15,10 @@ pub async fn with_readings_of(format: u32, query: &str, catalog: &Transaction) -
     for (name, place) in crossdock_sql::calls_of_files(query)? {
         let Origin::Files(files) = &name.origin else { continue };
         let amended = match format {
-            1 => catalog.with_format_2_csv(amended(files, catalog.format_1_reading(files).await?)).await?,
-            2 => catalog.with_format_2_csv(FileSet::clone(files)).await?,
+            1 => {
+                catalog.with_early_csv(amended(files, catalog.format_1_reading(files).await?), format).await?
+            }
+            2 => catalog.with_early_csv(FileSet::clone(files), format).await?,
             _ => catalog.with_format_3_csv(FileSet::clone(files)).await?,
         };
         if amended != **files {

@@ -64,28 +64,30 @@ impl Given {
     fn dialect(&self, url: &str) -> Result<CsvDialect> {
         let usual = usual_dialect(url);
         let skipped_lines = self.text("skip").map(str::parse).transpose();
+        let given = self.text("delimiter");
+        let padded = given.and_then(|text| text.strip_suffix(' ')).filter(|text| !text.is_empty());
         Ok(CsvDialect {
-            delimiter: self
-                .character("delimiter", Some(usual.delimiter))?
+            delimiter: character("delimiter", padded.or(given), Some(usual.delimiter))?
                 .ok_or_else(|| invalid("delimiter", "one character"))?,
-            detects_delimiter: self.text("delimiter").is_none(),
-            quote: self.character("quote", usual.quote)?,
-            escape: self.character("escape", None)?,
+            detects_delimiter: given.is_none(),
+            detects_padding: given.is_none() || padded.is_some(),
+            quote: character("quote", self.text("quote"), usual.quote)?,
+            escape: character("escape", self.text("escape"), None)?,
             null: self.text("null").unwrap_or_default().to_owned(),
             has_header: self.text("header").map(|_| self.flag("header", true)).transpose()?,
             skipped_lines: skipped_lines.map_err(|_| invalid("skip", "a number of lines"))?,
             ..usual
         })
     }
+}
 
-    fn character(&self, name: &str, usual: Option<u8>) -> Result<Option<u8>> {
-        match self.text(name).map(str::as_bytes) {
-            None => Ok(usual),
-            Some([]) => Ok(None),
-            Some(b"\\t") => Ok(Some(b'\t')),
-            Some(&[character]) if !matches!(character, b'\n' | b'\r' | 0) => Ok(Some(character)),
-            Some(_) => Err(invalid(name, "one character of one byte")),
-        }
+fn character(option: &str, text: Option<&str>, usual: Option<u8>) -> Result<Option<u8>> {
+    match text.map(str::as_bytes) {
+        None => Ok(usual),
+        Some([]) => Ok(None),
+        Some(b"\\t") => Ok(Some(b'\t')),
+        Some(&[character]) if !matches!(character, b'\n' | b'\r' | 0) => Ok(Some(character)),
+        Some(_) => Err(invalid(option, "one character of one byte")),
     }
 }
 
