@@ -48,12 +48,6 @@ def test_h2g_a_declared_length_is_enforced(place):  # noqa: F811
         place.cluster.query(f"SELECT v FROM read_csv('{place.url}/a.csv', columns => 'v varchar(2)')")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="h2h in journal/open-bugs.md")
-def test_h2h_a_late_key_in_another_case_is_not_the_column(place):  # noqa: F811
-    place.put("a.json", b'{"id":1,"e":1}\n' * 200_000 + b'{"id":3,"E":456}\n')
-    assert place.cluster.query(f"SELECT e FROM '{place.url}/a.json' WHERE id = 3") == [(None,)]
-
-
 @pytest.mark.xfail(reason="t8d in journal/open-bugs.md")
 def test_t8d_an_export_without_rows_whose_names_are_numbers_is_read_back(lake, tmp_path):  # noqa: F811
     lake.query(f"""COPY (SELECT 1 AS "Sales Rep", 2 AS "42" WHERE false) TO '{tmp_path}/a.csv'""")

@@ -9,7 +9,7 @@ use crossdock_plan::{CsvDialect, Extension, TableColumn, TextFormat, batch_of, s
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::infer::check_names;
-use super::json::Keys;
+use super::keys::Keys;
 use super::leaves::Leaves;
 use super::rows::Source;
 use super::{BATCH_BYTES, Conversion, Fault, Layout, Position, Rows};
@@ -27,6 +27,7 @@ pub struct BatchReader {
     fields: Vec<Option<Field>>,
     /// For JSON, the keys of the columns.
     keys: Keys,
+    refuses_other_keys: bool,
     leaves: Leaves,
     is_load: bool,
     time_zone: Option<String>,
@@ -47,7 +48,8 @@ impl BatchReader {
             (Source::Csv { layout, .. }, Some(dialect)) => names_in_query(layout, dialect)?,
             _ => Vec::new(),
         };
-        let mut reader = Self::new(rows, columns, &names, format.sampled_keys.is_some());
+        let mut reader = Self::new(rows, columns, &names, false);
+        reader.refuses_other_keys = format.sampled_keys.is_some();
         reader.keys.tolerate(format.sampled_keys.iter().flatten());
         Ok(Self { time_zone: format.time_zone.clone(), ..reader })
     }
@@ -66,7 +68,7 @@ impl BatchReader {
             // A header's names are trimmed, but a table's need not be.
             columns.iter_mut().for_each(|column| column.stored_names.push(column.name.trim().to_owned()));
         }
-        let reader = Self { is_load: true, ..Self::new(rows, columns, &names, true) };
+        let reader = Self::new(rows, columns, &names, true);
         let mut fields = reader.columns.iter().zip(&reader.fields).filter(|_| !names.is_empty());
         if let Some((column, _)) =
             fields.find(|(column, field)| field.is_none() && column.initial_default.is_none())
@@ -81,7 +83,7 @@ impl BatchReader {
         Ok(reader)
     }
 
-    fn new(rows: Rows, columns: Vec<TableColumn>, names: &[String], refuses_other_keys: bool) -> Self {
+    fn new(rows: Rows, columns: Vec<TableColumn>, names: &[String], is_load: bool) -> Self {
         let field = |column: &TableColumn| {
             let is_text =
                 column.data_type == DataType::Utf8View && column.extension().is_none_or(Extension::is_string);
@@ -96,12 +98,20 @@ impl BatchReader {
         Self {
             fields: columns.iter().map(field).collect(),
             rows,
-            keys: Keys::of(&columns, refuses_other_keys),
+            keys: Keys::of(&columns),
+            refuses_other_keys: is_load,
             leaves: Leaves::of(&columns),
             columns,
-            is_load: false,
+            is_load,
             time_zone: None,
         }
+    }
+
+    /// For a later part of a file of JSON: learns from a reader of the file's `start` how its keys are spelled.
+    pub(super) fn learn_keys_from(&mut self, mut start: Self) -> Result<()> {
+        while start.next_batch()?.is_some() {}
+        self.keys = start.keys;
+        Ok(())
     }
 
     /// The values are as a table stores them.
@@ -120,10 +130,14 @@ impl BatchReader {
         if positions.is_empty() {
             return Ok(None);
         }
-        let columns = self.columns.iter().zip(&mut texts);
-        let arrays = columns.map(|(column, texts)| self.values_of(column, &texts.finish(), &positions));
+        let mut inner_keys = std::mem::take(&mut self.keys.inner);
+        let columns = self.columns.iter().zip(&mut texts).zip(&mut inner_keys);
+        let arrays: Result<_> = columns
+            .map(|((column, texts), keys)| self.values_of(column, &texts.finish(), keys, &positions))
+            .collect();
+        self.keys.inner = inner_keys;
         let schema = schema_of(self.columns.iter().map(|column| column.data_type.clone()));
-        batch_of(&schema, arrays.collect::<Result<_>>()?, positions.len()).map(Some)
+        batch_of(&schema, arrays?, positions.len()).map(Some)
     }
 
     /// Appends nothing for a column that the file lacks.
@@ -146,7 +160,7 @@ impl BatchReader {
                 }
             }
             Source::Json(objects) => {
-                let values = self.keys.values_in(&objects.object);
+                let values = self.keys.values_in(&objects.object, self.refuses_other_keys);
                 let values = values.map_err(|error| self.hinted(error.context(self.rows.position())))?;
                 for (column, value) in values.into_iter().enumerate() {
                     if !self.columns[column].stored_names.is_empty() {
@@ -164,14 +178,15 @@ impl BatchReader {
         &self,
         column: &TableColumn,
         texts: &StringViewArray,
+        keys: &mut Keys,
         positions: &[Position],
     ) -> Result<ArrayRef> {
         if texts.is_empty() {
             column.check_may_be_lacking()?;
             return defaults(column, positions.len());
         }
-        let mut values = self.convert(column, texts).map_err(|error| {
-            let alone = |row| Some((row, self.convert(column, &texts.slice(row, 1)).err()?));
+        let mut values = self.convert(column, texts, keys).map_err(|error| {
+            let alone = |row| Some((row, self.convert(column, &texts.slice(row, 1), keys).err()?));
             let (row, error) = (0..texts.len()).find_map(alone).unwrap_or((0, error));
             self.hinted(error.context(format_args!("{}, column \"{}\"", positions[row], column.name)))
         })?;
@@ -187,7 +202,7 @@ impl BatchReader {
         Ok(values)
     }
 
-    fn convert(&self, column: &TableColumn, texts: &StringViewArray) -> Result<ArrayRef> {
+    fn convert(&self, column: &TableColumn, texts: &StringViewArray, keys: &mut Keys) -> Result<ArrayRef> {
         let conversion = if self.is_load {
             Conversion::into_column(column)
         } else if column.scan.is_inferred {
@@ -197,7 +212,7 @@ impl BatchReader {
         };
         let values = match self.rows.source {
             Source::Csv { .. } => conversion.of_fields(texts, column),
-            Source::Json(_) => conversion.of_json(texts, column),
+            Source::Json(_) => conversion.of_json(texts.iter().collect(), column, keys),
         };
         as_stored(&values?, column)
     }

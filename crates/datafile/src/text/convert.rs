@@ -11,7 +11,7 @@ use crossdock_expression::{cast, cast_exactly, check_map_keys, refuse_invalid_va
 use crossdock_plan::{Extension, TableColumn, type_name, with_zone};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-use super::json::Keys;
+use super::keys::Keys;
 use super::scalars::Scalars;
 
 const VERSION_CAUSE: &str = " may be a version, and as numbers 1.1 and 1.10 would be the same";
@@ -72,12 +72,13 @@ impl Conversion<'_> {
         Err(unlike_sample(&format!("{last}{cause}"), column))
     }
 
-    /// `texts` are valid JSON.
-    pub(super) fn of_json(self, texts: &StringViewArray, column: &TableColumn) -> Result<ArrayRef> {
-        self.of_json_values(texts.iter().collect(), column)
-    }
-
-    fn of_json_values(self, mut values: Vec<Option<&str>>, column: &TableColumn) -> Result<ArrayRef> {
+    /// `values` are valid JSON, and `keys` those of the column's children.
+    pub(super) fn of_json(
+        self,
+        mut values: Vec<Option<&str>>,
+        column: &TableColumn,
+        keys: &mut Keys,
+    ) -> Result<ArrayRef> {
         values.iter_mut().for_each(|value| *value = value.filter(|value| Kind::of(value) != Kind::Null));
         let target = &column.input_type();
         let all_are = |kind| values.iter().flatten().all(|value| Kind::of(value) == kind);
@@ -86,13 +87,13 @@ impl Conversion<'_> {
         Ok(match (target, Extension::of(target), &column.children[..]) {
             (_, Some(Extension::Json | Extension::Jsonb), _) => self.of_text(&values.into(), target)?,
             (DataType::Struct(fields), None, _) if all_are(Kind::Object) => {
-                let members = self.of_members(present(), column)?;
+                let members = self.of_members(present(), column, keys)?;
                 Arc::new(StructArray::try_new_with_length(fields.clone(), members, nulls(), values.len())?)
             }
             (DataType::List(field), _, [element]) if all_are(Kind::Array) => {
                 let offsets = OffsetBuffer::from_lengths(present().map(|list| json::elements(list).count()));
-                let elements =
-                    self.of_json_values(present().flat_map(json::elements).map(Some).collect(), element)?;
+                let elements = present().flat_map(json::elements).map(Some).collect();
+                let elements = self.of_json(elements, element, &mut keys.inner[0])?;
                 Arc::new(ListArray::try_new(field.clone(), offsets, elements, nulls())?)
             }
             (DataType::Map(field, sorted), _, [key, value])
@@ -100,7 +101,7 @@ impl Conversion<'_> {
                     && let DataType::Struct(pair) = field.data_type() =>
             {
                 let offsets = OffsetBuffer::from_lengths(present().map(|map| json::members(map).count()));
-                let entries = self.of_entries(present(), pair, key, value)?;
+                let entries = self.of_entries(present(), pair, key, value, &mut keys.inner[1])?;
                 // JSON may repeat a key, or spell one in two ways.
                 check_map_keys(entries.column(0), &offsets)?;
                 Arc::new(MapArray::try_new(field.clone(), offsets, entries, nulls(), *sorted)?)
@@ -125,18 +126,23 @@ impl Conversion<'_> {
         self,
         objects: impl Iterator<Item = &'a str>,
         column: &TableColumn,
+        keys: &mut Keys,
     ) -> Result<Vec<ArrayRef>> {
         let members = &column.children;
         // A query names the members that it wants, but a load must have a place for all.
         let wants_all =
             matches!(self, Self::Stored { .. }) || self == Self::Inferred && !column.scan.is_narrowed;
-        let keys = Keys::of(members, wants_all);
         let mut columns = vec![Vec::new(); members.len()];
         for object in objects {
-            let values = keys.values_in(object)?;
+            let values = keys.values_in(object, wants_all)?;
             columns.iter_mut().zip(values).for_each(|(column, value)| column.push(value));
         }
-        columns.into_iter().zip(members).map(|(values, member)| self.of_json_values(values, member)).collect()
+        let members = members.iter().zip(&mut keys.inner);
+        columns
+            .into_iter()
+            .zip(members)
+            .map(|(values, (member, keys))| self.of_json(values, member, keys))
+            .collect()
     }
 
     fn of_entries<'a>(
@@ -145,11 +151,12 @@ impl Conversion<'_> {
         pair: &Fields,
         key: &TableColumn,
         value: &TableColumn,
+        keys_in_value: &mut Keys,
     ) -> Result<StructArray> {
         let (keys, values): (Vec<_>, Vec<_>) =
             objects.flat_map(json::members).map(|(key, value)| (key, Some(value))).unzip();
         let keys = self.of_text(&StringViewArray::from_iter_values(keys), &key.input_type())?;
-        Ok(StructArray::try_new(pair.clone(), vec![keys, self.of_json_values(values, value)?], None)?)
+        Ok(StructArray::try_new(pair.clone(), vec![keys, self.of_json(values, value, keys_in_value)?], None)?)
     }
 
     /// A string without its quotes, and any other value as it is written.

@@ -1,13 +1,10 @@
-//! Splits JSON into objects, one for each row, and finds their members.
+//! Splits JSON into objects, one for each row.
 //!
 //! The objects may follow each other with any blanks or none between them, or be the elements of arrays.
 
 use std::io::BufRead;
 
-use crossdock_expression::json::{self, Kind};
-use crossdock_plan::TableColumn;
-use crossdock_protocol::{ErrorKind, Result};
-use hashbrown::{HashMap, HashSet};
+use crossdock_expression::json;
 
 use super::faults::{Fault, Position};
 use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK};
@@ -139,61 +136,4 @@ fn is_valid(object: &str) -> bool {
 fn no_object(text: &[u8]) -> Fault {
     let start = String::from_utf8_lossy(&text[..text.len().min(100)]);
     Fault::NoObject(start.replace(char::is_control, " ").trim_end().to_owned())
-}
-
-/// Finds the members of objects that belong to some columns.
-pub(super) struct Keys {
-    count: usize,
-    places: HashMap<String, usize>,
-    /// By their names in lower case, for the columns that ignore case.
-    loose_places: HashMap<String, usize>,
-    /// Whether it is an error if a value other than null belongs to no column.
-    refuses_others: bool,
-    /// In lower case, keys that need no column.
-    tolerated: HashSet<String>,
-}
-
-impl Keys {
-    pub fn of(columns: &[TableColumn], refuses_others: bool) -> Self {
-        let stored = columns.iter().enumerate().filter(|(_, column)| !column.stored_names.is_empty());
-        let loose = stored.clone().filter(|(_, column)| column.scan.ignores_case);
-        Self {
-            count: columns.len(),
-            places: stored.map(|(place, column)| (column.name.clone(), place)).collect(),
-            loose_places: loose.map(|(place, column)| (column.name.to_ascii_lowercase(), place)).collect(),
-            refuses_others,
-            tolerated: HashSet::new(),
-        }
-    }
-
-    /// Accepts these keys even if their columns are not read.
-    pub fn tolerate<'a>(&mut self, keys: impl Iterator<Item = &'a String>) {
-        let unread = keys.filter(|key| !self.places.contains_key(*key));
-        self.tolerated.extend(unread.map(|key| key.to_ascii_lowercase()));
-    }
-
-    /// For each column, the JSON text of its value, if the object has one.
-    pub fn values_in<'a>(&self, object: &'a str) -> Result<Vec<Option<&'a str>>> {
-        let mut values = vec![None; self.count];
-        let mut others = Vec::new();
-        for (key, value) in json::members(object) {
-            match self.places.get(&*key) {
-                Some(&place) => values[place] = Some(value),
-                None => others.push((key, value)),
-            }
-        }
-        for (key, value) in others {
-            let lower_case = key.to_ascii_lowercase();
-            match self.loose_places.get(&lower_case) {
-                _ if self.tolerated.contains(&lower_case) => {}
-                Some(&place) if values[place].is_none() => values[place] = Some(value),
-                _ if self.refuses_others && Kind::of(value) != Kind::Null => {
-                    let message = format!("it has a key \"{key:.200}\" that the table does not have");
-                    return Err(ErrorKind::InvalidText.with(message));
-                }
-                _ => {}
-            }
-        }
-        Ok(values)
-    }
 }

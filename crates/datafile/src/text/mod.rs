@@ -14,6 +14,7 @@ mod header;
 mod infer;
 mod input;
 mod json;
+mod keys;
 mod layout;
 mod leaves;
 mod naming;

@@ -13,7 +13,7 @@ use super::layout::Layout;
 use super::records::Syntax;
 use super::rows::{Rows, Survey};
 
-const FETCHED_BYTES: u64 = 512 << 10;
+pub(super) const FETCHED_BYTES: u64 = 512 << 10;
 const TEXT_BYTES: u64 = 2 << 20;
 /// Takes the place of both if they do not reach the end of the first line.
 const LONG_LINE_BYTES: u64 = 4 << 20;

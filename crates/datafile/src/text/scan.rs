@@ -17,6 +17,7 @@ use crossdock_resources::{AbortOnDropHandle, Resources};
 use crossdock_storage::Storage;
 
 use super::faults::MULTILINE_HINT;
+use super::sample::FETCHED_BYTES;
 use super::{BatchReader, Layout, Position, Rows, Text};
 use crate::memory::{Held, Memory};
 
@@ -118,7 +119,13 @@ impl Scanner {
             Rows::resume(text, layout, Position { bytes: split.range.start, lines: None })
         };
         let columns = self.scan.columns.iter().map(|column| split.in_file(column).into_owned());
-        BatchReader::for_query(rows, columns.collect(), &self.format)
+        let reader_of = |rows| BatchReader::for_query(rows, columns.clone().collect(), &self.format);
+        let mut reader = reader_of(rows)?;
+        if split.range.start > 0 && self.format.csv.is_none() && !self.scan.columns.is_empty() {
+            let sampled = self.fetch(&split.file, 0..split.range.start.min(FETCHED_BYTES), FETCHED_BYTES)?;
+            reader.learn_keys_from(reader_of(Rows::open(unpacked(sampled)?, &self.format)?)?)?;
+        }
+        Ok(reader)
     }
 
     /// Starts to fetch the lines that begin within `range`.
