@@ -41,13 +41,6 @@ def test_t8d_an_export_whose_every_name_needs_quotes_is_read_back(place):  # noq
     assert place.cluster.query(f"SELECT * FROM '{place.url}/a.csv'") == [("red",)]
 
 
-@pytest.mark.xfail(strict=True, reason="h2g in journal/open-bugs.md")
-def test_h2g_a_declared_length_is_enforced(place):  # noqa: F811
-    place.put("a.csv", b"v\nabc\n")
-    with pytest.raises(psycopg.Error):
-        place.cluster.query(f"SELECT v FROM read_csv('{place.url}/a.csv', columns => 'v varchar(2)')")
-
-
 @pytest.mark.xfail(reason="t8d in journal/open-bugs.md")
 def test_t8d_an_export_without_rows_whose_names_are_numbers_is_read_back(lake, tmp_path):  # noqa: F811
     lake.query(f"""COPY (SELECT 1 AS "Sales Rep", 2 AS "42" WHERE false) TO '{tmp_path}/a.csv'""")

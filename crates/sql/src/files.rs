@@ -148,14 +148,12 @@ fn declare_columns(files: &mut FileSet, text: &str) -> Result<()> {
         }
         // The types are part of the table's name, which must be the same in any session's time zone.
         let declared = crate::typing::zone::within(None, || crate::sql_type(&column.data_type));
-        let mut declared = declared.map_err(|error| Error { position: None, ..error })?;
+        let declared = declared.map_err(|error| Error { position: None, ..error })?;
         if declared.string_kind() == Some(Extension::Char(None))
             && Extension::of(&declared.data_type).is_none()
         {
             return Err(ErrorKind::Unsupported.with("an array of bpchar in a file is not supported"));
         }
-        // A scan neither cuts text nor rounds times, so the column cannot promise that its values fit.
-        declared.modifier = declared.modifier.filter(|modifier| modifier.holds(None));
         files.columns.push((name, declared));
     }
     Ok(())

@@ -6,6 +6,7 @@
 //!   Our rewrites keep such text as it is, and name its columns in the new file's footer.
 //! - A file in a folder such as `day=1` may hold a column `day` of its own, with other values.
 //! - A file in place may hold local times where its column is a `timestamptz`. The decoders convert those.
+//! - A file in place may hold longer texts or finer times than its column was declared with.
 //! - A file in place may hold a type that is [refused](super::unsupported).
 //!
 //! The file's bounds and indexes describe what is stored, so they are not used for such a column.
@@ -15,8 +16,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, BinaryViewArray, Scalar, StringViewArray};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::DataType;
-use crossdock_expression::{cast, refuse_invalid_values, shown};
-use crossdock_plan::{Extension, TableColumn, has_part};
+use crossdock_expression::{cast, refuse_invalid_values, shown, within};
+use crossdock_plan::{Extension, TableColumn, TypeModifier, has_part};
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::Footer;
@@ -36,7 +37,7 @@ impl Footer {
                 || self.has_foreign_text(field)
         };
         match column.extension() {
-            _ if self.unsupported_type(field, column).is_some() => true,
+            _ if self.unsupported_type(field, column).is_some() || declared_limit(column).is_some() => true,
             Some(Extension::Uuid) => {
                 *self.fields()[field].data_type() != DataType::FixedSizeBinary(UUID_BYTES as i32)
             }
@@ -62,6 +63,23 @@ impl Footer {
     }
 }
 
+/// The length or the precision that a column of files in place was declared with.
+fn declared_limit(column: &TableColumn) -> Option<TypeModifier> {
+    column.sql_type.modifier.filter(|modifier| column.field_id < 0 && !modifier.holds(None))
+}
+
+/// Fails if a table would refuse or change one of `values` for that limit. Only the padding of a `char(n)` means nothing.
+pub fn check_declared_limit(values: &ArrayRef, column: &TableColumn) -> Result<()> {
+    let Some(limit) = declared_limit(column) else { return Ok(()) };
+    let values = cast(values, &column.input_type())?;
+    let fitted = within(&values, limit)?;
+    if *fitted == *values || matches!(column.sql_type.string_kind(), Some(Extension::Char(_))) {
+        return Ok(());
+    }
+    let kind = if column.sql_type.rounds_seconds() { ErrorKind::InvalidText } else { ErrorKind::TextTooLong };
+    Err(kind.with(format!("a value would have to be cut to fit {}", column.sql_type)))
+}
+
 /// Some writers store durations as times, which may then lie outside the day.
 fn has_times(column: &TableColumn) -> bool {
     has_part(&column.data_type, &|part| matches!(part, DataType::Time64(_)))
@@ -69,6 +87,8 @@ fn has_times(column: &TableColumn) -> bool {
 
 /// `is_text` says that the file has strings, so that none is a UUID's bytes.
 pub(super) fn validated(values: ArrayRef, column: &TableColumn, is_text: bool) -> Result<ArrayRef> {
+    check_declared_limit(&values, column)
+        .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))?;
     let Some(extension) = column.extension().filter(|extension| !extension.is_string()) else {
         if has_times(column) {
             refuse_invalid_values(&values)

@@ -13,7 +13,7 @@ use super::keys::Keys;
 use super::leaves::Leaves;
 use super::rows::Source;
 use super::{BATCH_BYTES, Conversion, Fault, Layout, Position, Rows};
-use crate::decode::{check_against_folder, defaults};
+use crate::decode::{check_against_folder, check_declared_limit, defaults};
 use crate::write::as_stored;
 
 const INFERENCE_HINT: &str =
@@ -213,8 +213,11 @@ impl BatchReader {
         let values = match self.rows.source {
             Source::Csv { .. } => conversion.of_fields(texts, column),
             Source::Json(_) => conversion.of_json(texts.iter().collect(), column, keys),
-        };
-        as_stored(&values?, column)
+        }?;
+        if !self.is_load {
+            check_declared_limit(&values, column)?;
+        }
+        as_stored(&values, column)
     }
 
     fn hinted(&self, error: Error) -> Error {

@@ -20,9 +20,9 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
-use crossdock_datafile::Footer;
 use crossdock_datafile::prune::Bounds;
 use crossdock_datafile::text::Conversion;
+use crossdock_datafile::{Footer, check_declared_limit};
 use crossdock_expression::cast;
 use crossdock_plan::{Extension, FileFormat, FileSet, SqlType, TableColumn, TextFormat, with_strings_as};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Result};
@@ -421,7 +421,9 @@ fn values_in(given: &PathColumn, column: &TableColumn, zone: Option<&str>) -> Re
     };
     let values =
         hive::values_of(given.keys.iter().map(Option::as_ref), &written, Conversion::Declared { zone });
-    values.and_then(|values| cast(&values, &column.data_type)).map_err(|error| {
+    let stored =
+        |values| check_declared_limit(&values, column).and_then(|()| cast(&values, &column.data_type));
+    values.and_then(stored).map_err(|error| {
         error
             .context(format_args!("the folders of column \"{}\"", column.name))
             .with_hint("To ignore the folders, give hive_partitioning => false.")

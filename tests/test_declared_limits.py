@@ -1,0 +1,37 @@
+"""A length or a precision that is declared for files in place holds for every value that is read."""
+from datetime import datetime, time, timezone
+
+import psycopg
+import pytest
+from lake.files import lake, write  # noqa: F401
+
+NOON = datetime(2024, 1, 1, 12)
+INSTANT = NOON.replace(tzinfo=timezone.utc)
+
+
+@pytest.mark.parametrize("source", ["csv", "json", "parquet", "folder"])
+@pytest.mark.parametrize("kind, fitting, other", [
+    ("varchar(2)", "äö", "abc"), ("char(2)", "a", "abc"), ("timestamp(0)", NOON, NOON.replace(microsecond=600_000)),
+    ("timestamptz(3)", INSTANT, INSTANT.replace(microsecond=1)), ("time(1)", time(1, 2, 3, 400_000), time(1, 2, 3, 450_000)),
+    ("smallint", 7, 70_000),
+])
+def test_a_value_beyond_a_declared_limit_is_refused(lake, tmp_path, source, kind, fitting, other):  # noqa: F811
+    def count(folder, value):
+        name, content = {"csv": ("a.csv", f"n,v\n1,{value}\n"), "json": ("a.json", f'{{"n":1,"v":"{value}"}}'),
+                         "parquet": ("a.parquet", {"n": [1], "v": [value]}), "folder": (f"v={value}/a.csv", "n\n1\n")}[source]
+        write(tmp_path / folder / name, content)
+        return lake.value(f"SELECT count(*) FROM read_files('{tmp_path / folder}', columns => 'n int, v {kind}') WHERE v >= '{fitting}'")
+
+    assert count("fitting", fitting) == 1
+    with pytest.raises(psycopg.Error, match='column "v"'):
+        count("other", other)
+
+
+def test_clients_are_told_a_declared_length_which_holds_in_arrays_too(lake, tmp_path):  # noqa: F811
+    path = write(tmp_path / "a.parquet", {"v": ["ab"], "padded": ["ab  "], "list": [["abc"]]})
+    files = f"read_parquet('{path}', columns => 'v varchar(2), padded char(2), list varchar(2)[]')"
+    with lake.connect() as connection:
+        cursor = connection.execute(f"SELECT v, padded FROM {files}")
+        assert (cursor.description[0].display_size, cursor.fetchall()) == (2, [("ab", "ab")])
+    with pytest.raises(psycopg.errors.StringDataRightTruncation):
+        lake.query(f"SELECT list FROM {files}")
