@@ -808,3 +808,35 @@ def test_a_local_export_syncs_its_files_and_their_folder(start_cluster, tmp_path
     cluster.query(f"COPY (SELECT 1 AS n) TO '{tmp_path}/out'")
     assert re.search(rf"synced {tmp_path}/out/_temporary.*\.parquet", cluster.workers[0].log())
     assert f"synced {tmp_path}/out\n" in cluster.coordinator.log()
+
+
+LOGGED_NAMES = r"""
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int logged(int failure, const char *name) {
+    struct stat file;
+    if (!failure && !stat(name, &file)) dprintf(2, "named %s with %d links\n", name, (int) file.st_nlink);
+    return failure;
+}
+int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
+    return logged(syscall(SYS_linkat, from_folder, from, to_folder, to, flags), to);
+}
+int rename(const char *from, const char *to) {
+    return logged(syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0), to);
+}
+"""
+
+
+def test_a_local_export_shows_its_files_only_as_they_will_stay(start_cluster, tmp_path):
+    """A crash would leave any other name behind, and the removal of a second link would change a file's ETag."""
+    cluster = start_cluster(workers=1, environment=preloading(tmp_path, LOGGED_NAMES))
+    cluster.query(f"CREATE LOCATION exports '{tmp_path}' WITH (writable)")
+    cluster.query(f"COPY (SELECT 1 AS n, 2 AS p) TO '{tmp_path}/out' (PARTITION_BY (p))")
+    cluster.query(f"COPY (SELECT 1 AS n) TO '{tmp_path}/out/one.parquet'")
+    links = dict(re.findall(rf"named ({tmp_path}/out/[^_]\S*) with (\d+) links", cluster.coordinator.log()))
+    [part] = tmp_path.glob("out/p=2/*")
+    assert links.keys() == {str(part), f"{tmp_path}/out/one.parquet"}
+    assert links[f"{tmp_path}/out/one.parquet"] == "1"

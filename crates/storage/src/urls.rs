@@ -206,11 +206,21 @@ impl Storage {
 
     /// Has the store copy a file within its bucket, so that none of it passes through this node. It succeeds only
     /// if the store has confirmed the copy, so the source may then be deleted.
-    pub async fn copy_file(&self, from: &str, to: &str) -> Result<()> {
+    ///
+    /// A local file gets its new name in one step, so that a crash leaves no other. If it `replaces` any file, it is
+    /// moved. Otherwise it is linked, and its ETag changes when the source is deleted.
+    pub async fn publish_file(&self, from: &str, to: &str, replaces: bool) -> Result<()> {
         let (store, path) = self.resolve(from)?;
         let (shard, source) = store.locate(path)?;
         let destination = parse(self.resolve(to)?.1)?;
-        shard.retry(self.write(0), path, || shard.objects.copy(&source, &destination)).await
+        let place = || async {
+            match (shard.root_url == local::BUCKET, replaces) {
+                (true, true) => shard.objects.rename(&source, &destination).await,
+                (true, false) => shard.objects.copy_if_not_exists(&source, &destination).await,
+                (false, _) => shard.objects.copy(&source, &destination).await,
+            }
+        };
+        shard.retry(self.write(0), path, place).await
     }
 
     pub async fn delete_folder(&self, url: &str) -> Result<()> {

@@ -299,8 +299,11 @@ impl Export {
         if self.target.is_one_file {
             note_sent();
         }
-        let copies: Vec<_> =
-            files.iter().zip(&names).map(|(file, name)| self.storage.copy_file(&file.url, name)).collect();
+        let copies: Vec<_> = files
+            .iter()
+            .zip(&names)
+            .map(|(file, name)| self.storage.publish_file(&file.url, name, self.target.is_one_file))
+            .collect();
         let copied = stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await;
         // One file may have replaced another, and that cannot be undone.
         copied.map_err(|error| if self.target.is_one_file { in_doubt(error) } else { error })?;
