@@ -75,3 +75,15 @@ def test_a_folder_that_vanishes_is_noticed_from_above(place, seen, later):  # no
             connection.execute(query)
         connection.execute(f"ROLLBACK; {BEGIN}")
         assert connection.execute(query).fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("seen, gone, later", [
+    *[(gone, gone, later) for gone in ("a/b/1.csv", "a/c/0.csv", "c/b/0.csv") for later in ("", "*/*/*.csv")],
+    ("a/0.csv", "a/0.csv", ""), ("a/*.csv", "a/0.csv", ""),
+])
+def test_a_listing_misses_a_file_that_was_read_by_itself(place, seen, gone, later):  # noqa: F811
+    for name in "a/b/0.csv", gone:
+        place.put(f"events/{name}", b"n\n1\n")
+    check_is_noticed(place.cluster, f"SELECT count(*) FROM '{place.url}/events/{later}'",
+                     lambda: place.client.delete_object(Bucket=place.bucket, Key=f"events/{gone}"), 1, 1,
+                     first_query=f"SELECT count(*) FROM '{place.url}/events/{seen}'")

@@ -23,3 +23,7 @@ at the start of the retry, was rejected: a report over n folders would fail n ti
 Each folder's own files are now remembered too, from whatever listing. So the same memory holds half as many names, or fewer if folders are small.
 So are the subfolders that lead to each file, up to the bucket, and a listing from above misses one that has vanished whole. Only folders that were seen to hold a file
 are remembered, since some services list empty ones at one level and not at all levels. See `test_a_deleted_object_is_noticed_under_another_url` and `test_a_folder_that_vanishes_is_noticed_from_above`.
+
+**Found later still** by the outside test of 3ed992f0: a file that had been read by its full name was not missed, since only listings were remembered (f2f).
+Such a file and the folders above it now are too. A folder that keeps its subfolders and loses all its own files had the same gap.
+See `test_a_listing_misses_a_file_that_was_read_by_itself`.

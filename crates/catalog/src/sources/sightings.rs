@@ -84,6 +84,9 @@ impl Sightings {
         new.names.extend(found.iter().map(hash));
         new.names.sort_unstable();
         new.names.dedup();
+        if new.names.is_empty() && new.noticed.is_none() {
+            return None;
+        }
         places.keep(place, new)
     }
 }

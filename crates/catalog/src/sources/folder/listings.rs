@@ -53,6 +53,8 @@ struct Known {
     held_names: usize,
     /// Those that [`Listings::compare`] has not had yet, each with the time at which it was begun.
     fresh: Vec<(String, Depth, Arc<Listing>, Instant)>,
+    /// Likewise, the files that were found by their full names.
+    fresh_files: Vec<String>,
     /// The folders whose listings may show a change from after the snapshot.
     changed: Vec<String>,
 }
@@ -132,7 +134,10 @@ impl Listings {
             return Ok(found);
         }
         let found = storage.find_file(url).await?;
-        self.0.lock().entry(service).or_default().single_files.insert(url.to_owned(), found.clone());
+        let mut services = self.0.lock();
+        let known = services.entry(service).or_default();
+        known.single_files.insert(url.to_owned(), found.clone());
+        known.fresh_files.extend(found.iter().filter(|file| file.id.bytes > 0).map(|_| url.to_owned()));
         Ok(found)
     }
 
@@ -155,6 +160,9 @@ impl Listings {
         let mut services = self.0.lock();
         let known = services.entry(service).or_default();
         // A local folder dates all its changes.
+        for url in known.fresh_files.drain(..).filter(|url| !url.starts_with("file:")) {
+            remember_named_file(&url, service, sightings);
+        }
         for (folder, depth, listing, began) in
             known.fresh.drain(..).filter(|(url, ..)| !url.starts_with("file:"))
         {
@@ -180,6 +188,10 @@ impl Listings {
             let filled = by_parent.iter().filter(|(_, files)| !files.is_empty()).map(|(&parent, _)| parent);
             let mut subfolders = subfolders_leading_to(filled);
             subfolders.entry(&folder).or_default();
+            // A folder on the way to others may have lost all its own files.
+            for &parent in subfolders.keys().filter(|parent| parent.len() > folder.len()) {
+                by_parent.entry(parent).or_default();
+            }
             let listed: Vec<_> = listing.folders.iter().map(String::as_str).collect();
             for (parent, found) in subfolders {
                 let all = match depth {
@@ -190,6 +202,9 @@ impl Listings {
                     noticed.max(sightings.see_some(&format!("{service} folders {parent}"), &found, all));
             }
             for (parent, files) in by_parent {
+                let all: Vec<_> = files.iter().map(|&(url, _)| url).collect();
+                noticed =
+                    noticed.max(sightings.see_some(&format!("{service} named {parent}"), &[], Some(&all)));
                 noticed = noticed.max(sightings.see(
                     &format!("{service} files {parent}"),
                     files.into_iter(),
@@ -292,6 +307,15 @@ impl Listing {
             part.dangling_links.retain(|link| subfolder_of(link).is_none());
         }
         part
+    }
+}
+
+/// Notes a file that was read by its full name, and the folders that lead to it, so that a listing can miss them.
+fn remember_named_file(url: &str, service: u64, sightings: &Sightings) {
+    let Some((parent, _)) = url.rsplit_once('/').filter(|(_, name)| !is_hidden(name, true)) else { return };
+    sightings.see_some(&format!("{service} named {parent}"), &[url], None);
+    for (folder, found) in subfolders_leading_to([parent].into_iter()) {
+        sightings.see_some(&format!("{service} folders {folder}"), &found, None);
     }
 }
 
