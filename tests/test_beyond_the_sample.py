@@ -1,5 +1,8 @@
 """What the sample of a query's files did not show is not misread, and does not vanish."""
+import os
+
 import psycopg
+import pyarrow as pa
 import pytest
 from lake.files import lake, write  # noqa: F401
 
@@ -19,3 +22,30 @@ def test_a_key_in_another_case_counts_only_in_a_file_that_lacks_the_name(lake, t
 def test_later_parts_of_a_file_know_how_its_start_spells_a_key(lake, tmp_path):  # noqa: F811
     path = write(tmp_path / "a.json", '{"e":1}\n' * 70_000 + ('{"E":456' + " " * 1000 + "}\n") * 80_000)
     assert lake.value(f"SELECT max(e) FROM '{path}'") == 1
+
+
+def folder_with_an_unsampled_file(folder, ending, usual, unusual):
+    for number in range(300):
+        write(folder / f"{number:03}.{ending}", usual)
+    os.utime(write(folder / f"001.{ending}", unusual), (0, 0))
+    return folder
+
+
+@pytest.mark.parametrize("ending, usual, wider, whole, named", [
+    ("csv", "n,m\n1,1\n", "n,m,extra\n1,1,2\n", "*", "n, m"),
+    ("parquet", {"n": [1], "m": [1]}, {"n": [1], "m": [1], "extra": [2]}, "*", "n, m"),
+    ("parquet", {"n": [1], "s": [{"a": 1}]}, {"n": [1], "s": [{"a": 1, "extra": 2}]}, "s", "(s).a, s IS NULL"),
+    ("parquet", {"n": [1], "s": [[{"a": 1}]]}, {"n": [1], "s": [[{"a": 1, "extra": 2}]]}, "*", "s[1].a"),
+])
+def test_what_only_an_unsampled_file_has_does_not_vanish(lake, tmp_path, ending, usual, wider, whole, named):  # noqa: F811
+    folder = folder_with_an_unsampled_file(tmp_path, ending, usual, wider)
+    assert len(lake.query(f"SELECT {named} FROM '{folder}'")) == 300
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match='001.*"extra"'):
+        lake.query(f"SELECT {whole} FROM '{folder}'")
+    assert lake.value(f"SELECT sum(n) FROM (SELECT * FROM '{folder}') t") == 300
+    assert len(lake.query(f"SELECT {whole} FROM read_files('{folder}', union_by_name => true)")) == 300
+
+
+@pytest.mark.parametrize("ending, usual, wider", [("csv", "n\n1\n", "n,\n1,\n"), ("parquet", {"n": [1]}, {"n": [1], "extra": pa.array([None], pa.int64())})])
+def test_an_unsampled_column_without_values_is_not_missed(lake, tmp_path, ending, usual, wider):  # noqa: F811
+    assert lake.query(f"SELECT * FROM '{folder_with_an_unsampled_file(tmp_path, ending, usual, wider)}'") == [(1,)] * 300

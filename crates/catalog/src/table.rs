@@ -154,6 +154,7 @@ impl Table {
             access: self.files.storage.access().clone(),
             format,
             trusts_statistics: self.trusts_statistics(),
+            starred_names: None,
         }
     }
 

@@ -25,8 +25,6 @@ pub struct TextFormat {
     pub time_zone: Option<String>,
     /// The name of the encoding of files that have no byte order mark. `None` stands for UTF-8.
     pub encoding: Option<String>,
-    /// Given if the query has a `*` over JSON, so that any other key is an error. The scan may read fewer than these.
-    pub sampled_keys: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

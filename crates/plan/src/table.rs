@@ -355,11 +355,14 @@ pub struct TableFiles {
     /// Off because false ones would hide rows. Turn it on for a large table whose writers are known to be sound. See
     /// journal/bugs/false-statistics-make-a-filter-miss-rows.md.
     pub trusts_statistics: bool,
+    /// Given if the query has a `*` over files whose columns were inferred, so that any other column is an error. The
+    /// scan may read fewer than these.
+    pub starred_names: Option<Vec<String>>,
 }
 
 impl TableFiles {
     pub fn new(access: Access, format: FileFormat) -> Self {
-        Self { access, format, trusts_statistics: false }
+        Self { access, format, trusts_statistics: false, starred_names: None }
     }
 }
 
@@ -374,6 +377,13 @@ pub struct Scan {
     pub filter: Option<Expression>,
     /// Which of `columns` to emit.
     pub output: Vec<usize>,
+}
+
+impl Scan {
+    /// Whether it reads all of a [`*`](TableFiles::starred_names), whose user would miss any other column.
+    pub fn reads_whole_star(&self) -> bool {
+        self.files.starred_names.as_ref().is_some_and(|names| self.columns.len() >= names.len())
+    }
 }
 
 /// The row groups of one file that begin within `range`.

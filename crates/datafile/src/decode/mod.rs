@@ -18,6 +18,7 @@ mod plain;
 mod recording;
 pub(crate) mod reopening;
 mod stream;
+mod unsampled;
 mod unsupported;
 mod validation;
 
@@ -36,6 +37,7 @@ use parquet::file::metadata::ColumnChunkMetaData;
 pub(crate) use self::evolution::{FILLED_LEAF_BYTES, all_leaves, defaults, evolved, field_id, fits, leaves};
 pub use self::evolution::{may_be_exported_uuid, may_convert, widens};
 pub use self::recording::{CacheFiller, CachedColumns};
+pub(crate) use self::unsampled::unsampled_column;
 pub(crate) use self::validation::check_against_folder;
 pub use self::validation::check_declared_limit;
 use crate::calendar::LegacyCalendar;

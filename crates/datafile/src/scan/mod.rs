@@ -39,6 +39,7 @@ struct Job {
     output: Vec<usize>,
     schema: SchemaRef,
     trusts_statistics: bool,
+    is_whole_star: bool,
 }
 
 pub(crate) struct Scanner {
@@ -71,7 +72,17 @@ impl Scanner {
         };
         let blocks = Blocks::new(reader, resources.clone(), kind);
         let trusts_statistics = scan.files.trusts_statistics;
-        let job = Job { blocks, resources, memory, columns, tests, output, schema, trusts_statistics };
+        let job = Job {
+            blocks,
+            resources,
+            memory,
+            columns,
+            tests,
+            output,
+            schema,
+            trusts_statistics,
+            is_whole_star: scan.reads_whole_star(),
+        };
         Ok(Self { job, deletes, prefetcher: Prefetcher::new(splits), current: None, remnants })
     }
 

@@ -6,7 +6,7 @@ use arrow::array::{Array, ArrayRef, RecordBatch, StringViewArray, StringViewBuil
 use arrow::compute::{is_null, kernels::zip::zip};
 use arrow::datatypes::DataType;
 use crossdock_expression::Evaluator;
-use crossdock_plan::{CsvDialect, Expression, Extension, TableColumn, TextFormat, batch_of, schema_of};
+use crossdock_plan::{CsvDialect, Expression, Extension, Scan, TableColumn, TextFormat, batch_of, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::infer::check_names;
@@ -14,7 +14,7 @@ use super::keys::Keys;
 use super::leaves::Leaves;
 use super::rows::Source;
 use super::{BATCH_BYTES, Conversion, Fault, Layout, Position, Rows};
-use crate::decode::{check_against_folder, check_declared_limit, defaults};
+use crate::decode::{check_against_folder, check_declared_limit, defaults, unsampled_column};
 use crate::write::as_stored;
 
 const INFERENCE_HINT: &str =
@@ -29,6 +29,8 @@ pub struct BatchReader {
     columns: Vec<TableColumn>,
     /// For CSV, the field of each column that the file has.
     fields: Vec<Option<Field>>,
+    /// The places of the fields that a `*` leaves out, and that must therefore be null.
+    unsampled_fields: Vec<usize>,
     /// For JSON, the keys of the columns.
     keys: Keys,
     refuses_other_keys: bool,
@@ -48,14 +50,22 @@ struct Field {
 }
 
 impl BatchReader {
-    pub fn for_query(rows: Rows, columns: Vec<TableColumn>, format: &TextFormat) -> Result<Self> {
+    pub fn for_query(
+        rows: Rows,
+        columns: Vec<TableColumn>,
+        format: &TextFormat,
+        scan: &Scan,
+    ) -> Result<Self> {
         let names = match (&rows.source, &format.csv) {
             (Source::Csv { layout, .. }, Some(dialect)) => names_in_query(layout, dialect)?,
             _ => Vec::new(),
         };
         let mut reader = Self::new(rows, columns, &names, false);
-        reader.refuses_other_keys = format.sampled_keys.is_some();
-        reader.keys.tolerate(format.sampled_keys.iter().flatten());
+        reader.refuses_other_keys = scan.files.starred_names.is_some();
+        reader.keys.tolerate(scan.files.starred_names.iter().flatten());
+        if scan.reads_whole_star() {
+            reader.unsampled_fields = reader.unread_fields(names.len());
+        }
         Ok(Self { time_zone: format.time_zone.clone(), ..reader })
     }
 
@@ -80,12 +90,16 @@ impl BatchReader {
         {
             return Err(ErrorKind::BadFile.with(format!("it has no column \"{}\"", column.name)));
         }
-        let read: HashSet<_> = reader.fields.iter().flatten().map(|field| field.place).collect();
-        if let Some(place) = (0..names.len()).find(|place| !read.contains(place)) {
+        if let Some(&place) = reader.unread_fields(names.len()).first() {
             let message = format!("it has a column \"{}\" that the table does not have", names[place]);
             return Err(ErrorKind::BadFile.with(message));
         }
         Ok(reader)
+    }
+
+    fn unread_fields(&self, field_count: usize) -> Vec<usize> {
+        let read: HashSet<_> = self.fields.iter().flatten().map(|field| field.place).collect();
+        (0..field_count).filter(|place| !read.contains(place)).collect()
     }
 
     fn new(rows: Rows, columns: Vec<TableColumn>, names: &[String], is_load: bool) -> Self {
@@ -102,6 +116,7 @@ impl BatchReader {
         };
         Self {
             fields: columns.iter().map(field).collect(),
+            unsampled_fields: Vec::new(),
             rows,
             keys: Keys::of(&columns),
             refuses_other_keys: is_load,
@@ -154,6 +169,10 @@ impl BatchReader {
                     let fault =
                         Fault::FieldCount { found: record.field_count(), expected: layout.names.len() };
                     return Err(fault.at(self.rows.position()));
+                }
+                let has_value = |&&place: &&usize| layout.value(record, place, false, false).is_some();
+                if let Some(&place) = self.unsampled_fields.iter().find(has_value) {
+                    return Err(unsampled_column(&layout.names[place]));
                 }
                 for (column, field) in self.fields.iter().enumerate() {
                     let &Some(Field { place, is_text, heeds_quotes, is_trimmed }) = field else { continue };

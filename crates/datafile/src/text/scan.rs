@@ -119,7 +119,8 @@ impl Scanner {
             Rows::resume(text, layout, Position { bytes: split.range.start, lines: None })
         };
         let columns = self.scan.columns.iter().map(|column| split.in_file(column).into_owned());
-        let reader_of = |rows| BatchReader::for_query(rows, columns.clone().collect(), &self.format);
+        let reader_of =
+            |rows| BatchReader::for_query(rows, columns.clone().collect(), &self.format, &self.scan);
         let mut reader = reader_of(rows)?;
         if split.range.start > 0 && self.format.csv.is_none() && !self.scan.columns.is_empty() {
             let sampled = self.fetch(&split.file, 0..split.range.start.min(FETCHED_BYTES), FETCHED_BYTES)?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{AsOf, BinaryOperator, Expression, FileFormat, Origin, TableRef};
+use crossdock_plan::{AsOf, BinaryOperator, Expression, Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -140,7 +140,7 @@ impl Binder<'_> {
             return Err(self.forbidden(&name_parts(name).join(".")));
         }
         let keeps_names = !matches!(origin, Origin::Files(_));
-        let mut json_scan = None;
+        let mut inferred_scan = None;
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
             Table::Stored { columns, statistics, files } => {
                 let table = StoredTable {
@@ -151,10 +151,8 @@ impl Binder<'_> {
                 };
                 let types: Vec<_> = columns.iter().map(type_as_read).collect();
                 let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
-                if matches!(&files.format, FileFormat::Text(format) if format.csv.is_none())
-                    && columns.iter().all(|column| column.scan.is_inferred)
-                {
-                    json_scan = output.columns.first().copied();
+                if columns.iter().all(|column| column.scan.is_inferred) {
+                    inferred_scan = output.columns.first().copied();
                 }
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
                 let values = stored.map(|(stored, column)| {
@@ -176,7 +174,7 @@ impl Binder<'_> {
             Table::View(view) if view.is_external_table => {
                 let starred = std::mem::take(&mut self.starred_scans);
                 let result = self.view(&reference, view);
-                json_scan = std::mem::replace(&mut self.starred_scans, starred).into_iter().next();
+                inferred_scan = std::mem::replace(&mut self.starred_scans, starred).into_iter().next();
                 result?
             }
             Table::View(view) => self.view(&reference, view)?,
@@ -186,7 +184,7 @@ impl Binder<'_> {
         for field in &mut item.fields {
             field.table.clone_from(&label);
             field.schema = schema.clone();
-            field.json_scan = json_scan;
+            field.inferred_scan = inferred_scan;
             field.defined_name = keeps_names.then(|| field.name.clone());
         }
         Ok(item)

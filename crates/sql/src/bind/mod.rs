@@ -108,7 +108,7 @@ struct Binder<'a> {
     named_columns: ColumnSet,
     /// The types of the operands so far of the value that is being bound. See `modifiers`.
     operand_types: Option<Vec<SqlType>>,
-    /// The [scans of JSON](scope::Field::json_scan) over which a `*` has been expanded.
+    /// The [scans of files](scope::Field::inferred_scan) over which a `*` has been expanded.
     starred_scans: ColumnSet,
     parameters: Vec<Expression>,
     /// See [`Context::parameter_types`].
@@ -245,7 +245,7 @@ impl<'a> Binder<'a> {
         } else {
             self.tree.root = self.tree.columns.project(output.node, values);
         }
-        self.refuse_other_keys();
+        self.refuse_other_columns();
         Ok((names, sql_types))
     }
 

@@ -261,7 +261,7 @@ impl Binder<'_> {
                 }
             }
         }
-        self.starred_scans.extend(fields.iter().filter_map(|field| field.json_scan));
+        self.starred_scans.extend(fields.iter().filter_map(|field| field.inferred_scan));
         let mut items = fields
             .into_iter()
             .map(|field| Item {

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{Expression, FileFormat, row_member_name};
+use crossdock_plan::{Expression, row_member_name};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
 
@@ -70,20 +70,20 @@ impl Binder<'_> {
 
     /// Notes that the statement wants all the columns of `table`.
     fn note_star(&mut self, table: &[String]) -> Result<()> {
-        let scans: Vec<_> = self.row_of(table)?.filter_map(|field| field.json_scan).collect();
+        let scans: Vec<_> = self.row_of(table)?.filter_map(|field| field.inferred_scan).collect();
         self.starred_scans.extend(scans);
         Ok(())
     }
 
-    /// Makes the scans of JSON under a `*` fail on a key that the sample lacked, which the `*` would leave out.
-    pub(super) fn refuse_other_keys(&mut self) {
+    /// Makes the scans of files under a `*` fail on a column that the sample lacked, which the `*` would leave out.
+    pub(super) fn refuse_other_columns(&mut self) {
         self.tree.for_each_operator(&mut |operator| {
             if let Operator::Read { source: Source::Table(table), columns } = operator
                 && columns.first().is_some_and(|(first, _)| self.starred_scans.contains(first))
-                && let table = Arc::make_mut(table)
-                && let FileFormat::Text(format) = &mut table.files.format
             {
-                format.sampled_keys = Some(table.columns.iter().map(|column| column.name.clone()).collect());
+                let table = Arc::make_mut(table);
+                table.files.starred_names =
+                    Some(table.columns.iter().map(|column| column.name.clone()).collect());
             }
         });
     }
