@@ -13,7 +13,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::faults::Position;
 use super::input::BYTE_ORDER_MARK;
-use super::naming::are_names;
+use super::naming::{are_names, is_plainly_a_name};
 use super::quoting::needs_quotes;
 use super::records::Record;
 use super::scalars::type_of_all;
@@ -254,8 +254,9 @@ fn verdict_as_pivot(columns: &[Column]) -> Option<Verdict> {
         return None;
     }
     let corner = &columns[0];
-    let has_name =
-        has_corner && (corner.place > 0 || corner.has_own_style() || columns.iter().any(|it| it.is_name));
+    // One number is too often a year or a zero for spelling alone to decide, as in `adidas,1999` above `Nike,899`.
+    let has_styled_name = corner.has_own_style() && (numbers.len() != 1 || is_plainly_a_name(corner.first));
+    let has_name = has_corner && (corner.place > 0 || has_styled_name || columns.iter().any(|it| it.is_name));
     let is_above_fractions = !first.below.is_empty() && below.all(|(field, _)| field.contains('.'));
     let are_typical = are_periods
         || is_several && (are_codes || first.first == "0" && counts_from_zero && is_above_fractions);

@@ -74,6 +74,11 @@ pub(super) fn are_names(columns: &[(&str, Vec<&str>)]) -> bool {
     columns.iter().any(is_usual_name) || 2 * columns.iter().filter(has_sign).count() > columns.len()
 }
 
+/// Whether `field` has a usual name in it, or is spelled as only names are.
+pub(super) fn is_plainly_a_name(field: &str) -> bool {
+    field.contains('_') || words_of(field).any(is_usual)
+}
+
 fn is_rare(fields: &[&str], holds: impl Fn(&str) -> bool) -> bool {
     2 * fields.iter().filter(|field| holds(field)).count() < fields.len()
 }
