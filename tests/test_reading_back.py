@@ -3,6 +3,7 @@ import os
 import random
 
 import psycopg
+import pyarrow.csv
 import pytest
 from lake.files import is_loaded, lake, table, write  # noqa: F401
 
@@ -53,6 +54,7 @@ def test_random_exports_are_read_back_with_their_options(lake, tmp_path, seed): 
     ("fruit, shade", [("apple", "red"), ("pear", "green")]), ("red", [("red",), ("blue",)]), ('"7", "3"', [(6, 4), (8, 2)]),
     ('"Sales Rep", "Sales Territory"', [("Ann Lee", "North"), ("Bob Roe", "South")]), ('"Sales Rep", "Sales Territory"', [("Ann", "North")] * 10),
     ('"Sales Rep"', [("Ann",), ("Bob",)]), ('"Sales Rep", "Home Base"', [("Ann", "Kiel")]), ('"#12"', [(13,), (14,)]),
+    ('"x|y"', [("red",)]),
 ])
 def test_an_exports_header_is_known_without_an_option(lake, tmp_path, names, rows):  # noqa: F811
     values = ", ".join(f"({', '.join(map(repr, row))})" for row in rows)
@@ -112,6 +114,17 @@ def test_quotes_do_not_make_a_header_of_what_fits_the_declared_columns(lake, tmp
     assert lake.value(query.format(", header => false")) == 3
 
 
+@pytest.mark.parametrize("names, count", [(["Sales Rep", "42"], 0), (["<18", "18+"], 0), (["Lee, Ann"], 0), (["2024"], 3)])
+def test_an_export_without_values_whose_names_look_like_values_is_read_back(lake, table, tmp_path, names, count):  # noqa: F811
+    path = tmp_path / "a.csv"
+    columns = ", ".join(f'NULL AS "{name}"' for name in names)
+    lake.query(f"COPY (SELECT {columns} FROM generate_series(1, {count})) TO '{path}'")
+    lake.load(table, path)
+    for source in f"'{path}'", table:
+        assert lake.query(f'SELECT "{names[-1]}" FROM {source}') == [(None,)] * count
+    assert pyarrow.csv.read_csv(path).column_names == names
+
+
 def test_an_export_without_rows_is_read_back(lake, tmp_path):  # noqa: F811
     lake.query(f"""COPY (SELECT 1 AS "Rep", 2 AS "Territory" WHERE false) TO '{tmp_path}/a.csv'""")
     assert lake.query(f"""SELECT "Rep" FROM '{tmp_path}/a.csv'""") == []
@@ -130,12 +143,8 @@ def test_random_exports_keep_their_names_and_rows_without_any_option(lake, tmp_p
         for number in range(100):
             types = chance.choices(["text"] * 5 + list(VALUES), k=chance.choice([1, 1, 2, 3]))
             names = chance.sample([*NAMES, "<18", "18+", "Sales Rep", "007"], len(types))
-            if names == ["x|y"]:
-                continue  # An expected failure in known_issues/test_open_files.py.
             listed = ", ".join(f'"{name}"' for name in names)
             query = f"SELECT * FROM ({random_rows(chance, types)}) v({listed}) LIMIT {chance.choice([0, 99, 99, 99])}"
-            if all(row == (None,) for row in lake.query(query)) and any(sign.isdigit() for sign in listed):
-                continue  # Likewise.
             path = tmp_path / f"{number}.csv"
             lake.query(f"COPY ({query}) TO '{path}'")
             print(path.read_bytes()[:200])

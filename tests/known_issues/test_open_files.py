@@ -37,11 +37,5 @@ def test_t4h_a_first_row_that_is_spelled_like_a_header_is_kept_or_refused(place,
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.BadCopyFileFormat, reason="t8d in journal/open-bugs.md")
 def test_t8d_an_export_whose_every_name_needs_quotes_is_read_back(place):  # noqa: F811
-    place.cluster.query(f"""COPY (SELECT 'red' AS "x|y") TO '{place.url}/a.csv'""")
+    place.cluster.query(f"""COPY (SELECT 'red' AS "Lee, Ann") TO '{place.url}/a.csv'""")
     assert place.cluster.query(f"SELECT * FROM '{place.url}/a.csv'") == [("red",)]
-
-
-@pytest.mark.xfail(reason="t8d in journal/open-bugs.md")
-def test_t8d_an_export_without_rows_whose_names_are_numbers_is_read_back(lake, tmp_path):  # noqa: F811
-    lake.query(f"""COPY (SELECT 1 AS "Sales Rep", 2 AS "42" WHERE false) TO '{tmp_path}/a.csv'""")
-    assert lake.value(f"SELECT count(*) FROM '{tmp_path}/a.csv'") == 0

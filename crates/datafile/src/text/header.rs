@@ -23,6 +23,8 @@ pub(super) struct Line {
     pub record: Record,
     pub end: Position,
     pub follows_blank: bool,
+    /// Whether it ends in a carriage return, and the file has nothing but more of those after it.
+    pub ends_file_in_returns: bool,
 }
 
 impl Line {
@@ -288,15 +290,27 @@ fn is_alone_in_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
 
 /// Whether the first line alone has quotes, and they cannot be for what it holds. Some programs quote all but plain
 /// words, so it takes such a word above a row without quotes, or else the byte order mark that an export adds.
+/// An export without values has no row to differ from, and ends its lines in carriage returns instead.
 pub(super) fn is_header_by_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
     let [first, rows @ ..] = lines else { return false };
     let Position { bytes, lines: lines_above } = first.record.position;
     if bytes == BYTE_ORDER_MARK.len() as u64 && lines_above == Some(0) {
-        return first.is_quoted_regardless(dialect)
-            && (!rows.is_empty() || first.has_only_words())
-            && rows.iter().all(|row| {
-                !row.has_needless_quotes(dialect) && row.record.field_count() == first.record.field_count()
-            });
+        if first.unquoted().next().is_some() {
+            return false;
+        }
+        // No spreadsheet quotes a bar.
+        let has_only_bars = |field: &str| {
+            field.contains('|')
+                && dialect.delimiter != b'|'
+                && !needs_quotes(&field.replace('|', "-"), dialect)
+        };
+        return first.ends_file_in_returns
+            || (first.has_needless_quotes(dialect) || first.record.fields().any(has_only_bars))
+                && (!rows.is_empty() || first.has_only_words())
+                && rows.iter().all(|row| {
+                    !row.has_needless_quotes(dialect)
+                        && row.record.field_count() == first.record.field_count()
+                });
     }
     let is_plain_word = |field: &str| {
         !needs_quotes(field, dialect)

@@ -193,13 +193,16 @@ impl Head {
         while head.lines.len() < HEAD_RECORDS {
             let outcome = reader.read(&mut record);
             record.position = start.plus(record.position);
+            let end = start.plus(reader.position());
             match outcome {
                 // The rest of this record has not been read yet.
                 _ if !is_whole && reader.input.is_empty() => break,
                 Ok(true) if record.is_blank_line() => follows_blank = true,
                 Ok(true) => head.lines.push(Line {
                     record: std::mem::take(&mut record),
-                    end: start.plus(reader.position()),
+                    end,
+                    ends_file_in_returns: is_whole
+                        && bytes[end.bytes as usize - 1..].iter().all(|&byte| byte == b'\r'),
                     follows_blank: std::mem::take(&mut follows_blank),
                 }),
                 Ok(false) => break,

@@ -10,7 +10,7 @@ use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 
-use super::input::BYTE_ORDER_MARK;
+use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK};
 use super::layout::Layout;
 use super::quoting::needs_quotes;
 use crate::WrittenFile;
@@ -73,7 +73,7 @@ fn write_csv(batch: &RecordBatch, dialect: &CsvDialect, text: &mut Vec<u8>) -> R
 }
 
 /// Puts the header before the first `rows`, in the plainest form that a reader tells from them: as it is, in quotes, or
-/// in quotes after a byte order mark.
+/// in quotes after a byte order mark. If even that fails and the file has no values, its lines end in carriage returns.
 fn with_header(rows: &[u8], target: &WriteTarget, dialect: &CsvDialect) -> Vec<u8> {
     let text_of = |mark: &[u8], quotes_all| {
         let mut text = mark.to_vec();
@@ -88,7 +88,13 @@ fn with_header(rows: &[u8], target: &WriteTarget, dialect: &CsvDialect) -> Vec<u
         layout.is_some_and(|layout| layout.first_row.bytes as usize == text.len() - rows.len())
     };
     let mut unmarked = [false, true].into_iter().map(|quotes_all| text_of(b"", quotes_all));
-    unmarked.find(is_read_back).unwrap_or_else(|| text_of(BYTE_ORDER_MARK, true))
+    let mut text = unmarked.find(is_read_back).unwrap_or_else(|| text_of(BYTE_ORDER_MARK, true));
+    // So few rows are the whole file, and a reader sees their end.
+    if text.len() < BUFFER_BYTES && rows.iter().all(|&byte| byte == b'\n') && !is_read_back(&text) {
+        let header_end = text.len() - rows.len() - 1;
+        text[header_end..].fill(b'\r');
+    }
+    text
 }
 
 fn write_record<'a>(
