@@ -121,3 +121,22 @@ def test_a_load_does_not_turn_a_folders_label_into_a_number(local, tmp_path, nam
     write(tmp_path / "runs/k=3.10" / name, lacking)
     write(tmp_path / "runs/k=3.1" / name, holding)
     assert "create the table first" in local.command("load", "--server", local.http_url, "runs", tmp_path / "runs").stderr
+
+
+@pytest.mark.parametrize("ending", ["csv", "parquet"])
+@pytest.mark.parametrize("odd, shown", [("/", "/"), ("./", "./"), ("&#13;", r"\\r")])
+def test_a_key_that_cannot_be_read_fails_only_its_own_readers(place, ending, odd, shown):  # noqa: F811
+    stand_in = "Z" * len(odd)
+
+    def respell(request):
+        status, headers, body = request.forward()
+        return status, headers, body.replace(f"/{stand_in}".encode(), f"/{odd}".encode())
+
+    for day, name in (1, f"{stand_in}a"), (2, "b"):
+        place.cluster.query(f"COPY (SELECT {day} AS n) TO '{place.url}/events/day={day}/{name}.{ending}'")
+    place.put(f"events/day=2/{stand_in}empty", b"")
+    place.proxy.always(lambda request: "list-type" in request.path, respell)
+    for rest in f"/**/b.{ending}'", "' WHERE day = 2", "/day=2'":
+        assert place.cluster.query(f"SELECT n FROM '{place.url}/events{rest}") == [(2,)]
+    with pytest.raises(psycopg.Error, match=f"day=1/{shown}a.{ending}"):
+        place.cluster.query(f"SELECT count(*) FROM '{place.url}/events'")

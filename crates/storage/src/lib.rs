@@ -22,6 +22,7 @@ mod identity;
 mod limiter;
 mod listing;
 mod local;
+pub mod odd_keys;
 mod paced_client;
 mod placement;
 mod presigned;

@@ -14,6 +14,7 @@ use object_store::path::Path;
 use object_store::{ListResult, ObjectMeta};
 
 use crate::Storage;
+use crate::odd_keys::{MarksOddKeys, unmarked};
 use crate::retry::Demand;
 use crate::shard::Shard;
 use crate::unfinished::Bucket;
@@ -146,12 +147,13 @@ impl Pager<'_> {
         folder: &Path,
         delimiter: Option<&'static str>,
     ) -> Result<()> {
-        let prefix = (*folder != Path::ROOT).then(|| format!("{folder}/"));
-        let options = PaginatedListOptions {
+        let prefix = (*folder != Path::ROOT).then(|| format!("{}/", unmarked(folder.as_ref())));
+        let mut options = PaginatedListOptions {
             delimiter: delimiter.map(Into::into),
             page_token: pages.token.take(),
             ..PaginatedListOptions::default()
         };
+        options.extensions.insert(MarksOddKeys);
         let list = || self.bucket.client.list_paginated(prefix.as_deref(), options.clone());
         let page = self.shard.retry(self.demand, folder.as_ref(), list).await?;
         pages.files.extend(page.result.objects);

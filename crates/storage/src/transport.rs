@@ -19,6 +19,7 @@ use tokio_rustls::rustls;
 use crate::clock::{self, Reading};
 use crate::hedge::Hedger;
 use crate::identity::Identity;
+use crate::odd_keys::{MarksOddKeys, marked_listing};
 use crate::paced_client::PacedClient;
 use crate::watch::Contact;
 use crate::wire::{
@@ -134,6 +135,7 @@ impl Transport {
             request.headers_mut().insert(IDENTITY_HEADER, HeaderValue::from(identity));
         }
         let expected = expected_result(&request);
+        let marks_keys = request.extensions().get::<MarksOddKeys>().is_some();
         let response = self.send_by_either_client(request).await.map_err(|error| {
             match is_ours && has_wrong_key(&error) {
                 true => HttpError::new(HttpErrorKind::Unknown, unproven(self.identity.get().is_some())),
@@ -154,7 +156,7 @@ impl Transport {
         if !status.is_client_error() && !status.is_server_error() {
             self.contact.hear();
             return match expected {
-                Some(result) if status.is_success() => checked(response, result).await,
+                Some(result) if status.is_success() => checked(response, result, marks_keys).await,
                 _ => Ok(response),
             };
         }
@@ -189,7 +191,7 @@ fn expected_result(request: &HttpRequest) -> Option<&'static str> {
 
 /// `object_store` takes any answer for a finished copy, any XML for a listing or a deletion, and any listing without a
 /// continuation token for the last.
-async fn checked(response: HttpResponse, result: &str) -> Result<HttpResponse, HttpError> {
+async fn checked(response: HttpResponse, result: &str, marks_keys: bool) -> Result<HttpResponse, HttpError> {
     let (head, body) = response.into_parts();
     let body = body.bytes().await?;
     let text = String::from_utf8_lossy(&body);
@@ -202,6 +204,8 @@ async fn checked(response: HttpResponse, result: &str) -> Result<HttpResponse, H
         kind.with(element(&text, "Message").unwrap_or("its answer ended without a result"))
     } else if is_truncated && element(&text, "NextContinuationToken").is_none_or(str::is_empty) {
         ErrorKind::Unsupported.with("it gives only the start of a listing, since it lacks ListObjectsV2")
+    } else if marks_keys {
+        return Ok(HttpResponse::from_parts(head, marked_listing(&text).into()));
     } else {
         return Ok(HttpResponse::from_parts(head, body.into()));
     };

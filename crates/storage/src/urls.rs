@@ -15,7 +15,7 @@ use object_store::{ObjectMeta, ObjectStoreExt};
 
 use crate::clock::Reading;
 use crate::ranges::Check;
-use crate::{Storage, local, parse};
+use crate::{Storage, local, odd_keys, parse};
 
 /// Every folder of the cluster's own tables is in this one, and nothing else is.
 pub const TABLES_FOLDER: &str = "tables";
@@ -131,6 +131,7 @@ impl Storage {
         range: Range<u64>,
         check: Check<'_, T>,
     ) -> Result<T> {
+        odd_keys::check_readable(&file.url)?;
         let (store, path) = self.resolve(&file.url)?;
         match &file.version {
             _ if range.is_empty() => check(Bytes::new()),

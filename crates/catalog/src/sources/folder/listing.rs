@@ -5,6 +5,7 @@
 use std::path::{Component, PathBuf};
 
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_storage::odd_keys::unmarked;
 use crossdock_storage::{ListedFile, Storage, canonical_url};
 use futures::{StreamExt, TryStreamExt, stream};
 use regex_automata::meta::Regex;
@@ -94,7 +95,10 @@ async fn files_matching(
     let hidden_parts = wanted.split('/').filter(|part| part.starts_with(['.', '_']));
     let hidden_parts = hidden_parts.map(matcher_of).collect::<Result<Vec<_>>>()?;
     let is_shown = |(place, name): (usize, &str)| {
-        !is_hidden(name, place > 0) || hidden_parts.iter().any(|part| part.is_match(name))
+        let name = &*unmarked(name);
+        matches!(name, "." | "..")
+            || !is_hidden(name, place > 0)
+            || hidden_parts.iter().any(|part| part.is_match(name))
     };
     files.retain(|file| path_below(base, file).rsplit('/').enumerate().all(is_shown));
     let reaches = reach_of(pattern)?;
@@ -118,7 +122,7 @@ async fn files_matching(
             ErrorKind::Corrupt.with(format!("{} is a symbolic link whose target is missing", link.id.url))
         );
     }
-    files.retain(|file| file.id.bytes > 0 && matcher.is_match(path_below(base, file)));
+    files.retain(|file| file.id.bytes > 0 && matcher.is_match(&*unmarked(path_below(base, file))));
     Ok(if files.is_empty() { Vec::from_iter(named) } else { files })
 }
 
@@ -162,7 +166,8 @@ async fn candidates(storage: &Storage, listings: &Listings, base: &str, wanted: 
         let depth = if name.contains("**") { Depth::AllLevels } else { Depth::OneLevel };
         let matcher = matcher_of(name)?;
         let matches = |url: &str| {
-            depth == Depth::AllLevels || url.rsplit('/').next().is_some_and(|name| matcher.is_match(name))
+            depth == Depth::AllLevels
+                || url.rsplit('/').next().is_some_and(|name| matcher.is_match(&*unmarked(name)))
         };
         found.files.clear();
         let parents = stream::iter(std::mem::take(&mut found.folders));

@@ -2,6 +2,7 @@
 
 use crossdock_plan::{Codec, CsvDialect, FileFormat, TextFormat};
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_storage::odd_keys;
 
 use crate::sources::connections::Options;
 
@@ -103,7 +104,7 @@ pub(crate) fn format_of_name(url: &str) -> Option<&'static str> {
 
 /// As [`format_of_name`], for a file that exists. People name those more freely than an export may.
 pub fn format_to_read(url: &str) -> Option<&'static str> {
-    let url = url.to_ascii_lowercase();
+    let url = odd_keys::unmarked(url).to_ascii_lowercase();
     format_of_name(&url).or((extension(&url) == "txt").then_some("csv"))
 }
 

@@ -12,7 +12,7 @@ use crossdock_datafile::Footer;
 use crossdock_datafile::text::{Inference, Sample};
 use crossdock_plan::{FileFormat, TableColumn, TextFormat};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_storage::ListedFile;
+use crossdock_storage::{ListedFile, odd_keys};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::ParquetSchema;
@@ -182,7 +182,13 @@ pub(super) fn sampled_files<'a>(
     // `union_by_name` finds the columns that a sample misses. Off because it costs a request for each
     // file before the first task, which was not timed. Turn it on if few files have some column. See
     // journal/data-in-place.md.
-    Ok(sample(listed, if given.flag("union_by_name", false)? { listed.len() } else { usual_count }))
+    let mut sampled =
+        sample(listed, if given.flag("union_by_name", false)? { listed.len() } else { usual_count });
+    // Such a file cannot be read, and is to fail only the queries that need its rows.
+    if !sampled.iter().all(|file| odd_keys::is_odd(&file.id.url)) {
+        sampled.retain(|file| !odd_keys::is_odd(&file.id.url));
+    }
+    Ok(sampled)
 }
 
 /// Half are the newest files, where a new column shows first. The rest are spread evenly. All are in order of name.

@@ -1,0 +1,60 @@
+//! Keys that `object_store` cannot name: those with an empty or `.` segment, or with a control character.
+//!
+//! It fails a whole listing for one such key. So in the listing of a folder, each such segment is replaced by a mark
+//! and its bytes in hexadecimal. The file then fails only a query that must read it.
+
+use std::borrow::Cow;
+
+use crossdock_protocol::{ErrorKind, Result};
+use object_store::path::PathPart;
+use quick_xml::escape::{escape, unescape};
+
+/// XML cannot hold this character, so no listing has it.
+const MARK: char = '\u{ffff}';
+
+/// Among a request's extensions, it asks for [`marked_listing`].
+#[derive(Clone)]
+pub(crate) struct MarksOddKeys;
+
+pub(crate) fn marked_listing(xml: &str) -> String {
+    let mark = |piece| {
+        let (tag, text) = str::split_once(piece, '>').filter(|(tag, _)| matches!(*tag, "Key" | "Prefix"))?;
+        Some(format!("{tag}>{}", escape(marked(&unescape(text).ok()?))))
+    };
+    xml.split('<')
+        .map(|piece| mark(piece).map_or(Cow::Borrowed(piece), Cow::Owned))
+        .collect::<Vec<_>>()
+        .join("<")
+}
+
+/// A slash at either end of a key is no obstacle.
+fn marked(key: &str) -> String {
+    let last = key.matches('/').count();
+    let names = key.split('/').enumerate().map(|(place, name)| {
+        let is_odd = PathPart::parse(name).is_err() || name.is_empty() && (1..last).contains(&place);
+        if is_odd { Cow::Owned(format!("{MARK}{}", hex::encode(name))) } else { Cow::Borrowed(name) }
+    });
+    names.collect::<Vec<_>>().join("/")
+}
+
+/// The true spelling of a listed URL, or of a part of one.
+pub fn unmarked(url: &str) -> Cow<'_, str> {
+    if !is_odd(url) {
+        return url.into();
+    }
+    let original = |name: &str| String::from_utf8(hex::decode(name.strip_prefix(MARK)?).ok()?).ok();
+    let names = url.split('/').map(|name| original(name).unwrap_or_else(|| name.to_owned()));
+    names.collect::<Vec<_>>().join("/").into()
+}
+
+pub fn is_odd(url: &str) -> bool {
+    url.contains(MARK)
+}
+
+pub(crate) fn check_readable(url: &str) -> Result<()> {
+    if !is_odd(url) {
+        return Ok(());
+    }
+    let message = format!("{:?} has an empty segment, one of dots, or a control character", unmarked(url));
+    Err(ErrorKind::Configuration.with(message).with_hint("Copy the object to another name."))
+}
