@@ -110,6 +110,14 @@ def test_durations_are_known_after_pyarrow_has_changed_the_columns_of_sparks_fil
             local.query(f"SELECT {column} FROM '{path}'")
 
 
+def test_a_folder_that_cannot_be_decoded_is_not_merged_with_its_own_escape(local, tmp_path):
+    for name in "M%FCller", "M%25FCller":
+        write(tmp_path / f"people/who={name}/a.csv", "n\n1\n")
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match="who=M%FCller"):
+        local.query(f"SELECT DISTINCT who FROM '{tmp_path}/people'")
+    assert not is_loaded(local, "t", tmp_path / "people")
+
+
 def test_folders_whose_escapes_are_not_utf8_stay_apart(local, tmp_path):
     for name in "M%FCller", "M%F6ller":
         write(tmp_path / f"people/who={name}/a.csv", "n\n1\n")

@@ -14,3 +14,6 @@ Wrong answers (h2c to h2f). Fixed.
 **Test.** `tests/test_unusual_files.py`
 
 **Found by** the outside test of files at b27f5502.
+
+**Found later** by the outside test of this fix: `M%FCller`, which keeps its escapes, and `M%25FCller`, which decodes to the same text, were one value. Every text is the value of some valid name,
+so none is free for a name that is not. The two in one query or load are now an error: `test_a_folder_that_cannot_be_decoded_is_not_merged_with_its_own_escape`.

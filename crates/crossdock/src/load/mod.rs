@@ -139,6 +139,7 @@ async fn try_to_load(
 ) -> Result<Option<String>> {
     let load = Load::begin(login, table).await?;
     let from_folders = read_folder_names(paths, &mut files);
+    from_folders.iter().try_for_each(PathColumn::check_names_stay_apart)?;
     let (text_files, parquet_files): (Vec<_>, Vec<_>) =
         files.iter().cloned().partition(|file| reading.is_text(file));
     let existing = load.columns.clone();
@@ -194,7 +195,8 @@ fn read_folder_names(named: &[PathBuf], files: &mut [Input]) -> Vec<PathColumn> 
         PathColumn::all_of(files.iter().map(|file| hive::keys_of(&file.path.to_string_lossy(), depth)));
     for column in &columns {
         for (file, key) in files.iter_mut().zip(&column.keys) {
-            file.keys.push(key.clone().unwrap_or_else(|| Key { name: column.name.clone(), value: None }));
+            file.keys
+                .push(key.clone().unwrap_or_else(|| Key { name: column.name.clone(), ..Key::default() }));
         }
     }
     columns

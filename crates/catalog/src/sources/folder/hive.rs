@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use crossdock_datafile::text::{Conversion, type_of_all};
 use crossdock_expression::cast;
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
@@ -14,10 +14,12 @@ const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
 
 /// What one folder's name says of every row below it.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Key {
     pub name: String,
     pub value: Option<String>,
+    /// Whether the value has escapes that are not UTF-8, and so stands as it is written.
+    pub is_undecoded: bool,
 }
 
 impl Key {
@@ -69,6 +71,21 @@ impl PathColumn {
         if are_distinct && !has_versions { data_type } else { DataType::Utf8View }
     }
 
+    /// Fails if a name that cannot be decoded, such as `M%FCller`, is what another decodes to, as `M%25FCller` does.
+    pub fn check_names_stay_apart(&self) -> Result<()> {
+        let values = |is_undecoded: bool| {
+            let keys = self.keys.iter().flatten().filter(move |key| key.is_undecoded == is_undecoded);
+            keys.filter_map(|key| key.value.as_deref())
+        };
+        let undecoded: HashSet<_> = values(true).collect();
+        let Some(value) = values(false).find(|value| undecoded.contains(value)) else { return Ok(()) };
+        let message = format!(
+            "the folder {}={value} has escapes that are not UTF-8, and would give the value of another",
+            self.name
+        );
+        Err(ErrorKind::BadFile.with(message).with_hint("Rename it, or read the two folders apart."))
+    }
+
     /// Whether the names are labels, such as `007`, that would lose their spelling as values of `data_type`.
     pub fn is_misread_as(&self, data_type: &DataType) -> bool {
         (data_type.is_numeric() || *data_type == DataType::Boolean)
@@ -102,7 +119,8 @@ pub fn keys_of(path: &str, shared_depth: usize) -> Vec<Key> {
     let decoded = |text: &str| percent_decode_str(text).decode_utf8().unwrap_or(text.into()).into_owned();
     let key = |folder: &&str| {
         let (name, value) = folder.split_once('=').filter(|(name, _)| !name.is_empty())?;
-        Some(Key { name: decoded(name), value: (value != NULL).then(|| decoded(value)) })
+        let is_undecoded = percent_decode_str(value).decode_utf8().is_err();
+        Some(Key { name: decoded(name), value: (value != NULL).then(|| decoded(value)), is_undecoded })
     };
     let folders: Vec<_> = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/').collect();
     let (shared, below) = folders.split_at(shared_depth.min(folders.len()));

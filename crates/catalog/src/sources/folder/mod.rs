@@ -308,7 +308,7 @@ impl Folder {
         if given.flag(FILENAME, false)? {
             let key = |file: &ListedFile| {
                 let path = file.id.url.trim_start_matches("file://");
-                Some(hive::Key { name: String::new(), value: Some(path.to_owned()) })
+                Some(hive::Key { value: Some(path.to_owned()), ..hive::Key::default() })
             };
             columns.push(PathColumn { name: FILENAME.to_owned(), keys: listed.iter().map(key).collect() });
         }
@@ -415,6 +415,7 @@ fn exact_bounds(values: &ArrayRef) -> Bounds {
 
 /// What the folders' names are as values of `column`.
 fn values_in(given: &PathColumn, column: &TableColumn, zone: Option<&str>) -> Result<ArrayRef> {
+    given.check_names_stay_apart()?;
     let written = match column.extension() {
         Some(Extension::Uuid) => column.input_type(),
         _ => column.data_type.clone(),
