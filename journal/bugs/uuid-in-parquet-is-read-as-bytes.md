@@ -10,8 +10,8 @@ Lost data. Partly fixed.
 A member of a struct in a file cannot be declared `uuid`, which is an error.
 
 At first a folder of such files could not be read once an export had appended to it, since an export writes a UUID as text, or inside another value as a struct. Both are now read beside a file that marks its UUIDs.
-That does not help where text meets an earlier version's export of plain bytes before any such file. That ends in an error, which `tests/known_issues/test_values.py` shows (kn57).
-Neither file says that it holds UUIDs, and to mark them in exports would change the type that other programs read.
+That did not help where text met an earlier version's export of plain bytes, since neither file says that it holds UUIDs (kn57). To mark them in exports would change the type that other programs read.
+So bytes are now taken for UUIDs beside text whose bounds are spelled as UUIDs, and each value is checked as it is read: `tests/test_exported_uuids.py`. The sample must have both kinds, or `columns` must say `uuid`.
 Where the column is taken for text because the sample has only exports, a marked file now gives the text of its UUIDs: `tests/test_file_values.py::test_a_file_of_uuids_can_be_read_outside_a_sample_of_their_exports`.
 
 **Cost.** Our data files now give UUIDs their logical type, as Iceberg specifies. The text of such a value changes, [except in views of 5eb2023](upgrade-moves-the-columns-of-files.md).

@@ -1,16 +1,7 @@
 """Values that are not yet stored whole."""
-import pyarrow as pa
 import pytest
 from harness.clients import flight
 from lake.files import REFUSED, answer, lake, table, write  # noqa: F401
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export writes a UUID as text, where an earlier version wrote those of a file as plain bytes")
-def test_uuids_can_be_appended_to_an_earlier_versions_export_of_them(lake, tmp_path):
-    file = write(tmp_path / "new.parquet", {"key": pa.array([bytes(16)], pa.uuid())})
-    write(tmp_path / "out/earlier.parquet", {"key": [bytes(16)]})
-    answer(lake, f"COPY (SELECT * FROM '{file}') TO '{tmp_path}/out' (APPEND)")
-    assert answer(lake, f"SELECT count(key) FROM '{tmp_path}/out'") != REFUSED
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Iceberg column has one scale, so a quotient is stored with 16 places")

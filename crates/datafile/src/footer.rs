@@ -226,6 +226,21 @@ impl Footer {
             && chunks.all(|chunk| nulls(chunk) == Some(chunk.num_values() as u64))
     }
 
+    /// Whether the bounds of a column of text are all UUIDs, as in an export of those. It is no proof.
+    pub fn suggests_text_of_uuids(&self, field: usize) -> bool {
+        let is_uuid = |bound: Option<&[u8]>| {
+            bound.is_some_and(|text| text.split(|&byte| byte == b'-').map(<[u8]>::len).eq([8, 4, 4, 4, 12]))
+        };
+        let mut chunks = (0..self.row_groups().len()).flat_map(|group| self.chunks(group, field));
+        self.fields()[field].data_type().is_string()
+            && chunks.all(|chunk| {
+                chunk.statistics().is_some_and(|stated| {
+                    stated.null_count_opt() == Some(chunk.num_values() as u64)
+                        || is_uuid(stated.min_bytes_opt()) && is_uuid(stated.max_bytes_opt())
+                })
+            })
+    }
+
     /// Loaded files mostly have none.
     pub fn field_id(&self, field: usize) -> Option<i32> {
         let info = self.arrow.parquet_schema().root_schema().get_fields()[field].get_basic_info();

@@ -8,10 +8,13 @@ use std::sync::Arc;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef};
 use crossdock_datafile::text::places_among;
 use crossdock_datafile::{Footer, check_column_count, may_be_exported_uuid, may_convert, widens};
-use crossdock_plan::{TableColumn, is_marked_as_uuid, marked_as_uuid};
+use crossdock_plan::{Extension, TableColumn, is_marked_as_uuid, marked_as_uuid};
 use crossdock_protocol::Result;
 
 use crate::types::table_type;
+
+/// The key in a field's metadata for text that seems to hold UUIDs.
+const TEXT_OF_UUIDS: &str = "text-of-uuids";
 
 #[derive(Default)]
 pub struct ParquetSchema {
@@ -22,7 +25,12 @@ pub struct ParquetSchema {
 
 impl ParquetSchema {
     pub fn of(footer: &Footer) -> Self {
-        let fields = footer.meant_fields().to_vec();
+        let mut fields = footer.meant_fields().to_vec();
+        for (place, field) in fields.iter_mut().enumerate() {
+            if footer.suggests_text_of_uuids(place) {
+                Arc::make_mut(field).metadata_mut().insert(TEXT_OF_UUIDS.to_owned(), String::new());
+            }
+        }
         let with_values =
             fields.iter().enumerate().map(|(place, field)| match footer.has_only_nulls(place) {
                 true => Arc::new(Field::new(field.name(), DataType::Null, true)),
@@ -63,6 +71,13 @@ fn merge_fields(known: &mut Vec<FieldRef>, found: &[FieldRef]) -> Result<()> {
 }
 
 fn merged(left: &FieldRef, right: &FieldRef) -> Result<FieldRef> {
+    // Earlier versions exported UUIDs as plain bytes. Each value is checked as it is read.
+    let are_exports = |earlier: &Field, later: &Field| {
+        *earlier.data_type() == DataType::BinaryView && seems_exported_uuid(later)
+    };
+    if are_exports(left, right) || are_exports(right, left) {
+        return Ok(Arc::new(marked_as_uuid(Field::new(left.name(), DataType::BinaryView, true))));
+    }
     let data_type = match (left.data_type(), right.data_type()) {
         (one, other) if one == other => one.clone(),
         (DataType::Null, only) | (only, DataType::Null) => only.clone(),
@@ -80,9 +95,18 @@ fn merged(left: &FieldRef, right: &FieldRef) -> Result<FieldRef> {
             None => return Ok(left.clone()),
         },
     };
-    let field = Field::new(left.name(), data_type, true);
+    let mut field = Field::new(left.name(), data_type, true);
+    if [left, right].iter().all(|side| side.data_type().is_null() || seems_exported_uuid(side))
+        && !field.data_type().is_null()
+    {
+        field.metadata_mut().insert(TEXT_OF_UUIDS.to_owned(), String::new());
+    }
     let is_uuid = is_marked_as_uuid(left) || is_marked_as_uuid(right);
     Ok(Arc::new(if is_uuid { marked_as_uuid(field) } else { field }))
+}
+
+fn seems_exported_uuid(field: &Field) -> bool {
+    field.metadata().contains_key(TEXT_OF_UUIDS) || Extension::of(field.data_type()) == Some(Extension::Uuid)
 }
 
 /// A type for the values of two different plain ones. One that holds all possible values comes first. Failing that,
