@@ -16,3 +16,14 @@ whose parent cannot be listed would close all locations whose keys are limited b
 **Test.** `tests/test_locations_inside_tables.py`
 
 **Found by** the outside test of known issues at a3f88f76.
+
+**Why the rest cannot be fixed.** With keys that see nothing above the folder, only its own name and its files can tell.
+
+| Format | Its folders below the table's | Known by |
+|---|---|---|
+| Iceberg, Hudi, Paimon, DuckLake, Hive's transactional tables | Any | The names of the files or their folders |
+| Delta Lake, Spark's streams | `region=north` | The sign in the name |
+| Delta Lake with random prefixes | Two letters or digits, such as `us` or `01` | Nothing |
+
+Spark names the files of the last kind as it names those of a plain folder `sales/us`, and every other request is denied for both. To refuse one is to refuse the other.
+`tests/known_issues/test_open_files.py` has the case.
