@@ -48,6 +48,7 @@ mod given_up;
 mod history;
 mod interruption;
 mod late_files;
+mod later_writes;
 mod layout;
 mod leadership;
 mod ledger;

@@ -56,6 +56,8 @@ pub(crate) struct Reads {
     pub versions: BTreeMap<String, String>,
     /// Of attached tables, by their names without a version.
     pub attached: HashMap<TableRef, BranchesRead>,
+    /// Its own commits to attached tables, by the table's UUID and the new snapshot. `None` stands for any change of columns.
+    pub own_writes: BTreeSet<(uuid::Uuid, Option<i64>)>,
     /// What each committed name meant. A table is known by its folder alone, so that no files are held.
     meanings: BTreeMap<(String, String), Entry>,
 }
@@ -286,8 +288,9 @@ impl Transaction {
     /// that were written after the transaction copied the table.
     pub fn check_unchanged_since_read(&self, name: &TableRef) -> Result<()> {
         if let Some(open) = self.open_table(name)? {
-            let is_unchanged =
-                self.reads.lock().attached.get(name).is_none_or(|read| read.are_unchanged_in(&open.base));
+            let is_unchanged = self
+                .branches_read(name, open.base.uuid())
+                .is_none_or(|read| read.are_unchanged_in(&open.base));
             return if is_unchanged { Ok(()) } else { Err(changed_meanwhile(name)) };
         }
         let (folder, pointer) = self.locate(name)?;

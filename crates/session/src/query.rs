@@ -318,7 +318,11 @@ impl Session {
         let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
         for name in names {
             self.catalog.note_read(name);
-            self.catalog.note_read_as_of_now(name, self.times().0.into());
+        }
+        for (name, table) in pinned.iter().filter(|(name, _)| name.version.is_some()) {
+            if self.catalog.note_version_read(name, table, self.times().0.into()) {
+                *self.has_missed_a_write.lock() = true;
+            }
         }
         self.catalog.confirm_read_set().await?;
         Ok((context, pinned, rows_charge))

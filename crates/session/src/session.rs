@@ -48,6 +48,8 @@ pub struct Session {
     pub(crate) voided: Option<Moment>,
     /// Present during a statement or a load.
     pub(crate) statement_began: Option<DateTime<Utc>>,
+    /// Whether the statement has read a version that lacks a write from after `now()`.
+    pub(crate) has_missed_a_write: Mutex<bool>,
     /// See [`Self::after_waiting`].
     pub(crate) waited: Duration,
     /// Present during a statement that may run a query.
@@ -126,6 +128,7 @@ impl Session {
             moment: Moment::default(),
             voided: None,
             statement_began: None,
+            has_missed_a_write: Default::default(),
             execution: None,
             waited: Duration::ZERO,
             cursors: Cursors::default(),
@@ -257,6 +260,7 @@ impl Session {
         }
         self.catalog.act_as(self.database.users().requester(&self.user));
         self.statement_began = Some(Utc::now());
+        *self.has_missed_a_write.get_mut() = false;
         entry.watching(&self.catalog)
     }
 

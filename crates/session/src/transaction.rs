@@ -322,6 +322,10 @@ impl Session {
 
     /// For a statement that starts over after a conflict, with the latest versions of its tables.
     pub(crate) fn prepare_retry(&mut self) {
+        // With its old time, it would conflict with the same write at every try.
+        if std::mem::take(self.has_missed_a_write.get_mut()) {
+            self.statement_began = Some(Utc::now());
+        }
         self.warnings.clear();
         if let Some(execution) = &mut self.execution {
             execution.earlier_reads = Default::default();

@@ -72,7 +72,7 @@ impl Transaction {
         self.forget_rights_if_replaced(from, uuid).await?;
         self.note_placer(&new).await?;
         self.check_rights_again()?;
-        match self.branches_read(from) {
+        match self.branches_read(from, uuid) {
             Some(read) => catalog.rename_if_unchanged(from, to, uuid, &read).await?,
             None => catalog.rename_table(from, to, uuid).await?,
         }

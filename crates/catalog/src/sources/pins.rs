@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, FileSet, Origin, TableRef};
@@ -353,6 +353,15 @@ impl Transaction {
     pub(crate) fn note_attached_read(&self, name: &TableRef) {
         let Some(snapshot) = self.pinned_snapshot(name) else { return };
         let table = TableRef { version: None, ..name.clone() };
+        self.note_branches_read(name, table.clone(), snapshot);
+        let pin = self.pins.as_ref().and_then(|pins| pins.tables.lock().get(name).cloned());
+        if let Some(Pin::Read { table: found, .. }) = pin {
+            self.reads.lock().attached.entry(table).or_default().note_table(found.uuid());
+        }
+    }
+
+    /// `table` is `name` without its version.
+    fn note_branches_read(&self, name: &TableRef, table: TableRef, snapshot: Option<i64>) {
         let Some(version) = &name.version else {
             return self.reads.lock().attached.entry(table).or_default().note_main(snapshot);
         };
@@ -370,35 +379,18 @@ impl Transaction {
         let read = reads.attached.entry(table.clone()).or_default();
         read.note_version(version, snapshot, metadata);
         // Under `REPEATABLE READ`, the metadata may show commits that the transaction's snapshot does not.
-        if let Some(pins) = self.reused_pins().filter(|_| is_first_read) {
-            let mut log = metadata["snapshot-log"].as_array().into_iter().flatten();
-            match self.pinned_snapshot(&table) {
-                Some(visible) => read.note_main(visible),
-                None if log.any(|entry| entry["timestamp-ms"].as_i64() > Some(pins.moment.date_ms)) => {
-                    read.note_main(snapshot)
-                }
-                None => {}
-            }
-        }
-    }
-
-    /// A read as of `now()`, which is when the transaction `began`, is meant to get all rows. So a row that came
-    /// before the read and after that time must not be given up either.
-    pub fn note_read_as_of_now(&self, name: &TableRef, began: SystemTime) {
-        if matches!(name.version, Some(AsOf::Time(time_ms)) if time_ms >= milliseconds_of(began))
-            && let Some(snapshot) = self.pinned_snapshot(name)
+        if is_first_read
+            && self.reused_pins().is_some()
+            && let Some(visible) = self.pinned_snapshot(&table)
         {
-            let table = TableRef { version: None, ..name.clone() };
-            self.reads.lock().attached.entry(table).or_default().note_main(snapshot);
+            read.note_main(visible);
         }
     }
 
     /// Lets later statements see a write to an attached table, which has committed by itself.
     pub fn note_attached_write(&self, name: &TableRef, write: &AttachedWrite) {
         let Some(snapshot) = write.snapshot_after_commit() else { return };
-        if let Some(read) = self.reads.lock().attached.get_mut(name) {
-            read.follow(write, snapshot);
-        }
+        self.follow_own_write(name, write, snapshot);
         let Some(pins) = self.pins_after_write() else { return };
         let mut tables = pins.tables.lock();
         let was_read = !matches!(tables.get(name), None | Some(Pin::Written { was_read: false, .. }));

@@ -2,20 +2,62 @@
 
 use std::collections::BTreeSet;
 
-use crossdock_plan::AsOf;
+use crossdock_plan::{AsOf, TableRef};
 use iceberg::spec::{MAIN_BRANCH, TableMetadata};
 use serde_json::Value;
+use uuid::Uuid;
 
 use super::AttachedWrite;
+use crate::Transaction;
 
 /// Each branch with every snapshot at which it was found. A later read never hides an earlier one, so a branch that
 /// was found at two snapshots has changed for good.
 #[derive(Clone, Default)]
-pub(crate) struct BranchesRead(BTreeSet<(String, Option<i64>)>);
+pub(crate) struct BranchesRead {
+    heads: BTreeSet<(String, Option<i64>)>,
+    /// Of the tables that had the name.
+    uuids: BTreeSet<Uuid>,
+}
+
+impl Transaction {
+    /// What was read under `name`, or of the table with that `uuid` under any name. A catalog may be attached twice.
+    pub(crate) fn branches_read(&self, name: &TableRef, uuid: Uuid) -> Option<BranchesRead> {
+        let reads = self.reads.lock();
+        let of_table = reads.attached.iter().filter(|(read_as, read)| *read_as == name || read.is_of(uuid));
+        of_table.map(|(_, read)| read.clone()).reduce(|mut all, read| {
+            all.heads.extend(read.heads);
+            all
+        })
+    }
+
+    /// Keeps a `write` of this transaction, which has left its table at `snapshot`, from counting as another's.
+    pub(crate) fn follow_own_write(&self, name: &TableRef, write: &AttachedWrite, snapshot: Option<i64>) {
+        let uuid = write.table.base.uuid();
+        let mut reads = self.reads.lock();
+        // Any commit moves the only date that a change of columns has.
+        reads.own_writes.insert((uuid, None));
+        if write.adds_snapshot() {
+            reads.own_writes.insert((uuid, snapshot));
+        }
+        for (read_as, read) in &mut reads.attached {
+            if read_as == name || read.is_of(uuid) {
+                read.follow(write, snapshot);
+            }
+        }
+    }
+}
 
 impl BranchesRead {
+    pub fn note_table(&mut self, uuid: Uuid) {
+        self.uuids.insert(uuid);
+    }
+
+    fn is_of(&self, uuid: Uuid) -> bool {
+        !uuid.is_nil() && self.uuids.contains(&uuid)
+    }
+
     pub fn note_main(&mut self, snapshot: Option<i64>) {
-        self.0.insert((MAIN_BRANCH.to_owned(), snapshot));
+        self.heads.insert((MAIN_BRANCH.to_owned(), snapshot));
     }
 
     /// Notes a read of `snapshot` as `version`, when the table had `metadata`. A user who names an earlier version may
@@ -29,22 +71,22 @@ impl BranchesRead {
                 AsOf::Time(_) => false,
             };
             if is_read && reference["type"] == "branch" {
-                self.0.insert((name.clone(), snapshot));
+                self.heads.insert((name.clone(), snapshot));
             }
         }
     }
 
     /// Moves the main branch on to the `snapshot` of the transaction's own `write`, unless another came between.
-    pub fn follow(&mut self, write: &AttachedWrite, snapshot: Option<i64>) {
-        let before = self.0.len();
-        self.0.retain(|(branch, read)| branch != MAIN_BRANCH || !write.follows(*read));
-        if self.0.len() < before {
+    fn follow(&mut self, write: &AttachedWrite, snapshot: Option<i64>) {
+        let before = self.heads.len();
+        self.heads.retain(|(branch, read)| branch != MAIN_BRANCH || !write.follows(*read));
+        if self.heads.len() < before {
             self.note_main(snapshot);
         }
     }
 
     pub fn are_unchanged_in(&self, table: &TableMetadata) -> bool {
-        self.0.iter().all(|(branch, read)| match branch.as_str() {
+        self.heads.iter().all(|(branch, read)| match branch.as_str() {
             MAIN_BRANCH => *read == table.current_snapshot_id(),
             _ => *read == table.snapshot_for_ref(branch).map(|head| head.snapshot_id()),
         })

@@ -68,7 +68,9 @@ impl Transaction {
     /// See [`Self::note_read`].
     pub fn guard_rows_read(&self, write: &mut AttachedWrite) -> Result<()> {
         let name = &write.table.name;
-        if write.table.draft().narrows_a_column() && self.reads.lock().attached.contains_key(name) {
+        if write.table.draft().narrows_a_column()
+            && self.branches_read(name, write.table.base.uuid()).is_some()
+        {
             self.check_unchanged_since_read(name)?;
             write.needs_same_rows = true;
         }

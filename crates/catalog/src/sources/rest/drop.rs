@@ -25,13 +25,12 @@ impl Transaction {
     /// Drops an attached table, which commits by itself. Fails with `Conflict` if it has changed since it was read.
     pub async fn drop_attached(&self, name: &TableRef) -> Result<()> {
         let catalog = self.catalog.catalog_of(name)?;
-        let Some(read) = self.branches_read(name) else { return catalog.drop_table(name).await };
-        let uuid = catalog.uuid_of(name).await?.ok_or_else(|| missing(name))?;
+        let found = catalog.uuid_of(name).await;
+        let Some(read) = self.branches_read(name, found.clone().ok().flatten().unwrap_or_default()) else {
+            return catalog.drop_table(name).await;
+        };
+        let uuid = found?.ok_or_else(|| missing(name))?;
         catalog.drop_if_unchanged(name, uuid, &read).await
-    }
-
-    pub(crate) fn branches_read(&self, name: &TableRef) -> Option<BranchesRead> {
-        self.reads.lock().attached.get(name).cloned()
     }
 }
 

@@ -1,0 +1,74 @@
+//! Tells a table that is put back to an earlier version on purpose from one that would lose a concurrent write.
+//!
+//! A user who rebuilds a table from one of its versions may mean to give up the writes that followed that version. But
+//! they chose it without knowing of those that came after their transaction began. So a version that lacks such a write
+//! counts as a read that is out of date, however it was named.
+
+use std::time::SystemTime;
+
+use crossdock_plan::TableRef;
+use crossdock_storage::clock;
+use iceberg::spec::{Operation, SnapshotLog, TableMetadata};
+
+use crate::history::milliseconds_of;
+use crate::version::Version;
+use crate::{Table, Transaction};
+
+/// Stands for the metadata path of a version that is out of date. No table has it, so every check fails.
+const SUPERSEDED: &str = "superseded";
+
+/// A change that the table's main branch has, and one of its versions lacks.
+pub(crate) struct LaterWrite {
+    /// `None` for a change of columns.
+    snapshot_id: Option<i64>,
+    date_ms: i64,
+}
+
+pub(crate) fn later_writes(metadata: &TableMetadata, version: &Version) -> Vec<LaterWrite> {
+    // A catalog may leave out the log.
+    let current = metadata.current_snapshot().filter(|_| metadata.history().is_empty());
+    let current = current.map(|current| SnapshotLog {
+        snapshot_id: current.snapshot_id(),
+        timestamp_ms: current.timestamp_ms(),
+    });
+    let log: Vec<_> = metadata.history().iter().chain(&current).collect();
+    let first =
+        log.iter().rposition(|entry| Some(entry.snapshot_id) == version.snapshot_id).map_or(0, |own| own + 1);
+    // A rollback to a compaction's snapshot does change rows, and does not follow that snapshot's parent.
+    let is_compaction = |position: usize| {
+        metadata.snapshot_by_id(log[position].snapshot_id).is_some_and(|snapshot| {
+            snapshot.summary().operation == Operation::Replace
+                && snapshot.parent_snapshot_id() == log[..position].last().map(|entry| entry.snapshot_id)
+        })
+    };
+    let of_rows = (first..log.len()).filter(|&position| !is_compaction(position)).map(|position| {
+        LaterWrite { snapshot_id: Some(log[position].snapshot_id), date_ms: log[position].timestamp_ms }
+    });
+    let of_columns = (version.schema_id != metadata.current_schema_id())
+        .then(|| LaterWrite { snapshot_id: None, date_ms: metadata.last_updated_ms() });
+    of_rows.chain(of_columns).collect()
+}
+
+impl Transaction {
+    /// Call it after [`Self::note_read`]. Returns whether `table` lacks a write that another has made since the transaction
+    /// `began`. The transaction then conflicts as if that write had come after the read.
+    pub fn note_version_read(&self, name: &TableRef, table: &Table, began: SystemTime) -> bool {
+        // A date that has not come yet is from a wrong clock, and must not block a repair until it does.
+        let meanwhile =
+            milliseconds_of(began) + 1..=milliseconds_of(clock::latest_shown() + clock::TOLERANCE);
+        let mut reads = self.reads.lock();
+        let is_concurrent = |write: &LaterWrite| {
+            meanwhile.contains(&write.date_ms)
+                && !reads.own_writes.contains(&(table.uuid(), write.snapshot_id))
+        };
+        if !table.version.later_writes.iter().any(is_concurrent) {
+            return false;
+        }
+        if let Some(read) = reads.attached.get_mut(&TableRef { version: None, ..name.clone() }) {
+            read.note_main(table.version.snapshot_id);
+        } else if let Some(folder) = self.folder_of(name) {
+            reads.versions.insert(folder, SUPERSEDED.to_owned());
+        }
+        true
+    }
+}
