@@ -146,3 +146,29 @@ def test_a_product_that_is_only_shown_or_that_is_inexact_may_be_rounded(lake, ta
         assert cursor.fetchall() == [(Decimal("1.000000002"),)]
     lake.query(f"INSERT OVERWRITE {table} SELECT unnest(ARRAY[round(v * v, 16), v * v / 1, v * v * (2 / 2.0)]) FROM {table}")
     assert lake.query(f"TABLE {table}") == [(Decimal("1.000000002"),)] * 3
+
+
+@pytest.mark.parametrize("query", [
+    "SELECT CASE WHEN v > 1 THEN {x} ELSE v / 2 END FROM {t}", "SELECT -coalesce(-({x}), v / 2) + 0 FROM {t}",
+    "SELECT avg(v / 2) FROM {t} UNION ALL SELECT {x} FROM {t} ORDER BY 1 DESC LIMIT 1", "SELECT max(greatest({x}, v / 2)) FROM {t}",
+    "SELECT (ARRAY[{x}, v / 2])[1] FROM {t}"])
+def test_flight_rounds_a_product_beside_a_quotient_but_no_given_digit(lake, table, query):
+    lake.query(f"CREATE TABLE {table} (v numeric, given text); INSERT INTO {table} VALUES (1.000000001, '{LONG}')")
+    with flight(lake) as connection, connection.cursor() as cursor:
+        for product in ["v * v", "v * v - 1 + 1"]:
+            cursor.execute(query.format(t=table, x=product))
+            assert cursor.fetchall() == [(Decimal("1.000000002"),)]
+        for given in ["given::numeric", "v * v + given::numeric"]:
+            with pytest.raises(Exception, match="cannot hold all"):
+                cursor.execute(query.format(t=table, x=given))
+                cursor.fetchall()
+
+
+def test_flight_rounds_products_that_cancel_to_zero_but_not_a_tiny_one(lake, table):
+    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1.000000001)")
+    with flight(lake) as connection, connection.cursor() as cursor:
+        cursor.execute(f"SELECT v * v - 1.000000002 FROM {table}")
+        assert cursor.fetchall() == [(0,)]
+        with pytest.raises(Exception, match="too small"):
+            cursor.execute(f"SELECT (v - 1) * (v - 1) FROM {table}")
+            cursor.fetchall()

@@ -1,25 +1,12 @@
 """Open bugs that show where two features meet."""
-from decimal import Decimal
-
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness.clients import flight
 from lake.parties import error_of
 
 
 def is_open(bug):
     return pytest.mark.xfail(reason=f"{bug} in journal/open-bugs.md")
-
-
-@is_open("f2e")
-def test_flight_rounds_a_product_also_beside_a_quotient(start_cluster, monkeypatch):
-    monkeypatch.setenv("no_proxy", "*")
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE n (v numeric); INSERT INTO n VALUES (1.000000001)")
-    with flight(cluster) as connection, connection.cursor() as cursor:
-        cursor.execute("SELECT CASE WHEN v > 1 THEN v * v ELSE v / 2 END FROM n")
-        assert cursor.fetchall() == [(Decimal("1.000000002"),)]
 
 
 @is_open("f3c")

@@ -27,6 +27,8 @@ pub enum Exactness {
     /// It is a product of such a value, and may have more places than its type. To store it with fewer is an error,
     /// but an Arrow client gets it rounded.
     Product,
+    /// It is a sum with such a product. Its terms may cancel, so an Arrow client gets it rounded even to zero.
+    SumOfProducts,
     /// It is rounded, unless that would leave too few digits.
     Inexact,
     /// It is a sum of inexact terms. They may cancel and leave only rounding errors, so it is rounded even to zero.
@@ -38,10 +40,11 @@ pub enum Exactness {
     Floating,
 }
 
-const LABELS: [(Exactness, &str); 7] = [
+const LABELS: [(Exactness, &str); 8] = [
     (Exactness::Exact, "exact"),
     (Exactness::Stored, "stored"),
     (Exactness::Product, "product"),
+    (Exactness::SumOfProducts, "products"),
     (Exactness::Inexact, "inexact"),
     (Exactness::Residual, "residual"),
     (Exactness::Mixed, "mixed"),
@@ -76,7 +79,11 @@ impl Numeric {
     /// The type of a sum, a difference or a remainder.
     pub fn plus(self, other: Self) -> Self {
         let sum = self.merged(other);
-        if sum.exactness == Exactness::Inexact { Self::new(sum.scale, Exactness::Residual) } else { sum }
+        match sum.exactness {
+            Exactness::Product => Self::new(sum.scale, Exactness::SumOfProducts),
+            Exactness::Inexact => Self::new(sum.scale, Exactness::Residual),
+            _ => sum,
+        }
     }
 
     /// The type of a quotient, an average, a power or a logarithm of such operands.

@@ -6,7 +6,7 @@
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type};
-use crossdock_plan::{Exactness, Extension, Numeric, PLAIN_SCALE, matching_members, type_name};
+use crossdock_plan::{Extension, Numeric, PLAIN_SCALE, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::moment::{Reading, parse_timestamp};
@@ -28,8 +28,9 @@ pub fn cast_exactly(array: &ArrayRef, target: &DataType, may_round: bool) -> Res
 pub fn cast_for_client(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
     let converted = cast(array, target)?;
     for_each_leaf(array, &converted, &|given, converted| match Numeric::of(given.data_type()) {
-        Some(Numeric { exactness: Exactness::Product, .. }) => {
-            check(&super::numeric::retyped(given, Numeric::INEXACT)?, converted, false)
+        Some(numeric) if converted.data_type().is_decimal() => {
+            let lost = super::numeric::first_cut_number(given, numeric, converted, true)?;
+            lost.map_or(Ok(()), |row| Err(not_whole(&given.slice(row, 1), converted.data_type())))
         }
         _ => check(given, converted, false),
     })?;
@@ -75,11 +76,11 @@ fn check(given: &ArrayRef, converted: &ArrayRef, may_round: bool) -> Result<()> 
                 && target.is_decimal()
                 && !may_round =>
             {
-                super::numeric::first_cut_number(given, numeric, converted)?
+                super::numeric::first_cut_number(given, numeric, converted, false)?
             }
             _ if Numeric::of(source).is_some() && target.is_integer() => {
                 let whole = cast(converted, &DataType::Decimal128(38, 0))?;
-                super::numeric::first_cut_number(given, Numeric::EXACT, &whole)?
+                super::numeric::first_cut_number(given, Numeric::EXACT, &whole, false)?
             }
             _ if Extension::of(source).or(Extension::of(target)).is_some() => None,
             DataType::Utf8View => first_cut_text(given.as_string_view(), converted, may_round)?,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
-use crossdock_plan::number::{Number, Numbers, NumbersBuilder, Rounding, Small};
+use crossdock_plan::Exactness::{Product, Residual, SumOfProducts};
+use crossdock_plan::number::{GivenPlaces, Number, Numbers, NumbersBuilder, Rounding, Small};
 use crossdock_plan::{Exactness, Extension, Numeric, PLAIN_SCALE};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -24,11 +25,12 @@ pub(super) fn from_numeric(array: &ArrayRef, target: &DataType, on_failure: OnFa
     let rows = (0..array.len()).map(|row| array.is_valid(row).then_some(row));
     let converted: ArrayRef = match target {
         _ if let Some(numeric) = Numeric::of(target) => {
-            // Among inexact rows, all the digits of a product count as given.
-            let is_product = Numeric::of_operand(array.data_type()).exactness == Exactness::Product;
-            let joins_inexact = is_product && numeric.exactness >= Exactness::Inexact;
-            let source = if joins_inexact { retyped(array, Numeric::EXACT)? } else { array.clone() };
-            given_places::inherit(retyped(array, numeric)?, &[&source])?
+            match Numeric::of_operand(array.data_type()).exactness {
+                Product | SumOfProducts if numeric.exactness >= Exactness::Inexact => {
+                    given_places::inherit_from_products(retyped(array, numeric)?, array)?
+                }
+                _ => given_places::inherit(retyped(array, numeric)?, &[array])?,
+            }
         }
         DataType::Decimal128(..) => {
             let shape = Shape::of(target)?;
@@ -61,7 +63,7 @@ pub(super) fn from_numeric(array: &ArrayRef, target: &DataType, on_failure: OnFa
     on_failure.check(array, converted, |_| out_of_range(target))
 }
 
-pub(super) fn retyped(numbers: &ArrayRef, numeric: Numeric) -> Result<ArrayRef> {
+fn retyped(numbers: &ArrayRef, numeric: Numeric) -> Result<ArrayRef> {
     wrapped(unwrapped(numbers)?, Extension::Numeric(numeric))
 }
 
@@ -150,6 +152,7 @@ pub(super) fn first_cut_number(
     given: &ArrayRef,
     numeric: Numeric,
     decimals: &ArrayRef,
+    rounds_products: bool,
 ) -> Result<Option<usize>> {
     let scale = Shape::of(decimals.data_type())?.scale;
     let numbers = Numbers::of(given)?;
@@ -161,12 +164,15 @@ pub(super) fn first_cut_number(
             quick.unwrap_or_else(|| numbers.get(row).compare(&kept.into())).is_eq()
         };
         let may_round = match numeric.exactness {
-            Exactness::Exact | Exactness::Stored | Exactness::Product => false,
-            Exactness::Inexact | Exactness::Residual | Exactness::Floating => scale >= PLAIN_SCALE.into(),
+            Exactness::Exact | Exactness::Stored => false,
+            Product | SumOfProducts => rounds_products,
+            Exactness::Inexact | Residual | Exactness::Floating => scale >= PLAIN_SCALE.into(),
             Exactness::Mixed => scale >= numeric.scale.into(),
         };
-        let may_round = may_round && numbers.given_places(row).is_none_or(|places| places <= kept.scale);
-        let is_tiny = units.unsigned_abs() < MIN_ROUNDED_UNITS && numeric.exactness != Exactness::Residual;
+        let allows = |places: GivenPlaces| places.count <= kept.scale || places.is_product && rounds_products;
+        let may_round = may_round && numbers.given_places(row).is_none_or(allows);
+        let is_tiny = units.unsigned_abs() < MIN_ROUNDED_UNITS
+            && !matches!(numeric.exactness, Residual | SumOfProducts);
         if may_round && !is_tiny || is_whole() {
             continue;
         }

@@ -93,7 +93,7 @@ fn numeric_series<const COUNT: usize>(arguments: &Arguments) -> Result<ArrayRef>
     let given = [given_in(0)?, given_in(2)?];
     let builder = RefCell::new(NumbersBuilder::with_capacity(0));
     let generate = |row: usize, places: &mut Vec<()>| {
-        let given = given.iter().flatten().filter_map(|places| places[row % places.len()]).max();
+        let given = crate::kernels::given_places::in_row(given.iter().flatten(), row);
         let [mut value, stop, step] = [start(row), stop(row), step(row)];
         if step.is_zero() {
             return Err(zero_step());

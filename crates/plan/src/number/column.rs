@@ -2,7 +2,7 @@
 //!
 //! A value's bytes are its scale, in two bytes with the high one first, and then its units, signed and with the low
 //! byte first. Units of up to 23 digits take ten bytes, so that the whole value lies inside its view.
-//! The scale needs ten bits. The five above them hold the value's [given places](Numbers::given_places).
+//! The scale needs ten bits. The six above them hold the value's [given places](Numbers::given_places).
 //!
 //! A value also has a *key*, whose bytes are equal and sort as the numbers do: a tag for its sign, the place of its point,
 //! and its digits without trailing zeros, two to a byte. No scale begins with such a tag, so a key can be read as a value.
@@ -26,13 +26,29 @@ const MAX_LENGTH: u32 = 2 * MAX_DIGITS;
 
 const SCALE_BITS: u32 = 10;
 /// Given places are counted from a plain `numeric`'s, and only up to this many, which no column has.
-const MAX_EXTRA_PLACES: u32 = 31;
+const MAX_EXTRA_PLACES: u32 = 30;
 
 const RECENT_KEYS: usize = 1024;
 
 const NEGATIVE: u8 = 0xfd;
 const ZERO: u8 = 0xfe;
 const POSITIVE: u8 = 0xff;
+
+/// The places of an inexact value that are exact all the same.
+#[derive(Clone, Copy)]
+pub struct GivenPlaces {
+    /// More than a plain `numeric` has.
+    pub count: u32,
+    /// Whether they come only from products of stored values, which an Arrow client gets rounded.
+    pub is_product: bool,
+}
+
+impl GivenPlaces {
+    /// Those of a value that is made from both.
+    pub fn merged(self, other: Self) -> Self {
+        Self { count: self.count.max(other.count), is_product: self.is_product && other.is_product }
+    }
+}
 
 /// The values of an array of decimals, or of a [`Numeric`] type. What a null row gives means nothing.
 #[derive(Clone, Copy)]
@@ -87,10 +103,11 @@ impl<'a> Numbers<'a> {
 
     /// How many places of an inexact value somebody gave, if those are more than a plain `numeric` has.
     #[inline(always)]
-    pub fn given_places(self, row: usize) -> Option<u32> {
+    pub fn given_places(self, row: usize) -> Option<GivenPlaces> {
         let Self::Varying(values) = self else { return None };
-        let extra = u32::from(((values.views()[row] >> 32) as u16).swap_bytes()) >> SCALE_BITS;
-        (1..=MAX_EXTRA_PLACES).contains(&extra).then_some(PLAIN_SCALE as u32 + extra)
+        let mark = u32::from(((values.views()[row] >> 32) as u16).swap_bytes()) >> SCALE_BITS;
+        let places = GivenPlaces { count: PLAIN_SCALE as u32 + mark / 2, is_product: mark % 2 == 1 };
+        (1..=MAX_EXTRA_PLACES).contains(&(mark / 2)).then_some(places)
     }
 
     /// Calls `visit` with a value's units, as signed digits, and its scale.
@@ -189,15 +206,14 @@ impl NumbersBuilder {
     }
 
     /// See [`Numbers::given_places`].
-    pub fn push_with_given_places(&mut self, number: &Number, places: Option<u32>) {
-        match places {
-            Some(places) => self.push_long(number, (places - PLAIN_SCALE as u32).min(MAX_EXTRA_PLACES)),
-            None => self.push(number),
-        }
+    pub fn push_with_given_places(&mut self, number: &Number, places: Option<GivenPlaces>) {
+        let Some(GivenPlaces { count, is_product }) = places else { return self.push(number) };
+        let extra_places = (count - PLAIN_SCALE as u32).min(MAX_EXTRA_PLACES);
+        self.push_long(number, 2 * extra_places + u32::from(is_product));
     }
 
-    fn push_long(&mut self, number: &Number, extra_places: u32) {
-        let head = (extra_places << SCALE_BITS | number.scale) as u16;
+    fn push_long(&mut self, number: &Number, mark: u32) {
+        let head = (mark << SCALE_BITS | number.scale) as u16;
         self.push_bytes(&[&head.to_be_bytes()[..], &number.units.to_signed_bytes_le()].concat());
     }
 
