@@ -172,3 +172,16 @@ def test_flight_rounds_products_that_cancel_to_zero_but_not_a_tiny_one(lake, tab
         with pytest.raises(Exception, match="too small"):
             cursor.execute(f"SELECT (v - 1) * (v - 1) FROM {table}")
             cursor.fetchall()
+
+
+@pytest.mark.parametrize("value, text", [
+    ("v * v", "1.000000002000000001"), ("coalesce(v * v, v / 3)", "1.000000002000000001"), (f"v / 1 - v + {LONG}", LONG),
+    ("v * 1e30", "1000000001000000000000000000000.000000000"), ("(v - 1) / 3e6", "0.00000000000000033333333333333333"),
+    ("v / 3", "0.3333333336666667"), ("v * 2", "2.0000000020000000")])
+def test_an_export_to_text_writes_whole_what_a_table_would_refuse(lake, table, tmp_path, value, text):
+    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1.000000001), (NULL)")
+    lake.query(f"COPY (SELECT 1 AS id, {value} AS x FROM {table} ORDER BY v) TO '{tmp_path}/a.csv'")
+    assert (tmp_path / "a.csv").read_text() == f"id,x\n1,{text}\n1,\n"
+    nested = f"SELECT {{'all': array_agg({value} ORDER BY v), 'spread': var_pop(v)}} AS s, max({value}) AS x FROM {table}"
+    lake.query(f"COPY ({nested}) TO '{tmp_path}/out' (FORMAT json)")
+    assert [file.read_text() for file in tmp_path.glob("out/*.json*")] == [f'{{"s":{{"all":[{text},null],"spread":0}},"x":{text}}}\n']

@@ -266,8 +266,18 @@ impl Session {
         parameters: Vec<ScalarValue>,
         result_types: Option<Vec<Assignment>>,
     ) -> Result<(Bound, Pinned)> {
+        self.bind_with(handle, statement, parameters, |context| context.result_types = result_types).await
+    }
+
+    pub(crate) async fn bind_with(
+        &self,
+        handle: &QueryHandle,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+        adjust: impl FnOnce(&mut Context),
+    ) -> Result<(Bound, Pinned)> {
         let (mut context, pinned, rows_charge) = self.context_for(handle, statement, parameters).await?;
-        context.result_types = result_types;
+        adjust(&mut context);
         let (bound, (), _, charge) = self.bind_in(statement, context, rows_charge, |_| ()).await?;
         handle.hold(charge);
         if handle.is_confidential() && bound.may_quote_hidden_rows {

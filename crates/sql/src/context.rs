@@ -54,8 +54,18 @@ pub struct Context {
     pub may_omit_last_columns: bool,
     /// Whether the result's numbers may each have their own scale. If not, they become decimals.
     pub shows_exact_numbers: bool,
-    /// Whether the result goes to a client, and not to a table or a file.
-    pub is_for_client: bool,
+    pub destination: Destination,
+}
+
+/// Where a result goes, which decides what becomes of a number with more places than its column.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Destination {
+    /// Also a Parquet file.
+    #[default]
+    Table,
+    Client,
+    /// CSV or JSON, which can hold any number.
+    TextFile,
 }
 
 impl Context {
@@ -95,7 +105,7 @@ impl Context {
             result_types,
             may_omit_last_columns,
             shows_exact_numbers,
-            is_for_client,
+            destination,
         } = other;
         let has_like_table =
             |(name, table): (_, &Table)| self.tables.get(name).is_some_and(|own| own.plans_like(table));
@@ -117,7 +127,7 @@ impl Context {
             && result_types.is_none()
             && self.may_omit_last_columns == *may_omit_last_columns
             && self.shows_exact_numbers == *shows_exact_numbers
-            && self.is_for_client == *is_for_client
+            && self.destination == *destination
     }
 }
 

@@ -24,7 +24,9 @@ use crossdock_plan::{Query, SqlType};
 use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
-pub use context::{ColumnStatistics, Context, ReadRights, ResolvedColumn, Table, TableStatistics, View};
+pub use context::{
+    ColumnStatistics, Context, Destination, ReadRights, ResolvedColumn, Table, TableStatistics, View,
+};
 pub use files::{READ_FILES, arguments_of_stored_call, calls_of_files};
 pub use references::{
     DATABASE_NAME, any_table_name, copied_table, identifier, in_own_catalog, table_name, table_references,

@@ -61,7 +61,7 @@ impl Catalog {
 
         let given = Given::check(options, OPTIONS)?;
         let is_one_file = format_of_name(&destination).is_some() && !url.ends_with('/');
-        let mut format = given.format(format_of_name(&destination).unwrap_or("parquet"), &destination)?;
+        let mut format = Export::format_for(url, options)?;
         if let FileFormat::Text(text) = &mut format {
             text.codec = Some(text.codec_of(&destination));
             text.csv.iter().try_for_each(check_unambiguous)?;
@@ -258,6 +258,12 @@ fn partition_keys(names: Option<&str>, columns: &[TableColumn]) -> Result<Vec<Pa
 }
 
 impl Export {
+    pub fn format_for(url: &str, options: &Options) -> Result<FileFormat> {
+        let destination = absolute_url(url)?;
+        Given::check(options, OPTIONS)?
+            .format(format_of_name(&destination).unwrap_or("parquet"), &destination)
+    }
+
     pub fn target(&self) -> WriteTarget {
         self.target.clone()
     }

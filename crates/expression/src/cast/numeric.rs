@@ -14,7 +14,7 @@ use datafusion_common::ScalarValue;
 use super::number::{decimal_to_float, in_scientific_form, leading_digits};
 use super::{OnFailure, convert, parse, plain_spelling, text, unfit, unwrapped, wrapped};
 use crate::kernels::decimal::Shape;
-use crate::kernels::numeric::{collect, map_values};
+use crate::kernels::numeric::{collect, map_rows, map_values};
 use crate::kernels::{given_places, out_of_range};
 
 /// An inexact value that is rounded must keep five digits. With 16 places, that leaves room for a cent's share of ten billion.
@@ -158,32 +158,55 @@ pub(super) fn first_cut_number(
     let numbers = Numbers::of(given)?;
     for (row, units) in decimals.as_primitive::<Decimal128Type>().iter().enumerate() {
         let Some(units) = units else { continue };
-        let kept = Small { units, scale: scale as u32 };
-        let is_whole = || {
-            let quick = numbers.small(row).and_then(|small| small.compare(kept));
-            quick.unwrap_or_else(|| numbers.get(row).compare(&kept.into())).is_eq()
-        };
-        let may_round = match numeric.exactness {
-            Exactness::Exact | Exactness::Stored => false,
-            Product | SumOfProducts => rounds_products,
-            Exactness::Inexact | Residual | Exactness::Floating => scale >= PLAIN_SCALE.into(),
-            Exactness::Mixed => scale >= numeric.scale.into(),
-        };
-        let allows = |places: GivenPlaces| places.count <= kept.scale || places.is_product && rounds_products;
-        let may_round = may_round && numbers.given_places(row).is_none_or(allows);
-        let is_tiny = units.unsigned_abs() < MIN_ROUNDED_UNITS
-            && !matches!(numeric.exactness, Residual | SumOfProducts);
-        if may_round && !is_tiny || is_whole() {
-            continue;
+        match loss(numbers, row, numeric, Small { units, scale: scale as u32 }, rounds_products) {
+            None => {}
+            Some(Loss::ExactDigits) => return Ok(Some(row)),
+            Some(Loss::NearlyAll) => {
+                return Err(ErrorKind::OutOfRange.with("numeric value is too small to hold").with_hint(format!(
+                    "This value can have only {scale} digits after the point here. Use round(value, {scale}), or cast it to double precision."
+                )));
+            }
         }
-        if !may_round {
-            return Ok(Some(row));
-        }
-        return Err(ErrorKind::OutOfRange.with("numeric value is too small to hold").with_hint(format!(
-            "This value can have only {scale} digits after the point here. Use round(value, {scale}), or cast it to double precision."
-        )));
     }
     Ok(None)
+}
+
+enum Loss {
+    ExactDigits,
+    NearlyAll,
+}
+
+/// `None` if `kept` may stand for the number in `row`.
+#[inline(always)]
+fn loss(numbers: Numbers, row: usize, numeric: Numeric, kept: Small, rounds_products: bool) -> Option<Loss> {
+    let is_whole = || {
+        let quick = numbers.small(row).and_then(|small| small.compare(kept));
+        quick.unwrap_or_else(|| numbers.get(row).compare(&kept.into())).is_eq()
+    };
+    let may_round = match numeric.exactness {
+        Exactness::Exact | Exactness::Stored => false,
+        Product | SumOfProducts => rounds_products,
+        Exactness::Inexact | Residual | Exactness::Floating => kept.scale >= PLAIN_SCALE as u32,
+        Exactness::Mixed => kept.scale >= numeric.scale as u32,
+    };
+    let allows = |places: GivenPlaces| places.count <= kept.scale || places.is_product && rounds_products;
+    let may_round = may_round && numbers.given_places(row).is_none_or(allows);
+    let is_tiny = kept.units.unsigned_abs() < MIN_ROUNDED_UNITS
+        && !matches!(numeric.exactness, Residual | SumOfProducts);
+    let is_enough = may_round && !is_tiny || is_whole();
+    (!is_enough).then_some(if may_round { Loss::NearlyAll } else { Loss::ExactDigits })
+}
+
+/// Gives each number the digits that a table would hold, or all of them if a table would refuse it.
+pub(crate) fn cast_for_text_file(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    let Some(numeric) = Numeric::of(target) else { return super::cast(array, target) };
+    let numbers = Numbers::of(array)?;
+    let rounded = |row| {
+        let kept =
+            Small { units: units_at(numbers, row, numeric.scale.into())?, scale: numeric.scale as u32 };
+        loss(numbers, row, numeric, kept, false).is_none().then_some(kept)
+    };
+    map_rows(array.len(), array.nulls().cloned(), target, rounded, |row| Ok(numbers.get(row)))
 }
 
 /// A constant with every digit of `text`. It is a decimal if that can hold them.

@@ -10,11 +10,11 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
 use super::calendar::with_second_digits;
-use super::numeric::trim_scales;
+use super::numeric::{map_numerics, trim_scales};
 use super::signature::Parameter::{Any, Integer, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
-use crate::cast::{cast, cast_exactly, cast_for_client, unwrapped, with_padding};
+use crate::cast::{cast, cast_exactly, cast_for_client, cast_for_text_file, unwrapped, with_padding};
 
 /// `(value, length)`: a cast to `varchar(length)`, or to an array of that.
 pub const AS_VARCHAR: &str = "cast.varchar";
@@ -34,6 +34,8 @@ pub const FROM_STORED_NUMERIC: &str = "cast.stored_numeric";
 pub const EXACT_CAST: &str = "cast.exact";
 /// `(value)`: the same for a result that is only shown, in which a product may be rounded.
 pub const CLIENT_CAST: &str = "cast.for_client";
+/// `(value)`: gives numbers the digits that [`EXACT_CAST`] would, and leaves those whole that it would refuse.
+pub const TEXT_FILE_CAST: &str = "cast.for_text_file";
 /// `(value, column name, length)`: applies [`within`]. Without a length, the limit is that of a `smallint`.
 pub const WITHIN_LIMIT: &str = "cast.within_limit";
 
@@ -70,6 +72,12 @@ pub(super) fn all() -> Vec<Function> {
         builtin(
             CLIENT_CAST,
             [overload(&[Any], SAME, |values| cast_for_client(&values.first()?, &values.result))],
+        ),
+        builtin(
+            TEXT_FILE_CAST,
+            [overload(&[Any], SAME, |values| {
+                map_numerics(&values.first()?, &values.result, cast_for_text_file)
+            })],
         ),
         builtin(
             WITHIN_LIMIT,

@@ -110,9 +110,14 @@ pub(super) fn result_bytes(
             _,
         ) => all_arguments(),
         ("extension", _) if !matches!(Extension::of(result), Some(Extension::Char(_))) => 0,
-        ("extension" | super::CLIENT_CAST | super::EXACT_CAST | super::FROM_STORED_NUMERIC, [value]) => {
-            cast_bytes(&value.array, result) as i128
-        }
+        (
+            "extension"
+            | super::CLIENT_CAST
+            | super::TEXT_FILE_CAST
+            | super::EXACT_CAST
+            | super::FROM_STORED_NUMERIC,
+            [value],
+        ) => cast_bytes(&value.array, result) as i128,
         ("get_field", _) => 0,
         _ if let Some(bytes) = array_bytes(function, arguments, rows)? => bytes,
         _ if rows > 1 => {

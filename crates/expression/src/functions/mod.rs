@@ -41,8 +41,8 @@ use std::sync::{Arc, LazyLock};
 
 pub(crate) use call::Call;
 pub use conversions::{
-    AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, CLIENT_CAST, EXACT_CAST, FROM_STORED_NUMERIC, WITH_PADDING,
-    WITH_SECOND_DIGITS, WITHIN_LIMIT, within,
+    AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, CLIENT_CAST, EXACT_CAST, FROM_STORED_NUMERIC, TEXT_FILE_CAST,
+    WITH_PADDING, WITH_SECOND_DIGITS, WITHIN_LIMIT, within,
 };
 pub use date_format::TO_CHAR_IN_FIXED_ZONE;
 pub use draws::seed_draws;

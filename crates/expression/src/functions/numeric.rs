@@ -108,15 +108,25 @@ pub(super) fn invalid_buckets() -> crossdock_protocol::Error {
 
 /// Drops the trailing zeros of each number whose place in `target` has a [`Numeric`].
 pub(super) fn trim_scales(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    map_numerics(array, target, |array, target| {
+        // A column's values tend to need about as many places as its earlier ones did.
+        let most_places = Cell::new(0);
+        let note = |trimmed: &Small| most_places.set(most_places.get().max(trimmed.scale));
+        let quick =
+            |value: Small| value.trimmed_from(most_places.get()).or_else(|| value.trimmed().inspect(note));
+        map_values(array, target, quick, Number::trimmed)
+    })
+}
+
+/// Has `convert` make each part of `target`, at any depth, that is a [`Numeric`] there or in `array`.
+pub(super) fn map_numerics(
+    array: &ArrayRef,
+    target: &DataType,
+    convert: fn(&ArrayRef, &DataType) -> Result<ArrayRef>,
+) -> Result<ArrayRef> {
     let parts = match target {
-        _ if Numeric::of(target).is_some() => {
-            // A column's values tend to need about as many places as its earlier ones did.
-            let most_places = Cell::new(0);
-            let note = |trimmed: &Small| most_places.set(most_places.get().max(trimmed.scale));
-            let quick = |value: Small| {
-                value.trimmed_from(most_places.get()).or_else(|| value.trimmed().inspect(note))
-            };
-            return map_values(array, target, quick, Number::trimmed);
+        _ if Numeric::of(target).or(Numeric::of(array.data_type())).is_some() => {
+            return convert(array, target);
         }
         DataType::List(part) | DataType::Map(part, _) => std::slice::from_ref(part),
         DataType::Struct(members) => members,
@@ -124,8 +134,9 @@ pub(super) fn trim_scales(array: &ArrayRef, target: &DataType) -> Result<ArrayRe
     };
     let data = array.to_data();
     let children = data.child_data().iter().zip(parts);
-    let children = children
-        .map(|(child, part)| Ok(trim_scales(&make_array(child.clone()), part.data_type())?.to_data()));
+    let children = children.map(|(child, part)| {
+        Ok(map_numerics(&make_array(child.clone()), part.data_type(), convert)?.to_data())
+    });
     let children = children.collect::<Result<_>>()?;
     Ok(make_array(data.into_builder().data_type(target.clone()).child_data(children).build()?))
 }

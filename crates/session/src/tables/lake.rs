@@ -4,9 +4,11 @@
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{Connection, ConnectionKind, Object, Privilege, View};
-use crossdock_plan::{Extension, Query, Relation, TableColumn, TableRef};
+use crossdock_plan::{Extension, FileFormat, Query, Relation, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{Bound, ConnectionChange, ConnectionStatement, Export, READ_FILES, ast, identifier};
+use crossdock_sql::{
+    Bound, ConnectionChange, ConnectionStatement, Destination, Export, READ_FILES, ast, identifier,
+};
 use crossdock_storage::with_outage_patience;
 
 use super::declarations::{literal, quoted};
@@ -102,8 +104,13 @@ impl Session {
         let statement = self.qualify(&statement);
         let (handle, _deadline) = self.begin_query(&statement)?;
         let plan = handle.attend(async {
-            let (Bound { query, column_names, .. }, pinned) =
-                self.bind(&handle, &statement, Vec::new(), None).await?;
+            let destination = match crossdock_catalog::Export::format_for(&export.url, &export.options)? {
+                FileFormat::Text(_) => Destination::TextFile,
+                _ => Destination::Table,
+            };
+            let bind =
+                self.bind_with(&handle, &statement, Vec::new(), |context| context.destination = destination);
+            let (Bound { query, column_names, .. }, pinned) = bind.await?;
             let columns = columns_to_export(&column_names, &query.root)?;
             let catalog = self.database.coordinator().catalog();
             let begin = catalog.begin_export(&export.url, &export.options, columns, self.is_administrator());

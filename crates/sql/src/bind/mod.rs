@@ -35,7 +35,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
 use arrow::datatypes::DataType;
-use crossdock_expression::{CLIENT_CAST, EXACT_CAST};
 use crossdock_plan::{Expression, Extension, SqlType, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
@@ -221,7 +220,7 @@ impl<'a> Binder<'a> {
                 // `hold_as_text` makes text of it, without a projection.
                 None if typing::strings::kind_of(&value.data_type) == Some(Extension::Varchar) => Ok(value),
                 None if creates_table => Ok(scalar::cast(
-                    with_fixed_scales(value, EXACT_CAST),
+                    with_fixed_scales(value, crate::Destination::Table),
                     &sql_types[position].for_column().lowered(),
                 )),
                 None => Ok(typing::strings::with_padding(typing::zone::local(value))),
@@ -229,8 +228,8 @@ impl<'a> Binder<'a> {
         });
         let mut values = values.collect::<Result<Vec<_>>>()?;
         if !self.context.shows_exact_numbers {
-            let cast = if self.context.is_for_client { CLIENT_CAST } else { EXACT_CAST };
-            values = values.into_iter().map(|value| with_fixed_scales(value, cast)).collect();
+            values =
+                values.into_iter().map(|value| with_fixed_scales(value, self.context.destination)).collect();
         }
         let may_be_short = self.context.may_omit_last_columns;
         if wanted

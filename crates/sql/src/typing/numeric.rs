@@ -3,13 +3,14 @@
 //! A value is a decimal wherever PostgreSQL gives every row the same scale, and a [`Numeric`] elsewhere.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_expression::FROM_STORED_NUMERIC;
+use crossdock_expression::{CLIENT_CAST, EXACT_CAST, FROM_STORED_NUMERIC, TEXT_FILE_CAST};
 use crossdock_plan::BinaryOperator::{self, Divide, Multiply};
 use crossdock_plan::Exactness::{Exact, Floating, Inexact, Mixed, Product, Residual, Stored};
 use crossdock_plan::{Expression, ExpressionKind, NUMERIC, Numeric, PLAIN_SCALE, with_parts_replaced};
 
 use super::literals::magnitude;
 use super::{decimal, digits, is_constant, whole_digits};
+use crate::Destination;
 use crate::tree::scalar;
 
 const MAX_DIGITS: i8 = DECIMAL128_MAX_PRECISION as i8;
@@ -195,8 +196,17 @@ pub fn as_stored(value: &Expression) -> Option<&Expression> {
     value.operands.first().filter(|stored| is_read && stored.data_type == NUMERIC)
 }
 
-/// A value for a new table, an export or an Arrow client, whose columns have one scale each. `cast` converts it.
-pub fn with_fixed_scales(value: Expression, cast: &str) -> Expression {
+/// A value for a new table, an export or an Arrow client, whose columns have one scale each.
+pub fn with_fixed_scales(value: Expression, destination: Destination) -> Expression {
     let fixed = crossdock_plan::with_fixed_scales(&value.data_type);
-    if fixed == value.data_type { value } else { scalar::call(cast, vec![value], fixed) }
+    let as_double = |part: &DataType| {
+        Some(if Numeric::of(part)?.exactness == Floating { DataType::Float64 } else { part.clone() })
+    };
+    let (cast, data_type) = match destination {
+        _ if fixed == value.data_type => return value,
+        Destination::Table => (EXACT_CAST, fixed),
+        Destination::Client => (CLIENT_CAST, fixed),
+        Destination::TextFile => (TEXT_FILE_CAST, with_parts_replaced(&value.data_type, &as_double)),
+    };
+    scalar::call(cast, vec![value], data_type)
 }
