@@ -8,6 +8,7 @@ mod borrowed;
 mod bytes;
 mod calendar;
 mod call;
+mod clock;
 mod conversions;
 mod date_format;
 mod date_reading;
@@ -40,6 +41,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 pub(crate) use call::Call;
+pub use clock::CLOCK_SINCE;
 pub use conversions::{
     AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, CLIENT_CAST, EXACT_CAST, FROM_STORED_NUMERIC, TEXT_FILE_CAST,
     WITH_PADDING, WITH_SECOND_DIGITS, WITHIN_LIMIT, within,
@@ -70,6 +72,7 @@ pub fn functions() -> &'static Functions {
             borrowed::all,
             bytes::all,
             calendar::all,
+            clock::all,
             date_format::all,
             draws::all,
             fields::all,
