@@ -11,7 +11,7 @@ could not read some tables at all.
 (`datafile/src/import.rs`). Any other is encoded again by the client. The coordinator checks the same.
 
 **Cost.** Such a file loads at the speed of encoding, and gets our row groups. An older `crossdock load` is refused for it.
-Files that were loaded before stay as they are until `OPTIMIZE ... ORDER BY` rewrites them.
+Files that were loaded before [are rewritten by maintenance](earlier-loads-stay-misread.md).
 
 **Test.** `tests/test_spark.py::test_spark_reads_a_loaded_file_as_we_do_whatever_its_types`,
 `tests/test_loading_values.py::test_pyiceberg_reads_what_was_loaded`,

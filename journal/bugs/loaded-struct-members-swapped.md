@@ -10,8 +10,7 @@ values.
 **Fix.** `Footer::is_data_file_of` compares them at every depth. The load encodes any other file again, by name, and the
 coordinator refuses one that was not.
 
-A file that an earlier version loaded with such ids has to be loaded again. It is a valid data file of a table whose members were
-replaced or renamed since, and Iceberg requires every reader to go by its ids.
+A file that an earlier version loaded with such ids [is read by its names](earlier-loads-stay-misread.md).
 
 **Test.** `tests/test_loading_values.py::test_a_loaded_struct_keeps_its_members_whatever_their_field_ids`
 

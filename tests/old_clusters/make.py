@@ -196,6 +196,22 @@ def load_false_statistics(cluster):
     return {}
 
 
+def load_other_encodings(cluster):
+    """Files that are not as Iceberg prescribes, which 5eb2023 stored as they came."""
+    def with_id(name, kind, number):
+        return pa.field(name, kind, metadata={"PARQUET:field_id": str(number)})
+
+    def pair(a, b):
+        members = pa.struct([with_id("a", pa.int64(), a), with_id("b", pa.int64(), b)])
+        return pa.table({"id": [1], "s": [{"a": 10, "b": 20}]}, pa.schema([with_id("id", pa.int64(), 1), with_id("s", members, 2)]))
+
+    tables = {"swapped": pair(4, 3), "strange": pair(7, 8), "sound": pair(3, 4),
+              "nanoseconds": pa.table({"id": [1], "at": pa.array([1_700_000_000 * 10**9], pa.timestamp("ns"))})}
+    for name, rows in tables.items():
+        cluster.load(name, write(cluster.dir / f"{name}.parquet", rows))
+    return {name: answer(cluster, "admin", f"SELECT * FROM {name}") for name in tables}
+
+
 def answers_about_files(cluster):
     return {name + kind: answer(cluster, "admin", f"SELECT * FROM {name}{kind}") for name in FOLDERS for kind in ("", "_view", "_kept", "_both")}
 
@@ -263,6 +279,7 @@ if __name__ == "__main__":
     parser.add_argument("name", help="the commit that the binary was built from")
     parser.add_argument("--stores", type=int, default=1)
     parser.add_argument("--false-statistics", dest="fill", action="store_const", const=load_false_statistics, default=write_everything)
+    parser.add_argument("--encodings", dest="fill", action="store_const", const=load_other_encodings)
     parser.add_argument("--files", dest="fill", action="store_const", const=name_files)
     parser.add_argument("--under-way", dest="fill", action="store_const", const=leave_work_under_way)
     arguments = parser.parse_args()

@@ -258,7 +258,24 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
             .map(|column| TableColumn { sql_type: column_types::decode(&column, metadata), ..column })
             .map_err(|error| error.context(format_args!("column \"{}\"", field.name)))
     });
-    columns.collect()
+    let mut columns = columns.collect::<Result<Vec<_>>>()?;
+    let has_every_schema =
+        metadata.schemas_iter().all(|schema| (schema.schema_id() as usize) < metadata.schemas_iter().len());
+    if has_every_schema && crate::origin::is_created_here(metadata) {
+        columns.iter_mut().for_each(|column| mark_lasting_names(column, metadata));
+    }
+    Ok(columns)
+}
+
+fn mark_lasting_names(column: &mut TableColumn, metadata: &TableMetadata) {
+    for member in &mut column.children {
+        let versions = metadata.schemas_iter().filter_map(|schema| schema.field_by_id(column.field_id));
+        member.has_lasting_name = matches!(column.data_type, DataType::Struct(_))
+            && versions
+                .flat_map(|field| children_of(field))
+                .all(|other| (other.id == member.field_id) == (other.name == member.name));
+        mark_lasting_names(member, metadata);
+    }
 }
 
 /// For each field that an equality delete may compare, a column that reads it and nothing else. That includes

@@ -33,6 +33,7 @@ impl Lineage {
     pub(crate) fn columns() -> Self {
         let column = |id, name| TableColumn {
             stored_names: Vec::new(),
+            has_lasting_name: false,
             ..TableColumn::new(id, name, DataType::Int64)
         };
         Self {

@@ -41,7 +41,7 @@ pub(crate) struct Outline {
     /// Whether the manifest vouches for its bounds. A file has these flags after all its outlines. Those of
     /// earlier releases have none, and are made again.
     #[serde(skip)]
-    is_checked: Option<bool>,
+    pub is_checked: Option<bool>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -20,6 +20,7 @@ use crate::version::CONCURRENT_READS;
 
 /// Writing one delete file takes about as long as scanning this much.
 const DELETE_FILE_WORK_BYTES: u64 = 4 << 20;
+const MAX_MISENCODED_FILES: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct DataFile {
@@ -138,6 +139,28 @@ impl Table {
             }
         }
         Ok(files)
+    }
+
+    /// The URLs of some files that an earlier version loaded as they came, and that other engines may misread.
+    pub async fn misencoded_files(&self) -> Result<HashSet<Arc<str>>> {
+        if !self.version.has_unchecked_files {
+            return Ok(HashSet::new());
+        }
+        let (manifests, _) = self.manifests_for(&self.scan_of_no_columns(), &mut []).await?;
+        let mut found = HashSet::new();
+        for (listed, manifest) in &manifests {
+            for (position, file) in manifest.files.iter().enumerate() {
+                if file.provenance == Provenance::EarlierLoad && found.len() < MAX_MISENCODED_FILES {
+                    let footer = self
+                        .files
+                        .reader
+                        .footer(&self.file_id(Entry { listed, manifest, position })?)
+                        .await?;
+                    found.extend((!footer.is_data_file_of(self.columns())).then(|| file.url.clone()));
+                }
+            }
+        }
+        Ok(found)
     }
 
     /// The values of a [`DataFile::partition`] as queries see them: `'DE '` and `'DE'` are the same `char(3)`.

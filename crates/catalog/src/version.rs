@@ -44,6 +44,8 @@ pub(crate) struct Version {
     pub format: FileFormat,
     pub has_row_lineage: bool,
     pub is_maintained: bool,
+    /// Whether another program or an earlier version has added some of its files.
+    pub has_unchecked_files: bool,
     pub sort_order: Vec<SortKey>,
     /// Whether a text file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
@@ -165,6 +167,7 @@ impl Version {
             snapshot_id: snapshot.map(|snapshot| snapshot.snapshot_id()),
             has_estimated_rows: !deletes.is_empty()
                 && snapshot.is_some_and(|snapshot| crate::snapshot::stated_rows(snapshot).is_none()),
+            has_unchecked_files: outlines.iter().any(|outline| outline.is_checked != Some(true)),
             data: data_list,
             deletes: list_of(&deletes)?,
             key_columns: if deletes.is_empty() { HashMap::new() } else { key_columns(metadata, schema)? },

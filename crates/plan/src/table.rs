@@ -97,6 +97,10 @@ pub struct TableColumn {
     pub is_required: bool,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
+    /// Whether it is a member that has always had its name, and has had it alone. That name then counts before an id,
+    /// since loads once kept the ids of another table's members.
+    #[serde(default)]
+    pub has_lasting_name: bool,
     /// The members of a struct, the element of a list, or the key and the value of a map.
     pub children: Vec<TableColumn>,
     /// The value in files that are older than the column. `None` stands for null.
@@ -273,6 +277,7 @@ impl TableColumn {
     /// A row's number in its file, from 0. Deleted rows count too.
     pub fn row_position() -> Self {
         Self {
+            has_lasting_name: false,
             stored_names: Vec::new(),
             ..Self::new(Self::ROW_POSITION_ID, ROW_POSITION_NAME, DataType::Int64)
         }
@@ -288,6 +293,7 @@ impl TableColumn {
             data_type,
             fixed_bytes: None,
             is_required: false,
+            has_lasting_name: false,
             scan: ScanOptions::default(),
             stored_names,
             children: Vec::new(),
@@ -328,9 +334,11 @@ impl TableColumn {
 
     /// Which of a file's fields is this column. Each has a name, and perhaps an id.
     pub fn place_among<'a>(&self, fields: impl Iterator<Item = (Option<i32>, &'a str)>) -> Option<usize> {
-        let mut in_another_case = None;
+        let (mut by_id, mut in_another_case) = (None, None);
         for (place, (field_id, name)) in fields.enumerate() {
             match field_id {
+                Some(_) if self.has_lasting_name && name == self.name => return Some(place),
+                Some(id) if self.has_lasting_name && id == self.field_id => by_id = Some(place),
                 Some(id) if self.field_id >= 0 && id == self.field_id => return Some(place),
                 Some(_) if self.field_id >= 0 => {}
                 _ if self.stored_names.iter().any(|stored| stored == name) => return Some(place),
@@ -342,7 +350,7 @@ impl TableColumn {
                 _ => {}
             }
         }
-        in_another_case
+        by_id.or(in_another_case)
     }
 }
 

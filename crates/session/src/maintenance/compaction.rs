@@ -7,7 +7,7 @@ use crossdock_coordinator::{Coordinator, Floor};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use tokio::time::{sleep, timeout};
 
-use super::policy;
+use super::policy::Aim;
 use crate::Database;
 
 /// Its tasks take their turns as those of a user of their own, who is owed nothing.
@@ -23,13 +23,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Step {
     pub rewritten_files: usize,
-    /// Whether the table now has fewer files or fewer deletes. Otherwise the next step would do the same again.
+    /// Whether the table is now nearer to the aim. Otherwise the next step would do the same again.
     pub has_helped: bool,
 }
 
 /// A compaction loses to any change of its files. So one that `has_lost` makes statements that stand alone wait, as
 /// `OPTIMIZE` does. It also takes precedence over new transactions, once it has seen that the open ones end soon.
-pub(super) async fn run(database: &Database, folder: &str, is_idle: bool, has_lost: bool) -> Result<Step> {
+pub(super) async fn run(database: &Database, folder: &str, aim: Aim, has_lost: bool) -> Result<Step> {
     let catalog = database.coordinator().catalog();
     timeout(IDLE_CORE_TIMEOUT, until_a_core_is_idle(database.coordinator())).await.ok();
     timeout(CLAIM_TIMEOUT, catalog.until_present_claims_end(folder)).await.map_err(busy)?;
@@ -42,7 +42,7 @@ pub(super) async fn run(database: &Database, folder: &str, is_idle: bool, has_lo
     }
     session.catalog.take_snapshot();
     let table = session.table(&name).await?;
-    let files = policy::choose(table.data_files(None).await?, is_idle);
+    let files = aim.files_of(&table).await?;
     if files.is_empty() || !table.is_maintained() {
         return Ok(Step::default());
     }
@@ -70,7 +70,9 @@ pub(super) async fn run(database: &Database, folder: &str, is_idle: bool, has_lo
     }
     Ok(Step {
         rewritten_files: files.len(),
-        has_helped: new_files < files.len() || files.iter().any(DataFile::has_deletes),
+        has_helped: aim == Aim::IcebergEncoding
+            || new_files < files.len()
+            || files.iter().any(DataFile::has_deletes),
     })
 }
 

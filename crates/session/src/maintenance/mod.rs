@@ -17,12 +17,15 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
+use self::policy::Aim;
 use crate::Database;
 
 const TICK: Duration = Duration::from_secs(1);
 const IDLE_AFTER: Duration = Duration::from_secs(30);
 /// A new coordinator first has better things to do. A busy table's files are also looked at at least this often.
 const LONGEST_DELAY: Duration = Duration::from_secs(10 * 60);
+/// These take about four minutes. The next coordinator tries again.
+const ENCODING_TRIES: u32 = 8;
 
 /// What maintenance has done to a table since the coordinator started.
 #[derive(Clone, Debug, Default)]
@@ -31,6 +34,8 @@ pub struct MaintenanceStatus {
     pub state: &'static str,
     pub last_compaction: Option<SystemTime>,
     pub rewritten_files: usize,
+    /// Whether nothing more can be done for [`Aim::IcebergEncoding`].
+    is_encoding_settled: bool,
 }
 
 /// By the table's UUID.
@@ -157,8 +162,7 @@ impl Schedule {
         };
         let is_idle = self.is_idle();
         if self.may_need_compaction(&table) {
-            let files = policy::choose(table.data_files(None).await?, is_idle);
-            if !files.is_empty() && self.compact(database, folder, &table).await? {
+            if self.compact(database, folder, &table, Aim::FewerFiles { is_idle }).await? {
                 return Ok(Some(Duration::ZERO));
             }
             self.inspected = Instant::now();
@@ -166,6 +170,9 @@ impl Schedule {
         }
         if !is_idle {
             return Ok(Some(IDLE_AFTER.saturating_sub(self.last_write.elapsed())));
+        }
+        if self.mend_encoding(database, folder, &table).await? {
+            return Ok(Some(Duration::ZERO));
         }
         drop(table);
         Ok(catalog.expire_old_versions(&name).await?.map(|delay| delay.max(IDLE_AFTER)))
@@ -183,10 +190,31 @@ impl Schedule {
             && new_files >= policy::WRITES_WHEN_IDLE.max(files as usize / 256)
     }
 
+    /// Returns whether a file was rewritten. One that cannot be read must not keep the table's versions from expiring.
+    async fn mend_encoding(&self, database: &Database, folder: &str, table: &Table) -> Result<bool> {
+        if database.maintenance().of(table).is_encoding_settled {
+            return Ok(false);
+        }
+        match self.compact(database, folder, table, Aim::IcebergEncoding).await {
+            Ok(false) => {}
+            Err(error) if self.failures >= ENCODING_TRIES => {
+                tracing::warn!(%error, folder, "files of an earlier load cannot be rewritten for other engines");
+            }
+            outcome => return outcome,
+        }
+        database
+            .maintenance()
+            .update(table, |status| (status.state, status.is_encoding_settled) = ("on", true));
+        Ok(false)
+    }
+
     /// Returns whether that has improved the table.
-    async fn compact(&self, database: &Database, folder: &str, table: &Table) -> Result<bool> {
+    async fn compact(&self, database: &Database, folder: &str, table: &Table, aim: Aim) -> Result<bool> {
+        if aim.files_of(table).await?.is_empty() {
+            return Ok(false);
+        }
         database.maintenance().update(table, |status| status.state = "compacting");
-        let outcome = compaction::run(database, folder, self.is_idle(), self.failures > 0).await;
+        let outcome = compaction::run(database, folder, aim, self.failures > 0).await;
         database.maintenance().update(table, |status| match &outcome {
             Ok(step) => {
                 status.state = "on";

@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use crossdock_catalog::DataFile;
+use crossdock_catalog::{DataFile, Table};
+use crossdock_protocol::Result;
 
 /// Each tier's largest size, and how many writes of that size make a partition's files worth merging.
 const TIERS: [(u64, usize); 3] = [(128 << 10, 4), (2 << 20, 8), (32 << 20, 16)];
@@ -19,7 +20,27 @@ const DELETED_ONE_IN: u64 = 10;
 const STEP_BYTES: u64 = 256 << 20;
 const STEP_FILES: usize = 4096;
 
-pub(super) fn choose(files: Vec<DataFile>, is_idle: bool) -> Vec<DataFile> {
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Aim {
+    FewerFiles {
+        is_idle: bool,
+    },
+    /// Files that every engine reads as we do.
+    IcebergEncoding,
+}
+
+impl Aim {
+    pub async fn files_of(self, table: &Table) -> Result<Vec<DataFile>> {
+        if let Self::FewerFiles { is_idle } = self {
+            return Ok(choose(table.data_files(None).await?, is_idle));
+        }
+        let urls = table.misencoded_files().await?;
+        let files = if urls.is_empty() { Vec::new() } else { table.data_files(None).await? };
+        Ok(one_step(files.into_iter().filter(|file| urls.contains(&file.url))))
+    }
+}
+
+fn choose(files: Vec<DataFile>, is_idle: bool) -> Vec<DataFile> {
     let tier_of = |file: &DataFile| TIERS.iter().position(|&(bytes, _)| file.bytes < bytes);
     let is_tiny = |tier: usize| tier < TIERS.len() - 1;
     let merges_all_tiny =
@@ -41,9 +62,12 @@ pub(super) fn choose(files: Vec<DataFile>, is_idle: bool) -> Vec<DataFile> {
         others.append(&mut merged);
     }
     others.retain(|file| has_many_deletes(file, is_idle));
+    one_step(merged.into_iter().chain(others))
+}
 
+fn one_step(files: impl Iterator<Item = DataFile>) -> Vec<DataFile> {
     let mut bytes = 0;
-    let step = merged.into_iter().chain(others).take(STEP_FILES).take_while(|file| {
+    let step = files.take(STEP_FILES).take_while(|file| {
         bytes += file.bytes;
         bytes - file.bytes < STEP_BYTES
     });

@@ -1,0 +1,53 @@
+"""Files that 5eb2023 loaded as they came, though they were not as Iceberg prescribes."""
+from datetime import datetime
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import test_old_clusters
+from harness import wait_until
+from lake.files import catalog_of
+from pyiceberg.types import LongType
+
+unpack = test_old_clusters.unpack
+
+
+def test_members_that_were_loaded_with_another_tables_ids_keep_their_values(unpack):
+    cluster = unpack("5eb2023-encodings-1")[0].restore()
+    for table in "swapped", "strange", "sound":
+        assert cluster.query(f"SELECT s.a FROM {table} WHERE s.a = 10") == [(10,)]
+        cluster.query(f"ALTER TABLE {table} RENAME s TO pair")
+        for _ in "before", "after":
+            assert cluster.query(f"SELECT pair.a, pair.b FROM {table}") == [(10, 20)]
+            cluster.query(f"OPTIMIZE {table}")
+
+
+def test_a_member_that_was_replaced_is_still_found_by_its_id(unpack):
+    cluster = unpack("5eb2023-encodings-1")[0].restore()
+    table = catalog_of(cluster).load_table("public.sound")
+    table.update_schema().delete_column(("s", "a")).commit()
+    table.update_schema().rename_column(("s", "b"), "a").commit()
+    table.update_schema().add_column(("s", "b"), LongType()).commit()
+    assert cluster.query("SELECT s.a, s.b FROM sound") == [(20, None)]
+
+
+def test_maintenance_rewrites_only_the_files_that_other_engines_would_misread(unpack):
+    cluster = unpack("5eb2023-encodings-1")[0].restore()
+
+    def loaded(name):
+        return catalog_of(cluster).load_table(f"public.{name}")
+
+    def files_of(name):
+        return {task.file.file_path for task in loaded(name).scan().plan_files()}
+
+    before = {name: files_of(name) for name in ("sound", "swapped", "nanoseconds")}
+    for name in before:
+        # A version of 5eb2023 looks like another tool's, which turns maintenance off while it is kept.
+        cluster.query(f"ALTER TABLE {name} SET (maintenance = 'on')")
+        # Without a write, the table's turn would come after ten minutes.
+        cluster.query(f"INSERT INTO {name} (id) VALUES (2)")
+    wait_until(lambda: not any(before[name] & files_of(name) for name in ("swapped", "nanoseconds")), "the rewrites", 150)
+    assert before["sound"] < files_of("sound")
+    assert loaded("swapped").scan("id = 1").to_arrow()["s"].to_pylist() == [{"a": 10, "b": 20}]
+    times = loaded("nanoseconds")
+    assert times.scan("id = 1").to_arrow()["at"].to_pylist() == [datetime(2023, 11, 14, 22, 13, 20)]
+    assert {pq.read_schema(times.io.new_input(url).open()).field("at").type for url in files_of("nanoseconds")} == {pa.timestamp("us")}
