@@ -22,9 +22,8 @@ def test_any_limit_ends_an_endless_recursion(cluster, search):
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.DivisionByZero, reason="a correlated subquery computes the rows past its limit")
 @pytest.mark.parametrize("first", [
-    f"SELECT lag(x, 0) OVER () FROM {QUOTIENTS} WHERE x < m LIMIT 1",
-    f"SELECT x FROM {QUOTIENTS} WHERE x < m LIMIT 1 OFFSET sign(m) - 1",
-    "SELECT x FROM (SELECT 10 / (n - 4) AS x FROM generate_series(1, 5000) n) quotients WHERE x < m LIMIT 1"])
+    f"SELECT x FROM {QUOTIENTS} JOIN (VALUES (-3), (-5)) AS wanted(x) USING (x) WHERE x < m LIMIT 1",
+    f"SELECT x FROM {QUOTIENTS} WHERE x = sign(m)::int - 4 LIMIT 1"])
 def test_a_row_past_a_correlated_limit_does_not_fail(cluster, first):
     assert cluster.value(f"SELECT sum(({first})) FROM generate_series(1, 2) m") == -6
 

@@ -7,6 +7,7 @@ use std::iter::successors;
 use crossdock_plan::JoinKind;
 use itertools::Itertools;
 
+use super::recursion_limits::only_skips;
 use crate::sugar::pending::has_risky_step;
 use crate::tree::{Column, ColumnSet, Node, Operator};
 
@@ -15,13 +16,17 @@ pub fn limit_before_subqueries(node: Node) -> Node {
 }
 
 fn limit_first(limit: &Node) -> Option<Node> {
-    let Operator::Limit { skip, fetch: fetch @ Some(1..) } = limit.operator else { return None };
+    let fetch = match limit.operator {
+        Operator::Limit { fetch: fetch @ Some(1..), .. } => fetch,
+        Operator::LimitBy(_) if !only_skips(limit) => None,
+        _ => return None,
+    };
     let input = &limit.inputs[0];
     let path = successors(Some(input), |node| node.inputs.first()).take_while(|node| keeps_each_row(node));
     let mut path = path.collect_vec();
     path.truncate(path.iter().rposition(|node| is_risky_subquery(node))? + 1);
     let source = &path.last()?.inputs[0];
-    if !source.can_be_shared() {
+    if source.reads_a_round() {
         return None;
     }
     let keys = input.order().to_vec();
@@ -29,7 +34,8 @@ fn limit_first(limit: &Node) -> Option<Node> {
     if late.iter().all(|step| step.inputs.is_empty()) {
         return None;
     }
-    let first = stacked(source.clone(), early).sort(keys.clone()).limit(skip, fetch);
+    let first = stacked(source.clone(), early).sort(keys.clone());
+    let first = stacked(first, vec![without_first_input(limit)]);
     Some(stacked(first, late).sort(keys).limit(0, fetch))
 }
 

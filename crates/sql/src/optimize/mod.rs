@@ -50,7 +50,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     duplicates::end_cycles(tree);
     recursion_limits::stop_at_limits(tree)?;
     each_output(tree, |node, _| late_subqueries::limit_before_subqueries(node));
-    each_output(tree, |node, _| deferred_errors::spare_rows_past_limits(node));
+    each_output(tree, deferred_errors::spare_rows_past_limits);
     each_output(tree, element_queries::compute_within_rows);
     each_output(tree, decorrelate::spell_out_limits);
     long_inputs::read_only_as_needed(tree)?;

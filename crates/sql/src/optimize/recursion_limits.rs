@@ -252,7 +252,7 @@ impl Quota {
 }
 
 /// Whether `node` is a computed `OFFSET` without a `LIMIT`.
-fn only_skips(node: &Node) -> bool {
+pub fn only_skips(node: &Node) -> bool {
     let Operator::LimitBy([_, fetch]) = node.operator else { return false };
     matches!(&node.inputs[1].operator, Operator::Map(counts) if counts.contains(&(fetch, scalar::null(&Int64))))
 }
