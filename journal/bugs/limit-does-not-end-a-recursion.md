@@ -51,3 +51,4 @@ A recursion that becomes `UNION` remembers its rows [while they fit in memory](m
 
 **Weighed later, and not built** (kn45). `EXISTS` could give each outer row a copy of an uncorrelated recursion, as `LIMIT` does. But no plan shows whether a recursion over a table
 goes round a cycle, so a finite hierarchy would be walked once for each outer row too. What is needed is one recursion that ends once every outer row has its match.
+That [has since been built](exists-does-not-end-a-recursion.md), for `EXISTS` and `IN`.

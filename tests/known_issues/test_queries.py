@@ -9,8 +9,7 @@ QUOTIENTS = "(SELECT 10 / (n - 4) AS x FROM generate_series(1, 5) n) quotients"
 @pytest.mark.xfail(strict=True, reason="some limits that read an enclosing query do not end a recursion that goes round a cycle")
 @pytest.mark.parametrize("search", [
     "SELECT n FROM walk WHERE n = m LIMIT 1",
-    "SELECT m WHERE EXISTS (SELECT FROM walk WHERE n >= m)",
-    "SELECT m WHERE 3 IN (SELECT n FROM walk WHERE n >= m)",  # PostgreSQL 15 does not end this one either.
+    "SELECT max(m * sign(k))::int FROM generate_series(1, 5000) k WHERE EXISTS (SELECT FROM walk WHERE n >= k % 3)",
     "SELECT n FROM (SELECT n, row_number() OVER () AS place FROM walk) numbered WHERE place % 3 = m LIMIT 1"])
 def test_any_limit_ends_an_endless_recursion(cluster, search):
     with cluster.connect() as connection:

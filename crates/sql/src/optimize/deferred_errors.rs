@@ -192,7 +192,7 @@ fn is_zero(count: Column, counts: &Node) -> bool {
 }
 
 /// Every node is asked, since the estimates of filters can be far too low.
-fn is_short(source: &Node) -> bool {
+pub fn is_short(source: &Node) -> bool {
     let is_shared = |node: &Node| matches!(node.operator, Operator::Read { source: Source::Shared(_), .. });
     let has_few_rows = |node| Estimator::default().rows_from_scratch(node) <= MAX_PRODUCT_ROWS;
     !source.nodes().any(is_shared) && source.nodes().all(has_few_rows)

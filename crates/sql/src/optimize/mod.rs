@@ -22,6 +22,7 @@ mod ordered_sets;
 mod outer_rows;
 mod prune;
 mod recursion_limits;
+mod recursion_searches;
 mod scalar_filters;
 mod sharing;
 mod simplify;
@@ -63,6 +64,7 @@ pub fn optimize(tree: &mut Tree) -> Result<()> {
     limits::check_height(tree)?;
     filters::push_down(tree);
     crossdock_expression::check_for_stop()?;
+    each_output(tree, recursion_searches::stop_at_the_last_match);
     each_output(tree, existence::keep_deciding_rows);
     each_output(tree, |node, _| dependent_keys::compute_after_grouping(node));
     each_output(tree, decimal_keys::group_by_decimals);

@@ -100,7 +100,7 @@ fn first_inputs(node: &Node) -> impl Iterator<Item = &Node> {
     successors(Some(node), |node| node.inputs.first())
 }
 
-fn recursion_below(node: &Node) -> Option<&Node> {
+pub fn recursion_below(node: &Node) -> Option<&Node> {
     let passes_rows = |node: &Node| {
         takes_rows_singly(node)
             || only_skips(node)
