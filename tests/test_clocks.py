@@ -7,6 +7,7 @@ import psycopg
 import pyarrow.parquet
 import pytest
 from harness import wait_until
+from harness.clients import http
 from harness.clock import ShiftedClock
 from harness.tap import Tap
 from lake.files import catalog_of
@@ -254,3 +255,26 @@ def test_a_commit_that_waits_over_a_minute_after_a_jump_gives_its_tables_one_dat
     cluster.query("INSERT INTO a VALUES (1); INSERT INTO b VALUES (1)")
     assert time.monotonic() > stalled["first"][1]
     assert cluster.query("SELECT count(*), count(DISTINCT committed_at) FROM system.table_versions WHERE total_rows = 1") == [(2, 1)]
+
+
+@pytest.mark.parametrize("wrong, days, from_the_start", [
+    ("standby", 3, False), ("standby", 3, True), ("serving", 3, False), ("serving", -3, True), ("store", 3, False)])
+def test_a_token_outlasts_one_wrong_clock_and_a_handover(start_cluster, tmp_path, wrong, days, from_the_start):
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(start=False, workers=0, coordinator_options=["--standby"])
+    clock.move_to(minutes=days * 24 * 60 * from_the_start)
+    if node := {"serving": cluster.coordinator, "store": cluster.stores[0]}.get(wrong):
+        node.environment |= clock.environment
+    standby = cluster.restore().add_node("coordinator", list(cluster.coordinator.options))
+    if wrong == "standby":
+        standby.environment |= clock.environment
+    standby.start()
+    wait_until(lambda: "standing by" in standby.log(), "the standby")
+    token = http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
+    status = lambda: http(f"{cluster.http_url}/api/workers", headers={"Authorization": f"Bearer {token}"})[0]
+    clock.move_to(minutes=days * 24 * 60)
+    assert status() == 200
+    cluster.coordinator.terminate()
+    assert cluster.coordinator.wait() == 0
+    wait_until(lambda: "serving clients" in standby.log(), "the successor")
+    cluster.http_url = cluster.http_url.replace(cluster.host, standby.host)
+    assert status() == 200

@@ -299,10 +299,15 @@ def test_a_token_ends_after_a_day_or_with_its_coordinator(start_cluster, tmp_pat
     new_token = lambda: http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
     status_with = lambda token: http(f"{cluster.http_url}/api/workers", headers={"Authorization": f"Bearer {token}"})[0]
     token = new_token()
-    clock.move_to(minutes=60 * 23)
+
+    def let_time_pass(hours):
+        clock.move_to(minutes=60 * hours)
+        new_token()  # The coordinator believes its clock once a store has answered with the same time.
+
+    let_time_pass(23)
     bought = http(f"{cluster.http_url}/api/login", body="", headers={"Authorization": f"Bearer {token}"})[1]["token"]
     assert (status_with(token), status_with(bought)) == (200, 200)
-    clock.move_to(minutes=60 * 24)
+    let_time_pass(24)
     assert (status_with(token), status_with(bought)) == (401, 401)
     assert status_with(token := new_token()) == 200
     cluster.coordinator.restart()

@@ -115,9 +115,9 @@ def test_the_last_part_fails_if_an_earlier_one_was_not_taken_whole(cluster):
 
 
 def test_a_result_in_parts_outlasts_the_login_that_asked_for_it_and_nothing_else_does(start_cluster, tmp_path):
-    clock, cluster = ShiftedClock(tmp_path), start_cluster(start=False, workers=1)
-    cluster.coordinator.environment |= clock.environment
-    connection = flight(cluster.restore(), **headers(connections=3))
+    clock = ShiftedClock(tmp_path)
+    cluster = start_cluster(workers=1, environment=clock.environment)
+    connection = flight(cluster, **headers(connections=3))
     client = pyarrow.flight.connect(f"grpc://{cluster.host}:{cluster.flight_port}")
     login = pyarrow.flight.FlightCallOptions(headers=[client.authenticate_basic_token("admin", cluster.password)])
     cursor = connection.cursor()
@@ -127,6 +127,7 @@ def test_a_result_in_parts_outlasts_the_login_that_asked_for_it_and_nothing_else
         assert client.do_get(endpoint.ticket, login).read_all().num_rows == 1
         cursor.execute(f"SELECT n, md5(n::text) FROM generate_series(1, {ROWS}) t(n)")
         clock.move_to(minutes=25 * 60)
+        cluster.query("CREATE SCHEMA tomorrow")  # The store's answer confirms the time.
         with pytest.raises(pyarrow.flight.FlightUnauthenticatedError):
             client.do_get(endpoint.ticket, login).read_all()
         assert cursor.fetch_arrow_table().num_rows == ROWS

@@ -126,18 +126,8 @@ def failures_have_a_cause(history):
         is_orphaned = overlaps(own_deaths, *span) and (sqlstate in (None, "57P01") or is_store_refused)
         if statement.at - statement.sent >= PATIENCE_S:
             yield f"{statement} hung"
-        elif not (is_own_doing or is_expected or is_orphaned or has_outlived_its_token(statement, history)):
+        elif not (is_own_doing or is_expected or is_orphaned):
             yield f"{statement} failed for no reason that is allowed"
-
-
-def has_outlived_its_token(statement, history):
-    """A Flight login lasts a day. A handover can take it to a coordinator whose clock is further ahead than that."""
-    if (statement.protocol, statement.sqlstate) != ("flight", "28P01"):
-        return False
-    minutes = {jump.hosts[0]: jump.minutes for jump in history.faults_on("coordinator", {"clock"}) if jump.at < statement.at}
-    own = minutes.pop(statement.host, 0)
-    is_handed_over = overlaps(history.faults_on("coordinator", {"handover"}), statement.sent, statement.at)
-    return is_handed_over and max(minutes.values(), default=0) - own > 24 * 60
 
 
 def running_at_a_handover(history):

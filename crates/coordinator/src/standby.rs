@@ -7,17 +7,18 @@
 //! Commits need the other stores too, and queries need workers. A holder that lacks either says so in the lease, and a
 //! standby that is better placed takes over.
 //!
-//! The lease also carries the holder's latest checkpoint, which makes each standby a witness to what was saved.
+//! The lease also carries the holder's latest checkpoint, which makes each standby a witness to what was saved, and
+//! the time by which its tokens age, so that they last as long under a successor whose clock differs.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use crossdock_catalog::{excuses_standby, is_contradicted_by};
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result, Secret};
 use crossdock_resources::{CheckpointFile, spawn};
-use crossdock_storage::{Storage, Version};
+use crossdock_storage::{Storage, Version, clock};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -71,6 +72,9 @@ struct Document {
     /// Whether the holder has yet to take over the catalog.
     #[serde(default)]
     is_starting: bool,
+    /// See [`clock::steady`].
+    #[serde(default)]
+    steady_time: Option<SystemTime>,
 }
 
 /// What the holder says of itself at each renewal.
@@ -102,6 +106,7 @@ impl Document {
             is_cut_off: false,
             lacks_workers: false,
             is_starting: true,
+            steady_time: None,
         }
     }
 
@@ -259,6 +264,9 @@ impl Lease {
             let is_renewed =
                 before.is_some_and(|(holder, renewals)| holder == seen.holder && renewals < seen.renewals);
             self.observed.has_seen_serving |= is_renewed && !seen.is_starting;
+            if let Some(time) = seen.steady_time.filter(|_| is_renewed && gap <= clock::TOLERANCE) {
+                clock::follow_steady(time);
+            }
             self.observed.released_by =
                 seen.checkpoint.filter(|_| seen.is_released).map(|last| last.coordinator);
             // A holder that serves less than we remember must be stopped.
@@ -381,6 +389,7 @@ impl Lease {
 
     async fn write(&mut self) -> Result<()> {
         self.document.renewals += 1;
+        self.document.steady_time = Some(clock::steady());
         self.document.checkpoint = self.file.latest();
         self.document.checkpoint_hash = self.document.hash_checkpoint();
         let bytes = self.document.to_json().into();

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use chrono::Utc;
+use chrono::{DateTime, Utc};
+use crossdock_storage::clock;
 use serde::{Deserialize, Serialize};
 
 const TOKEN_SECONDS: i64 = 24 * 60 * 60;
@@ -21,12 +22,16 @@ pub(crate) struct SignIn {
 
 impl SignIn {
     pub fn now() -> Self {
-        let now = Utc::now();
+        let now = DateTime::<Utc>::from(clock::steady());
         Self { expiry: now.timestamp() + TOKEN_SECONDS, serial: now.timestamp_subsec_nanos() }
     }
 
+    pub fn seconds_left(self) -> i64 {
+        self.expiry.saturating_sub(DateTime::<Utc>::from(clock::steady()).timestamp())
+    }
+
     pub fn has_expired(self) -> bool {
-        Utc::now().timestamp() >= self.expiry
+        self.seconds_left() <= 0
     }
 
     pub fn claim(self, name: &str) -> String {

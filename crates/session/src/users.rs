@@ -10,7 +10,7 @@ use std::time::SystemTime;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use chrono::{DateTime, Utc};
+use chrono::DateTime;
 use crossdock_catalog::{Catalog, Principal, Requester};
 use crossdock_protocol::{Error, ErrorKind, Result, Secret, UserId};
 use parking_lot::Mutex;
@@ -87,7 +87,7 @@ impl User {
 
     /// How long a token or a key that is issued for them now lasts.
     pub fn token_seconds(&self) -> i64 {
-        self.sign_in().expiry - Utc::now().timestamp()
+        self.sign_in().seconds_left()
     }
 
     /// Tells the password with which they logged in from every other that they have had, or will have.
@@ -312,15 +312,15 @@ impl Users {
 
     pub fn redeem_token(&self, token: &str, address: IpAddr) -> Result<User> {
         let claim = token.split('.').next().unwrap_or_default();
-        let holder = self.holder_of(token).filter(|(_, expiry)| Utc::now().timestamp() < *expiry);
+        let holder = self.holder_of(token).filter(|(_, sign_in)| !sign_in.has_expired());
         let user = holder.map(|(user, _)| user.at(Some(address)));
         user.ok_or_else(expired).inspect_err(|_| self.record_refusal(claim, address))
     }
 
     /// Whose token it was and when it ended, if only its age is against it.
     pub fn holder_of_expired(&self, token: &str) -> Option<(User, SystemTime)> {
-        let (user, expiry) = self.holder_of(token).filter(|(_, expiry)| Utc::now().timestamp() >= *expiry)?;
-        Some((user, DateTime::from_timestamp(expiry, 0)?.into()))
+        let (user, sign_in) = self.holder_of(token).filter(|(_, sign_in)| sign_in.has_expired())?;
+        Some((user, DateTime::from_timestamp(sign_in.expiry, 0)?.into()))
     }
 
     /// For a token or an S3 key that was not accepted. `claim` is the part of it that names a user, or empty.
@@ -329,14 +329,14 @@ impl Users {
         self.audit.begin_as("login", &name, Some(address)).note::<()>(Err(expired())).ok();
     }
 
-    /// With the token's expiry, which is not checked.
-    fn holder_of(&self, token: &str) -> Option<(User, i64)> {
+    /// The token's expiry is not checked.
+    fn holder_of(&self, token: &str) -> Option<(User, SignIn)> {
         let (claim, signature) = token.split_once('.')?;
         let (sign_in, name) = SignIn::of_claim(claim)?;
         let user = self.still_signed_in(&name, sign_in)?;
         let expected = self.sign(Purpose::Token, claim, &user);
         verify_slices_are_equal(expected.as_bytes(), signature.as_bytes()).ok()?;
-        Some((user, sign_in.expiry))
+        Some((user, sign_in))
     }
 
     /// Tells a successor, on a connection that proves the cluster's secret, with which password `user` has logged in.

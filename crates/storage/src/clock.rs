@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 pub const TOLERANCE: Duration = Duration::from_secs(60);
 
 static READINGS: LazyLock<Mutex<Readings>> = LazyLock::new(|| {
-    Mutex::new(Readings { at_start: Reading::of(SystemTime::now()), confirmed: None, of_store: None })
+    let at_start = Reading::of(SystemTime::now());
+    Mutex::new(Readings { at_start, confirmed: None, of_store: None, steady: at_start })
 });
 
 struct Readings {
@@ -21,6 +22,7 @@ struct Readings {
     /// This machine's clock when a store last agreed with it.
     confirmed: Option<Reading>,
     of_store: Option<Reading>,
+    steady: Reading,
 }
 
 /// What some clock showed at an instant.
@@ -83,12 +85,33 @@ pub fn latest_shown() -> SystemTime {
     of_store.map_or(present, |store| store.carried_forward().max(present))
 }
 
+/// The time by which tokens age. It need not be the time of day, but it is the same on a coordinator and its standbys.
+/// It follows a jump of this machine's clock only if a store confirms it, as after the machine was suspended.
+pub fn steady() -> SystemTime {
+    READINGS.lock().steady.carried_forward()
+}
+
+/// Sets [`steady`] on a standby to what the serving coordinator has just shown.
+pub fn follow_steady(time: SystemTime) {
+    let mut readings = READINGS.lock();
+    if !agree(time, readings.steady.carried_forward()) {
+        readings.steady = Reading::of(time);
+    }
+}
+
 /// Takes the time from an answer of one of the cluster's stores.
 pub(crate) fn note_answer(of_store: Reading) {
-    let (own, mut readings) = (SystemTime::now(), READINGS.lock());
+    let mut readings = READINGS.lock();
+    let own = Reading::of(SystemTime::now());
     readings.of_store = Some(of_store);
-    if agree(own, of_store.time) {
-        readings.confirmed = Some(Reading::of(own));
+    if !agree(own.time, of_store.time) {
+        return;
+    }
+    if let Some(before) = readings.confirmed.replace(own) {
+        match own.time.duration_since(before.at(own.taken)) {
+            Ok(ahead) => readings.steady.time += ahead,
+            Err(behind) => readings.steady.time -= behind.duration(),
+        }
     }
 }
 
