@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing, suppress
 from http.client import HTTPConnection
 
+import adbc_driver_manager as adbc
 import botocore.config
 import botocore.session
 import psycopg
@@ -594,3 +595,33 @@ def test_one_that_lacks_the_second_store_answers_again_as_soon_as_its_workers_ar
         wait_until(is_held_up, "a statement to wait for the second store")
         cluster.workers[0].start()
         wait_until(lambda: not is_held_up(), "an answer")
+
+
+@pytest.mark.parametrize("cause", ["successor", "standby", "empty store"])
+def test_clients_are_told_why_their_queries_fail_before_the_coordinator_goes(start_cluster, cause):
+    cluster = start_cluster(workers=1, stores=2, coordinator_options=["--standby"] * (cause == "standby"))
+    old, texts = cluster.coordinator, [silent_query() for _ in range(3)]
+
+    def over_flight(sql):
+        # Closing the statement would fail too, and hide the first error.
+        with suppress(adbc.Error), flight(cluster) as connection, connection.cursor() as cursor, pytest.raises((adbc.Error, OSError)) as raised:
+            cursor.execute(sql).fetchall()
+        return str(raised.value)
+
+    def over_http(sql):
+        return http(f"{cluster.http_url}/api/sql", ("admin", cluster.password), sql)[1]
+
+    pool = ThreadPoolExecutor()
+    answers = [pool.submit(send, sql) for send, sql in zip([cluster.query, over_flight, over_http], texts, strict=True)]
+    under_way = "SELECT count(*) FROM system.queries WHERE sql = ANY(%s) AND state IN ('queued', 'running')"
+    wait_until(lambda: cluster.value(under_way, [texts]) == 3, "the three queries")
+    if cause == "empty store":
+        cluster.stores[1].restart(wipe_disk=True)
+    else:
+        old.pause()
+        successor = start_successor(cluster)
+        wait_until(lambda: "serving clients" in successor.log(), "the successor")
+        old.resume()
+    assert answers[0].exception(60).sqlstate == "57P01"
+    assert "57P01" in answers[1].result(60)
+    assert answers[2].result(60)["error"]["sqlstate"] == "57P01"

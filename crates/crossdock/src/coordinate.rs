@@ -63,30 +63,41 @@ pub async fn alone(
     // Clients are still served during the shutdown, so that they hear why their queries failed.
     let leave = async {
         if let Some(error) = shutdown.run_until_cancelled(deposed(&coordinator)).await {
-            return Err(error);
+            return Err(leave_deposed(error, &coordinator, &handover).await);
         }
         coordinator.shut_down_alone().await;
+        handover.dismiss_clients().await;
         handover.save_audit_trail().await;
         Ok(())
     };
-    let outcome = tokio::select! {
+    tokio::select! {
         outcome = leave => outcome,
-        outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => return Ok(outcome?),
-    };
-    write_last_words(outcome, &coordinator, &handover).await
+        outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => Ok(outcome?),
+    }
 }
 
-/// A coordinator that has been deposed still writes what needs no commit: its resignation if it was replaced, and the
-/// end of its audit trail. Only a single store that has lost its data is left as it is.
-async fn write_last_words(outcome: Result<()>, coordinator: &Coordinator, handover: &Handover) -> Result<()> {
-    if outcome.as_ref().is_err_and(|error| is_of_kind(error, ErrorKind::Superseded)) {
-        let resign = coordinator.catalog().leadership().resign_as_replaced();
-        // If this fails, the successor fences us as it would after a crash.
-        _ = tokio::join!(tokio::time::timeout(RESIGNATION_PATIENCE, resign), handover.save_audit_trail());
-    } else if outcome.as_ref().is_err_and(|error| !has_lost_data(error) || error.is::<MustStartAgain>()) {
-        handover.save_audit_trail().await;
-    }
-    outcome
+/// A coordinator that has been deposed tells its clients, and still writes what needs no commit: its resignation if it
+/// was replaced, and the end of its audit trail. Only a single store that has lost its data is left as it is.
+async fn leave_deposed(
+    error: anyhow::Error,
+    coordinator: &Coordinator,
+    handover: &Handover,
+) -> anyhow::Error {
+    let resign = async {
+        if is_of_kind(&error, ErrorKind::Superseded) {
+            let resign = coordinator.catalog().leadership().resign_as_replaced();
+            // If this fails, the successor fences us as it would after a crash.
+            _ = tokio::time::timeout(RESIGNATION_PATIENCE, resign).await;
+        }
+    };
+    let close = async {
+        handover.dismiss_clients().await;
+        if !has_lost_data(&error) || error.is::<MustStartAgain>() {
+            handover.save_audit_trail().await;
+        }
+    };
+    tokio::join!(resign, close);
+    error
 }
 
 fn has_lost_data(error: &anyhow::Error) -> bool {
@@ -165,8 +176,12 @@ pub async fn with_standbys(
         }
         anyhow::Ok(())
     };
+    let leave = async {
+        let Err(error) = leave.await else { return Ok(()) };
+        Err(leave_deposed(error, &coordinator, &handover).await)
+    };
     tokio::select! {
-        outcome = leave => return write_last_words(outcome, &coordinator, &handover).await,
+        outcome = leave => return outcome,
         outcome = crossdock_frontend::serve(frontend, coordinator.clone()) => outcome?,
     }
     drop(coordinator);

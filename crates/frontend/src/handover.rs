@@ -15,7 +15,9 @@ use std::time::{Duration, Instant};
 use crossdock_coordinator::ClientAddresses;
 use crossdock_link::{Guest, Lobby};
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+use crossdock_resources::timeout_unpaused;
 use crossdock_session::Audit;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
@@ -38,6 +40,7 @@ const LAST_CALL: Duration = Duration::from_secs(1);
 pub(crate) const LOGIN_DELAY: Duration = Duration::from_millis(3500);
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);
 const AUDIT_PATIENCE: Duration = Duration::from_secs(2);
+const DISMISSAL_PATIENCE: Duration = Duration::from_secs(2);
 const CONNECT_PAUSE: Duration = Duration::from_millis(20);
 /// For each port. Further clients wait in the kernel's queue.
 const MAX_FORWARDED: usize = 4096;
@@ -106,6 +109,17 @@ impl Handover {
             gate.served_late.close();
             timeout(GRACE, gate.served_late.wait()).await.ok();
         }
+    }
+
+    /// For a coordinator that has failed its queries and is about to go. Returns once their clients have been told why,
+    /// and every connection has closed. A client that does not read, or sits in a transaction, is waited for only briefly.
+    pub async fn dismiss_clients(&self) {
+        let gates = [&self.postgres, &self.flight, &self.http];
+        for gate in gates {
+            gate.closing.cancel();
+            gate.served.close();
+        }
+        timeout_unpaused(DISMISSAL_PATIENCE, join_all(gates.map(|gate| gate.served.wait()))).await;
     }
 
     /// The last thing that a coordinator writes. It gives up soon if the store is away.
