@@ -625,3 +625,36 @@ def test_clients_are_told_why_their_queries_fail_before_the_coordinator_goes(sta
     assert answers[0].exception(60).sqlstate == "57P01"
     assert "57P01" in answers[1].result(60)
     assert answers[2].result(60)["error"]["sqlstate"] == "57P01"
+
+
+def test_its_sweep_spares_the_successors_record_of_how_long_queries_have_been_kept(start_cluster, seaweedfs):
+    """Without that record, the next failover would keep their exchange data for another 45 s."""
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    is_sweeping, may_sweep, is_over = threading.Event(), threading.Event(), threading.Event()
+
+    def keys(part):
+        return [each["Key"] for each in seaweedfs.client.list_objects_v2(Bucket=tap.bucket)["Contents"] if part in each["Key"]]
+
+    def hold_back(request):
+        if request.method == "GET" and "checkpoints" in request.path.partition("?")[2]:
+            is_sweeping.set()
+            may_sweep.wait(120)
+        elif request.is_root("GET") and is_sweeping.is_set():
+            is_over.wait(120)
+
+    orphan, ended = Running(cluster, silent_query()), Running(cluster, silent_query())
+    orphan.wait_until(lambda: len(keys("/checkpoints/q")) == 2, "both had a checkpoint")
+    garbage = keys("/checkpoints/q")[0] + "999"
+    tap.rule = hold_back
+    ended.cancel()
+    assert is_sweeping.wait(60)
+    successor = start_successor(cluster, REJECTS_WORKERS="1", **Tap(seaweedfs, tap.bucket).environment)
+    wait_until(lambda: "waiting for workers" in successor.log(), "the successor to wait")
+    cluster.recover()
+    wait_until(lambda: keys("first-seen"), "the successor to find the query")
+    seaweedfs.client.put_object(Bucket=tap.bucket, Key=garbage, Body=b"")
+    may_sweep.set()
+    wait_until(lambda: not keys(garbage), "a sweep")
+    is_over.set()
+    assert cluster.coordinator.wait() != 0
+    assert keys("first-seen")

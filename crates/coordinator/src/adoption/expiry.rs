@@ -8,14 +8,23 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use crossdock_protocol::messages::{GRACE_PERIOD, LEASE};
-use crossdock_protocol::{ErrorKind, QueryId, Result};
-use crossdock_storage::Storage;
+use crossdock_protocol::{Epoch, ErrorKind, QueryId, Result};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::checkpoint::FOLDER;
 use crate::control::Control;
 
-/// It is swept with the checkpoints once there are no orphans.
-pub(super) const FIRST_SEEN_PATH: &str = "checkpoints/first-seen";
+/// Each coordinator writes a record of its own, so that one which wakes after it was replaced cannot take its
+/// successor's for garbage. They are swept with the checkpoints once there are no orphans.
+const FIRST_SEEN_PATH: &str = "checkpoints/first-seen";
+
+/// `None` unless the path is that of such a record. Earlier builds wrote one without an epoch.
+pub(super) fn epoch_of_record(path: &str) -> Option<Epoch> {
+    match path.strip_prefix(FIRST_SEEN_PATH)? {
+        "" => Some(Epoch(0)),
+        suffix => suffix.strip_prefix('-')?.parse().ok().map(Epoch),
+    }
+}
 
 pub(super) async fn expire_orphans(control: &Control) {
     let mut queries: Vec<_> = control.orphans.all().iter().map(|orphan| orphan.query).collect();
@@ -24,7 +33,7 @@ pub(super) async fn expire_orphans(control: &Control) {
     }
     let began = Instant::now();
     let latest = began + GRACE_PERIOD;
-    let deadlines = match timeout(GRACE_PERIOD, record_deadlines(&control.storage, &queries)).await {
+    let deadlines = match timeout(GRACE_PERIOD, record_deadlines(control, &queries)).await {
         Ok(Ok(deadlines)) => deadlines,
         outcome => {
             tracing::warn!(?outcome, "cannot tell how long earlier queries have been kept");
@@ -48,25 +57,28 @@ pub(super) async fn expire_orphans(control: &Control) {
 }
 
 /// Records the `queries` that no earlier coordinator has found, and returns when the grace period of each ends.
-async fn record_deadlines(storage: &Storage, queries: &[QueryId]) -> Result<HashMap<QueryId, Instant>> {
-    let stored = match storage.find(FIRST_SEEN_PATH).await? {
-        Some(_) => storage.get(FIRST_SEEN_PATH).await?,
-        None => Bytes::from_static(b"[]"),
-    };
-    let earlier: Vec<(QueryId, SystemTime)> = serde_json::from_slice(&stored).unwrap_or_default();
-    let earlier: HashMap<_, _> = earlier.into_iter().collect();
+async fn record_deadlines(control: &Control, queries: &[QueryId]) -> Result<HashMap<QueryId, Instant>> {
+    let storage = &control.storage;
+    let mut earlier = HashMap::new();
+    for object in storage.list(FOLDER).await? {
+        if epoch_of_record(&object.path).is_some() {
+            let stored = storage.get(&object.path).await?;
+            earlier.extend(serde_json::from_slice::<Vec<(QueryId, SystemTime)>>(&stored).unwrap_or_default());
+        }
+    }
 
     // A store tells its time only as the date of an object.
-    storage.put(FIRST_SEEN_PATH, stored).await?;
-    let written = storage.find(FIRST_SEEN_PATH).await?;
-    let now = written.ok_or_else(|| ErrorKind::Io.with(format!("{FIRST_SEEN_PATH} was deleted")))?.modified;
+    let path = format!("{FIRST_SEEN_PATH}-{}", control.epoch.0);
+    storage.put(&path, Bytes::from_static(b"[]")).await?;
+    let written = storage.find(&path).await?;
+    let now = written.ok_or_else(|| ErrorKind::Io.with(format!("{path} was deleted")))?.modified;
     let start = Instant::now();
 
     let first_seen: Vec<_> =
         queries.iter().map(|query| (*query, earlier.get(query).map_or(now, |&seen| seen.min(now)))).collect();
     let json =
         serde_json::to_vec(&first_seen).map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
-    storage.put(FIRST_SEEN_PATH, json.into()).await?;
+    storage.put(&path, json.into()).await?;
     let time_left = |seen| GRACE_PERIOD.saturating_sub(now.duration_since(seen).unwrap_or(Duration::ZERO));
     Ok(first_seen.into_iter().map(|(query, seen)| (query, start + time_left(seen))).collect())
 }

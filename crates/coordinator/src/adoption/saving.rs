@@ -13,7 +13,7 @@ use itertools::Itertools;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::checkpoint::{self, FOLDER, Head, Progress};
-use super::expiry::{FIRST_SEEN_PATH, expire_orphans};
+use super::expiry::{epoch_of_record, expire_orphans};
 use super::orphans::{Orphan, advice};
 use crate::control::Control;
 
@@ -50,7 +50,7 @@ async fn read_all(control: &Control, found: &mut Vec<(Head, Option<Progress>)>) 
         let bytes = control.storage.get(&path).await?;
         blocking(move || checkpoint::decode(&bytes)).await
     };
-    let checkpoints = objects.iter().filter(|object| object.path != FIRST_SEEN_PATH);
+    let checkpoints = objects.iter().filter(|object| epoch_of_record(&object.path).is_none());
     let reads: Vec<_> = checkpoints.map(|object| read(object.path.clone())).collect();
     let mut reads = stream::iter(reads).buffer_unordered(CONCURRENT_LOADS);
     while let Some(outcome) = reads.next().await {
@@ -167,7 +167,10 @@ pub(super) async fn sweep(control: &Control) -> Result<()> {
     let choose = |mut paths: Vec<String>| {
         paths.retain(|path| match checkpoint::query_at(path) {
             Some(query) => !control.needs_checkpoint(query),
-            None => path == FIRST_SEEN_PATH && control.orphans.all().is_empty(),
+            None => {
+                epoch_of_record(path).is_some_and(|epoch| epoch <= control.epoch)
+                    && control.orphans.all().is_empty()
+            }
         });
         std::future::ready(Ok(paths))
     };
