@@ -4,8 +4,8 @@
         Records again every answer in crates/sql/tests/logic. DuckDB answers the records marked `skipif postgres`.
         Those marked `onlyif crossdock` have no outside judge, and are left as they are.
 
-    python tests/postgresql.py compare STATEMENTS [FIRST_SEED [THREADS]]
-        Compares that many statements of the grammar in crates/sql/tests/sql/grammar.rs.
+    python tests/postgresql.py serve
+        Prints the server's address for crates/sql/tests/sql/comparison.rs, and stops it when the input closes.
 """
 import os
 import subprocess
@@ -81,12 +81,11 @@ def record(address):
         path.write_text("\n\n".join(records) + "\n")
 
 
-def compare(address, statements, first_seed="0", threads="2"):
-    settings = {"POSTGRESQL_URL": address, "STATEMENTS": statements, "FIRST_SEED": first_seed, "THREADS": threads}
-    command = ["cargo", "test", "--workspace", "--test", "sql", "--", "--ignored", "--nocapture", "postgresqls_answers"]
-    return subprocess.run(command, cwd=ROOT, env=os.environ | settings).returncode
+def serve(address):
+    print(address, flush=True)
+    sys.stdin.read()
 
 
 if __name__ == "__main__":
     with postgres_server() as server:
-        sys.exit({"record": record, "compare": compare}[sys.argv[1]](server, *sys.argv[2:]))
+        {"record": record, "serve": serve}[sys.argv[1]](server)

@@ -82,9 +82,13 @@ fn keys_of_path(path: &Expression) -> Option<Vec<Expression>> {
 /// `None` unless the operator is one of JSON's.
 pub fn operator(left: &Expression, symbol: &str, right: &Expression) -> Result<Option<Expression>> {
     let is_text = |value: &Expression| strings::is_string(&value.data_type) && !is_untyped(value);
+    // A subquery's column of bare nulls is text in PostgreSQL.
+    let is_null_column = right.data_type == DataType::Null
+        && right.as_literal().is_none()
+        && !scalar::is_untyped_parameter(right);
+    let is_key = is_text(right) || is_null_column && left.data_type != DataType::Null;
     // No other type has these operators, so a literal before one is `jsonb`.
-    let is_implied =
-        is_untyped(left) && (matches!(symbol, "?" | "?|" | "?&") || symbol == "-" && is_text(right));
+    let is_implied = is_untyped(left) && (matches!(symbol, "?" | "?|" | "?&") || symbol == "-" && is_key);
     let Some(flavour) = flavour_of(left).or(flavour_of(right)).or(is_implied.then_some(Jsonb)) else {
         return Ok(None);
     };

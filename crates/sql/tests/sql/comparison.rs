@@ -1,7 +1,11 @@
-//! Compares statements from [`crate::grammar`] with PostgreSQL. `python tests/postgresql.py compare` runs it.
+//! Compares statements from [`crate::grammar`] with PostgreSQL.
+//!
+//! `STATEMENTS=n` sets how many are compared, `FIRST_SEED=n` where they begin, and `THREADS=n` how many run at once.
 
 use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader};
 use std::ops::Range;
+use std::process::{Child, Command, Stdio};
 
 use crossdock_protocol::{Error, ErrorKind};
 use itertools::Itertools;
@@ -30,6 +34,32 @@ enum Verdict {
 /// For each verdict, how often it was given, and the shortest examples.
 type Tally = BTreeMap<Verdict, (u64, Vec<String>)>;
 
+/// A private PostgreSQL server, which stops when the input of its `process` closes.
+struct Server {
+    process: Child,
+    url: String,
+}
+
+impl Server {
+    fn start() -> Self {
+        let mut process = Command::new("sh")
+            .args(["-c", r#"exec "$(scripts/install-python)/python" tests/postgresql.py serve"#])
+            .current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let url = BufReader::new(process.stdout.take().unwrap()).lines().next();
+        Self { process, url: url.transpose().unwrap().unwrap_or_default() }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.process.wait().unwrap();
+    }
+}
+
 #[test]
 fn no_statement_of_the_grammar_breaks_the_engine() {
     let mut engine = Engine::default();
@@ -45,12 +75,15 @@ fn no_statement_of_the_grammar_breaks_the_engine() {
 }
 
 #[test]
-#[ignore = "needs a PostgreSQL server"]
 fn statements_of_the_grammar_give_postgresqls_answers() {
-    let setting = |name| std::env::var(name).unwrap_or_else(|_| panic!("{name} is not set"));
-    let [first, count, threads] =
-        ["FIRST_SEED", "STATEMENTS", "THREADS"].map(|name| setting(name).parse::<u64>().unwrap());
-    let url = &setting("POSTGRESQL_URL");
+    let [first, count, threads] = [("FIRST_SEED", 0), ("STATEMENTS", 20_000), ("THREADS", 2)]
+        .map(|(name, default)| std::env::var(name).map_or(default, |text| text.parse::<u64>().unwrap()));
+    let server = Server::start();
+    let url = &server.url;
+    if url.is_empty() {
+        assert!(std::env::var_os("CI").is_none(), "this test needs a PostgreSQL server");
+        return eprintln!("Skipped, since no PostgreSQL server could be started.");
+    }
     let start_of = |thread| first + count * thread / threads;
     let tallies = std::thread::scope(|scope| {
         let spawn =
