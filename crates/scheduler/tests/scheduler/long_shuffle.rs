@@ -32,6 +32,21 @@ fn losing_half_of_the_workers_at_any_moment_costs_less_than_starting_over() {
 }
 
 #[test]
+fn losing_every_worker_late_in_a_calm_stage_of_twenty_minutes_costs_at_most_ten() {
+    for mut setup in both_kinds(4) {
+        setup.stages[0].tasks *= 30;
+        let calm = Model::run(setup, &[]).seconds;
+        for second in [700.0, 890.0, 1100.0] {
+            let run = Model::run(setup, &[Fault::crash(4, second)]);
+            assert_eq!(run.lost_machines, 4);
+            let repeated = run.winners - setup.stages.iter().map(|stage| stage.tasks).sum::<u32>();
+            // Sixteen slots finish at most four tasks a second.
+            assert!(repeated <= 4 * 2 * 300, "struck after {second} of {calm} s: {run:?}");
+        }
+    }
+}
+
+#[test]
 fn a_query_ends_though_a_quarter_of_its_machines_keep_crashing() {
     for setup in both_kinds(8) {
         let calm = Model::run(setup, &[]);

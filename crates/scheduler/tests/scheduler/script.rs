@@ -78,6 +78,7 @@ scripts! {
     recomputation_with_other_rows
     unreadable_input
     checkpoints_go_by_risk
+    work_at_risk_is_bounded
     unrepeatable_output_goes_first
     two_workers_get_notice
     grown_cluster
