@@ -127,3 +127,7 @@ A sliding window of one depot after another, in `benchmarks/dashboards.py`, take
 | Record a digest of the plan, the sources' files and the view's own files | Built. If the sources' first files still give that digest, the rest were appended. Any other change is a mismatch |
 
 The price is that a compaction of a source or of the view, or another order of joins, costs one recomputation. The fuzzer compares a view of a join after each refresh.
+
+`tests/test_reuse_fuzz_of_lakes.py` does the same for a folder, a registered table and an attached one, with DuckDB as a third opinion. Every third file has a
+false maximum. Locations and catalogs are dropped, closed and trusted, rights are revoked, and `max_scanned_mib` comes and goes. While statistics are trusted,
+answers are not judged: those queries are there to leave wrong rows in the caches.
