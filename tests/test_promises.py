@@ -10,7 +10,7 @@ import pytest
 
 from harness import require
 from promises.bank import rows_after
-from promises.judge import CHECKS, Event, History, summary_of
+from promises.judge import CHECKS, COORDINATOR_BYTES, Event, History, summary_of
 from promises.record import read_record
 
 
@@ -29,6 +29,13 @@ def test_no_loss_of_exchange_data_breaks_a_promise(tmp_path):
 
 
 @pytest.mark.long
+@pytest.mark.timeout(1800)
+def test_no_handover_or_takeover_breaks_a_promise(tmp_path):
+    check_promises("handover", tmp_path / "record")
+
+
+@pytest.mark.long
+@pytest.mark.timeout(1800)
 def test_no_fault_breaks_a_promise(tmp_path):
     check_promises("local", tmp_path / "record")
 
@@ -135,6 +142,25 @@ def a_query_that_failed_when_another_coordinator_died(history):
     history.faults.append(Event(kind="kill", nodes=["coordinator0"], hosts=["here"], at=read.sent, until=read.at))
 
 
+@caught_by("failures_have_a_cause")
+def a_garbled_answer_while_a_coordinator_died(history):
+    read = history.completed("read")[0]
+    vars(read).update(complete=False, error="lost synchronization with server", gave_up=False)
+    history.faults.append(Event(kind="kill", nodes=["coordinator0"], at=read.sent, until=read.at))
+    return read
+
+
+@caught_by("failures_have_a_cause")
+def a_replaced_coordinator_that_left_without_a_word(history):
+    read, end = history.completed("read")[0], history.seen("worker")[-1].at
+    vars(read).update(protocol="postgres", sent=end + 10, at=end + 30, complete=False, gave_up=False, first_rows_at=None,
+                      error="server closed the connection unexpectedly")
+    history.events["query"].append(Event(query="q0_0", number=read.number, at=read.sent))
+    later(history, "worker", 11, queries=["q0_0"])
+    history.faults.append(Event(kind="replace", nodes=["coordinator0"], at=end + 20, until=read.at))
+    return read
+
+
 @caught_by("handovers_interrupt_nothing")
 def a_query_that_a_handover_gave_no_time(history):
     read = history.completed("read")[0]
@@ -187,6 +213,19 @@ def a_spool_that_waited_for_another_store(history):
 
 
 @caught_by("nothing_is_left")
+def a_spool_that_waited_for_workers_and_for_a_handover(history):
+    a_spool_that_is_deleted_late(history)
+    history.faults.append(Event(kind="cut", nodes=["store0", "store1", "coordinator0"], peers="workers", at=0, until=math.inf))
+    history.faults.append(Event(kind="handover", nodes=["coordinator0"], at=0, until=math.inf))
+
+
+@caught_by("nothing_is_left")
+def a_spool_that_waited_for_a_coordinator_that_had_a_successor(history):
+    a_spool_that_is_deleted_late(history)
+    history.faults.append(Event(kind="pause", nodes=["coordinator0"], at=0, until=math.inf))
+
+
+@caught_by("nothing_is_left")
 def a_hidden_file_of_an_export(history):
     folder_of_an_export(history)["hidden"].append(".attempt/0.parquet")
 
@@ -212,6 +251,11 @@ def an_export_with_the_files_of_two_attempts(history):
 def one_byte_too_many(history):
     seen = history.seen("worker")[0]
     seen.peak_bytes = seen.budget_bytes + 1
+
+
+@caught_by("memory_is_a_ceiling")
+def a_coordinator_that_has_grown(history):
+    history.seen("coordinator")[-1].peak_bytes = COORDINATOR_BYTES + 1
 
 
 @caught_by("saved_is_saved")

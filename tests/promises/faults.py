@@ -160,6 +160,10 @@ class CoreFaults(Faults):
     def wait_for_coordinator(self):
         wait_until(lambda: is_serving(self.testbed.coordinator.host), "the coordinator to serve", PATIENCE_S)
 
+    def wait_for(self, successor):
+        wait_until(lambda: is_serving(successor.host), "the successor to serve", PATIENCE_S)
+        self.client.recorder.note("succeeded")
+
     @contextmanager
     def needing_most_workers(self):
         """Tells the workers' lane that this one waits for a write which may need them, as while a predecessor is paused."""
@@ -312,7 +316,7 @@ class CoreFaults(Faults):
                 elif state == "cut off":
                     harm.enter_context(self.cut([stale], testbed.stores, "both"))
                 testbed.appoint(successor.start())
-                self.wait_for_coordinator()
+                self.wait_for(successor)
                 # It is the soonest that a successor can acknowledge anything.
                 with self.needing_most_workers() if state == "paused" else nullcontext():
                     self.client.send(empty_table(next(self.client.numbers)), host=successor.host)

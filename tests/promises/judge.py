@@ -1,5 +1,6 @@
 """The verdict, from the record alone. Each check yields a sentence for every breach of one promise."""
 import math
+import re
 from collections import Counter, defaultdict
 from types import SimpleNamespace
 
@@ -13,6 +14,14 @@ SKEW_S = 0.25
 IN_DOUBT = "may have been saved"
 # Faults that end a process. Those of a coordinator end its queries too.
 FATAL = {"kill", "power", "drain", "handover", "replace", "empty", "old", "damage"}
+# The only errors that may lack a SQLSTATE: a connection that broke, and 57P01 as libpq's login and `crossdock load` print it.
+LOST_CONNECTION = re.compile(r"server closed the connection|connection (refused|reset|closed|timed out)|broken pipe|RemoteDisconnected"
+                             r"|connection is (closed|lost)|no connection to the server|IncompleteRead|\(Unavailable; |RST_STREAM|\bEOF\b"
+                             r"|no answer from the coordinator|the coordinator hung up|the commit got no answer", re.IGNORECASE)
+LEAVING = re.compile(r"has been replaced|has replaced it|has taken over|is taking over|is shutting down|the coordinator must restart"
+                     r"|the load is over|no load of yours")
+# What a coordinator may hold under this workload, however long it goes on. It needs about a third.
+COORDINATOR_BYTES = 1 << 30
 # How often a statement that stands alone is run again if it loses a conflict.
 RERUNS = 20
 
@@ -112,6 +121,7 @@ def failures_have_a_cause(history):
     or the end of another coordinator than the one that was asked."""
     deaths, wrong_disks = history.faults_on("coordinator", FATAL), history.faults_on("store", {"empty", "old"})
     has_one_store = len({seen.node for seen in history.seen("store")}) == 1
+    running_since = first_seen_running(history)
     for statement in (statement for statement in history.statements if not statement.complete):
         sqlstate, span = statement.sqlstate, (statement.sent, statement.at)
         # A cancel or a timeout must be answered. Only a client that has left hears nothing.
@@ -123,11 +133,31 @@ def failures_have_a_cause(history):
         # One of several stores catches up, but the only one is refused.
         is_store_refused = has_one_store and overlaps(wrong_disks, *span) and sqlstate == "F0000"
         own_deaths = [death for death in deaths if not death.hosts or statement.host in death.hosts]
-        is_orphaned = overlaps(own_deaths, *span) and (sqlstate in (None, "57P01") or is_store_refused)
+        own_deaths = [death for death in own_deaths if overlaps([death], *span)]
+        is_told = sqlstate == "57P01" or is_store_refused or not sqlstate and LEAVING.search(statement.error or "")
+        # A load's files may have gone with the disk.
+        is_told = is_told or statement.protocol == "load" and overlaps(wrong_disks, *span)
+        is_cut_short = not sqlstate and LOST_CONNECTION.search(statement.error or "")
+        may_be_silent = lambda death: not must_be_told(statement, death, running_since.get(statement.number, math.inf))
+        is_orphaned = own_deaths and is_told or is_cut_short and any(map(may_be_silent, own_deaths))
         if statement.at - statement.sent >= PATIENCE_S:
             yield f"{statement} hung"
         elif not (is_own_doing or is_expected or is_orphaned):
             yield f"{statement} failed for no reason that is allowed"
+
+
+def first_seen_running(history):
+    """By statement: when a worker first had a thread of its query."""
+    numbers = {query.query: query.number for query in history.events["query"] if query.number is not None}
+    return {numbers[query]: seen.at for seen in reversed(history.seen("worker")) for query in seen.queries if query in numbers}
+
+
+def must_be_told(statement, death, running_since):
+    """A coordinator that leaves by itself sends 57P01 to each client that is waiting for a running query. One that has
+    stopped reading may miss that, and so may a Flight client between two calls. Without the store, no error may leave."""
+    is_orderly = death.kind in ("drain", "handover", "replace") and death.state != "cut off"
+    is_waiting = statement.protocol in ("postgres", "http") and statement.kind in ("read", "ledger", "endless") and not statement.first_rows_at
+    return is_orderly and is_waiting and running_since < death.at - SKEW_S
 
 
 def running_at_a_handover(history):
@@ -146,7 +176,10 @@ def loads_in_a_handover(history):
 
 def handovers_interrupt_nothing(history):
     for statement, handover in [*running_at_a_handover(history), *loads_in_a_handover(history)]:
-        if not statement.complete and statement.sqlstate in (None, "57P01") and not statement.gave_up:
+        # A client that had stopped reading hears only now of a failover that came before.
+        earlier = [fault for fault in history.faults_on("coordinator", {"kill", "replace"})
+                   if statement.first_rows_at and statement.sent < fault.until < handover.at and statement.host in (fault.hosts or [])]
+        if not statement.complete and statement.sqlstate in (None, "57P01") and not statement.gave_up and not earlier:
             if statement.at < handover.at + DRAIN_S - SKEW_S:
                 yield f"{statement} had {statement.at - handover.at:.1f} s to finish"
 
@@ -173,6 +206,7 @@ def query_ends(history):
     """When the client knew that each query was over. One that died with its coordinator may have no known id."""
     statements, epoch_of = {statement.number: statement for statement in history.statements}, lambda id: int(id[1:].split("_")[0])
     ends = {query.query: statements[query.number].at for query in history.events["query"] if query.number is not None}
+    ends |= {query: release.at for release in history.events["released"] for query in release.queries}
     epochs = {epoch_of(query.query): query.at for query in reversed(history.events["query"])}
     last = max(statement.at for statement in history.statements if statement.kind != "set up")
     return lambda id: ends.get(id) or min((at for epoch, at in epochs.items() if epoch > epoch_of(id)), default=last)
@@ -196,15 +230,25 @@ def cancel_means_stop(history):
             yield f"{seen.node} ran {seen.queries} at {seen.at:.2f}, long after it lost its coordinator"
 
 
+def outages_of(store, history):
+    """The spans in which nobody can delete there: the store is down, no coordinator runs, or the two are cut off from each other."""
+    for fault in history.faults_on(store):
+        if fault.kind != "clock" and fault.peers != "workers":
+            yield fault
+    for fault in history.faults_on("coordinator"):
+        if fault.kind not in ("clock", "handover") and fault.peers != "workers":
+            successions = (event.at for event in history.events["succeeded"] if event.at > fault.at)
+            yield Event(at=fault.at, until=min([fault.until, *successions]))
+
+
 def nothing_is_left(history):
-    """The clock stands still while that store or the coordinator is harmed, but not while another store is."""
     end_of, since = query_ends(history), {}
+    outages = {store: list(outages_of(store, history)) for store in {seen.node for seen in history.seen("store")}}
     for seen in history.seen("store"):
-        outages = history.faults_on(seen.node) + history.faults_on("coordinator")
         # A worker that wakes may write again what was deleted, and that gets its own minute.
         since[seen.node] = {query: since.get(seen.node, {}).get(query, seen.at) for query in seen.queries}
         for query, appeared in since[seen.node].items():
-            if seconds_free_of(outages, max(appeared, end_of(query)), seen.at) > DELETE_S:
+            if seconds_free_of(outages[seen.node], max(appeared, end_of(query)), seen.at) > DELETE_S:
                 since[seen.node][query] = math.inf
                 yield f"{seen.node} still had the spool of {query} at {seen.at:.2f}"
     yield from leftovers(history)
@@ -233,6 +277,8 @@ def memory_is_a_ceiling(history):
     over = {seen.node: seen for seen in history.seen("worker") if seen.peak_bytes > seen.budget_bytes}
     for seen in over.values():
         yield f"{seen.node} reached {seen.peak_bytes} bytes, with a budget of {seen.budget_bytes}"
+    for seen in {seen.node: seen for seen in history.seen("coordinator") if seen.peak_bytes > COORDINATOR_BYTES}.values():
+        yield f"{seen.node} reached {seen.peak_bytes} bytes"
 
 
 def saved_is_saved(history):
@@ -326,18 +372,21 @@ def transactions_are_whole(history):
 FATES = {"job": "first", "resumed write": "first", "read sent again": "first", "read of a changed table": "latest",
          "job without its right": "42501", "write without its right": "42501", "job cancelled in the failover": "57014",
          "write cancelled in the failover": "42704", "write cancelled before the failover": "42704"}
-MUST_ADOPT = {"job", "resumed write", "read sent again"}
+# The same for two failovers in a row. Two columns trade their names before the first, and two tables before the second.
+FATES_AFTER_TWO = {"job of an altered table": "first", "write of an altered table": "first", "read of an altered table": "latest",
+                   "job of a swapped table": "latest", "write of a swapped table": "40001", "read of a swapped table": "latest"}
+MUST_ADOPT = {"job", "resumed write", "read sent again", "job of an altered table", "write of an altered table"}
 
 
 def long_statements_go_on(history):
     for fate in history.events["continued"]:
-        due = FATES[fate.case]
+        due = (FATES | FATES_AFTER_TWO)[fate.case]
         expected = (None, [fate.versions[due]]) if due in fate.versions else (due, [])
         if (fate.sqlstate or fate.error, fate.rows) != expected:
             yield f"the {fate.case} gave {fate.rows} and {fate.sqlstate} {fate.error!r}, and not {expected}"
         if fate.case in MUST_ADOPT and not fate.has_adopted:
             yield f"the {fate.case} started over"
-    if history.events["staging a failover"] and {fate.case for fate in history.events["continued"]} != set(FATES):
+    if history.events["staging a failover"] and {fate.case for fate in history.events["continued"]} != {*FATES, *FATES_AFTER_TWO}:
         yield "the staged failover did not catch every statement"
 
 

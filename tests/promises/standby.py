@@ -13,6 +13,10 @@ NEEDED = ["read: complete", "append: complete", "ledger: complete", "transfer: c
           "complete over job", "complete over resume", "cancelled by CANCEL JOB", "append: 42501"]
 
 
+def is_standing_by(coordinator):
+    return "standing by" in coordinator.log().rpartition("serving clients")[2]
+
+
 class Successions(CoreFaults):
     def all(self):
         return [*[self.hand_over] * 4, self.kill_coordinator, self.depose_coordinator, self.restart_store, *[self.jump_clock] * 4,
@@ -23,19 +27,15 @@ class Successions(CoreFaults):
         coordinators = self.testbed.coordinators
         serving = wait_until(lambda: next((node for node in coordinators if is_serving(node.host)), None), "a coordinator", PATIENCE_S)
         [standby] = [node for node in coordinators if node is not serving]
-        wait_until(lambda: "standing by" in standby.log().rpartition("serving clients")[2], "a standby", PATIENCE_S)
+        wait_until(lambda: is_standing_by(standby), "a standby", PATIENCE_S)
         self.let_every_client_finish()
         return serving, standby
-
-    def wait_for(self, successor):
-        wait_until(lambda: is_serving(successor.host), "the standby to take over", PATIENCE_S)
 
     def hand_over(self):
         serving, standby = self.serving_and_standby()
         with self.noted("handover", [serving]):
             serving.terminate()
             self.wait_for(standby)
-            self.client.recorder.note("succeeded")
             assert serving.wait(PATIENCE_S) == 0
             serving.start()
 
@@ -55,7 +55,7 @@ class Successions(CoreFaults):
             with self.needing_most_workers():
                 self.client.send(self.append(), host=standby.host)
             serving.resume()
-            wait_until(lambda: not is_serving(serving.host), "the old coordinator to step down", PATIENCE_S)
+            wait_until(lambda: is_standing_by(serving), "the old coordinator to step down", PATIENCE_S)
             self.let_every_client_finish()
 
     def end_jobs_in_a_failover(self):
@@ -81,7 +81,7 @@ class Successions(CoreFaults):
                 self.client.send(cancel, cancelled)
             serving.resume()
             self.client.send(Statement("append", texts[revoked], "wait", facts={"write": revoked, "size": 1, "must_fail": "42501"}), revoked)
-            wait_until(lambda: not is_serving(serving.host), "the old coordinator to step down", PATIENCE_S)
+            wait_until(lambda: is_standing_by(serving), "the old coordinator to step down", PATIENCE_S)
             self.let_every_client_finish()
 
     def jump_clock(self):
