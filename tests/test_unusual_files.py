@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from lake.files import is_loaded, write
 from lake.proxy import s3_error
-from test_exports import place  # noqa: F401
+from test_exports import flat_place, place  # noqa: F401
 
 
 @pytest.fixture
@@ -132,7 +132,7 @@ def test_a_load_does_not_turn_a_folders_label_into_a_number(local, tmp_path, nam
 
 
 @pytest.mark.parametrize("ending", ["csv", "parquet"])
-@pytest.mark.parametrize("odd, shown", [("/", "/"), ("./", "./"), ("&#13;", r"\\r")])
+@pytest.mark.parametrize("odd, shown", [("./", "./"), ("&#13;", r"\\r")])
 def test_a_key_that_cannot_be_read_fails_only_its_own_readers(place, ending, odd, shown):  # noqa: F811
     stand_in = "Z" * len(odd)
 
@@ -148,3 +148,13 @@ def test_a_key_that_cannot_be_read_fails_only_its_own_readers(place, ending, odd
         assert place.cluster.query(f"SELECT n FROM '{place.url}/events{rest}") == [(2,)]
     with pytest.raises(psycopg.Error, match=f"day=1/{shown}a.{ending}"):
         place.cluster.query(f"SELECT count(*) FROM '{place.url}/events'")
+
+
+def test_a_key_with_two_slashes_is_read_and_no_escape_leads_up(flat_place):  # noqa: F811
+    for number, key in enumerate(["events/day=1/a.csv", "events/day=1//a.csv", "events///day=2/a.csv", "closed/a.csv"]):
+        flat_place.put(key, f"n\n{number}\n".encode())
+    cluster, url = flat_place.cluster, f"{flat_place.url}/events"
+    assert cluster.query(f"SELECT n, day FROM '{url}' ORDER BY n") == [(0, 1), (1, 1), (2, 2)]
+    assert cluster.query(f"SELECT n, filename FROM read_csv('{url}/*/*/a.csv', filename => true)") == [(1, f"{url}/day=1//a.csv")]
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        cluster.query(f"SELECT n FROM '{url}/\uffff2e2e/closed'")

@@ -1,12 +1,12 @@
-//! Keys that `object_store` cannot name: those with an empty or `.` segment, or with a control character.
+//! Keys that `object_store` cannot parse: those with an empty or `.` segment, or with a control character.
 //!
 //! It fails a whole listing for one such key. So in the listing of a folder, each such segment is replaced by a mark
-//! and its bytes in hexadecimal. The file then fails only a query that must read it.
+//! and its bytes in hexadecimal. A file with empty segments can then be read, and any other fails only its own readers.
 
 use std::borrow::Cow;
 
 use crossdock_protocol::{ErrorKind, Result};
-use object_store::path::PathPart;
+use object_store::path::{Path, PathPart};
 use quick_xml::escape::{escape, unescape};
 
 /// XML cannot hold this character, so no listing has it.
@@ -39,22 +39,33 @@ fn marked(key: &str) -> String {
 
 /// The true spelling of a listed URL, or of a part of one.
 pub fn unmarked(url: &str) -> Cow<'_, str> {
-    if !is_odd(url) {
+    if !url.contains(MARK) {
         return url.into();
     }
-    let original = |name: &str| String::from_utf8(hex::decode(name.strip_prefix(MARK)?).ok()?).ok();
+    // Users can type the mark too. It must give no second spelling to an ordinary name.
+    let original = |name: &str| {
+        let name = String::from_utf8(hex::decode(name.strip_prefix(MARK)?).ok()?).ok()?;
+        (name.is_empty() || !name.contains('/') && PathPart::parse(&name).is_err()).then_some(name)
+    };
     let names = url.split('/').map(|name| original(name).unwrap_or_else(|| name.to_owned()));
     names.collect::<Vec<_>>().join("/").into()
 }
 
-pub fn is_odd(url: &str) -> bool {
-    url.contains(MARK)
+/// Whether a request can name the listed file at `url`.
+pub fn is_readable(url: &str) -> bool {
+    unmarked(url).split('/').all(|name| PathPart::parse(name).is_ok())
 }
 
-pub(crate) fn check_readable(url: &str) -> Result<()> {
-    if !is_odd(url) {
-        return Ok(());
+/// The true key of a listed file.
+pub(crate) fn key_of(path: &str) -> Result<Path> {
+    if !path.contains(MARK) {
+        return crate::parse(path);
     }
-    let message = format!("{:?} has an empty segment, one of dots, or a control character", unmarked(url));
-    Err(ErrorKind::Configuration.with(message).with_hint("Copy the object to another name."))
+    let key = unmarked(path);
+    let joined =
+        key.split('/').try_fold(Path::ROOT, |path, name| PathPart::parse(name).map(|name| path.join(name)));
+    joined.map_err(|_| {
+        let message = format!("the key {key:?} has a segment of dots, or a control character");
+        ErrorKind::Configuration.with(message).with_hint("Copy the object to another name.")
+    })
 }

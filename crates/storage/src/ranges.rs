@@ -23,7 +23,7 @@ use crate::retry::SMALL_REQUEST_BYTES;
 use crate::shard::Shard;
 use crate::transport::SILENCE_LIMIT;
 use crate::wire::{MAX_READ_BYTES, MAX_READ_RANGES};
-use crate::{Priority, Storage, missing, parse};
+use crate::{Priority, Storage, missing, odd_keys};
 
 /// How many requests one call may have under way.
 const CONCURRENT_REQUESTS: usize = 16;
@@ -200,7 +200,7 @@ impl Storage {
         range: Range<u64>,
         e_tag: Option<String>,
     ) -> Result<Bytes> {
-        let location = parse(path)?;
+        let location = odd_keys::key_of(path)?;
         let demand = self.read(range.end - range.start);
         let download = Mutex::new(Download { range, received: Vec::new(), e_tag, priority: self.priority });
         shard.persist(demand, || async { download.lock().await.resume(shard, &location).await }).await?;

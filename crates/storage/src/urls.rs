@@ -89,6 +89,14 @@ impl Storage {
 
     /// The grant that covers `url`, unless that is in the cluster's own tables, and the path in its store.
     fn authorize<'a>(&self, url: &'a str) -> Result<(Option<Arc<Grant>>, &'a str)> {
+        let true_url = odd_keys::unmarked(url);
+        if true_url != url {
+            self.authorize_as_spelled(&true_url)?;
+        }
+        self.authorize_as_spelled(url)
+    }
+
+    fn authorize_as_spelled<'a>(&self, url: &'a str) -> Result<(Option<Arc<Grant>>, &'a str)> {
         let is_covered = |path: &&str| match path.split('/').next() {
             Some(TABLES_FOLDER) => self.access.covers_own(path) && !leads_up(path),
             Some(HISTORY_FOLDER) => self.access.covers_history(),
@@ -131,7 +139,6 @@ impl Storage {
         range: Range<u64>,
         check: Check<'_, T>,
     ) -> Result<T> {
-        odd_keys::check_readable(&file.url)?;
         let (store, path) = self.resolve(&file.url)?;
         match &file.version {
             _ if range.is_empty() => check(Bytes::new()),

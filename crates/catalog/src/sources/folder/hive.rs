@@ -7,6 +7,7 @@ use arrow::datatypes::DataType;
 use crossdock_datafile::text::{Conversion, type_of_all};
 use crossdock_expression::cast;
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_storage::odd_keys;
 use datafusion_common::ScalarValue;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
@@ -122,6 +123,7 @@ pub fn keys_of(path: &str, shared_depth: usize) -> Vec<Key> {
         let is_undecoded = percent_decode_str(value).decode_utf8().is_err();
         Some(Key { name: decoded(name), value: (value != NULL).then(|| decoded(value)), is_undecoded })
     };
+    let path = odd_keys::unmarked(path);
     let folders: Vec<_> = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/').collect();
     let (shared, below) = folders.split_at(shared_depth.min(folders.len()));
     let mut keys: Vec<_> = shared.iter().rev().map_while(key).collect();

@@ -26,7 +26,7 @@ use crossdock_datafile::{Footer, check_declared_limit};
 use crossdock_expression::cast;
 use crossdock_plan::{Extension, FileFormat, FileSet, SqlType, TableColumn, TextFormat, with_strings_as};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Result};
-use crossdock_storage::{ListedFile, Object, Storage};
+use crossdock_storage::{ListedFile, Object, Storage, odd_keys};
 pub use format_1::Format1Reading;
 use futures::future::BoxFuture;
 use hive::PathColumn;
@@ -308,7 +308,7 @@ impl Folder {
         if given.flag(FILENAME, false)? {
             let key = |file: &ListedFile| {
                 let path = file.id.url.trim_start_matches("file://");
-                Some(hive::Key { value: Some(path.to_owned()), ..hive::Key::default() })
+                Some(hive::Key { value: Some(odd_keys::unmarked(path).into_owned()), ..hive::Key::default() })
             };
             columns.push(PathColumn { name: FILENAME.to_owned(), keys: listed.iter().map(key).collect() });
         }

@@ -184,9 +184,9 @@ pub(super) fn sampled_files<'a>(
     // journal/data-in-place.md.
     let mut sampled =
         sample(listed, if given.flag("union_by_name", false)? { listed.len() } else { usual_count });
-    // Such a file cannot be read, and is to fail only the queries that need its rows.
-    if !sampled.iter().all(|file| odd_keys::is_odd(&file.id.url)) {
-        sampled.retain(|file| !odd_keys::is_odd(&file.id.url));
+    // A key that cannot be read is to fail only the queries that need its rows.
+    if sampled.iter().any(|file| odd_keys::is_readable(&file.id.url)) {
+        sampled.retain(|file| odd_keys::is_readable(&file.id.url));
     }
     Ok(sampled)
 }
