@@ -6,9 +6,9 @@ Wrong answers (what was left of h2a, t4h, kn22 and fi1), and a needless error (t
 
 **Cause.** A word in another case than those below, and one number that is a year or zero, counted as two signs. Rows often have both.
 
-**Fix.** Before a single number, the word must hold a usual name or an underscore. Otherwise the line is in doubt, which is an error.
+**Fix.** Before a single number, the word must hold a usual name or an underscore, and only a zero may follow an empty field. Otherwise the line is in doubt, which is an error.
 
-**Cost.** `fruit,2024` above `Apple,5` needs `header => true`.
+**Cost.** `fruit,2024` or `,2024` above `Apple,5` needs `header => true`.
 
 **Test.** `tests/test_first_lines.py` is the table of cases for the whole rule.
 

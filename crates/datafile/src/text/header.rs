@@ -258,7 +258,9 @@ fn verdict_as_pivot(columns: &[Column]) -> Option<Verdict> {
     let corner = &columns[0];
     // One number is too often a year or a zero for spelling alone to decide, as in `adidas,1999` above `Nike,899`.
     let has_styled_name = corner.has_own_style() && (numbers.len() != 1 || is_plainly_a_name(corner.first));
-    let has_name = has_corner && (corner.place > 0 || has_styled_name || columns.iter().any(|it| it.is_name));
+    // pandas leaves the corner empty. Before one number, only its name for a series is common.
+    let is_blank = corner.place > 0 && (numbers.len() != 1 || counts_from_zero);
+    let has_name = has_corner && (is_blank || has_styled_name || columns.iter().any(|it| it.is_name));
     let is_above_fractions = !first.below.is_empty() && below.all(|(field, _)| field.contains('.'));
     let are_typical = are_periods
         || is_several && (are_codes || first.first == "0" && counts_from_zero && is_above_fractions);
