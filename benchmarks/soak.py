@@ -2,7 +2,8 @@
 tests/requirements.txt, on a folder written by `crossdock generate`.
 
 A third of the queries are cancelled or abandoned, and a worker is killed every few seconds. The first
-worker is spared, or its leaks would die with it. Every complete answer is compared with DuckDB's.
+worker is spared, or its leaks would die with it. Every complete answer is compared with DuckDB's. Meanwhile
+small writes go to a narrow and a wide table of text, whose rows are checked at the end.
 """
 import argparse
 import os
@@ -13,6 +14,7 @@ import tempfile
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -27,7 +29,11 @@ HEAVY = ["reconciliation", "heavy/a_group_for_every_order", "heavy/hot_key_in_a_
 QUERY_CANCELED = "57014"
 # By how much a figure's median over the last third may exceed that over the middle third: a share, plus an amount.
 ALLOWED_GROWTH = {"p50 ms": (0.5, 5), "p99 ms": (1, 100), "coordinator µs": (0.25, 0), "coordinator MiB": (0.1, 16), "store MiB": (0.1, 16),
-                  "worker MiB": (0.1, 16), "files open": (0.1, 16), "threads": (0.1, 16), "spool MiB": (1, 256)}
+                  "worker MiB": (0.1, 16), "files open": (0.1, 16), "threads": (0.1, 16), "spool MiB": (1, 256),
+                  "disk MiB": (0.1, 64)}
+TEXT_COLUMNS = {"narrow": 2, "wide": 200}
+# Older rows are deleted and older versions expire, so that the tables have a level to keep.
+ROWS_KEPT = 200
 
 
 def draw_queries(reference, rng, count):
@@ -35,6 +41,14 @@ def draw_queries(reference, rng, count):
     for name, (order_id, day) in zip(rng.choices(list(TEMPLATES), TEMPLATES.values(), k=count), orders):
         yield harrowgate_query(f"interactive/{name}").format(
             day=day, order_id=order_id, depot=int(400 ** rng.random()), segment=rng.choice(["retail", "pharma", "public"]))
+
+
+def mib_of(paths: Iterable[Path]) -> int:
+    size = 0
+    for path in paths:
+        with suppress(FileNotFoundError):
+            size += path.stat().st_size
+    return size >> 20
 
 
 class Soak:
@@ -73,6 +87,23 @@ class Soak:
                 self.problems.append(f"{query.error or 'a wrong answer'}: {sql}")
                 connection = connection.close()
 
+    def keep_writing(self, rng: random.Random, table: str, columns: int) -> None:
+        with self.cluster.connect() as connection:
+            connection.execute(f"CREATE TABLE {table} (n bigint, {', '.join(f'c{i} text' for i in range(columns))}) WITH (keep_versions = 10)")
+            written = 0
+            while not self.is_over.wait(rng.expovariate(2)):
+                texts = ", ".join(f"'{rng.randbytes(16).hex()}'" for _ in range(columns))
+                end = rng.choices(["COMMIT", "ROLLBACK"], [9, 1])[0]
+                connection.execute(f"BEGIN; INSERT INTO {table} VALUES ({written}, {texts}); {end}")
+                self.record(f"writes with {end}")
+                written += end == "COMMIT"
+                if written % 20 == 0:
+                    connection.execute(f"DELETE FROM {table} WHERE n < {written - ROWS_KEPT}")
+                    connection.execute(f"CREATE TEMPORARY TABLE copy AS TABLE {table}; DROP TABLE copy")
+            kept = range(written)[-ROWS_KEPT:]
+            if connection.execute(f"SELECT n FROM {table} WHERE n >= {kept[0]} ORDER BY n").fetchall() != [(n,) for n in kept]:
+                self.problems.append(f"{table} has other rows than were committed")
+
     def keep_killing(self, rng):
         while not self.is_over.wait(rng.uniform(2, 8)):
             victim = rng.choice(self.cluster.workers[1:])
@@ -85,26 +116,26 @@ class Soak:
 
     def measure(self):
         cluster, (latencies, self.latencies) = self.cluster, (sorted(self.latencies), [])
-        lasting = [Path(f"/proc/{node.process.pid}") for node in (cluster.coordinator, *cluster.stores, cluster.workers[0])]
+        nodes = cluster.coordinator, *cluster.stores, cluster.workers[0]
+        lasting = [Path(f"/proc/{node.process.pid}") for node in nodes]
         coordinator, store, worker = (int((node / "statm").read_text().split()[1]) >> 8 for node in lasting)
         files, threads = (sum(len(list((node / part).iterdir())) for node in lasting) for part in ("fd", "task"))
-        spool_bytes = 0
-        for path in cluster.spool_files():
-            with suppress(FileNotFoundError):
-                spool_bytes += path.stat().st_size
+        spool = mib_of(cluster.spool_files())
+        disk = mib_of(Path(folder, name) for node in nodes for folder, _, names in os.walk(node.dir) if "/spool" not in folder for name in names)
         # Its CPU time for each query shows a slowdown that a busy machine would hide in the latencies.
         before, self.spent = self.spent, (cluster.coordinator.cpu_seconds(), self.outcomes.total())
         cpu = round((self.spent[0] - before[0]) / (self.spent[1] - before[1]) * 1e6)
         p50, p99 = (round(latencies[len(latencies) * percent // 100] * 1000) for percent in (50, 99))
-        return dict(zip(ALLOWED_GROWTH, [p50, p99, cpu, coordinator, store, worker, files, threads, spool_bytes >> 20]))
+        return dict(zip(ALLOWED_GROWTH, [p50, p99, cpu, coordinator, store, worker, files, threads, spool, disk]))
 
     def run(self, rng, args):
         samples = []
-        with ThreadPoolExecutor(args.clients + 2) as pool:
+        with ThreadPoolExecutor(args.clients + 2 + len(TEXT_COLUMNS)) as pool:
             analyst = self.short, args.clients / args.rate, 0.01
             loops = [pool.submit(self.keep_asking, random.Random(rng.random()), *habits)
                      for habits in [analyst] * args.clients + [(self.heavy, 2, 1)]]
             loops.append(pool.submit(self.keep_killing, rng))
+            loops += [pool.submit(self.keep_writing, random.Random(rng.random()), *table) for table in TEXT_COLUMNS.items()]
             try:
                 print("minute", *ALLOWED_GROWTH, sep="\t")
                 for minute in range(1, args.minutes + 1):

@@ -107,3 +107,11 @@ def test_no_query_is_resumed_under_a_new_password(start_cluster):
             connection.execute(f"RESUME QUERY '{query}'")
     cluster.coordinator.restart()
     cluster.restore().query(f"CANCEL QUERY '{query}'")
+
+
+def test_a_quoted_name_is_not_kept_after_a_comment_with_a_quote(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (a text)")
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        cluster.query('SELECT a /* 5" disk */ FROM t WHERE a = "Private9"')
+    assert "Private9" not in str(cluster.query("TABLE system.audit")) + cluster.coordinator.log()

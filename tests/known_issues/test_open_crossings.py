@@ -20,11 +20,3 @@ def test_a_tag_keeps_the_values_of_a_column_that_was_dropped_later(lake):
     table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "v1").commit()
     lake.cluster.query("ALTER TABLE lake.sales.t DROP a")
     assert lake.cluster.query("SELECT a FROM lake.sales.t FOR VERSION AS OF 'v1' ORDER BY b") == [(1,), (2,)]
-
-
-@is_open("f3e")
-def test_a_quoted_name_is_not_kept_after_a_comment_with_a_quote(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t (a text)")
-    assert error_of(cluster, 'SELECT a /* 5" disk */ FROM t WHERE a = "Private9"')
-    assert "Private9" not in str(cluster.query("TABLE system.audit")) + cluster.coordinator.log()

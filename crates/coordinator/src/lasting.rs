@@ -2,8 +2,8 @@
 
 use crossdock_protocol::{Error, ErrorKind};
 
-/// Takes a statement's text, and the length beyond which it will be cut.
-pub type Redactor = fn(&str, usize) -> LastingText;
+/// Takes a statement's text, the length beyond which it will be cut, and its error if it has failed.
+pub type Redactor = fn(&str, usize, Option<&Error>) -> LastingText;
 
 #[derive(Clone, Default)]
 pub struct LastingText {
@@ -13,15 +13,6 @@ pub struct LastingText {
 }
 
 impl LastingText {
-    /// Other dialects write strings in double quotes. Here those fail as unknown columns, so then no such name is kept.
-    pub fn after(self, error: Option<&Error>) -> Self {
-        if error.is_none_or(|error| error.kind != ErrorKind::UndefinedColumn) || !self.text.contains('"') {
-            return self;
-        }
-        let outside_quotes: Vec<_> = self.text.split('"').step_by(2).collect();
-        Self { text: outside_quotes.join("\"...\""), hides_values: true }
-    }
-
     /// The error without its message, if that may quote a value which the text does not show.
     pub fn error(&self, error: &Error) -> Error {
         // A constant can be quoted by errors of more kinds than a row can, since it is bound and folded too.

@@ -156,7 +156,7 @@ impl Record {
     /// The history ends with this process, and this line does not.
     fn log(&self) {
         let status = self.status();
-        let mut lasting = (self.redactor)(&status.sql, MAX_LOGGED_BYTES).after(status.error.as_ref());
+        let mut lasting = (self.redactor)(&status.sql, MAX_LOGGED_BYTES, status.error.as_ref());
         lasting.hides_values |= status.tasks > 0;
         tracing::info!(
             query = %status.id,

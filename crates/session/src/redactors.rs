@@ -1,17 +1,27 @@
 //! The two choices of what lasts of a statement's text.
 
 use crossdock_coordinator::LastingText;
+use crossdock_protocol::{Error, ErrorKind};
 
-pub fn without_literals(text: &str, enough_bytes: usize) -> LastingText {
+pub fn without_literals(text: &str, enough_bytes: usize, error: Option<&Error>) -> LastingText {
     let masked = crossdock_sql::with_literals_masked(text, enough_bytes);
-    LastingText { hides_values: masked.has_literals || may_have_parameters(&masked.text), text: masked.text }
+    let hides_values = masked.has_literals || may_have_parameters(&masked.text);
+    after(error, LastingText { text: masked.text, hides_values })
 }
 
-pub fn without_inserted_values(text: &str, enough_bytes: usize) -> LastingText {
+pub fn without_inserted_values(text: &str, enough_bytes: usize, error: Option<&Error>) -> LastingText {
     match crossdock_sql::with_literals_masked(text, usize::MAX).is_insert {
-        true => without_literals(text, enough_bytes),
-        false => LastingText { text: text.to_owned(), hides_values: may_have_parameters(text) },
+        true => without_literals(text, enough_bytes, error),
+        false => after(error, LastingText { text: text.to_owned(), hides_values: may_have_parameters(text) }),
     }
+}
+
+/// Other dialects write strings in double quotes. Here those fail as unknown columns, so then no such name is kept.
+pub(crate) fn after(error: Option<&Error>, lasting: LastingText) -> LastingText {
+    if error.is_none_or(|error| error.kind != ErrorKind::UndefinedColumn) || !lasting.text.contains('"') {
+        return lasting;
+    }
+    LastingText { text: crossdock_sql::with_quoted_names_masked(&lasting.text), hides_values: true }
 }
 
 fn may_have_parameters(text: &str) -> bool {

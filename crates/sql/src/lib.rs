@@ -36,8 +36,8 @@ pub use syntax::{
     job_literal, submission,
 };
 pub use syntax::{
-    Masked, Script, parse_name, split, with_literals_masked, with_numbered_parameters, with_secrets_masked,
-    with_urls_masked, without_comments,
+    Masked, Script, parse_name, split, with_literals_masked, with_numbered_parameters,
+    with_quoted_names_masked, with_secrets_masked, with_urls_masked, without_comments,
 };
 pub use syntax::{
     Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within,

@@ -54,7 +54,7 @@ pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
         max_queries: 1000,
         reuses_results: false,
         allows_plain_rows: false,
-        redactor: |_, _| Default::default(),
+        redactor: |_, _, _| Default::default(),
         secret: TestStore::secret(),
         spool_limit_bytes: Some(1 << 30),
     }

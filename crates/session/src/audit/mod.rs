@@ -206,7 +206,8 @@ impl Entry {
     }
 
     fn set_sql(&self, text: &str) {
-        let LastingText { text, hides_values } = &self.audit.coordinator.redactor()(text, MAX_TEXT_BYTES);
+        let LastingText { text, hides_values } =
+            &self.audit.coordinator.redactor()(text, MAX_TEXT_BYTES, None);
         self.draft.lock().has_hidden_values |= hides_values;
         // Comments must not push what the statement does out of the part that is kept.
         let squeezed =
@@ -307,7 +308,7 @@ impl Draft {
             }
         }
         let sql = LastingText { text: event.sql.clone().unwrap_or_default(), hides_values };
-        let sql = sql.after(event.error.as_ref());
+        let sql = crate::redactors::after(event.error.as_ref(), sql);
         event.error = event.error.map(|error| sql.error(&error));
         event.sql = event.sql.and(Some(sql.text));
         event

@@ -191,7 +191,7 @@ impl Job {
     pub(super) fn end(mut self, outcome: Result<String>) -> Self {
         let shorten = |text: &str| text[..text.floor_char_boundary(ENDED_TEXT_BYTES)].to_owned();
         // The record outlasts the erasure of rows.
-        let lasting = crate::without_literals(&self.sql, usize::MAX).after(outcome.as_ref().err());
+        let lasting = crate::without_literals(&self.sql, usize::MAX, outcome.as_ref().err());
         let outcome = outcome.map_err(|error| lasting.error(&error));
         self.state = match &outcome {
             Ok(_) => JobState::Succeeded,

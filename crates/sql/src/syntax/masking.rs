@@ -1,9 +1,13 @@
 //! A statement's text without its literals, any of which may be a secret or a value that is later erased.
 
+use std::ops::Range;
+
 use sqlparser::tokenizer::Token;
 
 use super::lexer;
 use super::secrets::{MASK, secrets_in_string};
+
+const MASKED_COMMENT: &str = " /* ... */ ";
 
 #[derive(Default)]
 pub struct Masked {
@@ -51,6 +55,19 @@ pub fn with_literals_masked(text: &str, enough_bytes: usize) -> Masked {
     masked
 }
 
+/// Comments that hold a double quote go too, as does a name that is cut short.
+pub fn with_quoted_names_masked(text: &str) -> String {
+    let between =
+        |bytes: Range<usize>| Some(&text[bytes]).filter(|it| !it.contains('"')).unwrap_or(MASKED_COMMENT);
+    let (mut masked, mut end) = (String::new(), 0);
+    for (_, bytes) in lexer::tokens_with_bytes(text) {
+        let written = &text[bytes.clone()];
+        masked.extend([between(end..bytes.start), if written.ends_with('"') { "\"...\"" } else { written }]);
+        end = bytes.end;
+    }
+    masked + between(end..text.len())
+}
+
 fn is_one_of(written: &str, keywords: &[&str]) -> bool {
     keywords.iter().any(|keyword| written.eq_ignore_ascii_case(keyword))
 }
@@ -60,12 +77,23 @@ fn comments(between_tokens: &str) -> &str {
     let may_hold_a_value = between_tokens.contains(['\'', '$'])
         || between_tokens.len() > 1
             && secrets_in_string(&between_tokens.to_ascii_lowercase()).next().is_some();
-    if may_hold_a_value { " /* ... */ " } else { between_tokens }
+    if may_hold_a_value { MASKED_COMMENT } else { between_tokens }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn quotes_in_comments_and_strings_do_not_hide_a_quoted_name() {
+        for (text, expected) in [
+            (r#"SELECT a /* 5" */ = "b""c" -- tag"#, r#"SELECT a /* ... */ = "..." -- tag"#),
+            (r#"SELECT FROM '/5"' WHERE "b""#, r#"SELECT FROM '/5"' WHERE "...""#),
+            (r#"SELECT "a", "cut sho"#, r#"SELECT "...", /* ... */ "#),
+        ] {
+            assert_eq!(with_quoted_names_masked(text), expected);
+        }
+    }
 
     #[test]
     fn only_names_and_tags_are_left() {

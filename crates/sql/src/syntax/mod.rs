@@ -35,7 +35,7 @@ pub use jobs::{JobStatement, job_literal, submission};
 pub use lake::{ConnectionChange, ConnectionStatement, Export};
 pub(crate) use lexer::tokenize;
 pub use lexer::{Script, parse_name, split, with_numbered_parameters, without_comments};
-pub use masking::{Masked, with_literals_masked};
+pub use masking::{Masked, with_literals_masked, with_quoted_names_masked};
 pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
 pub use secrets::{with_secrets_masked, with_urls_masked};
