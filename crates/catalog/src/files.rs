@@ -1,12 +1,14 @@
 //! Iceberg's metadata files, read from and written to the store.
 
-use std::collections::HashMap;
+pub(crate) mod stale_entries;
+
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_datafile::{Cache, Footer, Reader, WrittenFile};
-use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Grant, Result};
+use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileTag, FileVersion, Grant, Result};
 use crossdock_storage::Storage;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -54,6 +56,8 @@ pub(crate) struct Files {
     recent: Arc<Cache<String, Bytes>>,
     /// By path. Every append to a busy table begins from the same metadata as many others.
     parsed: Arc<Cache<String, Arc<ParsedMetadata>>>,
+    /// The files that have been deleted, and may still be in a cache.
+    stale: Arc<Mutex<HashSet<FileTag>>>,
     /// Only a view for a table's current files uses `recent`. The others must find out which files are gone.
     uses_recent: bool,
     buffer: Option<Arc<Mutex<WriteBuffer>>>,
@@ -90,6 +94,7 @@ impl Files {
             connections: Arc::default(),
             recent: Arc::new(Cache::new(sizes.recent_files, Bytes::len)),
             parsed: Arc::new(Cache::new(sizes.parsed_metadata, |parsed| parsed.memory_bytes)),
+            stale: Arc::default(),
             uses_recent: false,
             buffer: None,
         }
@@ -309,9 +314,19 @@ impl Files {
     }
 
     pub async fn delete(&self, paths: impl IntoIterator<Item = String>) -> Result<()> {
-        let deletions: Vec<_> =
-            paths.into_iter().map(|path| async move { self.storage.delete(&path).await }).collect();
+        let delete = |path: String| async move {
+            self.storage.delete(&path).await?;
+            self.stale.lock().insert(FileTag::of(&path));
+            Ok(())
+        };
+        let deletions: Vec<_> = paths.into_iter().map(delete).collect();
         stream::iter(deletions).buffer_unordered(CONCURRENT_DELETIONS).try_collect().await
+    }
+
+    pub async fn delete_folder(&self, folder: &str) -> Result<()> {
+        self.storage.delete_prefix(folder).await?;
+        self.stale.lock().insert(FileTag::of_folder(folder));
+        Ok(())
     }
 
     pub async fn manifest_list(&self, snapshot: &Snapshot) -> Result<Vec<ManifestFile>> {

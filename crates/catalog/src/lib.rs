@@ -254,6 +254,7 @@ impl Catalog {
         let background = join(background, readmission::keep_readmitting(shared.clone()));
         let background = join(background, anti_entropy::keep_comparing(shared.clone()));
         let background = join(background, uploads::keep_aborting_copies(shared.clone()));
+        let background = join(background, files::stale_entries::keep_removing(shared.clone()));
         let background = join(background, repair::keep_repairing(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let catalog = Self {

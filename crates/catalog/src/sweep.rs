@@ -223,7 +223,7 @@ impl Sweeper {
         let discarded = std::mem::take(&mut *self.shared.writers.discarded.lock());
         for folder in discarded {
             self.shared.deleted_files.note([FileTag::of_folder(&folder)]);
-            self.shared.files.storage.delete_prefix(&folder).await?;
+            self.shared.files.delete_folder(&folder).await?;
         }
         self.delete_unlisted_metadata().await?;
         // On a full store this fails, and the rest is then all the more needed.

@@ -71,6 +71,11 @@ impl Reader {
         Self::with_cache(storage, TableCache::in_memory(cache_bytes))
     }
 
+    /// See [`TableCache::forget_files`].
+    pub fn forget_files(&self, files: &crossdock_protocol::Deletion) {
+        self.cache.forget_files(files);
+    }
+
     pub fn with_cache(storage: Storage, cache: TableCache) -> Self {
         Self { storage, cache, columns: None, is_for_short_queries: false, largest_share_bytes: usize::MAX }
     }

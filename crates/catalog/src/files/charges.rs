@@ -83,3 +83,33 @@ async fn no_cache_holds_much_more_than_it_is_charged() {
     }
     assert!(counts.iter().all(|&(.., (charged, freed))| freed > 0 && freed <= charged / 4 * 5), "{counts:?}");
 }
+
+#[tokio::test]
+async fn no_cache_keeps_anything_of_a_dropped_table() {
+    let (storage, table) = (Storage::in_memory(), TableRef::current("public", "t"));
+    crate::bootstrap(&storage).await.unwrap();
+    let catalog = Catalog::open(storage, None).await.unwrap();
+    for _ in 0..5 {
+        append_texts(&catalog, &table, 20, 32).await;
+        catalog.pin(&table).await.unwrap();
+        catalog.live_files_in(&catalog.transaction().folder_of(&table).unwrap()).await.unwrap();
+    }
+    let (shared, files) = (&catalog.shared, &catalog.shared.files);
+    let charges = || {
+        [
+            shared.versions.charged_bytes(),
+            shared.live_files.charged_bytes(),
+            files.manifests.charged_bytes(),
+            files.parsed.charged_bytes(),
+            files.recent.charged_bytes(),
+        ]
+    };
+    assert!(!charges().contains(&0));
+    catalog.drop(crate::Kind::Table, &[table], false).await.unwrap();
+    let emptied = async {
+        while charges() != [0; 5] {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    assert!(tokio::time::timeout(Duration::from_secs(60), emptied).await.is_ok(), "{:?}", charges());
+}

@@ -164,6 +164,7 @@ impl TableCache {
     /// Drops all that is kept of files which have been deleted. It blocks on the disk.
     pub fn forget_files(&self, files: &Deletion) {
         self.footers.remove_where(|file| files.includes(FileTag::of(&file.url)));
+        self.planning_tails.remove_where(|file| files.includes(FileTag::of(&file.url)));
         self.memory.remove_where(|key| key.is_of(files));
         if let Some(disk) = &self.disk {
             disk.forget_files(files);
