@@ -68,6 +68,18 @@ def test_a_query_waits_for_a_disk_that_is_very_slow(start_cluster, tmp_path):
     assert time.monotonic() - began >= 17
 
 
+def test_a_query_waits_for_a_spool_that_is_very_slow_on_every_store(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, stores=2, worker_options=["--copy-memory-limit", "0", "--spill-limit", "1MiB"], start=False)
+    source = SLOW_DISK.replace('strstr(path, "/tables/") && strstr(path, ".parquet")', 'strstr(path, "/spool/")')
+    environment = preloading(tmp_path, source) | {"SLOW_FROM": str(tmp_path)}
+    for store in cluster.stores:
+        store.environment |= environment
+    with cluster.restore().connect() as connection:
+        began = time.monotonic()
+        assert connection.execute("SELECT count(DISTINCT md5(n::text)) FROM generate_series(1, 300000) AS s(n)").fetchall() == [(300_000,)]
+        assert time.monotonic() - began >= 17
+
+
 def stand_by_with_a_disk_that_can_fail(pair, error, folder):
     standby = pair.coordinators[1]
     fail = give_a_disk_that_can_fail(standby, error, folder)

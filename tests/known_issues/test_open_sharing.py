@@ -5,9 +5,7 @@ import psycopg
 import pytest
 from harness import Running, wait_until
 from harness.clients import new_user
-from harness.cluster import preloading
 from harness.tap import Tap
-from test_failing_disks import SLOW_DISK
 from test_s3 import LARGE_WRITE, ONE_TASK
 
 
@@ -31,17 +29,6 @@ def test_kn54_a_users_idle_cursors_hold_up_none_of_their_other_results(start_clu
             connection = stack.enter_context(cluster.connect(options="-c statement_timeout=20s"))
             connection.execute(f"BEGIN; DECLARE c CURSOR FOR SELECT md5(n::text) FROM generate_series({number}, 1000000) AS s(n)")
             assert connection.execute("FETCH 1 FROM c").fetchall()
-
-
-@pytest.mark.xfail(strict=False, raises=psycopg.OperationalError, reason="kn59 in journal/open-bugs.md")
-def test_kn59_a_query_waits_for_a_spool_that_is_very_slow_on_every_store(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1, stores=2, start=False)
-    source = SLOW_DISK.replace('strstr(path, "/tables/") && strstr(path, ".parquet")', 'strstr(path, "/spool/")')
-    environment = preloading(tmp_path, source) | {"SLOW_FROM": str(tmp_path)}
-    for store in cluster.stores:
-        store.environment |= environment
-    with cluster.restore().connect(options="-c statement_timeout=200s") as connection:
-        assert connection.execute("SELECT md5(n::text) FROM generate_series(1, 3000000) AS s(n)").rowcount == 3_000_000
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="kn41 in journal/open-bugs.md")

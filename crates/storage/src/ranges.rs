@@ -173,10 +173,11 @@ impl Storage {
         if let Some(bulk) = shard.bulk.as_ref().filter(|_| demand.bytes <= MAX_READ_BYTES) {
             let explain = |error: Error| error.context(format_args!("store {} failed", shard.url));
             let progress = bulk.progress(Direction::Read);
-            // The disk may only be slow. That is worth waiting for, unless the data can be made again on another store.
+            // The disk may only be slow. That is worth waiting for, unless the data can be made again on a faster store.
             let can_move = ranges.iter().any(|(path, _)| is_spooled(path));
             let patience = demand.lost_store_patience.filter(|_| can_move);
-            let stuck = patience.map(|patience| progress.until_stuck_for(patience));
+            let has_alternative = || !self.shards.iter().all(|shard| shard.reads_slowly());
+            let stuck = patience.map(|patience| progress.until_stuck_for(patience, has_alternative));
             let outcome = tokio::select! {
                 biased;
                 outcome = shard.persist(demand, || read_in_turn(shard, bulk, ranges, turns)) => outcome,
