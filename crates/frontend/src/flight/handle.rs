@@ -15,6 +15,7 @@ use aws_lc_rs::{digest::SHA256_OUTPUT_LEN, hmac};
 use bytes::Bytes;
 use crossdock_expression::{canonical_type, cast, refuse_finer_times, refuse_invalid_values};
 use crossdock_plan::schema_of;
+use crossdock_plan::{Extension, is_marked_as_uuid};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{Statement, Users};
 use datafusion_common::ScalarValue;
@@ -104,5 +105,12 @@ impl Handle {
 }
 
 fn values_of(row: &RecordBatch) -> Result<Vec<ScalarValue>> {
-    row.columns().iter().map(|column| Ok(ScalarValue::try_from_array(column, 0)?)).collect()
+    let values = row.columns().iter().zip(row.schema_ref().fields()).map(|(column, field)| {
+        let column = match is_marked_as_uuid(field) {
+            true => cast(&cast(column, &canonical_type(column.data_type()))?, &Extension::Uuid.data_type())?,
+            false => column.clone(),
+        };
+        Ok(ScalarValue::try_from_array(&column, 0)?)
+    });
+    values.collect()
 }

@@ -92,5 +92,5 @@ pub fn decoder_of(request: Request<PeekableFlightDataStream>) -> FlightDataDecod
 
 pub async fn next_payload(decoder: &mut FlightDataDecoder) -> Result<Option<DecodedPayload>> {
     let decoded = decoder.try_next().await.map_err(|error| ErrorKind::Protocol.with(error.to_string()))?;
-    Ok(decoded.map(|decoded| decoded.payload))
+    decoded.map(|decoded| super::extension_types::as_meant(decoded.payload)).transpose()
 }

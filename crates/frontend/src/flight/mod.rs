@@ -10,6 +10,7 @@
 mod bindings;
 mod decoded;
 mod endpoints;
+mod extension_types;
 mod handle;
 mod ingest;
 mod keys;
