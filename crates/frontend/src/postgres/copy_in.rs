@@ -202,7 +202,7 @@ impl CopyIn {
                 .with(format!("COPY: literal {found} found in data, after \"{text:.100}\""));
             return Err(error.with_hint("Escape it with a backslash, or in CSV put its field in quotes."));
         }
-        Ok(Some((line.length(), line.is_end_marker())))
+        Ok(Some((line.length(), line.is_end_marker(format))))
     }
 
     /// PostgreSQL's text format ignores what follows the end marker. In CSV, that marker may have been meant as a row.

@@ -38,8 +38,8 @@ impl Line<'_> {
         self.text.len() + self.ending.len()
     }
 
-    pub fn is_end_marker(&self) -> bool {
-        self.text == END_MARKER
+    pub fn is_end_marker(&self, format: &LineFormat) -> bool {
+        self.text == END_MARKER && !(format.csv && self.ending.is_empty())
     }
 }
 
@@ -146,7 +146,7 @@ impl LineFormat {
             let mut rest = Some(line.text);
             for (column, builder) in columns.iter().zip(&mut *builders) {
                 let fields = rest.ok_or_else(|| missing_data(column))?;
-                let (length, is_plain) = self.text_field(fields, &mut unescaped);
+                let (length, is_plain) = self.text_field(fields, &mut unescaped)?;
                 rest = fields.get(length + 1..);
                 match &fields[..length] {
                     raw if raw == self.null().as_bytes() => builder.append_null(),
@@ -167,21 +167,25 @@ impl LineFormat {
 
     /// Returns the length of the first field, and whether it stands for itself. If it does not, its
     /// value is left in `unescaped`.
-    fn text_field(&self, bytes: &[u8], unescaped: &mut Vec<u8>) -> (usize, bool) {
+    fn text_field(&self, bytes: &[u8], unescaped: &mut Vec<u8>) -> Result<(usize, bool), Error> {
         let delimiter = self.delimiter() as u8;
         let mut index =
             bytes.iter().position(|&byte| byte == delimiter || byte == b'\\').unwrap_or(bytes.len());
         if bytes.get(index) != Some(&b'\\') {
-            return (index, true);
+            return Ok((index, true));
         }
         unescaped.clear();
         unescaped.extend(&bytes[..index]);
         while let Some(&byte) = bytes.get(index).filter(|&&byte| byte != delimiter) {
+            if bytes[index..].starts_with(END_MARKER) {
+                let error = ErrorKind::BadFile.with("end-of-copy marker is not alone on its line");
+                return Err(error.with_hint("Write a backslash that belongs to a value twice."));
+            }
             let (value, length) = if byte == b'\\' { unescape(&bytes[index + 1..]) } else { (byte, 0) };
             unescaped.push(value);
             index += 1 + length;
         }
-        (index, false)
+        Ok((index, false))
     }
 }
 
