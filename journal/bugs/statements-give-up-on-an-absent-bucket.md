@@ -1,6 +1,6 @@
 # Some statements gave up on another party's bucket after 4 s
 
-Needless failure (kn59). Fixed, but for a spool that is very slow on every store.
+Needless failure (kn59). Fixed.
 
 **How it showed.** An outage of 15 s failed `CREATE VIEW`, a query that was reading a long Parquet footer, and the first query after a failover.
 A request that was failing when its node was paused gave up as soon as the node woke.
@@ -11,7 +11,7 @@ answered was known only in memory. A request's patience was measured by a clock 
 **Fix.** The view's check waits, and can be cancelled meanwhile. A footer gives its turn back, waits until one byte can be read, and queues again.
 Endpoints that a coordinator inherits are taken to be right. Noting each first answer in the root would have made a read commit. Every request's patience runs on a stopwatch that counts a pause as 2 s.
 
-**Left.** An endpoint that only a catalog names is in doubt again if any connection is added before its first use. A spool that takes 15 s on every store [still fails a query](very-slow-disk-fails-queries.md).
+**Left.** An endpoint that only a catalog names is in doubt again if any connection is added before its first use.
 
 **Cost.** A mistyped endpoint that is still there after a restart fails after 2 minutes, and not 4 s. Each request has one more timer.
 

@@ -8,7 +8,7 @@ Broken promise. Fixed.
 
 **Fix.** Only reads of the spool are given up so early, since that data can be made again on another store.
 
-**Cost.** A task that reads a table from a disk that really hangs keeps its slot until its requests time out, as it did before that fix. If every store is that slow for the spool too, a query that reads the spool can still fail.
+**Cost.** A task that reads a table from a disk that really hangs keeps its slot until its requests time out, as it did before that fix.
 
 **Test.** `tests/test_failing_disks.py::test_a_query_waits_for_a_disk_that_is_very_slow`
 

@@ -1,0 +1,18 @@
+# A query never ended if the spool was slow on every store
+
+Hang (the rest of kn59). Fixed.
+
+**How it showed.** Each `open` in the spool of two stores took 17 s. A query whose tasks read the spool had not ended after 10 minutes.
+
+**Cause.** A task [gives up such a read](queries-wait-for-a-store-whose-disk-hangs.md) after 15 s, so that its input is made again on another store, even if that is as slow.
+
+**Fix.** A node remembers that a store was stuck until that answers promptly. A read is given up only while some store is not so marked. The query takes 2 minutes.
+
+**Wrong guess.** Our expected failure read a large result, which the coordinator does with more patience. It failed only because 100 MB at that pace outlast its timeout,
+and with a tenth of the rows it passed without the fix. The new test has tasks read the spool.
+
+**Cost.** If the disks of all stores hang, tasks keep their slots until their requests time out.
+
+**Test.** `tests/test_failing_disks.py::test_a_query_waits_for_a_spool_that_is_very_slow_on_every_store`
+
+**Found by** our own list of known issues.
