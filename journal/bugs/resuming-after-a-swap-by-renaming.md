@@ -24,3 +24,10 @@ It passes with this patch. Our own test uses a query that never ends.
 
     -SLOW = "md5(repeat(n::text, 1000))"
     +SLOW = "md5(repeat(n::text, 20000))"
+
+**An outside case needs a correction.** On a fast machine, ex1's query ends in 2 s, before its first checkpoint, at a3f88f76 too. With every assertion kept, this copy passes:
+
+```diff
+-SLOW = "md5(repeat(n::text, 1000))"
++SLOW = "md5(repeat(n::text, 4000))"
+```

@@ -1,8 +1,8 @@
-# A query never ended if the spool was slow on every store
+# A query failed if the spool was slow on every store
 
-Hang (the rest of kn59). Fixed.
+Needless failure (the rest of kn59). Fixed.
 
-**How it showed.** Each `open` in the spool of two stores took 17 s. A query whose tasks read the spool had not ended after 10 minutes.
+**How it showed.** Each `open` in the spool of two stores took 17 s. A query whose tasks read the spool failed with 58030 after 7 minutes.
 
 **Cause.** A task [gives up such a read](queries-wait-for-a-store-whose-disk-hangs.md) after 15 s, so that its input is made again on another store, even if that is as slow.
 
