@@ -13,7 +13,7 @@ FOLDER = Path(__file__).parent / "sql"
 def engines(tmp_path_factory):
     reference = Reference()
     reference.db.execute((FOLDER / "tables.sql").read_text())
-    cluster = Cluster(tmp_path_factory.mktemp("sql"))
+    cluster = Cluster(tmp_path_factory.mktemp("sql"), reuse=True)
     try:
         cluster.restore()
         for (table,) in reference.rows("SHOW TABLES"):
