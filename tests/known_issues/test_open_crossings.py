@@ -2,7 +2,6 @@
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from lake.parties import error_of
 
 
 def is_open(bug):
