@@ -21,7 +21,7 @@ use super::recursion_limits::has_correlated_recursion;
 use crate::limits;
 use crate::sugar::sets;
 use crate::tree::{
-    Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Tree, counts_rows, safety, scalar,
+    Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, counts_rows, safety, scalar,
 };
 
 pub fn decorrelate(tree: &mut Tree) -> Result<()> {
@@ -259,8 +259,8 @@ struct Domain<'a> {
     outer: Vec<Column>,
     /// The arrays among them whose digests are among them too, and serve as keys in their place.
     digested: ColumnSet,
-    /// Inside the step of a recursion that is itself being carried.
-    is_in_step: bool,
+    /// Inside the step of a recursion that is itself being carried, its own columns and then the outer ones that it carries.
+    round: Option<Vec<Column>>,
     /// Below a risky operator, which must see no value that the left side does not have.
     is_exact: bool,
     /// Whether equal values are told apart.
@@ -289,7 +289,7 @@ impl<'a> Domain<'a> {
         let (digested, digests): (ColumnSet, Vec<_>) =
             outer_rows::digest_arrays(&mut left, right, &outer, &mut tree.columns).into_iter().unzip();
         outer.extend(digests);
-        Self { left, outer, digested, is_in_step: false, is_exact: false, has_forms, tree }
+        Self { left, outer, digested, round: None, is_exact: false, has_forms, tree }
     }
 
     fn columns(&mut self) -> &mut Columns {
@@ -309,12 +309,23 @@ impl<'a> Domain<'a> {
     }
 
     fn is_read_by(&self, node: &Node) -> bool {
-        (self.is_in_step && node.reads_a_round())
+        (self.round.is_some() && node.reads_a_round())
             || node.nodes().any(|node| node.operator.reads().iter().any(|column| self.outer.contains(column)))
     }
 
     /// The distinct values of `outer`.
     fn values(&mut self) -> Result<Output> {
+        // A step sees only its own round, and not one that the left side reads. But its own carries the values that still matter.
+        if let Some(round) = self.round.clone().filter(|_| self.origin().reads_a_round()) {
+            let read = Operator::Read {
+                source: Source::PreviousRound,
+                columns: round.into_iter().zip(0..).collect(),
+            };
+            let round =
+                Output { node: Node { operator: read, inputs: Vec::new() }, columns: self.outer.clone() };
+            let Output { node, columns } = round.copy(self.columns());
+            return Ok(Output { node: node.distinct(&columns), columns });
+        }
         if self.needs_the_very_rows() && self.left.can_be_shared() {
             self.left = self.tree.materialize(self.left.take());
         }
@@ -526,17 +537,20 @@ impl<'a> Domain<'a> {
     }
 
     fn carry_union(&mut self, Node { mut operator, inputs }: Node) -> Result<Output> {
-        let was_in_step = self.is_in_step;
+        let enclosing_round = self.round.clone();
         let is_recursion = matches!(operator, Operator::Recursion { .. });
         let carry_input = |(index, input): (usize, Node)| -> Result<Output> {
-            self.is_in_step |= index == 1 && is_recursion;
+            if let (1, Operator::Recursion { columns, .. }) = (index, &operator) {
+                self.round =
+                    Some(columns.iter().map(|(column, _)| column).chain(&self.outer).copied().collect());
+            }
             // A recursion numbers its rows as they arrive.
             let order = if is_recursion { input.order().to_vec() } else { Vec::new() };
             let carried = self.carry(input)?;
             Ok(Output { node: carried.node.sort(order), ..carried })
         };
         let inputs: Vec<_> = inputs.into_iter().enumerate().map(carry_input).try_collect()?;
-        self.is_in_step = was_in_step;
+        self.round = enclosing_round;
         let carried = self.columns().union_columns(&inputs);
         let columns = carried.iter().map(|(column, _)| *column).collect();
         if let Operator::Union(sources) | Operator::Recursion { columns: sources, .. } = &mut operator {
