@@ -15,8 +15,12 @@ The first version wrote on the statement's own thread, so a disk that hung stopp
 
 **Cost.** Up to three small writes for each statement, without a sync.
 
-**Left.** A lost folder or a power cut still loses 5 s, a standby stores its leftovers only once it serves, and an outage still drops what passes 64 MiB.
-Putting a write's event in its commit would close that for writes, and has not been tried.
+**A lost folder.** Each commit now carries, in the root, the events of the changes that no stored batch has (`audit/tail.rs`). A successor looks for them in the predecessor's last files, and stores the rest.
+That file gives way if the predecessor's own later batches still come. Storing a batch before each acknowledgement was rejected, since it adds a request and a file to every write.
+It costs no request for a commit. The root grows by those events, compressed: at most 512 KiB before compression, and a batch is written early at 128 KiB. The tests are in `tests/test_trail_of_changes.py`.
+
+**Left.** A lost folder or a power cut still loses 5 s of logins, reads, refusals and uses of the Iceberg catalog. So it does a change, if one late batch of a replaced coordinator arrives and the next does not.
+A standby stores its leftovers only once it serves, and an outage still drops what passes 64 MiB.
 
 **Test.** `test_a_crash_loses_no_event_of_the_trail_and_repeats_none` in `tests/test_watching.py`.
 

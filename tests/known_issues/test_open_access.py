@@ -4,11 +4,11 @@ import pytest
 
 
 @pytest.mark.xfail(strict=False, reason="kn9 in journal/open-bugs.md; a batch may happen to be written in time")
-def test_kn9_the_trail_outlasts_the_coordinators_disk(start_cluster):
+def test_kn9_the_trail_of_reads_outlasts_the_coordinators_disk(start_cluster):
     cluster = start_cluster(workers=1)
-    cluster.query("CREATE SCHEMA noted")
+    cluster.query("SELECT current_user AS noted")
     cluster.coordinator.restart(wipe_disk=True)
-    assert cluster.restore().value("SELECT count(*) FROM system.audit WHERE sql = 'CREATE SCHEMA noted'") == 1
+    assert cluster.restore().value("SELECT count(*) FROM system.audit WHERE sql = 'SELECT current_user AS noted'") == 1
 
 
 @pytest.mark.parametrize("value", ["doc", pytest.param("docs[1]", marks=pytest.mark.xfail(strict=True, reason="t6e in journal/open-bugs.md"))], ids=["control", "in an array"])

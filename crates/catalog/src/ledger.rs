@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use crossdock_commit::Landing;
@@ -49,6 +49,13 @@ pub(crate) struct Ledger {
     abandoned_appends: Mutex<Vec<Verdict>>,
     /// Whether a visible change whose write failed may have landed, or may yet, without [`Self::root`] showing it.
     is_in_doubt: AtomicBool,
+    pub rider: OnceLock<Rider>,
+}
+
+/// See [`crate::Catalog::send_with_each_change`].
+pub(crate) struct Rider {
+    pub key: &'static str,
+    pub value: Box<dyn Fn() -> Option<String> + Send + Sync>,
 }
 
 /// Changes that go to the store in one write.
@@ -129,6 +136,7 @@ impl Ledger {
             abandoned: Mutex::default(),
             abandoned_appends: Mutex::default(),
             is_in_doubt: false.into(),
+            rider: OnceLock::new(),
         }
     }
 
@@ -333,8 +341,12 @@ impl Ledger {
             self.has_group.notified().await;
             // Everyone who is waiting for the queue joins the group first.
             let mut queue = self.queue.lock().await;
-            let Some(group) = queue.take() else { continue };
+            let Some(mut group) = queue.take() else { continue };
             let is_visible = !group.root.looks_like(&self.root());
+            if let Some(rider) = self.rider.get().filter(|_| is_visible) {
+                group.root.values.remove(rider.key);
+                group.root.values.extend((rider.value)().map(|value| (rider.key.to_owned(), value)));
+            }
             let (durable, outcome) = self.propose(group.root, is_visible, copy_timeout).await;
             match outcome {
                 Ok(Landing::Landed) if is_visible => copy_timeout = FIRST_COPY_TIMEOUT,

@@ -344,6 +344,15 @@ impl Catalog {
         read(self.shared.ledger.root().values.get(key).map(String::as_str))
     }
 
+    /// From now on, each commit that a client can see also sets the value of `key`. Only the first call counts.
+    pub fn send_with_each_change(
+        &self,
+        key: &'static str,
+        value: impl Fn() -> Option<String> + Send + Sync + 'static,
+    ) {
+        self.shared.ledger.rider.set(ledger::Rider { key, value: Box::new(value) }).ok();
+    }
+
     /// Resolves if a value has changed since the last call, whatever its author was told. There may be only one caller.
     pub async fn until_a_value_changes(&self) {
         self.shared.ledger.has_new_values.notified().await;

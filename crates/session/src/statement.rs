@@ -310,6 +310,13 @@ impl Statement {
             || self.syntax().is_some_and(crate::tables::handles)
     }
 
+    /// One that takes changes back counts. So do all that are ours alone, though a few of them only look.
+    pub(crate) fn may_change_the_catalog(&self) -> bool {
+        use ast::Statement::{Copy, Rollback};
+        self.changes_tables()
+            || matches!(self.syntax(), None | Some(Copy { to: false, .. } | Rollback { .. }))
+    }
+
     /// Whether it changes nothing unless a query of its own has succeeded first.
     pub(crate) fn begins_with_a_query(&self) -> bool {
         use StatementKind::{Export, Optimize, Refresh};

@@ -4,6 +4,8 @@
 //! Batches are written often, so that a lost machine loses little, and from time to time those since the last merge are
 //! written again as one file. A reader skips any file whose batches another one has too, so merging needs no commit.
 
+mod recovery;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -23,10 +25,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Event;
 use super::ledger::{Author, Ledger};
+use super::tail::{self, Tail};
 use crate::blocking;
 use crate::table_builder::TableBuilder;
 
-/// The loss of the coordinator's machine loses the events of about this long.
+/// The loss of the coordinator's machine loses the events of about this long, but for those in the [`Tail`].
 const BATCH_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a batch waits for its second store once the first has it, and how often missing copies are made after that.
 const SECOND_COPY_PATIENCE: Duration = Duration::from_secs(2);
@@ -46,6 +49,11 @@ const SPARE_BYTES: usize = 16 << 20;
 const LAST_BATCH: u64 = u64::MAX;
 /// The number of the batch that is made after a crash, of the events that were in none.
 const RECOVERED_BATCH: u64 = u64::MAX - 1;
+/// The events that only the root had make a batch too. Its number is this plus that of the first batch that was missing.
+/// Should that one or a later one still come, from a coordinator that was only paused or from its folder, it takes their place.
+const FIRST_CARRIED_BATCH: u64 = 1 << 62;
+/// A power cut may leave the folder with only some of the root's events. This batch has what the earlier of the two lacked.
+const COMPLETING_BATCH: u64 = u64::MAX - 2;
 const LEDGER_FOLDER: &str = "audit";
 /// The random number in a name is at least this, so that no date or counter in another program's name passes for one.
 const LEAST_RANDOM: u64 = 1 << 32;
@@ -57,6 +65,8 @@ pub(super) struct Files {
     author: Author,
     /// It is locked after `waiting`.
     ledger: Mutex<Ledger>,
+    /// No other lock is taken while this is held.
+    tail: Arc<Mutex<Tail>>,
     retention: Duration,
     waiting: Mutex<Waiting>,
     has_waiting: Notify,
@@ -107,7 +117,11 @@ impl Files {
             merged_at: None,
         };
         let author = (coordinator.epoch().0, rand::random_range(LEAST_RANDOM..=u64::MAX));
+        let tail = Arc::new(Mutex::new(Tail::new(author, coordinator.catalog().value(tail::KEY))));
+        let rider = tail.clone();
+        coordinator.catalog().send_with_each_change(tail::KEY, move || rider.lock().value());
         Self {
+            tail,
             catalog: coordinator.catalog().clone(),
             storage: coordinator.storage().clone(),
             author,
@@ -126,10 +140,16 @@ impl Files {
 
     pub fn note_start(&self, entry: u64, event: &Event) {
         self.ledger.lock().note_start(entry, event);
+        self.tail.lock().note_start(entry, event);
     }
 
     pub fn forget(&self, entry: u64) {
-        self.ledger.lock().note_end(entry, None);
+        self.note_end(entry, None);
+    }
+
+    fn note_end(&self, entry: u64, event: Option<&Event>) {
+        self.ledger.lock().note_end(entry, event);
+        self.tail.lock().note_end(entry, event);
     }
 
     pub fn push(&self, entry: u64, event: Event) {
@@ -137,14 +157,15 @@ impl Files {
         let spare_bytes = if waiting.has_much_of(event.sender) { 0 } else { SPARE_BYTES };
         if waiting.bytes > MAX_WAITING_BYTES + spare_bytes {
             waiting.dropped += 1;
-            return self.ledger.lock().note_end(entry, None);
+            return self.forget(entry);
         }
-        self.ledger.lock().note_end(entry, Some(&event));
+        self.note_end(entry, Some(&event));
         waiting.bytes += event.bytes();
         *waiting.bytes_by_user.entry(event.sender).or_default() += event.bytes();
         waiting.events.push(event);
         self.has_waiting.notify_one();
-        if waiting.bytes > FULL_BATCH_BYTES && !self.is_failing.load(Relaxed) {
+        if (waiting.bytes > FULL_BATCH_BYTES || self.tail.lock().is_full()) && !self.is_failing.load(Relaxed)
+        {
             self.has_full_batch.notify_one();
         }
     }
@@ -164,30 +185,6 @@ impl Files {
     /// It makes no request while nothing happens. Merging and copying need every store, so batches do not wait for them.
     pub async fn keep_writing(self: Arc<Self>) {
         tokio::join!(self.keep_sending(), self.keep_merging(), self.keep_copying(), self.recover_in_time());
-    }
-
-    async fn recover_in_time(&self) {
-        while let Err(error) = self.recover().await {
-            tracing::warn!(%error, "cannot yet add an earlier coordinator's last events to the audit trail");
-            sleep(COPY_INTERVAL).await;
-        }
-    }
-
-    /// Stores what earlier coordinators have left in the ledger's folder.
-    async fn recover(&self) -> Result<()> {
-        let leftovers = self.ledger.lock().leftovers();
-        for leftover in blocking(move || Ok(leftovers())).await? {
-            let (path, author, batch) =
-                (leftover.path.clone(), leftover.author, leftover.batch.unwrap_or(RECOVERED_BATCH));
-            let events = blocking(move || Ok(leftover.events()?)).await?;
-            let has_it = |file: &Listed| file.holds(author, batch);
-            if !events.is_empty() && !self.list().await?.0.iter().any(has_it) {
-                self.put(author, batch, batch, &events).await?;
-            }
-            blocking(move || Ok(std::fs::remove_file(path)?)).await?;
-        }
-        self.has_recovered.send_replace(true);
-        Ok(())
     }
 
     async fn keep_sending(&self) {
@@ -237,6 +234,7 @@ impl Files {
         let Waiting { events, dropped, .. } = std::mem::take(&mut *waiting);
         if !events.is_empty() {
             self.ledger.lock().close_batch(batch);
+            self.tail.lock().close_batch();
         }
         if dropped > 0 {
             tracing::error!(
@@ -350,9 +348,11 @@ impl Files {
         files.sort_by_key(|file| (file.author, file.first, std::cmp::Reverse(file.last)));
         let mut live: Vec<Listed> = Vec::new();
         let mut merged = Vec::new();
-        for file in files {
-            match live.last().filter(|wider| wider.author == file.author && wider.last >= file.last) {
-                Some(wider) => merged.push((file, wider.object.modified)),
+        let replaced_at: Vec<_> = files.iter().map(|file| file.replaced_at(&files)).collect();
+        for (file, replaced_at) in files.into_iter().zip(replaced_at) {
+            let wider = live.last().filter(|wider| wider.author == file.author && wider.last >= file.last);
+            match wider.map(|wider| wider.object.modified).or(replaced_at) {
+                Some(moment) => merged.push((file, moment)),
                 None => live.push(file),
             }
         }
@@ -360,7 +360,10 @@ impl Files {
     }
 
     async fn put_batch(&self, batch: u64, events: &[Event]) -> Result<()> {
-        self.put(self.author, batch, batch, events).await.map(|()| self.ledger.lock().forget_batch(batch))
+        self.put(self.author, batch, batch, events).await?;
+        self.ledger.lock().forget_batch(batch);
+        self.tail.lock().forget_batch(batch);
+        Ok(())
     }
 
     async fn put(&self, author: Author, first: u64, last: u64, events: &[Event]) -> Result<()> {
@@ -417,6 +420,20 @@ fn path_of((epoch, random): Author, first: u64, last: u64) -> String {
 }
 
 impl Listed {
+    /// See [`FIRST_CARRIED_BATCH`].
+    fn first_missing_batch(&self) -> Option<u64> {
+        self.first.checked_sub(FIRST_CARRIED_BATCH).filter(|_| self.first < COMPLETING_BATCH)
+    }
+
+    fn replaced_at(&self, files: &[Self]) -> Option<SystemTime> {
+        let missing = self.first_missing_batch()?;
+        let mut others =
+            files.iter().filter(|file| file.author == self.author && file.first_missing_batch().is_none());
+        others
+            .find(|file| file.last >= missing && file.last != COMPLETING_BATCH)
+            .map(|file| file.object.modified)
+    }
+
     fn holds(&self, author: Author, batch: u64) -> bool {
         self.author == author && (self.first..=self.last).contains(&batch)
     }

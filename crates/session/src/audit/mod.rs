@@ -1,6 +1,7 @@
 //! The audit trail: who did what, from where, to which objects, and how it ended.
 //!
 //! Recording an [`Event`] puts it in a queue, of which `ledger` keeps a copy on the local disk.
+//! `tail` puts the events of changes into their commits too.
 //! `files` writes the queue to the store every few seconds,
 //! and `system.audit` reads those files as any table is read, on the workers.
 //!
@@ -10,6 +11,7 @@ mod disk;
 mod files;
 mod ledger;
 mod requests;
+mod tail;
 
 use std::collections::{BTreeSet, HashMap};
 use std::net::IpAddr;
@@ -62,6 +64,9 @@ pub(crate) struct Event {
     input_bytes: u64,
     result_rows: u64,
     profile: Option<String>,
+    /// Whether it may lead to a commit.
+    #[serde(skip)]
+    may_change: bool,
 }
 
 /// A cheap handle; clones share everything.
@@ -139,6 +144,7 @@ impl Audit {
             input_bytes: 0,
             result_rows: 0,
             profile: None,
+            may_change: matches!(action, "load" | "commit"),
         };
         let draft = Arc::new(Mutex::new(Draft {
             event,
@@ -201,6 +207,7 @@ impl Entry {
     pub(crate) fn of_statement(self, statement: &Statement) -> Self {
         self.set_sql(&statement.text_while_waiting());
         self.draft.lock().has_hidden_values |= statement.parameter_count() > 0;
+        self.draft.lock().event.may_change = statement.may_change_the_catalog();
         self.note_start();
         self
     }

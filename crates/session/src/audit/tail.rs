@@ -1,0 +1,145 @@
+//! The events of changes that no stored batch has yet. They go into the root with each commit, so that a change which has
+//! landed is in the trail even if the coordinator's machine is lost.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::UNIX_EPOCH;
+
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::file::reader::ChunkReader;
+use serde::{Deserialize, Serialize};
+
+use super::Event;
+use super::ledger::Author;
+
+/// The key of the root's value, which is lines of JSON, compressed.
+pub(super) const KEY: &str = "audit-tail";
+/// With so many bytes of events that have ended, a batch is due.
+const FULL_BYTES: usize = 128 << 10;
+/// The root takes no more than this, before compression. The latest events come first.
+const MAX_BYTES: usize = 4 * FULL_BYTES;
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// It is stored.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Carried {
+    pub author: Author,
+    /// No earlier batch has the event.
+    pub least_batch: u64,
+    pub event: Event,
+}
+
+pub(super) struct Tail {
+    author: Author,
+    next_batch: u64,
+    /// By the entry's number.
+    lines: BTreeMap<u64, Line>,
+    /// Of those that the next batch will have.
+    waiting_bytes: usize,
+    /// What earlier coordinators have left in the root, until it is known to be stored.
+    pub inherited: Vec<Carried>,
+}
+
+struct Line {
+    json: Vec<u8>,
+    /// `None` while the entry is under way.
+    batch: Option<u64>,
+}
+
+impl Tail {
+    pub fn new(author: Author, stored: Option<String>) -> Self {
+        let lines = stored.and_then(|text| zstd::decode_all(&BASE64_STANDARD.decode(text).ok()?[..]).ok());
+        let inherited =
+            lines.unwrap_or_default().split(|&byte| byte == b'\n').flat_map(serde_json::from_slice).collect();
+        Self { author, next_batch: 0, lines: BTreeMap::new(), waiting_bytes: 0, inherited }
+    }
+
+    pub fn note_start(&mut self, entry: u64, event: &Event) {
+        if event.may_change {
+            self.lines.insert(entry, Line { json: self.line_of(event.clone().interrupted()), batch: None });
+        }
+    }
+
+    /// Without an event, the entry leaves no row.
+    pub fn note_end(&mut self, entry: u64, event: Option<&Event>) {
+        self.lines.remove(&entry);
+        if let Some(event) = event.filter(|event| event.may_change) {
+            let json = self.line_of(event.clone());
+            self.waiting_bytes += json.len();
+            self.lines.insert(entry, Line { json, batch: Some(self.next_batch) });
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.waiting_bytes > FULL_BYTES
+    }
+
+    /// All events that have ended since the last call become the next batch.
+    pub fn close_batch(&mut self) {
+        self.next_batch += 1;
+        self.waiting_bytes = 0;
+    }
+
+    pub fn forget_batch(&mut self, batch: u64) {
+        self.lines.retain(|_, line| line.batch != Some(batch));
+    }
+
+    pub fn value(&self) -> Option<String> {
+        let inherited: Vec<_> = self.inherited.iter().map(encode).collect();
+        let mut text = Vec::new();
+        for line in self.lines.values().rev().map(|line| &line.json).chain(&inherited) {
+            if text.len() + line.len() <= MAX_BYTES {
+                text.extend_from_slice(line);
+            }
+        }
+        let text = Some(text).filter(|text| !text.is_empty())?;
+        Some(BASE64_STANDARD.encode(zstd::bulk::compress(&text, COMPRESSION_LEVEL).ok()?))
+    }
+
+    fn line_of(&self, event: Event) -> Vec<u8> {
+        encode(&Carried {
+            author: self.author,
+            least_batch: self.next_batch,
+            event: Event { profile: None, ..event },
+        })
+    }
+}
+
+fn encode(carried: &Carried) -> Vec<u8> {
+    [&serde_json::to_vec(carried).unwrap_or_default()[..], b"\n"].concat()
+}
+
+/// Returns those of `events` that a `file` of the trail lacks, and whether it has any other.
+/// An event is known by its user and the microsecond of its start.
+pub(super) fn compare(
+    file: impl ChunkReader + 'static,
+    mut events: Vec<Event>,
+) -> Result<(Vec<Event>, bool)> {
+    let builder = ParquetRecordBatchReaderBuilder::try_new(file).map_err(unreadable)?;
+    let (rows, sought) = (builder.metadata().file_metadata().num_rows() as usize, events.len());
+    let columns = ProjectionMask::columns(builder.parquet_schema(), ["started_at", "user_name"]);
+    for batch in builder.with_projection(columns).build().map_err(unreadable)? {
+        let batch = batch.map_err(unreadable)?;
+        let [times, users] = batch.columns() else { return Err(unreadable("it lacks a column")) };
+        let times = times
+            .as_primitive_opt::<TimestampMicrosecondType>()
+            .ok_or_else(|| unreadable("it has no times"))?;
+        let users = arrow::compute::cast(users, &DataType::Utf8).map_err(unreadable)?;
+        let found: HashSet<_> = times.iter().zip(users.as_string::<i32>()).collect();
+        events.retain(|event| {
+            let started = event.started.duration_since(UNIX_EPOCH).ok().map(|time| time.as_micros() as i64);
+            !found.contains(&(started, Some(event.user.as_str())))
+        });
+    }
+    let has_others = rows > sought - events.len();
+    Ok((events, has_others))
+}
+
+fn unreadable(error: impl std::fmt::Display) -> Error {
+    ErrorKind::Corrupt.with(format!("cannot read a file of the audit trail: {error}"))
+}

@@ -1,0 +1,69 @@
+"""A change that has landed is in the audit trail once, whatever becomes of the coordinator's folder."""
+import os
+import shutil
+
+import pytest
+from harness import wait_until
+from test_standby import Pair
+
+CHANGES = ["CREATE TABLE noted AS SELECT current_date AS day", "INSERT INTO noted TABLE noted", "DELETE FROM noted", "CREATE ROLE noted"]
+
+
+def noted(cluster):
+    return cluster.query("SELECT sql, sqlstate IS NULL FROM system.audit WHERE sql LIKE '%noted%' ORDER BY started_at")
+
+
+@pytest.mark.parametrize("stored", [0, 2, 4])
+def test_the_trail_of_changes_outlasts_the_coordinators_disk(start_cluster, stored):
+    cluster = start_cluster(workers=1)
+    for count, sql in enumerate(CHANGES, 1):
+        cluster.query(sql)
+        if count == stored:
+            noted(cluster)
+    for round in range(2):
+        cluster.coordinator.restart(wipe_disk=True)
+        cluster.restore().query(f"CREATE SCHEMA other{round}")
+        found = noted(cluster)
+        assert [sql for sql, _ in found] == CHANGES
+        assert all(has_succeeded for _, has_succeeded in found[:max(stored, 3)])
+
+
+def test_the_statements_of_a_transaction_outlast_the_coordinators_disk(start_cluster):
+    cluster = start_cluster(workers=1)
+    with cluster.connect() as connection, connection.transaction():
+        for sql in CHANGES[:3]:
+            connection.execute(sql)
+    cluster.coordinator.restart(wipe_disk=True)
+    assert noted(cluster.restore()) == [(sql, True) for sql in CHANGES[:3]]
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["at once", "after a successor"])
+@pytest.mark.parametrize("share", [1, 0.5], ids=["whole", "after a power cut"])
+def test_a_folder_that_comes_back_repeats_no_event_and_hides_none(start_cluster, tmp_path, share, is_late):
+    cluster = start_cluster(workers=1)
+    for sql in CHANGES:
+        cluster.query(sql)
+    cluster.coordinator.kill()
+    shutil.move(cluster.coordinator.dir / "audit", tmp_path / "audit")
+    for file in (tmp_path / "audit").iterdir():
+        os.truncate(file, int(file.stat().st_size * share) if file.name.endswith("-open") else 0)
+    if is_late:
+        assert [sql for sql, _ in noted(cluster.restore())] == CHANGES
+        cluster.coordinator.kill()
+    shutil.copytree(tmp_path / "audit", cluster.coordinator.dir / "audit", dirs_exist_ok=True)
+    assert [sql for sql, _ in noted(cluster.restore())] == CHANGES
+
+
+def test_a_coordinator_that_was_only_paused_repeats_no_event(start_cluster):
+    pair = Pair(start_cluster)
+    cluster, [first, standby] = pair.cluster, pair.coordinators
+    for sql in CHANGES:
+        cluster.query(sql)
+    first.pause()
+    wait_until(lambda: "serving clients" in standby.log(), "the takeover")
+    with cluster.connect(host=standby.host) as connection:
+        count = "SELECT count(*) FROM system.audit WHERE sql LIKE '%noted%'"
+        assert connection.execute(count).fetchall() == [(4,)]
+        first.resume()
+        wait_until(lambda: "standing by" in first.log(), "it to write its last batch and stand by")
+        assert connection.execute(count).fetchall() == [(4,)]
