@@ -184,3 +184,14 @@ def test_a_read_that_was_cancelled_just_before_a_crash_cannot_be_resumed(start_c
     resumed = Running(fail_over(cluster), f"RESUME QUERY '{query}'")
     wait_until(resumed.is_done, "the refusal")
     assert resumed.error.sqlstate == "42704"
+
+
+def test_a_resumed_refresh_does_not_undo_a_later_one_that_had_nothing_to_do(start_cluster):
+    cluster = start_cluster(workers=1, reuse=True)
+    cluster.query("CREATE TABLE s AS SELECT 1 AS n; CREATE MATERIALIZED VIEW m AS SELECT * FROM s")
+    cluster.query("INSERT INTO s VALUES (2)")
+    query = crash_before_any_task(cluster, "REFRESH MATERIALIZED VIEW public.m")
+    cluster.query("DELETE FROM s WHERE n = 2")
+    cluster.query("REFRESH MATERIALIZED VIEW m")
+    cluster.query(f"RESUME QUERY '{query}'")
+    assert cluster.query("TABLE m") == [(1,)]

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 
 use crate::origin::is_all_ours;
 use crate::retention::Retention;
+use crate::sweep::Chore;
 use crate::{Catalog, Transaction};
 
 /// The property that turns maintenance of a table `on` or `off`.
@@ -117,7 +118,12 @@ impl Transaction {
         // A claim outlasts its commit, so in this order no rival slips through.
         let is_claimed = self.catalog.shared.claims.check_unclaimed(&folder).is_err();
         let root = self.catalog.shared.ledger.root();
+        // A statement that waits to be resumed has only its open write, and a job between two tries only its pins.
+        let is_its_write =
+            |chore: &Chore| matches!(chore, Chore::Open { table_folder, .. } if *table_folder == folder);
         Ok(is_claimed
+            || root.chores.values().any(is_its_write)
+            || crate::ReadSet::pinned_by(&root.values).any(|pinned| pinned.folder == folder)
             || root.pointer_in(&folder).map(|latest| latest.last_write())
                 != seen.as_ref().map(|seen| seen.last_write()))
     }
