@@ -15,7 +15,7 @@ whether the files stay. For one file, it compares the file's size and date with 
 A new file that was taken away before the successor looked cannot be told from one that never landed, and is written again.
 
 No marker can tell the two apart on S3, since a crash can fall between the marker and the copy. Failing the job whenever the file is absent would fail jobs that never wrote.
-A multipart copy whose id is in the receipt would tell, since the upload vanishes as the file appears. That has not been tried. `tests/known_issues/test_open_jobs.py` has the case.
+A multipart copy whose id is in the receipt would tell, since the upload vanishes as the file appears. That has not been tried. It needs the right to list parts and a service that copies into a part, and it changes the file's ETag and the event that a bucket sends. `tests/known_issues/test_open_jobs.py` has the case.
 
 **A job succeeded before its `_SUCCESS` existed** (t5d, from the outside test of this fix). The successor left the mark to the cleaner, which waits for the lease. Without a crash, too, the job's end was committed before the mark.
 Now the successor writes the mark itself, and the job ends with the commit after the mark.

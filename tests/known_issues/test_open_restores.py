@@ -1,0 +1,45 @@
+"""What is left of the bugs of restores and of copied stores. Each test asserts what should hold."""
+import shutil
+
+import pytest
+from lake.parties import error_of
+from test_bucket_restores import download, steps_two_and_three, upload
+from test_jobs_in_backups import run_jobs_and_roll_back, with_waiting_jobs
+from test_sound_copies import READ, ROWS, start_with_a_flipped_bit_and_no_checksums, with_a_foreign_file
+from test_store_upkeep import NO_CACHE, Service, comes_true, rows_or_error, stop
+
+
+def is_open(bug):
+    return pytest.mark.xfail(strict=True, reason=f"{bug} in journal/open-bugs.md")
+
+
+@is_open("op1")
+def test_op1_an_export_that_was_taken_away_is_not_repeated_after_a_restore_in_place(start_cluster, tmp_path):
+    cluster = with_waiting_jobs(start_cluster(workers=1), folder := tmp_path / "exports")
+    run_jobs_and_roll_back(cluster, folder)
+    shutil.rmtree(folder / "rows")
+    error_of(cluster.restore(), "WAIT FOR JOB 'folder'")
+    assert not list(folder.glob("rows/*.parquet"))
+
+
+@is_open("h3d")
+def test_h3d_a_table_that_was_made_after_the_backup_leaves_no_files(start_cluster, moto):
+    bucket = (service := Service(moto)).new_bucket()
+    cluster = start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=service.environment)
+    stop(cluster.coordinator)
+    backup = download(service, bucket)
+    cluster.restore().query("CREATE TABLE t AS SELECT 'ann' AS name")
+    stop(cluster.coordinator)
+    upload(service, bucket, backup)
+    steps_two_and_three(cluster)
+    assert comes_true(lambda: not service.keys(bucket, "c/tables/"), 5)
+
+
+@is_open("t7e")
+def test_t7e_a_copy_with_late_checksums_gives_no_wrong_answer_while_the_other_store_is_away(start_cluster, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
+    start_with_a_flipped_bit_and_no_checksums(cluster, cluster.stores[0])
+    cluster.stores[1].kill()
+    found = rows_or_error(cluster, READ)
+    assert isinstance(found, str) or found == ROWS
