@@ -153,3 +153,23 @@ def test_a_member_with_a_reused_name_does_not_cast_doubt_on_the_column(lake):
         import_file(lake, rows.drop_columns("a"))
     expire_earlier_snapshots(lake)
     assert lake.cluster.query("SELECT a, (s).a FROM lake.sales.t") == [(None, "member")] * 2
+
+
+@pytest.mark.parametrize("change", ["our drop", "their drop", "rename and drop", "drop and add"])
+def test_an_earlier_version_keeps_the_values_of_fields_that_were_dropped_later(lake, change):
+    rows = pa.table({"n": [1], "a": ["A"], "s": [{"kept": 2, "gone": 3}], "items": [[{"x": 4}]]})
+    table = lake.theirs.create_table("sales.t", rows.schema)
+    import_file(lake, rows)
+    table.refresh().manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "v1").commit()
+    if change == "our drop":
+        lake.cluster.query("ALTER TABLE lake.sales.t DROP a, DROP items")
+    elif change == "rename and drop":
+        rename(lake, "az")
+        alter(lake).delete_column("z").delete_column("s").commit()
+    else:
+        alter(lake).delete_column("a").delete_column(("s", "gone")).commit()
+    if change == "drop and add":
+        alter(lake).add_column("a", StringType()).commit()
+        assert lake.cluster.query("SELECT a FROM lake.sales.t") == [(None,)]
+    earlier = "SELECT a, (s).gone, (items[1]).x FROM lake.sales.t FOR VERSION AS OF 'v1'"
+    assert lake.cluster.query(earlier) == lake.cluster.query(f"{earlier} WHERE a = 'A'") == [("A", 3, 4)]

@@ -251,7 +251,10 @@ pub(crate) fn schema_of(fields: Vec<NestedFieldRef>, identifier_ids: Vec<i32>) -
 }
 
 pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Vec<TableColumn>> {
-    let mapping = name_mapping(metadata)?;
+    let mapping = match schema.schema_id() == metadata.current_schema_id() {
+        true => name_mapping(metadata)?,
+        false => mapping_with_dropped_fields(metadata)?,
+    };
     let mapped: Option<Vec<_>> = mapping.as_ref().map(|mapping| mapping.fields().iter().collect());
     let columns = schema.as_struct().fields().iter().map(|field| {
         column_of(field, mapped.as_deref())
@@ -280,7 +283,11 @@ fn mark_lasting_names(column: &mut TableColumn, metadata: &TableMetadata) {
 
 /// For each field that an equality delete may compare, a column that reads it and nothing else. That includes
 /// the fields that have been dropped, and those inside structs. `read` is the schema that the rows are read in.
-pub(crate) fn key_columns(metadata: &TableMetadata, read: &Schema) -> Result<HashMap<i32, TableColumn>> {
+pub(crate) fn key_columns(
+    metadata: &TableMetadata,
+    read: &Schema,
+    mapping: Option<NameMapping>,
+) -> Result<HashMap<i32, TableColumn>> {
     fn leaves(column: TableColumn) -> Vec<(i32, TableColumn)> {
         let DataType::Struct(members) = &column.data_type else { return vec![(column.field_id, column)] };
         let mut found = Vec::new();
@@ -293,7 +300,6 @@ pub(crate) fn key_columns(metadata: &TableMetadata, read: &Schema) -> Result<Has
         }
         found
     }
-    let mapping = name_mapping(metadata)?;
     let mapped: Option<Vec<_>> = mapping.as_ref().map(|mapping| mapping.fields().iter().collect());
     // Later schemas have the wider types, and so replace what earlier ones say.
     let mut schemas: Vec<_> = metadata.schemas_iter().collect();
@@ -380,6 +386,34 @@ pub(crate) fn name_mapping(metadata: &TableMetadata) -> Result<Option<NameMappin
     mapping
         .transpose()
         .map_err(|error| ErrorKind::Corrupt.with(format!("its name mapping is damaged: {error}")))
+}
+
+/// For reading only. Some catalogs take a dropped field out of the mapping, though earlier versions and equality deletes
+/// still read it. Here it has the names that the schemas gave it. [`crate::contested_names`] settles those that another
+/// field has had too.
+pub(crate) fn mapping_with_dropped_fields(metadata: &TableMetadata) -> Result<Option<NameMapping>> {
+    fn lost(field: &NestedField, siblings: &[&MappedField], current: &Schema) -> Option<MappedField> {
+        let is_dropped = current.field_by_id(field.id).is_none();
+        if !is_dropped && field.field_type.is_primitive() {
+            return None;
+        }
+        let own = siblings.iter().find(|mapped| mapped.field_id() == Some(field.id));
+        let members: Vec<_> = own.iter().flat_map(|own| own.fields()).map(AsRef::as_ref).collect();
+        let parts: Vec<_> =
+            children_of(field).iter().filter_map(|part| lost(part, &members, current)).collect();
+        let is_lost = is_dropped && own.is_none_or(|own| own.names().is_empty());
+        let names = Vec::from_iter(is_lost.then(|| field.name.clone()));
+        (is_lost || !parts.is_empty()).then(|| MappedField::new(Some(field.id), names, parts))
+    }
+    let Some(mapping) = name_mapping(metadata)? else { return Ok(None) };
+    let mapped: Vec<_> = mapping.fields().iter().collect();
+    let fields = metadata.schemas_iter().flat_map(|schema| schema.as_struct().fields());
+    let mut found: Vec<_> =
+        fields.filter_map(|field| lost(field, &mapped, metadata.current_schema())).collect();
+    // The schemas come in no fixed order.
+    found.sort_by_cached_key(|field| serde_json::json!(field).to_string());
+    found.dedup();
+    Ok(Some(NameMapping::new([mapping.fields(), &found].concat())))
 }
 
 /// Adds to `known` the current columns' names, and any that another client has put into the mapping of `metadata`. The

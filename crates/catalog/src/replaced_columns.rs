@@ -13,7 +13,7 @@ use iceberg::spec::{MAIN_BRANCH, TableMetadata};
 use itertools::Itertools;
 
 use crate::Catalog;
-use crate::layout::key_columns;
+use crate::layout::{key_columns, name_mapping};
 use crate::manifest::Content;
 use crate::metadata::references;
 use crate::version::CONCURRENT_READS;
@@ -97,7 +97,7 @@ impl Catalog {
                 }
             }
         }
-        let columns = key_columns(after, after.current_schema())?;
+        let columns = key_columns(after, after.current_schema(), name_mapping(after)?)?;
         let reads: Vec<_> = gained.iter().map(|file| files.reader.footer(file)).collect();
         let mut footers = stream::iter(reads).buffer_unordered(CONCURRENT_READS);
         while let Some(footer) = footers.try_next().await? {

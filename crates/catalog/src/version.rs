@@ -16,7 +16,7 @@ use uuid::Uuid;
 use crate::files::{Files, refused};
 use crate::history::milliseconds_of;
 use crate::later_writes::{LaterWrite, later_writes};
-use crate::layout::{columns_of, key_columns, partitioning_of};
+use crate::layout::{columns_of, key_columns, mapping_with_dropped_fields, partitioning_of};
 use crate::manifest::Manifest;
 use crate::manifest_list::LiveCounts;
 use crate::manifest_schema::{ManifestSchema, ManifestSchemas};
@@ -170,7 +170,11 @@ impl Version {
             has_unchecked_files: outlines.iter().any(|outline| outline.is_checked != Some(true)),
             data: data_list,
             deletes: list_of(&deletes)?,
-            key_columns: if deletes.is_empty() { HashMap::new() } else { key_columns(metadata, schema)? },
+            key_columns: if deletes.is_empty() {
+                HashMap::new()
+            } else {
+                key_columns(metadata, schema, mapping_with_dropped_fields(metadata)?)?
+            },
             statistics,
             ..layout
         })
