@@ -2,33 +2,28 @@
 //!
 //! The session's changes gather in its [`crossdock_catalog::Transaction`], and this file decides when
 //! they are committed or undone, and which snapshot each statement reads. As in PostgreSQL, statements
-//! that a client sends together form an implicit block. One that stands alone is a transaction by
-//! itself, and is run again if it loses to another writer.
+//! that a client sends together form an implicit block.
 
-use std::collections::HashSet;
-use std::ops::ControlFlow;
+mod autocommit;
+mod row_locks;
+
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
-use crossdock_catalog::{Claim, TEMPORARY_SCHEMA, Transaction};
+use crossdock_catalog::{Claim, Transaction};
 use crossdock_coordinator::Charge;
-use crossdock_plan::{Origin, TableRef};
+use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
-use datafusion_common::ScalarValue;
 use parking_lot::Mutex;
 
 use crate::audit::Uncommitted;
 use crate::canceller::unless;
-use crate::query::MAX_TABLES;
-use crate::resumption::Execution;
 use crate::settings::Settings;
 use crate::tables::DeferredExpiry;
 use crate::{Outcome, Session, Statement};
 
 const MAX_SAVEPOINTS: usize = 1000;
-/// Statements that stand alone take turns, so one can lose only to a block, or to a change of columns.
-const MAX_TRIES: usize = 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum TransactionState {
@@ -199,48 +194,6 @@ impl Session {
         self.catalog.check_changes_still_apply()
     }
 
-    /// `SELECT ... FOR UPDATE` locks nothing. Its transaction fails instead, if it commits any change after
-    /// someone else has written to one of the tables, or has locked one and committed a change.
-    ///
-    /// The clause reaches the tables below a view. A view that an earlier version stored may have one of its own.
-    pub(crate) fn watch_tables_read_for_update(&mut self, statement: &Statement) -> Result<()> {
-        let (Some(syntax), Some(_)) = (statement.syntax(), &self.block) else { return Ok(()) };
-        if matches!(syntax, ast::Statement::Explain { .. }) {
-            return Ok(());
-        }
-        let mut pending = relations_with_lock(&statement.parsed, None);
-        if crate::tables::target_of(syntax).is_some() {
-            let _ = ast::visit_relations(syntax, |name| {
-                pending.push((crossdock_sql::any_table_name(name), None));
-                ControlFlow::<()>::Continue(())
-            });
-        }
-        let mut seen = HashSet::new();
-        while let Some((name, lock)) = pending.pop() {
-            // Binding refuses a query that reads so many.
-            if seen.len() > 3 * MAX_TABLES || !seen.insert((name.clone(), lock)) {
-                continue;
-            }
-            if let Some(view) = self.catalog.view(&name) {
-                let mut charge = self.allowance().nothing();
-                // Whatever is wrong with the view is for binding to report, to those who may know.
-                if let Ok(query) =
-                    crossdock_sql::parse_stored_query(&view.query, |bytes| charge.resize(bytes))
-                {
-                    pending.extend(relations_with_lock(&query, lock));
-                }
-            } else if lock.is_some() && name.origin != Origin::Cluster {
-                return Err(ErrorKind::Unsupported.with("cannot lock rows that are kept outside the cluster"));
-            } else if lock.is_some() && name.schema != TEMPORARY_SCHEMA && self.catalog.contains(&name) {
-                // The others are this session's own, common table expressions, system tables, or errors that
-                // binding will report.
-                self.permit_change()?;
-                self.catalog.watch(&name, lock == Some(ast::LockType::Update))?;
-            }
-        }
-        Ok(())
-    }
-
     /// An idle session must not keep old files from being deleted. A repeatable block keeps its snapshot, and whatever
     /// reads in it from now on, even to describe a statement, comes after the statement that took it.
     pub(crate) fn release_snapshot(&mut self) {
@@ -275,61 +228,6 @@ impl Session {
 
     pub(crate) fn is_in_repeatable_block(&self) -> bool {
         self.block.as_ref().is_some_and(|block| block.repeatable_read)
-    }
-
-    /// Runs a statement that changes tables. Outside any block, it is committed too.
-    pub(crate) async fn change(
-        &mut self,
-        statement: &Statement,
-        parameters: Vec<ScalarValue>,
-    ) -> Result<Outcome> {
-        if self.block.is_some() {
-            self.catalog.check_watched_tables()?;
-            return unless(self.interruption(), self.change_tables(statement, parameters)).await;
-        }
-        let mut tries = 0;
-        loop {
-            tries += 1;
-            self.begin_implicit_block();
-            let attempt = async {
-                let _turn = self.wait_for_rivals(statement).await?;
-                self.take_snapshot()?;
-                let statement = &*self.qualify_again(statement);
-                self.watch_tables_read_for_update(statement)?;
-                let outcome =
-                    unless(self.interruption(), self.change_tables(statement, parameters.clone())).await?;
-                self.end_job_with_transaction(&outcome)?;
-                self.commit_implicit_block().await.map(|()| outcome)
-            };
-            let error = match attempt.await {
-                Ok(outcome) => return Ok(outcome),
-                Err(error) => error,
-            };
-            self.fail_transaction();
-            if !self.may_retry(&error, tries) {
-                return Err(error);
-            }
-            self.prepare_retry();
-        }
-    }
-
-    /// Whether a statement that stands alone starts over after `error`.
-    pub(crate) fn may_retry(&self, error: &Error, tries: usize) -> bool {
-        error.kind == ErrorKind::Conflict
-            && tries < MAX_TRIES
-            && self.execution.as_ref().is_none_or(Execution::may_start_over)
-    }
-
-    /// For a statement that starts over after a conflict, with the latest versions of its tables.
-    pub(crate) fn prepare_retry(&mut self) {
-        // With its old time, it would conflict with the same write at every try.
-        if std::mem::take(self.has_missed_a_write.get_mut()) {
-            self.statement_began = Some(Utc::now());
-        }
-        self.warnings.clear();
-        if let Some(execution) = &mut self.execution {
-            execution.earlier_reads = Default::default();
-        }
     }
 
     pub(crate) fn is_read_only(&self) -> bool {
@@ -595,16 +493,6 @@ impl Modes {
         }
         Ok(found)
     }
-}
-
-/// What a statement's query reads, each with the stronger of the query's own lock and `outer`.
-fn relations_with_lock(
-    statement: &crossdock_sql::Statement,
-    outer: Option<ast::LockType>,
-) -> Vec<(TableRef, Option<ast::LockType>)> {
-    let own = statement.query().and_then(|query| query.locks.first()).map(|lock| lock.lock_type);
-    let names = crossdock_sql::table_references(statement, &Default::default());
-    names.into_iter().map(|name| (name, own.max(outer))).collect()
 }
 
 /// A `ROLLBACK` that ought to have undone something that it could not fails rather than pretend.
