@@ -55,6 +55,13 @@ def test_a_rollback_takes_back_an_expiry_that_waits_for_the_commit(cluster, t, e
     assert versions(cluster, t) == left
 
 
+@pytest.mark.parametrize(("ending", "left"), [("ROLLBACK", [1, 2]), ("COMMIT", [2])])
+def test_an_expiry_after_begin_waits_for_the_commit_even_if_the_table_is_unchanged(cluster, t, ending, left):
+    insert(cluster, t, 1)
+    assert warnings_of(cluster, "BEGIN", f"CALL expire_versions({t}, 1)", ending) == []
+    assert versions(cluster, t) == left
+
+
 def test_an_expiry_warns_if_a_kept_version_has_rows_that_the_current_one_lacks(cluster, t):
     [warning] = warnings_of(cluster, f"DELETE FROM {t} WHERE id < 60; CALL expire_versions({t}, 2); SELECT 1")
     assert "deleted rows stay in the store" in warning

@@ -342,10 +342,12 @@ impl Session {
 
     /// If this fails, the block has ended all the same, and has been rolled back.
     async fn commit_block(&mut self, mut block: Block) -> Result<()> {
+        let mut has_changes = false;
         let commit = async {
             self.finish_ingestions().await?;
+            has_changes = self.catalog.has_changed_since(&block.start.catalog);
             // As in PostgreSQL, an error of a held cursor undoes the changes of its transaction.
-            if self.catalog.has_changed_since(&block.start.catalog) {
+            if has_changes {
                 let held = self.cursors.finish_held_since(block.start.moment, self.allowance());
                 unless(self.interruption(), held).await?;
             }
@@ -360,9 +362,11 @@ impl Session {
         self.settings.end_block();
         self.close_block();
         let expiries = std::mem::take(&mut block.expiries);
+        let mut has_committed = has_changes || block.irreversible > 0;
         drop(block);
         for (_, expiry) in expiries {
-            self.expire_after_commit(expiry).await;
+            self.expire_after_commit(expiry, has_committed).await?;
+            has_committed = true;
         }
         Ok(())
     }
