@@ -5,6 +5,7 @@ from contextlib import nullcontext
 import psycopg
 import pyarrow
 import pytest
+from harness import wait_until
 from test_iceberg import catalog_of, no_proxy  # noqa: F401
 
 
@@ -60,6 +61,15 @@ def test_an_expiry_after_begin_waits_for_the_commit_even_if_the_table_is_unchang
     insert(cluster, t, 1)
     assert warnings_of(cluster, "BEGIN", f"CALL expire_versions({t}, 1)", ending) == []
     assert versions(cluster, t) == left
+
+
+@pytest.mark.long
+def test_a_deleted_row_leaves_its_file_once_its_last_version_has_expired_by_itself(cluster, t):
+    cluster.query(f"ALTER TABLE {t} SET (keep_versions = 1, delete_mode = 'merge-on-read')")
+    cluster.query(f"DELETE FROM {t} WHERE id = 7")
+    assert sorted(iceberg(cluster, t).inspect.files()["record_count"].to_pylist()) == [1, 100]
+    wait_until(lambda: versions(cluster, t)[0] > 2, "the file to be rewritten, and its versions to expire", timeout_s=240)
+    assert iceberg(cluster, t).inspect.all_files()["record_count"].to_pylist() == [99]
 
 
 def test_an_expiry_warns_if_a_kept_version_has_rows_that_the_current_one_lacks(cluster, t):

@@ -12,7 +12,8 @@ Broken promise. Fixed.
 
 **Other options.** To empty the cache at each new coordinator would make every failover cold. A durable position in the log would need a commit before each deletion, which a full store refuses.
 
-**What is left.** Automatic expiry rewrites no file, so only `expire_versions` erases a deleted row whose file is still in use.
+**Automatic expiry** rewrote no file, so a deleted row could stay for ever in a file that was still in use. Maintenance now rewrites an idle table's file once the oldest version has deleted one of its rows.
+That costs a rewrite for as little as one row, in tables that keep few versions. A tag on an earlier version holds it off, and keeps the file anyway. `tests/test_expiry.py::test_a_deleted_row_leaves_its_file_once_its_last_version_has_expired_by_itself` shows it.
 
 **Test.** `tests/test_table_cache.py::test_erased_rows_leave_the_cache_of_a_worker_that_was_away`
 

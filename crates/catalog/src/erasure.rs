@@ -4,8 +4,10 @@
 //! sums up those partitions. Other engines find their conflicts by these records, so they are written whole, and can only be
 //! left behind by a later snapshot. An equality delete file has values too, and may outlast all the files that it applied to.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
+use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::Result;
 use iceberg::spec::{FormatVersion, ManifestFile};
 
@@ -17,6 +19,19 @@ use crate::transaction::Changes;
 use crate::{Catalog, DataFile};
 
 impl Catalog {
+    /// The URLs of the files that hold a row which even the table's oldest version has deleted.
+    pub async fn files_with_expired_rows(&self, folder: &str) -> Result<HashSet<Arc<str>>> {
+        let Some(name) = self.shared.ledger.root().name_of(folder) else { return Ok(HashSet::new()) };
+        let pointer = self.pointer(&name)?;
+        let metadata = self.shared.files.metadata(&pointer.metadata).await?;
+        let Some(oldest) = metadata.snapshots().min_by_key(|snapshot| snapshot.sequence_number()) else {
+            return Ok(HashSet::new());
+        };
+        let oldest = TableRef { version: Some(AsOf::Number(oldest.snapshot_id())), ..name };
+        let files = self.pin_pointer(pointer, &oldest).await?.data_files(None).await?;
+        Ok(files.into_iter().filter(|file| file.deleted.by_position > 0).map(|file| file.url).collect())
+    }
+
     /// Commits a version with the same rows and no such traces, if the current one has any. The caller has the `turn` of the
     /// table in `folder`.
     pub(crate) async fn drop_traces_of_deleted_rows(&self, turn: &TableTurn<'_>, folder: &str) -> Result<()> {

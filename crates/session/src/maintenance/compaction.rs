@@ -42,7 +42,7 @@ pub(super) async fn run(database: &Database, folder: &str, aim: Aim, has_lost: b
     }
     session.catalog.take_snapshot();
     let table = session.table(&name).await?;
-    let files = aim.files_of(&table).await?;
+    let files = aim.files_of(catalog, folder, &table).await?;
     if files.is_empty() || !table.is_maintained() {
         return Ok(Step::default());
     }

@@ -210,7 +210,7 @@ impl Schedule {
 
     /// Returns whether that has improved the table.
     async fn compact(&self, database: &Database, folder: &str, table: &Table, aim: Aim) -> Result<bool> {
-        if aim.files_of(table).await?.is_empty() {
+        if aim.files_of(database.coordinator().catalog(), folder, table).await?.is_empty() {
             return Ok(false);
         }
         database.maintenance().update(table, |status| status.state = "compacting");

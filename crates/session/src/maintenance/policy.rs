@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use crossdock_catalog::{DataFile, Table};
+use crossdock_catalog::{Catalog, DataFile, Table};
 use crossdock_protocol::Result;
 
 /// Each tier's largest size, and how many writes of that size make a partition's files worth merging.
@@ -30,9 +30,16 @@ pub(super) enum Aim {
 }
 
 impl Aim {
-    pub async fn files_of(self, table: &Table) -> Result<Vec<DataFile>> {
+    pub async fn files_of(self, catalog: &Catalog, folder: &str, table: &Table) -> Result<Vec<DataFile>> {
         if let Self::FewerFiles { is_idle } = self {
-            return Ok(choose(table.data_files(None).await?, is_idle));
+            let chosen = choose(table.data_files(None).await?, is_idle);
+            if !(chosen.is_empty() && is_idle && table.has_delete_files()) {
+                return Ok(chosen);
+            }
+            // An idle table that needs nothing else sheds the deleted rows whose last version has expired.
+            let expired = catalog.files_with_expired_rows(folder).await?;
+            let is_due = |file: &DataFile| file.deleted.by_position > 0 && expired.contains(&file.url);
+            return Ok(one_step(table.data_files(None).await?.into_iter().filter(is_due)));
         }
         let urls = table.misencoded_files().await?;
         let files = if urls.is_empty() { Vec::new() } else { table.data_files(None).await? };
