@@ -154,3 +154,16 @@ def test_only_a_writable_location_lends_its_keys_to_a_write(lake):
     lake.cluster.query(f"DROP LOCATION theirs; {location}, writable)")
     lake.cluster.query("INSERT INTO keyless.sales.t VALUES (2)")
     assert lake.their_numbers() == [1, 2]
+
+
+def test_rights_are_granted_and_revoked_on_all_tables_in_an_attached_schema(lake):
+    lake.make([1])
+    login = new_user(lake.cluster, "none")
+    lake.cluster.query(f"GRANT SELECT ON ALL TABLES IN SCHEMA lake.sales TO {login[0]}")
+    with lake.cluster.connect(*login) as connection:
+        assert connection.execute("TABLE lake.sales.t").fetchall() == [(1,)]
+        lake.cluster.query(f"REVOKE SELECT ON ALL TABLES IN SCHEMA lake.sales FROM {login[0]}")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("TABLE lake.sales.t")
+    with pytest.raises(psycopg.errors.UndefinedObject):
+        lake.cluster.query(f"GRANT SELECT ON ALL TABLES IN SCHEMA lake.missing TO {login[0]}")

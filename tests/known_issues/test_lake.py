@@ -5,7 +5,6 @@ from contextlib import suppress
 import psycopg
 import pytest
 from harness import wait_until
-from harness.clients import new_user
 from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, s3_error
 from lake.spark import attach_crossdock
@@ -77,18 +76,6 @@ def test_spark_can_expire_versions_after_a_coordinator_whose_clock_was_ahead(spa
     cluster = with_a_table_dated_tomorrow(start_cluster, tmp_path)
     spark.sql(f"CALL {attach_crossdock(spark, cluster)}.system.expire_snapshots('public.t', timestamp'2099-01-01', 1)").collect()
     assert cluster.value("SELECT count(*) FROM system.table_versions") == 1
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.UndefinedObject, reason="ALL TABLES IN SCHEMA knows only the cluster's own schemas")
-def test_rights_are_granted_and_revoked_on_all_tables_in_an_attached_schema(lake):
-    lake.make([1])
-    login = new_user(lake.cluster, "none")
-    lake.cluster.query(f"GRANT SELECT ON ALL TABLES IN SCHEMA lake.sales TO {login[0]}")
-    with lake.cluster.connect(*login) as connection:
-        assert connection.execute("TABLE lake.sales.t").fetchall() == [(1,)]
-        lake.cluster.query(f"REVOKE SELECT ON ALL TABLES IN SCHEMA lake.sales FROM {login[0]}")
-        with pytest.raises(psycopg.errors.InsufficientPrivilege):
-            connection.execute("TABLE lake.sales.t")
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="the writer has no void transform")

@@ -36,7 +36,7 @@ impl Session {
                 let users = self.database.users();
                 let grantees = roles.iter().map(|name| users.role_id(name)).collect::<Result<Vec<_>>>()?;
                 for name in objects {
-                    for object in self.objects_named(*kind, name)? {
+                    for object in self.objects_named(*kind, name).await? {
                         for &grantee in &grantees {
                             self.catalog.set_grants(&object, grantee, &privileges, *is_grant)?;
                         }
@@ -52,7 +52,7 @@ impl Session {
                 if [PUBLIC, READERS, WRITERS].contains(&owner) {
                     return Err(ErrorKind::InvalidArgument.with("a built-in role cannot own anything"));
                 }
-                let objects = match self.objects_named(*kind, object) {
+                let objects = match self.objects_named(*kind, object).await {
                     Err(error) if *if_exists && error.kind == ErrorKind::UndefinedTable => Vec::new(),
                     objects => objects?,
                 };
@@ -108,7 +108,7 @@ impl Session {
         Ok(privileges)
     }
 
-    fn objects_named(&self, kind: ObjectKind, name: &ast::ObjectName) -> Result<Vec<Object>> {
+    async fn objects_named(&self, kind: ObjectKind, name: &ast::ObjectName) -> Result<Vec<Object>> {
         let mut parts: Vec<_> =
             name.0.iter().filter_map(ast::ObjectNamePart::as_ident).map(identifier).collect();
         if let (Some(catalog), [_], ObjectKind::Schema | ObjectKind::AllRelationsInSchema) =
@@ -135,6 +135,24 @@ impl Session {
                 let relations = self.catalog.tables().into_iter().chain(self.catalog.views());
                 relations
                     .filter(|name| name.origin == Origin::Cluster && name.schema == *schema)
+                    .map(|name| Object::relation(&name))
+                    .collect()
+            }
+            (ObjectKind::AllRelationsInSchema, [catalog, schema]) if is_attached(catalog) => {
+                let attached = self.catalog.outside().attached(catalog)?;
+                let tables = Box::pin(attached.all_tables_of(schema)).await?;
+                let origin = Origin::Catalog(catalog.clone());
+                let tables = tables
+                    .into_iter()
+                    .map(|name| TableRef { origin: origin.clone(), ..TableRef::current(schema, name) });
+                let views = self
+                    .catalog
+                    .views()
+                    .into_iter()
+                    .filter(|view| view.origin == origin && view.schema == *schema);
+                tables
+                    .filter(|name| self.catalog.may_see(name))
+                    .chain(views)
                     .map(|name| Object::relation(&name))
                     .collect()
             }

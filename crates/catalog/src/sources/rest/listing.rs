@@ -72,9 +72,16 @@ impl AttachedCatalog {
     async fn tables_of(&self, levels: &Namespace) -> Result<Vec<(String, String)>> {
         let route = format!("namespaces/{}/tables?", self.client.route_of(levels).await?);
         let found = self.list_unless_closed(&route, "identifiers").await?;
-        let names = found.iter().filter_map(|table| table["name"].as_str());
-        let names = names.filter(|name| !name.starts_with(TEMPORARY_PREFIX));
-        Ok(names.map(|name| (levels.join("."), name.to_owned())).collect())
+        Ok(table_names_in(&found).map(|name| (levels.join("."), name)).collect())
+    }
+
+    /// Unlike [`Self::tables_in`], this fails if the namespace is missing or closed.
+    pub async fn all_tables_of(&self, namespace: &str) -> Result<Vec<String>> {
+        if self.uuid_of_namespace(namespace).await?.is_none() {
+            return Err(ErrorKind::UndefinedObject.with(format!("schema \"{namespace}\" does not exist")));
+        }
+        let route = format!("namespaces/{}/tables?", self.namespace_route(namespace).await?);
+        Ok(table_names_in(&self.list(&route, "identifiers").await?).collect())
     }
 
     /// A table's columns and properties, with the sizes that its latest snapshot states. It cannot be scanned.
@@ -121,6 +128,11 @@ impl AttachedCatalog {
         ErrorKind::TooComplex
             .with(format!("catalog \"{}\" has more than {MAX_LISTED} tables", self.client.name))
     }
+}
+
+fn table_names_in(items: &[Value]) -> impl Iterator<Item = String> {
+    let names = items.iter().filter_map(|table| table["name"].as_str());
+    names.filter(|name| !name.starts_with(TEMPORARY_PREFIX)).map(str::to_owned)
 }
 
 fn namespaces_in(items: Vec<Value>) -> Vec<Namespace> {
