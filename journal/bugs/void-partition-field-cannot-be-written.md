@@ -1,13 +1,15 @@
 # A table with a `void` partition field cannot be written
 
-Broken promise. Open.
+Needless refusal (kn58). Fixed.
 
-**How it showed.** Spark dropped a partition field in format version 1, and upgraded the table to 2. Our `DELETE`, `UPDATE` and `INSERT OVERWRITE` then said that the field cannot be written.
+**How it showed.** Writes gave 0A000 once another engine had dropped a partition field in format version 1.
 
-**Cause.** Version 1 keeps a dropped field with the transform `void`, and our plans have no such transform.
+**Cause.** The writer had no such transform.
 
-**Fix.** None yet. Leaving the field out is not enough, because each manifest entry needs a null in its place. Its column may be gone, too.
+**Fix.** The writer gives null for `void`, and scans still do not skip by it. A void that still has its column's name is renamed in memory, since the `iceberg` crate refuses it.
 
-**Test.** `tests/known_issues/test_lake.py::test_a_table_with_a_void_partition_field_can_be_changed`
+**Cost.** None.
 
-**Found by** a tester of attached catalogs.
+**Test.** `tests/test_attached_layouts.py`
+
+**Found by** the outside review of known issues at a3f88f76.

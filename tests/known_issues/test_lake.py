@@ -8,7 +8,6 @@ from harness import wait_until
 from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, s3_error
 from lake.spark import attach_crossdock
-from pyiceberg.transforms import VoidTransform
 from test_attached_faults import wait_for_cleaning
 from test_clocks import with_a_table_dated_tomorrow
 from test_exports import EXPORT, is_copy_to, place  # noqa: F401
@@ -76,13 +75,6 @@ def test_spark_can_expire_versions_after_a_coordinator_whose_clock_was_ahead(spa
     cluster = with_a_table_dated_tomorrow(start_cluster, tmp_path)
     spark.sql(f"CALL {attach_crossdock(spark, cluster)}.system.expire_snapshots('public.t', timestamp'2099-01-01', 1)").collect()
     assert cluster.value("SELECT count(*) FROM system.table_versions") == 1
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.FeatureNotSupported, reason="the writer has no void transform")
-def test_a_table_with_a_void_partition_field_can_be_changed(lake):
-    lake.make([1, 2]).update_spec().add_field("n", VoidTransform(), "dropped").commit()
-    lake.cluster.query("UPDATE lake.sales.t SET n = 3 WHERE n = 2")
-    assert lake.their_numbers() == [1, 3]
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.DuplicateColumn, reason="a name mapping keeps old names, even if no file needs them")

@@ -345,6 +345,10 @@ pub(crate) fn children_of(field: &NestedField) -> Vec<&NestedFieldRef> {
 
 pub(crate) fn partitioning_of(spec: &PartitionSpec, columns: &[TableColumn]) -> Result<Vec<PartitionKey>> {
     let keys = spec.fields().iter().map(|field| {
+        if field.transform == IcebergTransform::Void {
+            // Its own column may have been dropped, and any other gives the same nulls.
+            return Ok(PartitionKey { column: 0, transform: Transform::Void });
+        }
         let column = columns.iter().position(|column| column.field_id == field.source_id);
         let key = column
             .zip(from_iceberg_transform(field.transform))
@@ -363,6 +367,7 @@ fn to_iceberg_transform(transform: Transform) -> IcebergTransform {
         Transform::Month => IcebergTransform::Month,
         Transform::Day => IcebergTransform::Day,
         Transform::Hour => IcebergTransform::Hour,
+        Transform::Void => IcebergTransform::Void,
         Transform::Bucket(count) => IcebergTransform::Bucket(count),
         Transform::Truncate(width) => IcebergTransform::Truncate(width),
     }

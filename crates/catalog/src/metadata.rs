@@ -35,7 +35,7 @@ const KEYED_ARRAYS: &[(&str, &str)] = &[
 /// Another party may have written it, and used parts of Iceberg that we do not know.
 pub(crate) fn parse(json: &Value) -> Result<TableMetadata> {
     let metadata =
-        TableMetadata::deserialize(&*with_stand_ins(with_sequence_numbers(with_sources_for_voids(json))))
+        TableMetadata::deserialize(&*with_stand_ins(with_sequence_numbers(with_acceptable_voids(json))))
             .map_err(|error| match unknown_type(&json["schemas"]) {
                 Some(name) => ErrorKind::Unsupported.with(format!("the Iceberg type {name} cannot be read")),
                 None => ErrorKind::Unsupported.with(format!(
@@ -118,14 +118,15 @@ pub(crate) fn check_transforms_are_known(metadata: &TableMetadata) -> Result<()>
 }
 
 /// In format version 1, a dropped partition field stays as a `void`, and its column may then be dropped too. The crate
-/// insists on a column. Since a void's value is always null, any other will do.
-fn with_sources_for_voids(json: &Value) -> Cow<'_, Value> {
+/// insists on a column. Since a void's value is always null, any other will do. The crate also refuses a void that
+/// still has a column's name, so that gets its id appended, as in Iceberg's Java library.
+fn with_acceptable_voids(json: &Value) -> Cow<'_, Value> {
     fn items(array: &Value) -> impl Iterator<Item = &Value> + Clone {
         array.as_array().into_iter().flatten()
     }
     let schema = items(&json["schemas"]).find(|schema| schema["schema-id"] == json["current-schema-id"]);
     let columns = items(&schema.unwrap_or(&json["schema"])["fields"]);
-    let ids = columns.filter(|column| column["type"].is_string()).map(|column| &column["id"]);
+    let ids = columns.clone().filter(|column| column["type"].is_string()).map(|column| &column["id"]);
     let specs =
         (0..items(&json["partition-specs"]).count()).map(|spec| format!("/partition-specs/{spec}/fields"));
     let mut mended = Cow::Borrowed(json);
@@ -137,6 +138,13 @@ fn with_sources_for_voids(json: &Value) -> Cow<'_, Value> {
                 && let Some(source) = mended.to_mut().pointer_mut(&format!("{spec}/{position}/source-id"))
             {
                 *source = other.clone();
+            }
+            if field["transform"] == "void"
+                && columns.clone().any(|column| column["name"] == field["name"])
+                && let Some(Value::String(name)) =
+                    mended.to_mut().pointer_mut(&format!("{spec}/{position}/name"))
+            {
+                *name = format!("{name}_{}", field["field-id"]);
             }
         }
     }

@@ -519,4 +519,6 @@ pub enum Transform {
     Hour,
     Bucket(u32),
     Truncate(u32),
+    /// Always null. It is what a dropped field leaves in format version 1.
+    Void,
 }

@@ -64,6 +64,7 @@ pub fn transform(values: &ArrayRef, transform: Transform) -> Result<ArrayRef> {
     };
     let integers = |values: Int32Array| Arc::new(values) as ArrayRef;
     let result = match transform {
+        Transform::Void => return Ok(integers(Int32Array::new_null(values.len()))),
         Transform::Identity => Some(values.clone()),
         Transform::Year => part(DatePart::Year).map(|years| integers(years.unary(|year| year - 1970))),
         Transform::Month => months().map(integers),

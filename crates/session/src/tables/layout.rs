@@ -102,7 +102,7 @@ pub(super) fn sorted(rows: Relation, partitioning: &[PartitionKey], order: Vec<S
     for PartitionKey { column, transform } in partitioning {
         let column = match transform {
             // No order of values gathers a bucket.
-            Transform::Bucket(_) => continue,
+            Transform::Bucket(_) | Transform::Void => continue,
             // The source of a transform gathers its partitions too, but leaves no room for another order.
             _ if transform == Transform::Identity || order.is_empty() => column,
             _ => {
@@ -131,7 +131,7 @@ fn period_of(time: &Expression, transform: Transform) -> Option<Expression> {
         Transform::Month => "month",
         Transform::Day => "day",
         Transform::Hour => "hour",
-        Transform::Identity | Transform::Bucket(_) | Transform::Truncate(_) => return None,
+        Transform::Identity | Transform::Bucket(_) | Transform::Truncate(_) | Transform::Void => return None,
     };
     let time = match time.data_type {
         // A date may lie beyond the range of timestamps.

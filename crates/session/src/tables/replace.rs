@@ -64,7 +64,7 @@ impl Session {
     ) -> Result<u64> {
         self.catalog.check_unchanged_since_read(name)?;
         let mut old = table.data_files(None).await?;
-        if table.partitioning().is_empty() {
+        if table.partitioning().iter().all(|key| key.transform == Transform::Void) {
             return self.catalog.replace(append, urls_of(&old), Rewrite::Exclusive);
         }
         if append.file_count() == 0 {

@@ -120,7 +120,7 @@ fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
         }
     }
     let mut create = format!("CREATE {temporary}TABLE {name} (\n    {}\n)", members.join(",\n    "));
-    let keys: Vec<_> = table.partitioning().iter().map(|key| partition_key(key, table)).collect();
+    let keys: Vec<_> = table.partitioning().iter().filter_map(|key| partition_key(key, table)).collect();
     if !keys.is_empty() {
         create += &format!(" PARTITION BY ({})", keys.join(", "));
     }
@@ -137,9 +137,10 @@ fn table_statements(name: &TableRef, table: &Table) -> Vec<String> {
     std::iter::once(create).chain(later).collect()
 }
 
-fn partition_key(key: &PartitionKey, table: &Table) -> String {
+fn partition_key(key: &PartitionKey, table: &Table) -> Option<String> {
     let column = quoted(&table.columns()[key.column].name);
-    match key.transform {
+    Some(match key.transform {
+        Transform::Void => return None,
         Transform::Identity => column,
         Transform::Year => format!("year({column})"),
         Transform::Month => format!("month({column})"),
@@ -147,5 +148,5 @@ fn partition_key(key: &PartitionKey, table: &Table) -> String {
         Transform::Hour => format!("hour({column})"),
         Transform::Bucket(count) => format!("bucket({count}, {column})"),
         Transform::Truncate(width) => format!("truncate({width}, {column})"),
-    }
+    })
 }
