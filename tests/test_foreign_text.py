@@ -122,3 +122,30 @@ def test_padding_stays_hidden_when_a_char_column_gets_another_type(shared, new_t
     shared.query(f"ALTER TABLE {{t}} ALTER code TYPE {new_type}")
     shared.query(f"ALTER TABLE {{t}} ALTER codes TYPE {new_type}[]")
     assert shared.query("SELECT code, codes FROM {t}") == [("DE", ["A"])] * 4
+
+
+@pytest.mark.parametrize("move", ["OPTIMIZE {t} ORDER BY n", "UPDATE {t} SET n = n + 10 WHERE n % 2 = 0", "DELETE FROM {t} WHERE n = 1"])
+def test_text_inside_arrays_and_structs_is_read_in_our_spelling_and_keeps_its_bytes(shared, move):
+    shared.query("""CREATE TABLE {t} AS SELECT ARRAY['1'::jsonb] AS docs,
+                    (SELECT s FROM (SELECT '1'::jsonb AS doc, 'a'::char(3) AS code) s) AS parts, 0::bigint AS n LIMIT 0""")
+    doc = {"$jsonb": FOREIGN["doc"]}
+    row = {"docs": [doc, None], "parts": {"c0:doc": doc, "c1:code": {"$char(3)": "DE "}}}
+    for numbers in [1, 2], [3, 4]:
+        shared.theirs().append(pa.Table.from_pylist([row | {"n": n} for n in numbers], shared.theirs().schema().as_arrow()))
+    read = f"""SELECT DISTINCT docs[1]::text, docs[2] FROM {{t}}
+               WHERE docs[1] = '{FOREIGN["doc"]}' AND (parts).doc = docs[1] AND (parts).code = 'DE'"""
+    for _ in range(2):
+        assert shared.query(read) == [(OURS["doc"], None)]
+        shared.query(move)
+        assert shared.query(f"""SELECT n FROM {{t}} WHERE docs[1] <> '{FOREIGN["doc"]}' OR (parts).doc <> docs[1]""") == []
+        assert all(stored == row for stored in shared.stored())
+
+
+@pytest.mark.parametrize("move", ["OPTIMIZE {t} ORDER BY n", "UPDATE {t} SET n = 0 WHERE n = 1"])
+@pytest.mark.parametrize("members", ["'a'::char(3) AS code", "'a'::char(3) AS code, '[1.0,  2]'::jsonb AS doc"])
+def test_our_own_struct_is_the_same_after_a_rewrite(shared, members, move):
+    value = f"(SELECT s FROM (SELECT {members}) s)"
+    shared.query(f"CREATE TABLE {{t}} AS SELECT n, CASE WHEN n <= 40 THEN {value} END AS p FROM generate_series(1, 50) g(n)")
+    for _ in range(2):
+        assert shared.query("SELECT p::text, count(*) FROM {t} WHERE n <= 40 GROUP BY p") == shared.query(f"SELECT {value}::text, 40")
+        shared.query(move)

@@ -148,6 +148,11 @@ fn parts_of(data_type: &DataType) -> &[FieldRef] {
     }
 }
 
+/// Whether Crossdock spells each value of the type in one way, and compares the spelling.
+fn has_own_spelling(data_type: &DataType) -> bool {
+    matches!(Extension::of(data_type), Some(Extension::Jsonb | Extension::TimeTz))
+}
+
 impl TableColumn {
     /// The type in which its writer takes values: the stored one, but with JSON and UUIDs as such.
     pub fn input_type(&self) -> DataType {
@@ -206,18 +211,23 @@ impl TableColumn {
         matches!(self.extension(), Some(Extension::Jsonb | Extension::TimeTz)) || self.drops_padding()
     }
 
+    /// The same for the parts of an array, a struct or a map. There, such text is stored in a struct that names its type,
+    /// and a `char(n)` keeps its padding.
+    pub fn has_normalized_parts(&self) -> bool {
+        crate::has_part(&self.data_type, &has_own_spelling) && !self.is_verbatim()
+    }
+
+    pub fn is_verbatim(&self) -> bool {
+        self.verbatim_of.is_some() || self.children.iter().any(Self::is_verbatim)
+    }
+
     /// The same column, but with plain text wherever a scan or a writer would normalize it. Other tools compare the
     /// stored bytes, so a value that only moves goes through this column. Returns `None` if it has no such text.
     pub fn verbatim(&self) -> Option<Self> {
-        let is_normalized = |part: &DataType| {
-            matches!(
-                Extension::of(part),
-                Some(Extension::Jsonb | Extension::TimeTz | Extension::Char(Some(_)))
-            )
-        };
-        if self.sql_type.data_type == self.data_type
-            || !crate::has_part(&self.sql_type.data_type, &is_normalized)
-        {
+        let is_char = |part: &DataType| matches!(Extension::of(part), Some(Extension::Char(Some(_))));
+        let sql_type = &self.sql_type.data_type;
+        let converts_char = *sql_type != self.data_type && crate::has_part(sql_type, &is_char);
+        if !converts_char && !crate::has_part(sql_type, &has_own_spelling) {
             return None;
         }
         let children = self.children.iter().map(|child| child.verbatim().unwrap_or_else(|| child.clone()));

@@ -21,7 +21,7 @@ use crossdock_plan::{Extension, TableColumn, TypeModifier, has_part};
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::Footer;
-use crate::write::{foreign_text_key, normalized_text, without_padding};
+use crate::write::{foreign_text_key, normalized_text, with_normalized_parts, without_padding};
 
 const UUID_BYTES: usize = 16;
 
@@ -45,7 +45,7 @@ impl Footer {
             Some(Extension::Char(_) | Extension::Varchar | Extension::Numeric(_)) | None => {
                 column.folder_value().is_some()
                     || self.checksums.is_none() && has_times(column)
-                    || column.drops_padding() && is_unchecked()
+                    || (column.drops_padding() || column.has_normalized_parts()) && is_unchecked()
                     || column.scan.zone_of_local_times.is_some() && self.has_local_times(field)
             }
         }
@@ -89,19 +89,21 @@ fn has_times(column: &TableColumn) -> bool {
 pub(super) fn validated(values: ArrayRef, column: &TableColumn, is_text: bool) -> Result<ArrayRef> {
     check_declared_limit(&values, column)
         .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))?;
-    let Some(extension) = column.extension().filter(|extension| !extension.is_string()) else {
-        if has_times(column) {
-            refuse_invalid_values(&values)
-                .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))?;
+    if has_times(column) {
+        refuse_invalid_values(&values)
+            .map_err(|error| error.context(format_args!("column \"{}\"", column.name)))?;
+    }
+    let mend_the_row = "UPDATE or DELETE its row, by way of other columns.";
+    let (stored, hint) = match column.extension().filter(|extension| !extension.is_string()) {
+        Some(Extension::Uuid) => (parsed_uuids(&values, is_text), mend_the_row),
+        Some(extension) => {
+            (normalized_text(&values, extension), "To read it as it is, change the column's type to text.")
         }
-        let values = if column.drops_padding() { without_padding(&values) } else { values };
-        return check_against_folder(&values, column).map(|()| values);
-    };
-    let (stored, hint) = match extension {
-        Extension::Uuid => {
-            (parsed_uuids(&values, is_text), "UPDATE or DELETE its row, by way of other columns.")
+        None if column.has_normalized_parts() => (with_normalized_parts(&values), mend_the_row),
+        None => {
+            let values = if column.drops_padding() { without_padding(&values) } else { values };
+            return check_against_folder(&values, column).map(|()| values);
         }
-        _ => (normalized_text(&values, extension), "To read it as it is, change the column's type to text."),
     };
     stored.map_err(|error| {
         error

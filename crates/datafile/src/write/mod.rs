@@ -25,7 +25,7 @@ use parquet::file::properties::WriterProperties;
 pub use partition::transform;
 use serde::{Deserialize, Serialize};
 pub use stored::{as_stored, file_batch, file_schema, normalized_text};
-pub(crate) use stored::{foreign_text_key, without_padding};
+pub(crate) use stored::{foreign_text_key, with_normalized_parts, without_padding};
 
 const FILE_BYTES: usize = 256 << 20;
 /// Each takes about a kilobyte of its writer's memory, and half as much of every reader's.

@@ -41,11 +41,30 @@ pub fn normalized_text(texts: &ArrayRef, extension: Extension) -> Result<ArrayRe
     }
 }
 
+/// Parses each `jsonb` and `timetz` that a struct in `values` wraps. Our writers store those as the engine holds them.
+pub(crate) fn with_normalized_parts(values: &ArrayRef) -> Result<ArrayRef> {
+    let data = values.to_data();
+    let parts = match Extension::of(values.data_type()) {
+        Some(extension @ (Extension::Jsonb | Extension::TimeTz)) => {
+            vec![unwrapped(&cast(&unwrapped(values)?, &extension.data_type())?)?.to_data()]
+        }
+        None if values.data_type().is_nested() => {
+            let parts = data.child_data().iter().cloned().map(make_array);
+            parts.map(|part| Ok(with_normalized_parts(&part)?.to_data())).collect::<Result<_>>()?
+        }
+        _ => return Ok(values.clone()),
+    };
+    Ok(make_array(data.into_builder().child_data(parts).build()?))
+}
+
 /// Whether a [verbatim](TableColumn::verbatim) column has a value that scans must normalize, or refuse.
 pub(super) fn has_foreign_text(values: &ArrayRef, column: &TableColumn) -> bool {
-    column
-        .verbatim_of
-        .is_some_and(|extension| !normalized_text(values, extension).is_ok_and(|ours| *ours == **values))
+    let ours = match column.verbatim_of {
+        _ if !column.is_verbatim() => return false,
+        Some(extension) if !values.data_type().is_nested() => normalized_text(values, extension),
+        _ => with_normalized_parts(values),
+    };
+    !ours.is_ok_and(|ours| *ours == **values)
 }
 
 /// The key in a footer's metadata which says that the column at `field` [has such values](has_foreign_text).
