@@ -9,6 +9,7 @@ from harness.clients import new_user
 from lake.parties import admits_doubt, error_of
 from lake.proxy import is_commit, lose_the_answer
 from test_attached_faults import expire_all_but_the_newest, wait_for_cleaning
+from test_files_without_ids import import_file
 
 STORY = [
     "CREATE TABLE {} PARTITION BY (k) AS SELECT i AS n, i % 3 AS k, 1.5::numeric(4, 1) AS price FROM generate_series(1, 90) g(i)",
@@ -281,6 +282,7 @@ def test_a_rename_neither_undoes_a_revoke_nor_gives_rights_on_a_later_table(lake
 
 def test_a_dropped_columns_name_is_not_reused_where_files_may_lack_field_ids(lake):
     lake.make([1], properties={"schema.name-mapping.default": '[{"field-id": 1, "names": ["n"]}]'})
+    import_file(lake, pa.table({"n": [2]}))
     lake.cluster.query("CREATE TABLE lake.sales.ours AS SELECT 1 AS n")
     for name in "t", "ours":
         lake.cluster.query(f"ALTER TABLE lake.sales.{name} ADD m bigint, DROP n")

@@ -77,14 +77,6 @@ def test_spark_can_expire_versions_after_a_coordinator_whose_clock_was_ahead(spa
     assert cluster.value("SELECT count(*) FROM system.table_versions") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.DuplicateColumn, reason="a name mapping keeps old names, even if no file needs them")
-def test_a_renamed_columns_name_is_free_where_all_files_have_field_ids(lake):
-    lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 1 AS n")
-    lake.cluster.query("ALTER TABLE lake.sales.t RENAME n TO old")
-    lake.cluster.query("ALTER TABLE lake.sales.t ADD n text")
-    assert lake.cluster.query("SELECT old, n FROM lake.sales.t") == [(1, None)]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="inferring a folder's columns needs its whole listing")
 def test_a_filter_on_partitions_shortens_the_listing_of_a_folder_whose_columns_are_inferred(place):
     bucket = Bucket(place)

@@ -13,7 +13,7 @@ use iceberg::spec::{
 use crate::fit::widens;
 use crate::layout::{
     NewColumn, built, changing, children_of, columns_of, name_mapping, partition_spec_by_ids, schema_of,
-    with_name_mapping, with_structs_marked,
+    with_name_mapping, with_structs_marked, without_mapped_name,
 };
 use crate::origin::{is_created_here, with_creator};
 use crate::types::{from_iceberg, to_iceberg};
@@ -41,6 +41,8 @@ pub enum TableChange {
     SortOrder(Vec<SortKey>),
     /// Lets the table hold files whose columns have no ids.
     MapNames,
+    /// Takes a name from the earlier column that the name mapping gives it to. No file may need it.
+    UnmapName(String),
     /// Lets a partitioned table hold files that belong to no partition.
     AllowUnpartitioned,
 }
@@ -61,6 +63,14 @@ pub enum ColumnChange {
 }
 
 impl TableChange {
+    pub(crate) fn new_column_name(&self) -> Option<&str> {
+        match self {
+            Self::AddColumn(NewColumn { name, .. })
+            | Self::Column { change: ColumnChange::Rename(name), .. } => Some(name),
+            _ => None,
+        }
+    }
+
     pub(crate) fn apply(&self, metadata: TableMetadata) -> Result<TableMetadata> {
         if !matches!(self, Self::Column { change: ColumnChange::ReplaceWithLast, .. }) {
             return self.apply_plainly(metadata);
@@ -121,6 +131,7 @@ impl TableChange {
                 let known = name_mapping(&metadata)?;
                 return with_name_mapping(metadata, known);
             }
+            Self::UnmapName(name) => return without_mapped_name(metadata, name),
             Self::AllowUnpartitioned => {
                 let spec = UnboundPartitionSpec::builder().build();
                 return built(changing(metadata, None)?.add_partition_spec(spec));

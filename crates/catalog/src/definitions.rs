@@ -36,7 +36,10 @@ fn changes_what_views_read(change: &TableChange) -> bool {
     match change {
         TableChange::Column { change: Rename(_) | Drop | ReplaceWithLast | Retype(_), .. } => true,
         TableChange::Column { change: AllowNulls | DropWriteDefault | Comment(_), .. } => false,
-        TableChange::Property { .. } | TableChange::MapNames | TableChange::AllowUnpartitioned => false,
+        TableChange::Property { .. }
+        | TableChange::MapNames
+        | TableChange::UnmapName(_)
+        | TableChange::AllowUnpartitioned => false,
         TableChange::Partitioning(_) | TableChange::SortOrder(_) => false,
         // A view sees only the columns that it was written for.
         TableChange::AddColumn(_) => false,
@@ -191,7 +194,14 @@ impl Transaction {
         }
         self.check_means_what_was_read(name)?;
         self.note_write(name, &draft.folder)?;
-        draft.changes.extend(changes);
+        let is_attached = self.open_table(name)?.is_some();
+        for change in changes {
+            // The commit to another catalog looks at the files: see `sources::rest::passed_names`.
+            if let Some(new_name) = change.new_column_name().filter(|_| is_attached) {
+                draft.changes.push(TableChange::UnmapName(new_name.to_owned()));
+            }
+            draft.changes.push(change);
+        }
         draft.layout_on(base)?;
         self.keep(draft)
     }

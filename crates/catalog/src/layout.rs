@@ -434,6 +434,20 @@ pub(crate) fn with_name_mapping(
     let current: Vec<_> = metadata.current_schema().as_struct().fields().iter().map(mapped_by_name).collect();
     let added = given.iter().flat_map(NameMapping::fields).chain(&current);
     let mapped = with_names(known.map_or_else(Vec::new, |known| known.fields().to_vec()), added.collect())?;
+    with_mapped_fields(metadata, mapped)
+}
+
+pub(crate) fn without_mapped_name(metadata: TableMetadata, name: &str) -> Result<TableMetadata> {
+    let Some(mapping) = name_mapping(&metadata)? else { return Ok(metadata) };
+    let fields = mapping.fields().iter().map(|field| {
+        let names = field.names().iter().filter(|other| *other != name).cloned().collect();
+        let members = field.fields().iter().map(|member| MappedField::clone(member)).collect();
+        MappedField::new(field.field_id(), names, members)
+    });
+    with_mapped_fields(metadata, fields.filter(|field| !field.names().is_empty()).collect())
+}
+
+fn with_mapped_fields(metadata: TableMetadata, mapped: Vec<MappedField>) -> Result<TableMetadata> {
     let property = (NAME_MAPPING.to_owned(), serde_json::json!(NameMapping::new(mapped)).to_string());
     built(changing(metadata, None)?.set_properties(HashMap::from([property])))
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{NestedFieldRef, Operation, SchemaRef, SnapshotRef, TableMetadata};
+use iceberg::spec::{Operation, SnapshotRef, TableMetadata};
 use parking_lot::Mutex;
 
 use super::AttachedWrite;
@@ -15,9 +15,7 @@ use crate::draft::Draft;
 use crate::file_changes::concurrent_update;
 use crate::files::Files;
 use crate::history::now_ms;
-use crate::layout::{NAME_MAPPING, name_is_taken};
 use crate::names::{changed_meanwhile, quoted};
-use crate::provenance::Provenance;
 use crate::snapshot::new_snapshot_id;
 use crate::snapshot_manifests::Destination;
 use crate::version::Version;
@@ -137,38 +135,6 @@ impl OpenTable {
         }
         Err(ErrorKind::TypeMismatch
             .with(format!("the columns of {} were changed meanwhile", quoted(&self.name))))
-    }
-
-    /// Fails if `after` gives a column the name of an earlier one, which files without field ids would take for that one.
-    /// The name mapping should show this, but some catalogs prune it. So the earlier schemas are asked.
-    pub(super) async fn check_no_name_is_reused(
-        &self,
-        before: &TableMetadata,
-        after: &TableMetadata,
-    ) -> Result<()> {
-        let is_reused = |field: &&NestedFieldRef| {
-            let holder_in =
-                |schema: &SchemaRef| schema.as_struct().field_by_name(&field.name).map(|holder| holder.id);
-            holder_in(before.current_schema()) != Some(field.id)
-                && after.schemas_iter().filter_map(holder_in).any(|id| id != field.id)
-        };
-        let reused = after.current_schema().as_struct().fields().iter().find(is_reused);
-        let reused = reused.filter(|_| before.properties().contains_key(NAME_MAPPING));
-        let Some((field, snapshot)) = reused.zip(before.current_snapshot()) else { return Ok(()) };
-        for listed in self.files.manifest_list(snapshot).await? {
-            // Only the files that we wrote are known to have field ids.
-            if self
-                .files
-                .manifest(&listed)
-                .await?
-                .files
-                .iter()
-                .any(|file| file.provenance != Provenance::Checked)
-            {
-                return Err(name_is_taken(&field.name));
-            }
-        }
-        Ok(())
     }
 
     /// Fails with `Conflict` if the history of `current` shows that a draft which does more than append has been

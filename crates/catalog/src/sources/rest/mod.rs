@@ -9,6 +9,7 @@ mod client;
 mod create;
 mod drop;
 mod listing;
+mod passed_names;
 pub(super) mod receipt;
 mod rewind;
 mod updates;

@@ -452,8 +452,7 @@ impl AttachedWrite {
             self.table.validate(&draft, base, self.needs_same_rows)?;
         }
         let layout = draft.layout_on(base.clone())?;
-        self.table.check_no_name_is_reused(base, &layout).await?;
-        let (requirements, mut updates) = match self.creation {
+        let (mut requirements, mut updates) = match self.creation {
             Creation::None => alteration(base, &layout)?,
             Creation::Staged => (vec![TableRequirement::NotExist], creation_of(base)),
             Creation::Renamed(_) => (
@@ -461,6 +460,11 @@ impl AttachedWrite {
                 vec![TableUpdate::SetProperties { updates: self.table.base.properties().clone() }],
             ),
         };
+        for unmoved in super::passed_names::check(&self.table.files, base, &layout).await? {
+            if matches!(self.creation, Creation::None) && !requirements.contains(&unmoved) {
+                requirements.push(unmoved);
+            }
+        }
         let snapshot = self.write_snapshot(&draft, &layout).await?;
         if !draft.only_appends() && self.parents.is_empty() {
             self.protect_files().await?;
