@@ -62,6 +62,28 @@ def test_another_tools_append_from_before_a_new_scale_is_refused_and_a_later_one
         assert lake.cluster.query(f"SELECT * FROM {name} ORDER BY id") == [(1, 9)] * rows + [(3, Decimal("0.125"))]
 
 
+@pytest.mark.parametrize("kind, fitting, beyond", [
+    ("smallint", [-32768, 32767], 32768), ("varchar(2)", ["a", "éé"], "bbb"), ("char(2)", ["a   ", "z"], "bbb"),
+    ("smallint[]", [[1, None], []], [1, -40000]), ("varchar(2)[]", [["a"], []], ["bbb"]),
+    ("varchar(2)", ["a ", "  "], "ab "), ("varchar(2)[]", [["a ", None], []], ["ab "]), ("char(2)[]", [["a   "], []], ["bbb"])])
+def test_another_tools_append_cannot_pass_a_limit(lake, kind, fitting, beyond):
+    run(lake, f"CREATE TABLE t (v {kind})")
+    table = own_table(lake.cluster, "t")
+    table.append(pa.table({"v": [*fitting, None]}, table.schema().as_arrow()))
+    with pytest.raises(BadRequestError, match="does not fit"):
+        table.append(pa.table({"v": [*fitting, beyond]}, table.schema().as_arrow()))
+    assert lake.cluster.value("SELECT count(*) FROM t") == 3
+
+
+@pytest.mark.parametrize("columns, rows, length", [(20, 200_000, 8), (60, 40_000, 8), (1, 1100, 150_000)])
+def test_another_tool_can_append_many_or_long_strings_that_fit(lake, columns, rows, length):
+    names = [f"c{number}" for number in range(columns)]
+    run(lake, f"CREATE TABLE t ({', '.join(f'{name} varchar({length})' for name in names)})")
+    table, values = own_table(lake.cluster, "t"), pa.array([str(row).zfill(length) for row in range(rows)])
+    table.append(pa.table(dict.fromkeys(names, values), table.schema().as_arrow()))
+    assert lake.cluster.value("SELECT count(*) FROM t") == rows
+
+
 def test_no_branch_has_files_from_before_a_new_scale(lake):
     run(lake, "CREATE TABLE t (id int, amount numeric(9, 2))", "INSERT INTO t VALUES (1, 9)")
     old = own_table(lake.cluster, "t").current_snapshot().snapshot_id

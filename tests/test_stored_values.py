@@ -361,36 +361,6 @@ def test_a_product_that_a_plain_numeric_would_refuse_is_not_rounded_beside_one(c
     assert cluster.query(f"SELECT x * p IN (v, 3), v = x * p, v < x * p, x * p - v FROM {table}") == [(False, False, True, Decimal("33e-18"))]
 
 
-def test_a_longer_value_from_another_program_outlasts_compaction(lake, table):
-    lake.query(f"CREATE TABLE {table} (v varchar(3)); INSERT INTO {table} VALUES ('a')")
-    catalog_of(lake).load_table(f"public.{table}").append(pa.table({"v": ["abc  ", "abcde"]}))
-    lake.query(f"OPTIMIZE {table}")
-    assert lake.query(f"SELECT v FROM {table} ORDER BY v") == [("a",), ("abc  ",), ("abcde",)]
-
-
-def test_a_longer_value_from_another_program_outlasts_a_change_of_another_column(lake, table):
-    lake.query(f"CREATE TABLE {table} (v varchar(3), k bigint)")
-    catalog_of(lake).load_table(f"public.{table}").append(pa.table({"v": ["abc  ", "abcde"], "k": [0, 0]}))
-    lake.query(f"UPDATE {table} SET k = 1; MERGE INTO {table} t USING (SELECT 1 AS n) s ON k = n WHEN MATCHED THEN UPDATE SET k = 2")
-    assert lake.query(f"SELECT * FROM {table} ORDER BY v") == [("abc  ", 2), ("abcde", 2)]
-
-
-@pytest.mark.parametrize("declared, old, new, stored, misfit", [
-    ("varchar(3)", "abcde", "'new  '", "new", "'abcd'"), ("varchar(3)", "abc  ", "NULL", None, "'abcd'"), ("char(3)", "abcde", "'new  '", "new", "'abcd'"),
-    ("varchar(3)[]", ["abcde"], "ARRAY['new  ']", ["new"], "ARRAY['abcd']"), ("smallint", 40000, "7", 7, "40001")])
-def test_a_merge_applies_a_limit_only_in_the_clauses_that_assign_the_column(lake, table, declared, old, new, stored, misfit):
-    lake.query(f"CREATE TABLE {table} (v {declared}, k bigint)")
-    other = catalog_of(lake).load_table(f"public.{table}")
-    other.append(pa.table({"v": [old] * 3, "k": [0, 1, 2]}, other.schema().as_arrow()))
-    merge = f"""MERGE INTO {table} USING generate_series(0, 3) s(n) ON k = n WHEN MATCHED AND k = 0 THEN UPDATE SET k = -1
-                WHEN MATCHED AND k = 1 THEN DELETE WHEN MATCHED THEN UPDATE SET v = {{}} WHEN NOT MATCHED THEN INSERT VALUES ({{}}, n)"""
-    for values in [(misfit, new), (new, misfit)]:
-        with pytest.raises((StringDataRightTruncation, NumericValueOutOfRange), match='column "v"'):
-            lake.query(merge.format(*values))
-    lake.query(merge.format(new, new))
-    assert lake.query(f"SELECT v FROM {table} ORDER BY k") == [(old,), (stored,), (stored,)]
-
-
 @pytest.mark.parametrize("change", [
     "OPTIMIZE {}", "DELETE FROM {} WHERE k = 2", "UPDATE {} SET k = k + 10",
     "MERGE INTO {} USING generate_series(1, 3) s(n) ON k = n WHEN MATCHED THEN UPDATE SET k = 0 WHEN NOT MATCHED THEN INSERT VALUES (n, now(), '{{10:00}}')"])

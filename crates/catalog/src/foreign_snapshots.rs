@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, FileId, Result};
 use crossdock_storage::canonical_url;
 use crossdock_storage::may_be_reused;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,6 +15,8 @@ use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 use crate::Catalog;
 use crate::expiry::{Expired, unless_gone};
 use crate::foreign_files::{FileSet, PARTS_FOLDER};
+use crate::manifest::Content;
+use crate::metadata::references;
 use crate::reused_names::check_not_being_deleted;
 use crate::sweep::{Chore, committed_files};
 use crate::version::CONCURRENT_READS;
@@ -93,6 +95,39 @@ impl Catalog {
             manifest.files.iter().for_each(|file| _ = urls.remove(&file.url));
         }
         Ok(urls)
+    }
+
+    /// The Parquet data files that a commit gives to any branch, each with the id of the snapshot that added it.
+    pub(crate) async fn files_gained_by_branches(
+        &self,
+        before: &TableMetadata,
+        after: &TableMetadata,
+    ) -> Result<Vec<(FileId, i64)>> {
+        let files = &self.shared.files;
+        let mut gained = Vec::new();
+        for (branch, _) in references(after)?.iter().filter(|(_, found)| found.is_branch()) {
+            let known = before.snapshot_for_ref(branch).or(before.current_snapshot());
+            let Some(head) = after.snapshot_for_ref(branch).filter(|&head| Some(head) != known) else {
+                continue;
+            };
+            let added = self.files_added_by(head, known.map(AsRef::as_ref)).await?;
+            for listed in files.manifest_list(head).await? {
+                if !added.contains(listed.manifest_path.as_str()) {
+                    continue;
+                }
+                for file in &files.manifest(&listed).await?.files {
+                    if matches!(file.content, Content::Data)
+                        && file.foreign_format.is_none()
+                        && added.contains(&file.url)
+                    {
+                        let added_by = file.added_by.unwrap_or(listed.added_snapshot_id);
+                        let version = files.version_of(&file.url, after.uuid(), added_by);
+                        gained.push((FileId { url: file.url.clone(), bytes: file.bytes, version }, added_by));
+                    }
+                }
+            }
+        }
+        Ok(gained)
     }
 
     /// The sweeper compares files by their URLs, so it would not see that a file is needed under another spelling.

@@ -43,6 +43,7 @@ mod files;
 mod fit;
 mod foreign;
 mod foreign_files;
+mod foreign_limits;
 mod foreign_snapshots;
 mod given_up;
 mod history;

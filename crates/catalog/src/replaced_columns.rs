@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use crossdock_protocol::{ErrorKind, FileId, Result};
+use crossdock_protocol::{ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::TableUpdate;
 use iceberg::spec::{MAIN_BRANCH, TableMetadata};
@@ -14,7 +14,6 @@ use itertools::Itertools;
 
 use crate::Catalog;
 use crate::layout::{key_columns, name_mapping};
-use crate::manifest::Content;
 use crate::metadata::references;
 use crate::version::CONCURRENT_READS;
 
@@ -77,28 +76,9 @@ impl Catalog {
             return Ok(());
         }
         let files = &self.shared.files;
-        let mut gained = Vec::new();
-        for (branch, _) in references(after)?.iter().filter(|(_, found)| found.is_branch()) {
-            let known = before.snapshot_for_ref(branch).or(before.current_snapshot());
-            let Some(head) = after.snapshot_for_ref(branch).filter(|&head| Some(head) != known) else {
-                continue;
-            };
-            let added = self.files_added_by(head, known.map(AsRef::as_ref)).await?;
-            for listed in files.manifest_list(head).await? {
-                if !added.contains(listed.manifest_path.as_str()) {
-                    continue;
-                }
-                for file in &files.manifest(&listed).await?.files {
-                    if matches!(file.content, Content::Data) && added.contains(&file.url) {
-                        let added_by = file.added_by.unwrap_or(listed.added_snapshot_id);
-                        let version = files.version_of(&file.url, after.uuid(), added_by);
-                        gained.push(FileId { url: file.url.clone(), bytes: file.bytes, version });
-                    }
-                }
-            }
-        }
+        let gained = self.files_gained_by_branches(before, after).await?;
         let columns = key_columns(after, after.current_schema(), name_mapping(after)?)?;
-        let reads: Vec<_> = gained.iter().map(|file| files.reader.footer(file)).collect();
+        let reads: Vec<_> = gained.iter().map(|(file, _)| files.reader.footer(file)).collect();
         let mut footers = stream::iter(reads).buffer_unordered(CONCURRENT_READS);
         while let Some(footer) = footers.try_next().await? {
             for Replacement { old_id, new_id, .. } in &replacements {
