@@ -9,5 +9,6 @@ ac84a7aa fixed t6e, the rest of kn29, parts of kn58 and kn70, and other tools' a
   That check also let trailing spaces pass a limit (f3d).
 - f3f: `OPTIMIZE` stripped the padding of a `char(n)` in a struct. Our writer pads those, but the normalization took unpadded text for our spelling.
 
-f3a loses values, which is worse than any of the bugs that were fixed, so the whole commit was reverted, with its tests. The expected failures are back.
-Void partitions, `ALL TABLES IN SCHEMA`, expiry that waits for `COMMIT` and the rewrites of kn29 held under that test, and can return as they were, as can the seeded test.
+f3a loses values, which is worse than any of the bugs that were fixed, so the whole commit was reverted, with its tests.
+Void partitions, `ALL TABLES IN SCHEMA`, expiry that waits for `COMMIT`, the rewrites of kn29 and the seeded test held under that test, and have returned as they were, one commit each.
+The others returned mended: [names](renamed-columns-name-stays-taken.md), [limits](other-tools-pass-the-limits-of-columns.md) and [nested `jsonb`](nested-jsonb-of-other-tools-is-not-normalized.md).
