@@ -61,9 +61,11 @@ pub(crate) struct Batch {
     pub is_tidy: bool,
 }
 
+/// It does not keep the files of `base`, since its transaction may be idle.
 struct Preview {
-    base: Option<Arc<Pointer>>,
-    table: Arc<Table>,
+    base: Option<Pointer>,
+    version: Arc<Version>,
+    files: Files,
 }
 
 /// A table's next metadata, which has been written with everything that it names.
@@ -360,16 +362,23 @@ impl Draft {
             let message = format!("table {} has no versions, since it has not been committed", quoted(name));
             return Err(ErrorKind::UndefinedObject.with(message));
         }
-        if let Some(preview) = self.preview.lock().as_ref().filter(|preview| preview.base == base) {
-            return Ok(preview.table.clone());
+        let table_of = |Preview { version, files, .. }: &Preview| {
+            Arc::new(Table::new(
+                version.clone(),
+                files.clone(),
+                Arc::new((base.clone(), self.batches.clone())),
+            ))
+        };
+        if let Some(preview) =
+            self.preview.lock().as_ref().filter(|preview| preview.base.as_ref() == base.as_deref())
+        {
+            return Ok(table_of(preview));
         }
         let files = catalog.shared.files.for_own_table(&self.folder).writing_to_memory();
         let applied = self.apply(&files, base.as_deref(), name, &self.folder, false, now_ms()).await?;
         let version =
             Arc::new(Version::load(&files, &files.stored_metadata(&applied.path).await?.0, None).await?);
-        let table = Arc::new(Table::new(version, files, Arc::new((base.clone(), self.batches.clone()))));
-        *self.preview.lock() = Some(Preview { base, table: table.clone() });
-        Ok(table)
+        Ok(table_of(self.preview.lock().insert(Preview { base: base.as_deref().cloned(), version, files })))
     }
 }
 

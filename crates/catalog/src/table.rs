@@ -65,6 +65,11 @@ impl Table {
         Self { version, files, subset: Arc::default(), _held: held }
     }
 
+    /// The same definition, for a writer that reads no row. It does not keep the version's files.
+    pub fn without_hold(&self) -> Arc<Self> {
+        Arc::new(Self { _held: Arc::new(()), ..self.clone() })
+    }
+
     /// The same through all of a table's versions and names.
     pub fn uuid(&self) -> uuid::Uuid {
         self.version.uuid

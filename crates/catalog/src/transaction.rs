@@ -130,6 +130,23 @@ impl Transaction {
         self.pins = None;
     }
 
+    /// For a statement that has pinned all that it reads, but for its `target`. The snapshot shows what it did, but keeps
+    /// no other table's files any more, so it holds up no erasure there.
+    pub fn narrow_snapshot(&mut self, target: Option<&TableRef>) {
+        let kept = target.and_then(|name| self.folder_of(name));
+        let Some(snapshot) = &mut self.snapshot else { return };
+        let schemas = Arc::make_mut(snapshot).schemas.values_mut();
+        for entry in schemas.flat_map(|entries| Arc::make_mut(entries).values_mut()) {
+            if let Entry::Table(pointer) = entry
+                && Some(&pointer.folder) != kept.as_ref()
+            {
+                // The ledger watches only the pointers that it has handed out.
+                *pointer = Arc::new(Pointer::clone(pointer));
+            }
+        }
+        self.pins.iter().for_each(|pins| pins.forget_observations());
+    }
+
     pub fn has_snapshot(&self) -> bool {
         self.snapshot.is_some()
     }

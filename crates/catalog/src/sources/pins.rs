@@ -126,6 +126,11 @@ impl Pins {
             own_names: Mutex::default(),
         }
     }
+
+    /// They hold a root. What has been pinned stays.
+    pub fn forget_observations(&self) {
+        *self.observations.lock() = None;
+    }
 }
 
 /// For what has changed since the snapshot was taken, and cannot be read as it was then.
@@ -192,7 +197,7 @@ impl Transaction {
 
     /// The pins, for noting a write outside the cluster. Later reads must look again to see it.
     fn pins_after_write(&self) -> Option<&Pins> {
-        self.pins.as_deref().inspect(|pins| *pins.observations.lock() = None)
+        self.pins.as_deref().inspect(|pins| pins.forget_observations())
     }
 
     /// Call it with all the sets of files that a statement reads, before any is pinned. They then agree about every

@@ -281,7 +281,7 @@ impl Session {
     }
 
     async fn insert_attached(
-        &self,
+        &mut self,
         statement: &Statement,
         insert: &ast::Insert,
         catalog: &AttachedCatalog,
@@ -348,7 +348,7 @@ impl Session {
     /// Has the workers write the query's rows. `given` has the position in the table of each
     /// of the query's columns.
     async fn fill(
-        &self,
+        &mut self,
         handle: QueryHandle,
         append: &AttachedWrite,
         given: &[usize],
@@ -362,6 +362,7 @@ impl Session {
             Ok(Query { root: writing(rows, append.target()?, table.sort_order().to_vec()), ..query })
         });
         let query = prepare.await?;
+        self.narrow_snapshot(None);
         run_for_files(handle, query, pinned).await
     }
 

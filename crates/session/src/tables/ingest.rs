@@ -181,7 +181,7 @@ impl Session {
     ) -> Result<Ingestion> {
         let append = self.catalog.begin_append(name).await?;
         Ok(Ingestion {
-            table,
+            table: table.without_hold(),
             target: append.target()?,
             append,
             storage: self.database.coordinator().storage().clone(),

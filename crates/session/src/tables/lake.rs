@@ -118,6 +118,7 @@ impl Session {
             Ok((Query { root: writing(query.root, files.target(), Vec::new()), ..query }, pinned, files))
         });
         let (query, pinned, files) = plan.await?;
+        self.narrow_snapshot(None);
         let written = run_for_files(handle, query, pinned).await?;
         let rows: u64 = written.iter().map(|file| file.rows).sum();
         self.require_again(Privilege::Create, &Object::own_catalog())?;

@@ -70,6 +70,7 @@ impl Session {
             Ok((change, bound.query, pinned, emptied, scratch))
         });
         let (change, query, pinned, emptied, scratch) = plan.await?;
+        self.narrow_snapshot(Some(&change.name));
         let may_repeat_rows = matches!(statement.syntax(), Some(ast::Statement::Merge(_)))
             || query.nodes().any(|node| matches!(node, Relation::Unnest { .. }));
         let written = write_changes(handle, &change, query, pinned, scratch.target()?).await?;

@@ -191,6 +191,7 @@ impl Session {
             task_bytes: Some(COMPACTION_TASK_BYTES),
         };
         let mut append = self.catalog.begin_append(name).await?;
+        self.narrow_snapshot(Some(name));
         self.write_rows(statement, rows, &mut append).await?;
         let file_count = append.file_count();
         let added = self.catalog.replace(append, urls_of(files), rewrite)?;

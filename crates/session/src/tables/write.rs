@@ -59,7 +59,7 @@ impl Session {
             }
             let Insertion { statement, given, types } = self.insertion(statement, insert, &table).await?;
             let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
-            Ok((table, given, bound.query, pinned))
+            Ok((if insert.overwrite { table } else { table.without_hold() }, given, bound.query, pinned))
         });
         let (table, given, query, pinned) = plan.await?;
         let is_at_hand = query
@@ -107,7 +107,7 @@ impl Session {
     /// Has the workers write the query's rows as new files of a table. `given` has the position in the
     /// table of each of the query's columns.
     pub(super) async fn write(
-        &self,
+        &mut self,
         handle: QueryHandle,
         name: &TableRef,
         table: &Table,
@@ -116,6 +116,7 @@ impl Session {
         pinned: Pinned,
     ) -> Result<Append> {
         let (query, append) = handle.attend(self.plan_write(name, table, given, query)).await?;
+        self.narrow_snapshot(Some(name));
         run_write(handle, query, pinned, append).await
     }
 

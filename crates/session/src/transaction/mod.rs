@@ -204,6 +204,13 @@ impl Session {
         }
     }
 
+    /// See [`Transaction::narrow_snapshot`]. A repeatable block may go on to read any table.
+    pub(crate) fn narrow_snapshot(&mut self, target: Option<&TableRef>) {
+        if !self.is_in_repeatable_block() {
+            self.catalog.narrow_snapshot(target);
+        }
+    }
+
     /// Claims the tables whose files `statement` may replace, and returns them. A repeatable block may go on to replace
     /// files of any table in its snapshot. A statement that stands alone takes turns with maintenance instead.
     pub(crate) async fn claim_tables(&self, statement: &Statement) -> Vec<TableRef> {
