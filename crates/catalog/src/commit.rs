@@ -222,8 +222,9 @@ impl Catalog {
         let untidy = draft.batches.iter().filter(|batch| !batch.is_tidy);
         let untidy =
             untidy.flat_map(|batch| &batch.writer).map(|writer| writer.folder().to_owned()).collect();
-        if writers.is_empty() {
-            writers.push(Writer::open(&self.shared, &folder).await?);
+        // In an inherited folder, the sweeper could not tell our metadata from that of a predecessor's try.
+        if writers.first().is_none_or(|first| first.is_inherited) {
+            writers.insert(0, Writer::open(&self.shared, &folder).await?);
         }
         let base = root.pointer_in(&folder).cloned();
         let may_expire =
@@ -266,8 +267,12 @@ impl Prepared {
             }
         }
         for folder in &self.untidy {
-            let committed = Chore::Committed { manifests: self.applied.added_manifests.clone() };
-            root.chores.insert(folder.clone(), committed);
+            let manifests = self.applied.added_manifests.clone();
+            let is_unused = manifests.is_empty() && folder != self.writers[0].folder();
+            root.chores.insert(
+                folder.clone(),
+                if is_unused { Chore::Abandoned } else { Chore::Committed { manifests } },
+            );
         }
         if let Some(base) = self.base.as_ref().filter(|_| self.applied.has_expired_versions) {
             root.note_expiry(base, &self.applied.path, std::time::Duration::ZERO);

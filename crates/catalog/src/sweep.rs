@@ -44,7 +44,8 @@ const CONCURRENT_SWEEPS: usize = 16;
 pub(crate) enum Chore {
     /// The folder of an append that may yet commit. `table` is set if it is a load that may create one.
     Open { table: Option<TableRef>, table_folder: String, writer: Uuid },
-    /// The folder of an append. The data files that its manifests leave out are waste.
+    /// The folder of an append. The data files that its manifests leave out are waste. So is all metadata, if
+    /// those lie in another folder, since a commit puts all of its own into one.
     Committed { manifests: Vec<String> },
     /// The folder of an append that can no longer commit.
     Abandoned,
@@ -157,8 +158,12 @@ pub(crate) async fn delete_waste_in(shared: &Shared, folder: &str, chore: &Chore
     let Shared { files, ledger, .. } = shared;
     let mut waste: Vec<_> = files.storage.list(folder).await?.into_iter().map(|object| object.path).collect();
     if let Chore::Committed { manifests } = chore {
-        let Some(wanted) = committed_files(files, manifests).await? else { return Ok(()) };
-        waste.retain(|path| holds_rows(path) && !wanted.contains(path));
+        let wanted = committed_files(files, manifests).await?;
+        let own_metadata = manifests.first().and_then(|url| files.storage.path_of(url));
+        waste.retain(|path| match holds_rows(path) {
+            true => wanted.as_ref().is_some_and(|wanted| !wanted.contains(path)),
+            false => own_metadata.is_some_and(|own| !is_in(own, folder)),
+        });
     }
     let mut tombstone = None;
     if let Chore::Dropped { revision } = chore
