@@ -27,7 +27,23 @@ def files_holding(cluster, word):
     return found
 
 
-def test_erasure_does_not_wait_for_another_tools_earlier_expiry(start_cluster, tmp_path):
+@pytest.mark.parametrize("deleter", ["ours", "theirs"])
+def test_erasure_takes_the_files_that_another_tool_has_lately_let_go_of(small, deleter):
+    small.query("CREATE TABLE t AS SELECT * FROM (VALUES ('let-go'), ('kept')) v(note)")
+    table = catalog_of(small).load_table("public.t")
+    first = table.current_snapshot().snapshot_id
+    if deleter == "ours":
+        small.query("DELETE FROM t WHERE note = 'let-go'")
+    else:
+        table.delete("note = 'let-go'")
+    table.refresh().maintenance.expire_snapshots().by_id(first).commit()
+    assert files_holding(small, "let-go")
+    small.query("CALL expire_versions(t, 1)")
+    wait_until(lambda: not files_holding(small, "let-go"), "the row to be erased")
+    assert small.query("TABLE t") == [("kept",)]
+
+
+def test_an_expiry_does_not_wait_for_another_tools_earlier_one(start_cluster, tmp_path):
     clock = ShiftedClock(tmp_path)
     small = start_cluster(start=False, workers=1)
     for node in small.nodes:
@@ -39,7 +55,8 @@ def test_erasure_does_not_wait_for_another_tools_earlier_expiry(start_cluster, t
     for word in "erase-first", "erase-second":
         small.query(f"INSERT INTO t VALUES ('{word}'), ('kept')")
         assert files_holding(small, word)
-        [warning] = warnings_of(small, "DELETE FROM t WHERE note <> 'kept'", "CALL expire_versions(t, 1)")
+        later = ["INSERT INTO t VALUES ('kept')"] * 2
+        [warning] = warnings_of(small, "DELETE FROM t WHERE note <> 'kept'", *later, "CALL expire_versions(t, 2)")
         assert "another tool" in warning
         wait_until(lambda: not files_holding(small, word), "the row to be erased")  # noqa: B023
     assert ".parquet" not in {path.suffix for path in files_holding(small, "earlier")}
@@ -49,7 +66,7 @@ def test_erasure_does_not_wait_for_another_tools_earlier_expiry(start_cluster, t
     clock.move_to(minutes=90)
     small.restore()
     wait_until(lambda: not files_holding(small, "let-go") + files_holding(small, "earlier"), "the rest to be erased")
-    assert small.query("TABLE t") == [("kept",)] * 3
+    assert small.query("TABLE t") == [("kept",)] * 7
 
 
 def test_the_history_counts_the_rows_of_a_file_that_another_tool_rewrote(small):

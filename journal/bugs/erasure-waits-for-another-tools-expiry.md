@@ -10,9 +10,10 @@ Broken promise. Fixed.
 
 **Cost.** Such an expiry reads its manifests twice.
 
-**What is left.** The files that the other tool let go of are promised to it for the hour, and the manifests of that time hold bounds. `expire_versions` warns of both.
+**The other tool's own files** still stayed for the hour, with a warning, and so did a row that the tool had deleted. `expire_versions(t, 1)` now ends that hour. The expiries are still swept in their order.
+It costs one more change of the root, and can fail a Spark that is still reading what it has just expired, as it can any other tool's reader. An expiry that keeps more versions waits, and warns.
 Two waiting expiries still put off the automatic one.
 
-**Test.** `tests/test_versions_beside_other_tools.py::test_erasure_does_not_wait_for_another_tools_earlier_expiry`
+**Test.** `tests/test_versions_beside_other_tools.py`: `test_erasure_takes_the_files_that_another_tool_has_lately_let_go_of`, `test_an_expiry_does_not_wait_for_another_tools_earlier_one`
 
 **Found by** the outside test of tables at a3f88f76.

@@ -20,6 +20,7 @@ use crate::past_types::DatedColumns;
 use crate::retention::{Expired, Retention, check_gc_enabled};
 use crate::root::{Pointer, Root};
 use crate::snapshot::stated_rows;
+use crate::sweep::Chore;
 use crate::table::Table;
 use crate::version::Version;
 use crate::{Catalog, TableChange, Transaction};
@@ -75,11 +76,19 @@ impl Transaction {
         check_gc_enabled(&update.before)?;
         let retention = Retention::of_newest(keep);
         let expired = retention.expired(&update.before)?;
-        let mut outcome = retention.outcome(&update.before, &expired)?;
-        outcome.follows_another_tool = (catalog.shared.ledger.root().chores.values())
-            .any(|chore| chore.expiry_in(&folder).is_some() && chore.is_in_grace());
+        let outcome = retention.outcome(&update.before, &expired)?;
+        let waits = |chore: &Chore| chore.expiry_in(&folder).is_some() && chore.is_in_grace();
+        let follows_another_tool = catalog.shared.ledger.root().chores.values().any(waits);
         update.expire(catalog, &turn, &expired).await?;
-        Ok(outcome)
+        if follows_another_tool && keep <= 1 {
+            // An erasure waits for no other tool's readers, whoever has expired the versions.
+            let commit = turn.commit(&[], |root| {
+                root.end_grace_of_expiries_in(&folder);
+                Ok(())
+            });
+            commit.await?;
+        }
+        Ok(Expired { follows_another_tool: follows_another_tool && keep > 1, ..outcome })
     }
 
     /// Returns the folder of the table `name`, or fails if its versions cannot expire.

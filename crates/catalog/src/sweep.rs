@@ -126,6 +126,16 @@ impl Root {
         }
     }
 
+    pub fn end_grace_of_expiries_in(&mut self, folder: &str) {
+        for chore in self.chores.values_mut() {
+            if let Chore::Expired { table_folder, not_before, .. } = chore
+                && table_folder == folder
+            {
+                *not_before = 0;
+            }
+        }
+    }
+
     /// For a table whose metadata at `successor` lacks versions that it had at `before`.
     pub fn note_expiry(&mut self, before: &Pointer, successor: &str, grace: Duration) {
         let chore = Chore::Expired {
