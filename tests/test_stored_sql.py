@@ -424,3 +424,13 @@ def test_a_temporary_table_hides_another_unless_the_search_path_puts_it_later(ru
     run(f"SET search_path = {schema}, pg_temp", "UPDATE t SET n = n + 10")
     assert run("TABLE t") == run(f"TABLE {schema}.t") == [(11,)]
     assert run(f"SELECT 't'::regclass::oid = '{schema}.t'::regclass::oid") == [(True,)]
+
+
+def test_a_refresh_keeps_a_product_that_has_more_places_than_its_column(run):
+    """The replacement stands in for the upgrade, after which the same product has more places."""
+    run("CREATE TABLE t AS SELECT 2::numeric(5,2) AS w", "CREATE MATERIALIZED VIEW m AS SELECT w * w AS square, 7 AS n, w FROM t")
+    for value in "1.00001::numeric(12,9)", "1.0000000001::numeric(38,18)":
+        run(f"CREATE OR REPLACE TABLE t AS SELECT {value} AS w", "REFRESH MATERIALIZED VIEW m")
+        for _ in range(3):
+            assert run("TABLE m ORDER BY w") == run("SELECT w * w, 7, w FROM t ORDER BY w")
+            run("INSERT INTO t VALUES (3)", "REFRESH MATERIALIZED VIEW m")

@@ -6,10 +6,13 @@ Broken promise. Partly fixed.
 
 **Cause.** Those have other types now, and `REFRESH` compared the types' places.
 
-**Fix.** A column of doubles takes numerics, and a decimal's places are judged by its value. A product that the earlier version rounded to its column still fails, with 22003:
-a refresh cannot tell that from a source that has gained places.
-To widen the column in the refresh was weighed (kn57). Iceberg cannot change a scale, so the column would get a new field id, and the views above it find their columns by id.
+**Fix.** A column of doubles takes numerics, and a decimal's places are judged by its value.
+If one does not fit, the refresh gives each such column the query's type, and runs again (kn57). To do so at once would fail large values that fit today, since a decimal has 38 digits in all.
 
-**Test.** `tests/known_issues/test_views.py::test_a_refresh_keeps_a_product_that_has_more_places_than_its_column`
+**Cost.** That one refresh computes its result twice. Iceberg cannot change a scale, so the column gets a new field id, and the view cannot be rolled back past that.
+
+**What is left.** It still fails with 22003 if another view reads the column, since views find their columns by id.
+
+**Test.** `tests/test_stored_sql.py::test_a_refresh_keeps_a_product_that_has_more_places_than_its_column`, `tests/known_issues/test_views.py::test_a_refresh_gives_more_places_to_a_column_that_a_view_reads`
 
 **Found by** a comparison with a7173281.

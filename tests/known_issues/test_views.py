@@ -11,10 +11,10 @@ def test_cascade_drops_the_views_that_read_a_column(run):
     assert run("SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema()") == [("t",)]
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.NumericValueOutOfRange, reason="a refresh gives a decimal column no more places")
-def test_a_refresh_keeps_a_product_that_has_more_places_than_its_column(run):
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.NumericValueOutOfRange, reason="a refresh gives no more places to a column that a view reads")
+def test_a_refresh_gives_more_places_to_a_column_that_a_view_reads(run):
     """The replacement stands in for the upgrade, after which the same product has more places."""
-    run("CREATE TABLE t (w numeric(12,9))", "CREATE MATERIALIZED VIEW m AS SELECT w * w AS square FROM t",
+    run("CREATE TABLE t (w numeric(12,9))", "CREATE MATERIALIZED VIEW m AS SELECT w * w AS square FROM t", "CREATE VIEW v AS TABLE m",
         "CREATE OR REPLACE TABLE t AS SELECT 1.0000000001::numeric(38,18) AS w", "REFRESH MATERIALIZED VIEW m")
     assert run("SELECT square > 1 FROM m") == [(True,)]
 

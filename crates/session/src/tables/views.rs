@@ -10,7 +10,7 @@ use crossdock_catalog::{
     TableChange, TableDefinition, View,
 };
 use crossdock_coordinator::{Pinned, QueryHandle};
-use crossdock_plan::{Assignment, Extension, Query, TableColumn, TableRef, is_row, with_strings_as};
+use crossdock_plan::{Assignment, Extension, Query, SqlType, TableColumn, TableRef, is_row, with_strings_as};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 use crossdock_storage::with_outage_patience;
@@ -19,6 +19,7 @@ use super::declarations::quoted;
 use super::incremental::{Inputs, Refresh};
 use super::kinds::wrong_kind;
 use super::replace::urls_of;
+use super::rescale::first_field_id;
 use super::unsupported;
 use super::write::positions_of;
 use crate::canceller::unless;
@@ -123,7 +124,33 @@ impl Session {
         Ok(TableDefinition { columns: columns.collect(), ..TableDefinition::default() })
     }
 
+    /// A column gets more places only once a value needs them, since it then has room for fewer digits before the point.
     pub(super) async fn refresh(&mut self, statement: &Statement, name: &TableRef) -> Result<u64> {
+        let mut start = self.catalog.clone();
+        start.release_snapshot();
+        let mut finer = Vec::new();
+        let reuses = self.settings.reuses_results();
+        match Box::pin(self.fill_view(statement, name, reuses, &mut finer)).await {
+            Err(error) if error.kind == ErrorKind::OutOfRange && !finer.is_empty() => {
+                self.catalog.roll_back_to(&start);
+                self.take_snapshot()?;
+                if !self.replace_columns_of_view(name, finer).await? {
+                    return Err(error);
+                }
+                Box::pin(self.fill_view(statement, name, false, &mut Vec::new())).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Leaves in `finer` the field id of each column to which the query now gives more places, with its new type.
+    async fn fill_view(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        keeps_rows: bool,
+        finer: &mut Vec<(i32, SqlType)>,
+    ) -> Result<u64> {
         let table = self.table(name).await?;
         let view = View::materialized(table.properties())?
             .ok_or_else(|| wrong_kind(name, ast::ObjectType::Table, ast::ObjectType::MaterializedView))?;
@@ -151,6 +178,7 @@ impl Session {
                     .zip(&result.columns)
                     .map(|(kept, new)| assignment_to(kept, new))
                     .collect();
+                *finer = finer_decimals(&table, &result);
                 widenings = wider_modifiers(&table, result);
                 reader.bind(&handle, &source, Vec::new(), Some(types)).await
             };
@@ -170,7 +198,7 @@ impl Session {
         if !widenings.is_empty() {
             self.catalog.alter_table(name, widenings).await?;
         }
-        let stored = self.store_result(handle, name, &table, bound.query, pinned).await;
+        let stored = self.store_result(handle, name, &table, bound.query, pinned, keeps_rows).await;
         let rows = stored.map_err(|error| if is_confidential { error.withheld() } else { error })?;
         self.catalog.pass_on_placers(name, placers)?;
         Ok(rows)
@@ -184,10 +212,11 @@ impl Session {
         view: &Table,
         query: Query,
         mut pinned: Pinned,
+        keeps_rows: bool,
     ) -> Result<u64> {
         let mut inputs = None;
         let mut refresh = Refresh::Recompute;
-        if self.settings.reuses_results() {
+        if keeps_rows {
             inputs = handle.attend(Inputs::of(&query, &pinned)).await?;
         }
         if let Some(inputs) = &inputs {
@@ -225,7 +254,8 @@ fn check_result_fits(name: &TableRef, table: &Table, result: &TableDefinition) -
     let result = result.stored_columns()?;
     let fits = result.len() == table.columns().len()
         && result.iter().zip(table.columns()).all(|(new, kept)| {
-            new.field_id == kept.field_id && is_kept_exactly(&new.input_type(), &kept.input_type())
+            new.field_id == first_field_id(table, kept)
+                && is_kept_exactly(&new.input_type(), &kept.input_type())
         });
     if fits {
         return Ok(());
@@ -246,6 +276,14 @@ fn wider_modifiers(table: &Table, result: TableDefinition) -> Vec<TableChange> {
             change: ColumnChange::Retype(new.sql_type),
         })
         .collect()
+}
+
+fn finer_decimals(table: &Table, result: &TableDefinition) -> Vec<(i32, SqlType)> {
+    let finer = table.columns().iter().zip(&result.columns).filter(|(kept, new)| {
+        matches!((&kept.data_type, &new.sql_type.data_type),
+            (DataType::Decimal128(_, kept), DataType::Decimal128(_, new)) if new > kept)
+    });
+    finer.map(|(kept, new)| (kept.field_id, new.sql_type.clone())).collect()
 }
 
 /// A number of another type than the column's is never rounded to fit it.
