@@ -12,6 +12,8 @@ Broken promise (kn70). Partly fixed.
 
 **What is left.** Users, exports and attached tables, which were not tried. To refuse them would stop dbt, which sends every statement in a block. One attached table's draft could be kept until `COMMIT`.
 That needs savepoints for the draft, and a rule for a block that also changes our own tables, since no commit spans two catalogs.
+It was designed, and not built. The obstacle is that an `OpenTable` has one fixed base. Under `READ COMMITTED`, later statements would miss other engines' acknowledged rows, and a copy that is followed by `DROP` could lose them.
+So the draft must first learn to move to a new base at each statement, as one at home does.
 
 **Test.** `tests/test_expiry.py::test_an_expiry_after_begin_waits_for_the_commit_even_if_the_table_is_unchanged`, `tests/known_issues/test_lake.py::test_a_failed_transaction_leaves_an_attached_table_as_it_was`
 
