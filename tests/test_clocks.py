@@ -102,7 +102,10 @@ def with_a_table_dated_tomorrow(start_cluster, folder):
     """The table `t` holds 1, 2 and 2, and the cluster's clocks are right again."""
     clock, cluster = ShiftedClock(folder), start_cluster(workers=1)
     cluster.query("CREATE TABLE t AS SELECT 1::bigint AS n")
-    cluster.coordinator.environment |= clock.environment
+    for node in cluster.coordinator, cluster.workers[0]:
+        node.environment |= clock.environment
+    cluster.workers[0].restart()
+    cluster.restore()
     for minutes in 24 * 60, 0:
         clock.move_to(minutes)
         cluster.coordinator.restart()
@@ -111,7 +114,8 @@ def with_a_table_dated_tomorrow(start_cluster, folder):
 
 
 @pytest.mark.parametrize("roles, restarts", [
-    ("coordinator", False), ("coordinator", True), ("store", False), ("store", True), ("coordinator store", False)])
+    ("coordinator", False), ("coordinator", True), ("store", False), ("store", True), ("coordinator store", False),
+    ("coordinator worker", True)])
 def test_a_clock_that_is_ahead_expires_no_version_early(start_cluster, tmp_path, roles, restarts):
     clock, cluster = with_shifted_clock(start_cluster, tmp_path, roles)
     cluster.query("CREATE TABLE t WITH (keep_versions = 1, keep_seconds = 86400) AS SELECT 1 AS n")
@@ -124,8 +128,9 @@ def test_a_clock_that_is_ahead_expires_no_version_early(start_cluster, tmp_path,
     assert cluster.query("SELECT n FROM t FOR VERSION AS OF 1") == [(1,)]
 
 
-def test_versions_that_were_made_while_the_clock_was_behind_do_not_expire_early(start_cluster, tmp_path):
-    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator")
+@pytest.mark.parametrize("roles", ["coordinator", "coordinator worker"])
+def test_versions_that_were_made_while_the_clock_was_behind_do_not_expire_early(start_cluster, tmp_path, roles):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, roles)
     for minutes in -5 * 24 * 60, 0:
         cluster.coordinator.kill()
         clock.move_to(minutes)
@@ -192,6 +197,22 @@ def test_a_jump_of_the_coordinators_clock_misdates_no_version(start_cluster, tmp
     for table, rows in ("old", 3), ("new", 2):
         cluster.query(f"INSERT INTO {table} VALUES (3)")
         assert cluster.value(f"SELECT count(*) FROM {table} FOR TIMESTAMP AS OF now()") == rows
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("days", [1, -1])
+def test_a_coordinator_whose_clock_alone_is_wrong_goes_by_the_other_nodes(start_cluster, tmp_path, days, restarts):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator")
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    clock.move_to(minutes=days * 24 * 60)
+    if restarts:
+        cluster.coordinator.restart()
+    began = time.time()
+    cluster.restore().query("INSERT INTO t VALUES (2)")
+    dated = cluster.value("SELECT now()")
+    assert began - 2 < dated.timestamp() < time.time() + 2
+    assert cluster.value("SELECT count(*) FROM t FOR TIMESTAMP AS OF %s", [dated]) == 2
+    assert began - 2 < catalog_of(cluster).load_table("public.t").history()[-1].timestamp_ms / 1000 < time.time() + 2
 
 
 def test_a_time_is_refused_rather_than_judged_by_a_date_in_the_future(start_cluster, tmp_path):

@@ -17,7 +17,7 @@ Wrong answers. Partly fixed. These are kn18, kn19, kn20 and kn25, which the outs
 | kn20 | `smallint` does not overflow, and ill-typed statements are answered | Kept. The answer is right, where PostgreSQL has an error. To copy the error would stop programs that follow the manual, and correct no answer |
 | kn20 | `clock_timestamp()` stands still | [Fixed](clock-timestamp-stands-still.md) |
 | kn20 | Keys are not enforced | Open, and not tried. To refuse them would fail the `CREATE TABLE` of every ORM, and other engines' writes cannot be checked |
-| kn25 | A version's date is wrong if all clocks were, and old changes of columns have none | No fix: the true time was never recorded anywhere |
+| kn25 | A version's date is wrong if all clocks were, and old changes of columns have none | No fix: the true time was never recorded anywhere. [One wrong clock](coordinator-starts-with-a-wrong-clock.md) is outvoted |
 
 ## Where no fix exists
 

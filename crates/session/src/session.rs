@@ -259,8 +259,8 @@ impl Session {
             self.catalog.forget_reliances();
         }
         self.catalog.act_as(self.database.users().requester(&self.user));
-        self.statement_began = Some(Utc::now());
         *self.has_missed_a_write.get_mut() = false;
+        self.statement_began = Some(crossdock_storage::clock::now().into());
         entry.watching(&self.catalog)
     }
 

@@ -3,6 +3,7 @@
 //! This machine's clock may be wrong, or may jump. There are two other opinions: the `Date` of the stores' answers,
 //! and an earlier reading plus the time that has passed since, which no jump changes.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -11,11 +12,22 @@ use parking_lot::Mutex;
 
 /// Clocks that differ by less than this agree. Iceberg allows as much between two writers.
 pub const TOLERANCE: Duration = Duration::from_secs(60);
+const MAX_WORKERS_HEARD: usize = 1000;
 
 static READINGS: LazyLock<Mutex<Readings>> = LazyLock::new(|| {
     let at_start = Reading::of(SystemTime::now());
     Mutex::new(Readings { at_start, confirmed: None, of_store: None, steady: at_start })
 });
+
+static WORKERS: Mutex<Workers> = Mutex::new(Workers { clocks: BTreeMap::new(), majority: None });
+
+/// They decide between this machine and the stores, if those have never agreed.
+struct Workers {
+    /// By the worker's name.
+    clocks: BTreeMap<String, Reading>,
+    /// The stores' time, if more workers agree with that than with this machine.
+    majority: Option<Reading>,
+}
 
 struct Readings {
     at_start: Reading,
@@ -54,13 +66,31 @@ impl Reading {
     }
 }
 
-/// This machine's clock, unless the other two opinions both say that it has jumped.
+/// This machine's clock, unless the other two opinions both say that it has jumped, or the workers side with the stores.
 pub fn now() -> SystemTime {
     let (own, readings) = (SystemTime::now(), READINGS.lock());
     match [readings.confirmed, readings.of_store].map(|reading| reading.map(Reading::carried_forward)) {
         [Some(confirmed), Some(store)] if agree(confirmed, store) && !agree(own, confirmed) => confirmed,
+        [None, _] => WORKERS.lock().majority.map_or(own, Reading::carried_forward),
         _ => own,
     }
+}
+
+/// Takes the time that a worker has shown as it joined.
+pub fn note_worker(name: &str, time: SystemTime) {
+    let readings = READINGS.lock();
+    let (None, Some(store)) = (readings.confirmed, readings.of_store) else { return };
+    let Workers { clocks, majority } = &mut *WORKERS.lock();
+    if clocks.len() < MAX_WORKERS_HEARD {
+        clocks.insert(name.to_owned(), Reading::of(time));
+    }
+    let agreeing =
+        |with| clocks.values().map(|clock| clock.carried_forward()).filter(move |&time| agree(time, with));
+    let store = store.carried_forward();
+    // Every reading is a little behind, having been delayed or cut to seconds.
+    let best = || Reading::of(agreeing(store).fold(store, SystemTime::max));
+    let is_outvoted = agreeing(store).count() > agreeing(SystemTime::now()).count();
+    *majority = is_outvoted.then(|| majority.unwrap_or_else(best));
 }
 
 /// A time that has surely come, whichever clock is wrong. Nothing is deleted for its age by any other.

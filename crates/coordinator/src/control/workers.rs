@@ -45,6 +45,7 @@ impl Control {
         expelled: CancellationToken,
         welcome: impl FnOnce(WorkerId) -> Welcome,
     ) -> WorkerId {
+        crossdock_storage::clock::note_worker(&registration.name, registration.time);
         self.orphans.cancelled_writes.lock().extend(&registration.cancelled_writes);
         let state = &mut *self.state.lock();
         let is_same = |peer: &Peer| peer.registration.incarnation == registration.incarnation;

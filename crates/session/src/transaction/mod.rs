@@ -119,7 +119,7 @@ impl Session {
         {
             return resumption.times;
         }
-        let statement = self.statement_began.unwrap_or_else(Utc::now);
+        let statement = self.statement_began.unwrap_or_else(|| crossdock_storage::clock::now().into());
         (self.block.as_ref().and_then(|block| block.began).unwrap_or(statement), statement)
     }
 
