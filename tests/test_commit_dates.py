@@ -3,10 +3,12 @@ import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 import pytest
 from harness import Relay, wait_until
 from harness.tap import cluster_behind_a_tap
-from psycopg.errors import QueryCanceled
+from lake.files import catalog_of
+from psycopg.errors import QueryCanceled, UndefinedObject
 
 
 def count_as_of(cluster, moment):
@@ -173,3 +175,15 @@ def test_a_withdrawn_commit_is_not_served_from_the_second_store_when_the_first_i
     relay.heal()
     assert has_marker(cluster, 1)
     assert cluster.coordinator.start().wait() != 0 and "gone back to an older copy" in cluster.coordinator.log()
+
+
+def test_a_table_that_another_tool_has_staged_has_no_rows_before_its_commit(start_cluster, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster, rows = start_cluster(workers=1), pa.table({"n": [1]})
+    with catalog_of(cluster).create_table_transaction("public.t", rows.schema) as creation:
+        creation.append(rows)
+        before = cluster.value("SELECT now()")
+        wait_until(lambda: cluster.value("SELECT now() > %s + interval '2 ms'", [before]), "a later millisecond")
+    assert count_as_of(cluster, cluster.value("SELECT now()")) == 1
+    with pytest.raises(UndefinedObject):
+        count_as_of(cluster, before)

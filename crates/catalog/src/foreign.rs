@@ -240,7 +240,7 @@ impl Catalog {
             format,
             HashMap::new(),
         );
-        let metadata = as_new_table(with_updates(creating(empty)?, 0, updates)?)?;
+        let metadata = as_new_table(with_updates(creating(empty)?, crate::history::now_ms(), updates)?)?;
         let folder = self
             .own_folder(&metadata)
             .ok_or_else(|| ErrorKind::Unsupported.with("a table cannot be given a location of its own"))?;
