@@ -8,10 +8,13 @@ import random
 import threading
 from decimal import Decimal
 from functools import cache, partial
+from types import SimpleNamespace
 
 import psycopg
 import pyarrow as pa
 import pytest
+from harness import wait_until
+from harness.tap import Tap
 from lake.parties import admits_doubt
 from lake.proxy import is_commit
 from test_altering_beside_writers import REFUSALS, own_table
@@ -148,8 +151,7 @@ class Scene:
 
         earlier_names = self.names
         if not refusals[alter]:
-            self.names = {column: name for column, name in (self.names | NAMES_AFTER.get(change, {})).items() if name}
-            self.limits += [LIMITS[change]] if change in LIMITS else []
+            self.note_alter(change)
         if not refusals[write]:
             kept = {id: values for id, values in self.branches[branch].items() if id not in removed}
             first, second = (kept | ({row["id"]: by_column(row, names)} if row else {}) for names in (earlier_names, self.names))
@@ -157,6 +159,10 @@ class Scene:
             may_be_second = kind == "job" and set(row) <= set(self.names.values())
             self.branches[branch] = second if may_be_second and self.read(branch) == by_name(second, self.names) else first
         return has_overlapped
+
+    def note_alter(self, change):
+        self.names = {column: name for column, name in (self.names | NAMES_AFTER.get(change, {})).items() if name}
+        self.limits += [LIMITS[change]] if change in LIMITS else []
 
     def set_reference(self, kind):
         self.insert()
@@ -233,3 +239,41 @@ def test_all_confirmed_values_are_read_back(lake, schema, kind, write_begins):
         if scene.is_at_home:
             assert all(holds(row) for holds in scene.limits for row in scene.branches["main"].values())
     assert overlaps > len(ALTERS) / 2
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("share", range(3))
+def test_all_values_outlast_an_alter_during_automatic_maintenance(start_cluster, seaweedfs, monkeypatch, share):
+    monkeypatch.setenv("no_proxy", "*")
+    tap, is_writing, may_write = Tap(seaweedfs), threading.Event(), threading.Event()
+    cluster = start_cluster(workers=1, store_urls=[f"s3://{tap.bucket}/crossdock"], environment=tap.environment).stay_logged_in()
+
+    def hold_rows(request):
+        if request.method == "PUT" and "/tables/" in request.path and ".parquet" in request.path:
+            is_writing.set()
+            may_write.wait(120)
+
+    may_write.set()
+    tap.rule = hold_rows
+    for step, change in enumerate(sorted(ALTERS)[share::3]):
+        scene = Scene(SimpleNamespace(cluster=cluster), "public", f"kept{step}", random.Random(change))
+        cluster.query(f"ALTER TABLE {scene.table} SET (maintenance = 'off')")
+        scene.set_reference("tag")
+        for _ in range(64):
+            scene.insert()
+        is_writing.clear()
+        may_write.clear()
+        with cluster.connect() as holder:
+            cluster.query(f"ALTER TABLE {scene.table} SET (maintenance = 'on')")
+            assert is_writing.wait(120), "maintenance did not begin"
+            # Maintenance does not commit beside such a block.
+            holder.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            may_write.set()
+            cluster.query(f"ALTER TABLE {scene.table} {', '.join(ALTERS[change]).format(**scene.names)}")
+            holder.execute("COMMIT")
+        scene.note_alter(change)
+        merges = f"SELECT 1 FROM system.table_versions WHERE table_name = '{scene.name}' AND operation <> 'append'"
+        wait_until(partial(cluster.query, merges), "the files to be rewritten", timeout_s=120)
+        scene.check()
+        scene.roll_back()
+        scene.check()
