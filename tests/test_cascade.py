@@ -4,7 +4,7 @@ from harness.clients import new_user
 from test_stored_sql import run  # noqa: F401
 
 
-def relations(run):
+def relations(run):  # noqa: F811
     return [name for name, in run("SELECT relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = current_schema() ORDER BY 1")]
 
 
@@ -15,12 +15,12 @@ def relations(run):
     (["DROP TABLE t CASCADE; CREATE VIEW v AS SELECT 1"], "v"),
     (["DROP TABLE t CASCADE; CREATE TABLE t (n int)"], "mtvw"),
     (["DROP TABLE t CASCADE; CREATE TABLE t (n int); CREATE VIEW v AS TABLE t; CREATE MATERIALIZED VIEW m AS TABLE v"], "mtvw")])
-def test_cascade_drops_the_views_that_are_left_without_their_source(run, script, left):
+def test_cascade_drops_the_views_that_are_left_without_their_source(run, script, left):  # noqa: F811
     run("CREATE TABLE t (n int)", "CREATE VIEW v AS TABLE t", "CREATE MATERIALIZED VIEW m AS TABLE v", "CREATE VIEW w AS TABLE m", *script)
     assert relations(run) == list(left)
 
 
-def test_cascade_spares_the_views_that_do_not_read_the_table(run):
+def test_cascade_spares_the_views_that_do_not_read_the_table(run):  # noqa: F811
     run("CREATE TABLE t (n int)", "CREATE VIEW a AS WITH t AS (SELECT 1) TABLE t", "CREATE VIEW b AS TABLE t", "CREATE VIEW c AS TABLE b",
         "CREATE OR REPLACE VIEW b AS SELECT 1 AS n", "DROP TABLE t CASCADE")
     assert relations(run) == ["a", "b", "c"]
