@@ -68,3 +68,16 @@ def test_a_job_that_crashed_as_it_committed_leaves_no_bounds_behind(start_cluste
     cluster.query("CALL expire_versions(t, 1)")
     wait_until(lambda: not keys(folder), "all of the first try to be erased")
     assert cluster.query("SELECT count(*), max(s) FROM t") == [(8, "secret8")]
+
+
+@pytest.mark.parametrize("is_together", [False, True])
+@pytest.mark.parametrize("before", ["SET search_path = sales, public", "CREATE TEMP TABLE doomed AS SELECT 7 AS n"])
+def test_erasure_works_with_any_search_path(start_cluster, before, is_together):
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE SCHEMA sales; CREATE TABLE sales.t AS {HUNDRED}")
+    [file] = [path for path in cluster.table_files() if path.suffix == ".parquet"]
+    steps = ["DELETE FROM sales.t WHERE n = 7", "CALL expire_versions(sales.t, 1)"]
+    with cluster.connect() as connection:
+        for sql in [before] + ([";".join(steps)] if is_together else steps):
+            connection.execute(sql)
+    wait_until(lambda: not file.exists(), "the row to be erased")

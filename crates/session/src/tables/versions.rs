@@ -133,6 +133,7 @@ impl Session {
     async fn rewrite_files_with_deleted_rows(&self, statement: &Statement, name: &TableRef) -> Result<bool> {
         let Some((name, _)) = self.latest_with_delete_files(name).await? else { return Ok(false) };
         let mut rewrite = statement.clone();
+        rewrite.unqualified = None;
         rewrite.parsed.kind = crossdock_sql::parse(&format!("OPTIMIZE {}", full_name(&name)))?.remove(0).kind;
         if let StatementKind::Optimize(optimize) = &mut rewrite.parsed.kind
             && let Some(optimize) = Arc::get_mut(optimize)
