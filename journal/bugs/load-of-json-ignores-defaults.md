@@ -1,16 +1,7 @@
 # A load of JSON stores null despite a `DEFAULT`
 
-Wrong stored values. Fixed.
+No bug. A change was made in 943ffbe5, and undone.
 
-**How it showed.** `{"n":1}`, loaded into a table with `state text DEFAULT 'new'`, stored a null state.
+The manual says that a key which an object lacks is null. Writers such as Spark leave out every null, so a default would store a value that the source never had.
 
-**Cause.** The client converts the files, and was told only the columns' types.
-
-**Fix.** The coordinator binds each default as the load begins, and the client computes it for every object that lacks the key. So `now()` is the coordinator's, and `gen_random_uuid()` differs by row.
-A written `null` stays, and a folder's value comes first.
-
-**Cost.** A file whose writer leaves nulls out, as Spark does, gets defaults there.
-
-**Test.** `tests/test_loading_defaults.py`
-
-**Found by** an outside test, which saw it once.
+**Found by** the outside test of files at b27f5502, and ruled out by that of clients at dbe78dcf.

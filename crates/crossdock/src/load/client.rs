@@ -1,14 +1,11 @@
 //! The client's side of the coordinator's `/api/loads` routes.
 
-use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
-use crossdock_datafile::text::Defaults;
 use crossdock_plan::TableColumn;
-use crossdock_protocol::ErrorKind;
 use crossdock_resources::AbortOnDropHandle;
 use futures::future::{Either, select};
 use futures::{Stream, StreamExt};
@@ -32,7 +29,6 @@ pub struct Load<'a> {
     id: String,
     /// `None` if the table is new.
     pub columns: Option<Vec<TableColumn>>,
-    pub defaults: Defaults,
     /// `None` if the files go through the coordinator.
     store: Option<Store>,
     has_been_refused: AtomicBool,
@@ -62,8 +58,6 @@ impl<'a> Load<'a> {
         struct Greeting {
             id: String,
             columns: Option<Vec<TableColumn>>,
-            #[serde(default)]
-            defaults: HashMap<String, String>,
             probe: Option<String>,
         }
         // A busy coordinator leaves an upload unread for minutes. The lease tells whether it is still there.
@@ -78,7 +72,7 @@ impl<'a> Load<'a> {
         while !line.contains(&b'\n') {
             line.extend(response.chunk().await?.context("the coordinator hung up")?);
         }
-        let Greeting { id, columns, defaults, probe } =
+        let Greeting { id, columns, probe } =
             serde_json::from_slice(&line).context("the server is not a coordinator")?;
         let broken = CancellationToken::new();
         let lapsed = broken.child_token();
@@ -96,23 +90,7 @@ impl<'a> Load<'a> {
             Some(probe) => Store::reach(&probe, &login.server).await,
             None => None,
         };
-        let parsed = |text: &str| {
-            serde_json::from_str(text).unwrap_or_else(|error| {
-                Err(ErrorKind::Protocol.with(format!("this client cannot read a column's default: {error}")))
-            })
-        };
-        let defaults = defaults.into_iter().map(|(column, text)| (column, parsed(&text))).collect();
-        Ok(Self {
-            api,
-            id,
-            columns,
-            defaults,
-            store,
-            has_been_refused: false.into(),
-            lapsed,
-            broken,
-            _lease: lease,
-        })
+        Ok(Self { api, id, columns, store, has_been_refused: false.into(), lapsed, broken, _lease: lease })
     }
 
     pub fn go_through_the_coordinator(&self) {

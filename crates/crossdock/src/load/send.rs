@@ -56,8 +56,7 @@ impl Sender<'_> {
     async fn send_text(&self, number: usize, part: Part) -> Result<()> {
         let columns = self.columns.to_vec();
         let bar = self.bar.clone();
-        let defaults = self.load.defaults.clone();
-        self.send_converted(number, move |output| part.convert(&columns, defaults, output, &bar)).await
+        self.send_converted(number, move |output| part.convert(&columns, output, &bar)).await
     }
 
     async fn send_parquet(&self, number: usize, input: Input) -> Result<()> {

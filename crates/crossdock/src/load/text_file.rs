@@ -11,7 +11,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use crossdock_datafile::text::{BatchReader, Defaults, Inference, Layout, Text, boundaries};
+use crossdock_datafile::text::{BatchReader, Inference, Layout, Text, boundaries};
 use crossdock_datafile::{file_batch, file_schema, parquet_writer};
 use crossdock_plan::TableColumn;
 use indicatif::ProgressBar;
@@ -87,7 +87,6 @@ impl Part {
     pub fn convert(
         &self,
         columns: &[TableColumn],
-        defaults: Defaults,
         output: impl Write + Send,
         bar: &ProgressBar,
     ) -> Result<()> {
@@ -100,7 +99,7 @@ impl Part {
         }
         let schema = file_schema(&columns);
         let rows = self.rows.rows(bar.wrap_read(self.file.read(self.rows.range())?), layout.clone());
-        let mut reader = BatchReader::for_load(rows, columns, defaults)?;
+        let mut reader = BatchReader::for_load(rows, columns)?;
         let mut writer = parquet_writer(output, schema.clone())?;
         while let Some(batch) = reader.next_batch()? {
             writer.write(&file_batch(&schema, batch.columns(), batch.num_rows())?)?;

@@ -1,12 +1,11 @@
 //! Converts the rows of a text file to batches of a table's columns.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, StringViewArray, StringViewBuilder};
 use arrow::compute::{is_null, kernels::zip::zip};
 use arrow::datatypes::DataType;
-use crossdock_expression::Evaluator;
-use crossdock_plan::{CsvDialect, Expression, Extension, Scan, TableColumn, TextFormat, batch_of, schema_of};
+use crossdock_plan::{CsvDialect, Extension, Scan, TableColumn, TextFormat, batch_of, schema_of};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::infer::check_names;
@@ -19,9 +18,6 @@ use crate::write::as_stored;
 
 const INFERENCE_HINT: &str =
     "Types are inferred from the first rows. To choose them, give columns => 'name type, ...'.";
-
-/// Each `DEFAULT` of a table, by its column's name, or why it cannot be computed.
-pub type Defaults = HashMap<String, Result<Expression>>;
 
 /// A column that the file lacks gets its `initial_default`, which is how a folder's name gives it a value.
 pub struct BatchReader {
@@ -36,7 +32,6 @@ pub struct BatchReader {
     refuses_other_keys: bool,
     leaves: Leaves,
     is_load: bool,
-    defaults: Defaults,
     time_zone: Option<String>,
 }
 
@@ -70,7 +65,7 @@ impl BatchReader {
     }
 
     /// Unlike a query, a load must have a column for every value, and rounds to the scale that a column declares.
-    pub fn for_load(rows: Rows, mut columns: Vec<TableColumn>, defaults: Defaults) -> Result<Self> {
+    pub fn for_load(rows: Rows, mut columns: Vec<TableColumn>) -> Result<Self> {
         TableColumn::ignore_case(&mut columns);
         let mut names = Vec::new();
         if let Source::Csv { layout, .. } = &rows.source {
@@ -83,7 +78,7 @@ impl BatchReader {
             // A header's names are trimmed, but a table's need not be.
             columns.iter_mut().for_each(|column| column.stored_names.push(column.name.trim().to_owned()));
         }
-        let reader = Self { defaults, ..Self::new(rows, columns, &names, true) };
+        let reader = Self::new(rows, columns, &names, true);
         let mut fields = reader.columns.iter().zip(&reader.fields).filter(|_| !names.is_empty());
         if let Some((column, _)) =
             fields.find(|(column, field)| field.is_none() && column.initial_default.is_none())
@@ -123,7 +118,6 @@ impl BatchReader {
             leaves: Leaves::of(&columns),
             columns,
             is_load,
-            defaults: Defaults::new(),
             time_zone: None,
         }
     }
@@ -215,25 +209,16 @@ impl BatchReader {
             let (row, error) = (0..texts.len()).find_map(alone).unwrap_or((0, error));
             self.hinted(error.context(format_args!("{}, column \"{}\"", positions[row], column.name)))
         })?;
+        // An object that lacks the key takes the value of its folder.
         if matches!(self.rows.source, Source::Json(_))
+            && column.initial_default.is_some()
             && texts.null_count() > 0
-            && let Some(filling) = self.filling_for(column, texts.len())?
         {
-            values = zip(&is_null(texts)?, &filling, &values)?;
+            column.check_may_be_lacking()?;
+            values = zip(&is_null(texts)?, &defaults(column, texts.len())?, &values)?;
         }
         check_against_folder(&values, column)?;
         Ok(values)
-    }
-
-    /// For objects that lack the column's key: the value of their folder, or else the column's `DEFAULT`.
-    fn filling_for(&self, column: &TableColumn, rows: usize) -> Result<Option<ArrayRef>> {
-        if column.initial_default.is_some() {
-            column.check_may_be_lacking()?;
-            return defaults(column, rows).map(Some);
-        }
-        let Some(default) = self.defaults.get(&column.name).cloned().transpose()? else { return Ok(None) };
-        let values = Evaluator::new(&default)?.evaluate(&batch_of(&schema_of([]), Vec::new(), rows)?)?;
-        as_stored(&values, column).map(Some)
     }
 
     fn convert(&self, column: &TableColumn, texts: &StringViewArray, keys: &mut Keys) -> Result<ArrayRef> {

@@ -27,7 +27,7 @@ mod scan;
 mod title;
 mod write;
 
-pub use batches::{BatchReader, Defaults};
+pub use batches::BatchReader;
 pub use convert::Conversion;
 pub use faults::{Fault, Position};
 pub use infer::{Inference, places_among};

@@ -110,12 +110,7 @@ async fn begin(
     let id = Uuid::new_v4();
     let probe =
         database.coordinator().storage().presigned_probe(&format!("{}/probe", append.folder())).await?;
-    // As text, so that a client which cannot parse one can still load files that do not need it.
-    let defaults = session.defaults_for_load(&name).await?.into_iter();
-    let defaults: HashMap<_, _> =
-        defaults.map(|(column, value)| (column, serde_json::to_string(&value).unwrap_or_default())).collect();
-    let greeting = json!({"id": id, "columns": append.columns(), "defaults": defaults, "probe": probe});
-    let greeting = format!("{greeting}\n");
+    let greeting = format!("{}\n", json!({"id": id, "columns": append.columns(), "probe": probe}));
     let load = Load {
         user,
         folder: append.folder(),

@@ -8,14 +8,13 @@ use std::ops::ControlFlow::{Break, Continue};
 
 use crossdock_catalog::Table;
 use crossdock_coordinator::planning;
-use crossdock_plan::{Expression, Relation, TableColumn, TableRef};
+use crossdock_plan::{Expression, Relation, TableColumn};
 use crossdock_protocol::{Error, Result};
 use crossdock_sql::{ast, default_placeholder, identifier, position_of_default};
 use datafusion_common::ScalarValue;
 
 use super::declarations::{default_of, default_property, default_zone_property};
 use super::unsupported;
-use super::write::converted;
 use crate::pg_catalog::Facts;
 use crate::statement::parse_expression;
 use crate::{Session, Statement};
@@ -45,21 +44,6 @@ impl Session {
             Some(text) => self.bind_default(text, zone.cloned(), column).await,
             None => Ok(Expression::literal(ScalarValue::try_new_null(&column.input_type())?)),
         }
-    }
-
-    /// By the columns' names, the defaults that a load into this table computes. One that cannot be bound fails only a
-    /// load that needs it.
-    pub async fn defaults_for_load(&self, name: &TableRef) -> Result<Vec<(String, Result<Expression>)>> {
-        let mut defaults = Vec::new();
-        if self.catalog.contains(name) {
-            let table = self.writable_table(name).await?;
-            for column in table.columns().iter().filter(|column| default_of(&table, column).is_some()) {
-                let value = self.default_value(&table, column).await;
-                defaults
-                    .push((column.name.clone(), value.map(|value| converted(value, &column.input_type()))));
-            }
-        }
-        Ok(defaults)
     }
 
     /// Gives `statement` the value of each default that [`fill_default`] has left a place for in it.
