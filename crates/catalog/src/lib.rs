@@ -178,7 +178,7 @@ pub struct Catalog {
     shared: Arc<Shared>,
     requester: Option<Requester>,
     reliances: Reliances,
-    _background: Arc<[AbortOnDropHandle<()>; 2]>,
+    _background: Arc<[AbortOnDropHandle<()>]>,
 }
 
 struct Shared {
@@ -206,6 +206,16 @@ struct Shared {
 }
 
 impl Catalog {
+    /// A handle for the cluster's own work. Its commits check no user.
+    fn of(shared: &Arc<Shared>) -> Self {
+        Self {
+            shared: shared.clone(),
+            requester: None,
+            reliances: Reliances::default(),
+            _background: Arc::new([]),
+        }
+    }
+
     /// Takes the next epoch, after which no earlier coordinator can commit. Stores that are not
     /// those of the remembered cluster, or have lost more than they can copy from each other, are refused
     /// with `StoreLostData`.

@@ -5,18 +5,20 @@ use crossdock_protocol::{ErrorKind, Result};
 use uuid::Uuid;
 
 use super::acl::{Acl, Object};
-use crate::Transaction;
+use crate::interruption::staying_interruptible;
 use crate::names::{already_exists, check_name, missing};
+use crate::sources::staging::Staging;
 use crate::succession::Predecessor;
 use crate::transaction::Change;
+use crate::{Catalog, Transaction};
 
 impl Transaction {
     /// Makes the actor the owner of a schema or a table that they have made in an attached catalog.
     pub async fn own_attached(&self, object: &Object, uuid: Option<Uuid>) -> Result<()> {
         self.commit_apart(|apart| {
-            // Grants can be made ahead of a table. But if the name has an owner, they were for an earlier one.
+            // Grants can be made ahead of a table. But if the name has an owner or a UUID, they were for an earlier one.
             let acl = apart.acl(object);
-            let acl = if acl.owner.is_some() { acl.without_rights() } else { acl };
+            let acl = if acl.owner.is_some() || acl.uuid.is_some() { acl.without_rights() } else { acl };
             let acl = Acl { owner: self.actor_id(), uuid, ..acl };
             apart.set_vacancy(object, None)?;
             match object.kind() {
@@ -28,20 +30,59 @@ impl Transaction {
         .await
     }
 
-    /// For a table that has been dropped from an attached catalog. The next one of its name must not inherit them.
-    /// `dropped` is its UUID, if it was there and could be loaded.
-    pub async fn forget_rights_on(&self, object: &Object, dropped: Option<Uuid>) -> Result<()> {
-        self.forget_reliances_on(object);
-        self.commit_apart(|apart| {
-            let acl = apart.acl(object);
-            if dropped.is_some() {
-                // Its owner may have been the owner of one that another engine has replaced.
-                let owner = acl.owner.filter(|_| acl.uuid.is_none() || acl.uuid == dropped);
-                apart.set_acl(object, Acl { owner, uuid: dropped, ..acl.clone() })?;
-                apart.actor.clone_from(&self.actor);
-                apart.vacate(object)?;
+    /// Drops an attached table, which commits by itself. Fails with `Conflict` if it has changed since it was read.
+    pub async fn drop_attached(&self, name: &TableRef) -> Result<()> {
+        let table = Object::relation(name);
+        let catalog = self.catalog.catalog_of(name)?;
+        let found = catalog.uuid_of(name).await;
+        let uuid = found.clone().ok().flatten();
+        let read = self.branches_read(name, uuid.unwrap_or_default());
+        let staging = match found {
+            Ok(None) => return Err(missing(name)),
+            Ok(Some(uuid)) => {
+                self.forget_rights_if_replaced(name, uuid).await?;
+                self.tie_rights(&table, uuid, None).await?;
+                Some(catalog.drop_or_rename(name, uuid, read.as_ref(), None).await?)
             }
-            apart.set_acl(object, acl.without_rights())
+            // A table that the catalog cannot load may still be dropped.
+            Err(_) if read.is_none() => catalog.drop_table(name).await.map(|()| None)?,
+            Err(error) => return Err(error),
+        };
+        self.forget_attached(name, uuid).await?;
+        staging.into_iter().for_each(Staging::complete);
+        Ok(())
+    }
+
+    /// For a table that has gone from an attached catalog. The next one of its name must not inherit its rights.
+    /// `dropped` is its UUID, if it was there and could be loaded.
+    pub async fn forget_attached(&self, name: &TableRef, dropped: Option<Uuid>) -> Result<()> {
+        let table = Object::relation(name);
+        self.unpin(name);
+        self.forget_reliances_on(&table);
+        self.commit_consequence(|apart| apart.end_rights_on(&table, dropped)).await
+    }
+
+    fn end_rights_on(&mut self, table: &Object, gone: Option<Uuid>) -> Result<()> {
+        let acl = self.acl(table);
+        if gone.is_some() {
+            // Its owner may have been the owner of one that another engine has replaced.
+            let owner = acl.owner.filter(|_| acl.uuid.is_none() || acl.uuid == gone);
+            self.set_acl(table, Acl { owner, uuid: gone, ..acl.clone() })?;
+            self.vacate(table)?;
+        }
+        self.set_acl(table, acl.without_rights())
+    }
+
+    /// Call it before a table gives up its name. Its rights then hold for no other table, even if we get no further.
+    /// The UUID also tells [`Self::complete_rename`] that they have yet to replace those on the `new` name.
+    async fn tie_rights(&self, table: &Object, uuid: Uuid, new: Option<&Object>) -> Result<()> {
+        self.commit_apart(|apart| {
+            let has_rights = |name: &Object| apart.acl(name) != apart.acl(name).without_rights();
+            if !has_rights(table) && !new.is_some_and(has_rights) {
+                return Ok(());
+            }
+            let acl = apart.acl(table);
+            apart.set_acl(table, Acl { uuid: acl.uuid.or(Some(uuid)), ..acl })
         })
         .await
     }
@@ -71,29 +112,49 @@ impl Transaction {
         }
         self.forget_rights_if_replaced(from, uuid).await?;
         self.note_placer(&new).await?;
-        self.check_rights_again()?;
-        match self.branches_read(from, uuid) {
-            Some(read) => catalog.rename_if_unchanged(from, to, uuid, &read).await?,
-            None => catalog.rename_table(from, to, uuid).await?,
-        }
+        self.tie_rights(&old, uuid, Some(&new)).await?;
+        let read = self.branches_read(from, uuid);
+        let staging = catalog.drop_or_rename(from, uuid, read.as_ref(), Some(to)).await?;
         self.move_pin(from, to);
-        let follow = async {
-            self.commit_apart(|apart| {
-                apart.set_vacancy(&new, None)?;
-                // Nobody granted these rights on the new name, so they must not hold for a later table that has it.
-                let rights =
-                    if uuid.is_nil() { Acl::default() } else { Acl { uuid: Some(uuid), ..apart.acl(&old) } };
-                apart.set_acl(&new, Acl { placed_by: apart.acl(&new).placed_by, ..rights })
-            })
-            .await?;
-            self.forget_rights_on(&old, Some(uuid)).await
-        };
-        follow.await.map_err(|error| {
-            ErrorKind::Io.with(format!(
-                "{from} has been renamed, but its rights may not have followed: {}",
-                error.message
-            ))
+        self.forget_reliances_on(&old);
+        self.commit_consequence(|apart| apart.move_attached_rights(&old, &new, uuid)).await.map_err(
+            |error| {
+                ErrorKind::Io.with(format!(
+                    "{from} has been renamed, but its rights may not have followed: {}",
+                    error.message
+                ))
+            },
+        )?;
+        staging.complete();
+        Ok(())
+    }
+
+    /// For a rename whose statement did not finish. `uuid` is that of the table which now has the new name.
+    pub(crate) async fn complete_rename(&self, from: &TableRef, to: &TableRef, uuid: Uuid) -> Result<()> {
+        let old = Object::relation(from);
+        self.commit_apart(|apart| match !uuid.is_nil() && apart.acl(&old).uuid == Some(uuid) {
+            true => apart.move_attached_rights(&old, &Object::relation(to), uuid),
+            false => Ok(()),
         })
+        .await
+    }
+
+    fn move_attached_rights(&mut self, old: &Object, new: &Object, uuid: Uuid) -> Result<()> {
+        self.set_vacancy(new, None)?;
+        // Nobody granted these rights on the new name, so they must not hold for a later table that has it.
+        let rights = if uuid.is_nil() { Acl::default() } else { Acl { uuid: Some(uuid), ..self.acl(old) } };
+        self.set_acl(new, Acl { placed_by: self.acl(new).placed_by, ..rights })?;
+        self.end_rights_on(old, Some(uuid))
+    }
+
+    /// For what follows from a change that the other catalog has made. It commits even if the user has gone since.
+    async fn commit_consequence(&self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let unchecked = Catalog::of(&self.catalog.shared).transaction();
+        let commit = unchecked.commit_apart(|apart| {
+            apart.actor.clone_from(&self.actor);
+            change(apart)
+        });
+        commit.await
     }
 
     /// Ends the rights on an attached table if another engine has put another in its place. Judge them again afterwards.
@@ -141,7 +202,7 @@ impl Transaction {
         self.check_changes_still_apply()
     }
 
-    /// Like a change to an attached catalog, this commits by itself.
+    /// Like a change to an attached catalog, this commits by itself. Its statement can still be cancelled.
     pub(crate) async fn commit_apart(&self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
         let mut apart = self.outside().transaction();
         change(&mut apart)?;
@@ -157,6 +218,6 @@ impl Transaction {
         }
         let is_idle = changes.acls.values().all(|change| change.before == change.after)
             && changes.vacancies.iter().all(|(name, change)| root.vacancy(name) == change.after);
-        if is_idle { Ok(()) } else { apart.commit().await }
+        if is_idle { Ok(()) } else { staying_interruptible(apart.commit()).await }
     }
 }

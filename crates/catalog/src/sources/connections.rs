@@ -160,7 +160,7 @@ impl Catalog {
     }
 
     pub fn attached(&self, name: &str) -> Result<AttachedCatalog> {
-        self.shared.attached(name)
+        Ok(self.shared.attached(name)?.on_behalf_of(self))
     }
 
     pub(crate) fn connections(&self) -> Arc<Connections> {

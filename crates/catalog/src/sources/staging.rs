@@ -61,9 +61,12 @@ pub(crate) struct Leftovers {
     pub table: Option<TableRef>,
     /// Whether that table is this write's own, under a temporary name, and is to be dropped too.
     pub drops_table: bool,
-    /// Set if that table was put aside to be dropped. It may hold others' writes, and is to get this name back.
+    /// Set if that table was put aside to be dropped or renamed. It may hold others' writes, and is to get this name back.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub true_name: Option<TableRef>,
+    /// The name that it was to get. If it has, its rights are to follow.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub new_name: Option<TableRef>,
     /// Set once the writer has gone. Any change of the record that it sent has then landed, or never will.
     pub has_ended: bool,
     /// The record may be from a backup, and its export may have been completed since. See [`settle_restored`].
@@ -110,7 +113,28 @@ pub(crate) struct Stagings {
     live: Mutex<HashSet<Uuid>>,
     /// How writes that have ended reached their files. A table that was never created vends no credentials.
     storages: Mutex<HashMap<Uuid, Storage>>,
+    /// The drops and renames that have left nothing to do, though their records are still watched.
+    complete: Mutex<HashSet<Uuid>>,
+    /// Wakes the cleaner.
     ended: Notify,
+    /// Wakes the statements that wait for another's end.
+    released: Notify,
+}
+
+impl Stagings {
+    pub fn is_complete(&self, id: Uuid) -> bool {
+        self.complete.lock().contains(&id)
+    }
+
+    pub async fn until_ended(&self, id: Uuid) {
+        loop {
+            let released = self.released.notified();
+            if !self.live.lock().contains(&id) {
+                return;
+            }
+            released.await;
+        }
+    }
 }
 
 /// Keeps a write's files from being deleted.
@@ -181,6 +205,11 @@ impl Staging {
         commit.await
     }
 
+    /// Ends a drop or a rename that has left nothing to do.
+    pub fn complete(self) {
+        self.shared.stagings.complete.lock().insert(self.id);
+    }
+
     fn replace_record(&self, root: &mut Root, leftovers: &Leftovers) {
         let is_publishing = root.leftovers.remove(&self.id).is_some_and(|record| record.is_publishing);
         if *leftovers != Leftovers::default() {
@@ -223,6 +252,7 @@ impl Drop for Staging {
         }
         stagings.live.lock().remove(&self.id);
         stagings.ended.notify_one();
+        stagings.released.notify_waiters();
     }
 }
 
@@ -351,6 +381,7 @@ impl Cleaner {
             return Ok(());
         }
         self.shared.stagings.storages.lock().retain(|id, _| retired.iter().all(|(gone, _)| *gone != id));
+        self.shared.stagings.complete.lock().retain(|id| retired.iter().all(|(gone, _)| *gone != id));
         let commit = self.shared.ledger.commit(|root| {
             retired.iter().for_each(|(id, _)| _ = root.leftovers.remove(id));
             Ok(())
@@ -433,7 +464,7 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
         return Ok(());
     };
     match &record.true_name {
-        Some(name) => shared.attached(catalog)?.give_name_back(table, name).await.map(drop),
+        Some(_) => shared.attached(catalog)?.settle(id, record).await,
         None if record.drops_table => shared.attached(catalog)?.drop_if_exists(table).await.map(drop),
         None => Ok(()),
     }

@@ -2,7 +2,7 @@
 //!
 //! A statement that changes a table's rows or columns opens the table, and then runs the same code as at home.
 
-use crossdock_catalog::{AttachedCatalog, AttachedWrite, Object, Privilege};
+use crossdock_catalog::{AttachedCatalog, AttachedWrite, Object, Privilege, commit_unless};
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_plan::{Origin, Query, Relation, TableRef};
@@ -70,16 +70,16 @@ impl Session {
         }
         self.catalog.check_watched_tables()?;
         let table = Object::relation(name);
-        self.catalog.forget_rights_if_schema_replaced(name).await?;
+        unless(self.interruption(), self.catalog.forget_rights_if_schema_replaced(name)).await?;
         if self.catalog.apart().contains(name) || is_for_a_view(statement) {
             return Box::pin(self.change_attached_view(statement, name)).await;
         }
         match statement.syntax() {
             Some(ast::Statement::CreateTable(_)) => self.catalog.require_creation(&table),
             Some(ast::Statement::CreateSchema { .. }) => self.catalog.require_creation(&table.parent()),
-            _ => self.require_on_attached(statement, name).await,
+            _ => unless(self.interruption(), self.require_on_attached(statement, name)).await,
         }?;
-        let catalog = self.database.coordinator().catalog().catalog_of(name)?;
+        let catalog = self.catalog.outside().catalog_of(name)?;
         let tag = match statement.syntax() {
             Some(ast::Statement::Insert(insert)) if !insert.overwrite && insert.on.is_none() => {
                 format!("INSERT 0 {}", self.insert_attached(statement, insert, &catalog, parameters).await?)
@@ -107,7 +107,8 @@ impl Session {
                 clone: None,
                 schema_name: _,
             }) => {
-                let outcome = self.create_attached_schema(&catalog, name).await;
+                let outcome =
+                    commit_unless(self.interruption(), self.create_attached_schema(&catalog, name)).await;
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
             }
             // The table has been found missing, and one that has appeared since is not this user's to drop.
@@ -125,23 +126,23 @@ impl Session {
                 table: None,
                 ..
             }) => {
-                // A table that the catalog cannot load may still be dropped.
-                let found = catalog.uuid_of(name).await;
-                if found != Ok(None) {
-                    self.keep_views_of(&[table.to_string()], *cascade, *restrict).await?;
-                }
-                let found = found.ok().flatten();
-                self.keep_histories_of_attached(name).await?;
-                match self.catalog.drop_attached(name).await {
-                    Err(error) if !(*if_exists && error.kind == ErrorKind::UndefinedTable) => {
-                        return Err(error);
+                let interruption = self.interruption();
+                let prepare = async {
+                    // A table that the catalog cannot load may still be dropped.
+                    if catalog.uuid_of(name).await != Ok(None) {
+                        self.keep_views_of(&[table.to_string()], *cascade, *restrict).await?;
                     }
-                    _ => {
-                        self.catalog.unpin(name);
-                        self.catalog.forget_rights_on(&table, found).await?;
-                        "DROP TABLE".into()
+                    self.keep_histories_of_attached(name).await
+                };
+                unless(interruption, prepare).await?;
+                match commit_unless(self.interruption(), Box::pin(self.catalog.drop_attached(name))).await {
+                    Err(error) if *if_exists && error.kind == ErrorKind::UndefinedTable => {
+                        self.catalog.check_rights_again()?;
+                        self.catalog.forget_attached(name, None).await?
                     }
+                    outcome => outcome?,
                 }
+                "DROP TABLE".into()
             }
             Some(
                 ast::Statement::Insert(ast::Insert { overwrite: false, .. })
@@ -150,19 +151,19 @@ impl Session {
                 | ast::Statement::Drop { .. },
             ) => return Err(unsupported("in another catalog, this form of the statement")),
             Some(ast::Statement::AlterTable(alter))
-                if alter.if_exists && catalog.uuid_of(name).await?.is_none() =>
+                if alter.if_exists && !self.has_attached_table(name).await? =>
             {
                 return Outcome::done("ALTER TABLE");
             }
             Some(ast::Statement::Truncate(truncate))
-                if truncate.if_exists && catalog.uuid_of(name).await?.is_none() =>
+                if truncate.if_exists && !self.has_attached_table(name).await? =>
             {
                 return Outcome::done("TRUNCATE TABLE");
             }
             Some(ast::Statement::AlterTable(alter)) if let Some(new_name) = new_name_in(alter) => {
-                self.keep_histories_of_attached(name).await?;
-                self.catalog
-                    .rename_attached(name, &TableRef { name: simple_name(new_name)?, ..name.clone() })
+                let new_name = TableRef { name: simple_name(new_name)?, ..name.clone() };
+                unless(self.interruption(), self.keep_histories_of_attached(name)).await?;
+                commit_unless(self.interruption(), Box::pin(self.catalog.rename_attached(name, &new_name)))
                     .await?;
                 "ALTER TABLE".into()
             }
@@ -315,10 +316,11 @@ impl Session {
         if create.query.is_none() {
             let definition = self.table_definition(create, &name.name, columns).await?;
             // Some catalogs are given an empty table at once, with no commit to follow.
-            if !self.is_administrator() && catalog.uuid_of(name).await?.is_none() {
+            if !self.is_administrator() && !self.has_attached_table(name).await? {
                 self.catalog.note_placer(&Object::relation(name)).await?;
             }
-            let (uuid, append) = catalog.begin_creation(name, &definition, false, renumbered).await?;
+            let begin = Box::pin(catalog.begin_creation(name, &definition, false, renumbered));
+            let (uuid, append) = commit_unless(self.interruption(), begin).await?;
             if let Some(append) = append {
                 return Ok((uuid, self.commit_files(statement, name, append, Vec::new()).await?));
             }

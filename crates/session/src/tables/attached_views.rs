@@ -12,6 +12,7 @@ use crossdock_sql::ast::{self, ObjectType};
 use super::alter::new_name_in;
 use super::kinds::wrong_kind;
 use super::simple_name;
+use crate::canceller::unless;
 use crate::{Outcome, Session, Statement};
 
 pub(super) fn is_for_a_view(statement: &Statement) -> bool {
@@ -87,8 +88,9 @@ impl Session {
         if is_known_to_be_missing { Ok(()) } else { Err(refusal) }
     }
 
-    async fn has_attached_table(&self, name: &TableRef) -> Result<bool> {
-        Ok(self.catalog.outside().catalog_of(name)?.uuid_of(name).await?.is_some())
+    pub(super) async fn has_attached_table(&self, name: &TableRef) -> Result<bool> {
+        let catalog = self.catalog.outside().catalog_of(name)?;
+        Ok(unless(self.interruption(), catalog.uuid_of(name)).await?.is_some())
     }
 
     /// Fails unless the user may give a view this name, its schema exists, and no table has it.

@@ -41,7 +41,7 @@ impl Transaction {
     /// Opens an attached table for changes, for as long as the result is held.
     pub async fn open_attached(&mut self, name: &TableRef) -> Result<AttachedWrite> {
         let catalog = self.catalog.catalog_of(name)?;
-        let mut loaded = catalog.load(name).await?.ok_or_else(|| changed_meanwhile(name))?;
+        let mut loaded = catalog.load_settled(name).await?.ok_or_else(|| changed_meanwhile(name))?;
         (loaded.metadata, loaded.metadata_location) =
             self.observations().first_metadata(name, (loaded.metadata, loaded.metadata_location));
         let write = catalog.begin_write(name, loaded).await?;

@@ -15,7 +15,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::write::Creation;
-use super::{AttachedCatalog, AttachedWrite, BranchesRead, Loaded, in_doubt};
+use super::{AttachedCatalog, AttachedWrite, BranchesRead, Loaded, in_doubt, is_missing};
 use crate::layout::TableDefinition;
 use crate::names::{already_exists, quoted};
 use crate::sort_order::OWN_ORDER;
@@ -50,7 +50,7 @@ impl AttachedCatalog {
         check_properties(&definition.properties)?;
         let layout = definition.to_metadata(String::new())?;
         let is_complete_at_once = !has_rows && layout.properties().keys().all(|key| key == KEEP_VERSIONS);
-        if self.load(name).await?.is_some() {
+        if self.uuid_of(name).await?.is_some() {
             return Err(already_exists(name));
         }
         crate::sources::job_traces::permit_outside_write()?;
@@ -121,7 +121,7 @@ impl AttachedCatalog {
     async fn undo_creation(&self, name: &TableRef, uuid: uuid::Uuid) -> Result<()> {
         let mut empty = BranchesRead::default();
         empty.note_main(None);
-        self.drop_if_unchanged(name, uuid, &empty).await.map_err(|error| match error.kind {
+        self.drop_or_rename(name, uuid, Some(&empty), None).await.map(drop).map_err(|error| match error.kind {
             ErrorKind::Conflict => already_exists(name),
             ErrorKind::Unsupported => error.with_hint(
                 "This catalog can neither stage nor rename a table. It has created an empty one without defaults. \
@@ -159,7 +159,7 @@ impl AttachedCatalog {
             "name": name.name, "schema": layout.current_schema(), "partition-spec": layout.default_partition_spec(),
             "write-order": layout.default_sort_order(), "properties": {}, "stage-create": is_staged,
         });
-        self.confirm_epoch().await?;
+        self.permit_change().await?;
         let outcome = self.client.change::<Loaded>(Method::POST, &route, Some(&request)).await;
         let created = outcome.map_err(|error| match error.kind {
             ErrorKind::StoreUnavailable => in_doubt(error),
@@ -173,9 +173,9 @@ impl AttachedCatalog {
         Ok(created)
     }
 
-    pub(crate) async fn rename_table(&self, from: &TableRef, to: &TableRef, uuid: uuid::Uuid) -> Result<()> {
+    pub(super) async fn rename_table(&self, from: &TableRef, to: &TableRef, uuid: uuid::Uuid) -> Result<()> {
         self.route_of(to).await?;
-        self.confirm_epoch().await?;
+        self.permit_change().await?;
         self.rename(from, to, uuid)
             .await
             .map_err(in_doubt)?
@@ -192,7 +192,7 @@ impl AttachedCatalog {
         let request =
             json!({"source": self.identifier(from).await?, "destination": self.identifier(to).await?});
         let outcome = self.client.change::<Value>(Method::POST, "tables/rename", Some(&request)).await;
-        if self.uuid_of(to).await? == Some(uuid) {
+        if self.uuid_under(to).await? == Some(uuid) {
             return Ok(Ok(()));
         }
         let refusal = match outcome {
@@ -205,6 +205,8 @@ impl AttachedCatalog {
         Ok(Err(match refusal.kind {
             ErrorKind::Conflict | ErrorKind::AlreadyExists => already_exists(to),
             ErrorKind::Unsupported => refusal.with_hint("This catalog can neither stage nor rename a table. Create an empty one without defaults, and then INSERT."),
+            // The table is there, so what is missing is the route.
+            _ if is_missing(&refusal) => Error { kind: ErrorKind::Unsupported, ..refusal },
             _ => refusal,
         }))
     }
@@ -215,7 +217,7 @@ impl AttachedCatalog {
         if self.has_namespace(&levels).await? {
             return Err(ErrorKind::AlreadyExists.with(format!("schema \"{namespace}\" already exists")));
         }
-        self.confirm_epoch().await?;
+        self.permit_change().await?;
         let mark = is_marked.then(uuid::Uuid::new_v4);
         let properties = mark.map_or(json!({}), |mark| json!({super::NAMESPACE_UUID: mark}));
         let request = json!({"namespace": levels, "properties": properties});
@@ -231,8 +233,8 @@ impl AttachedCatalog {
         }
     }
 
-    /// `None` if there is no such table.
-    pub async fn uuid_of(&self, name: &TableRef) -> Result<Option<uuid::Uuid>> {
+    /// Of the table that has this name at the moment. See also [`Self::uuid_of`].
+    pub(super) async fn uuid_under(&self, name: &TableRef) -> Result<Option<uuid::Uuid>> {
         Ok(self.load(name).await?.map(|found| found.uuid()))
     }
 }

@@ -1,19 +1,23 @@
-//! Drops tables in another party's catalog, and renames those that may have been copied.
+//! Drops and renames tables in another party's catalog.
 //!
-//! A transaction that has read a table may have copied it, so the table must not take later rows with it. The protocol
-//! has no conditional drop or rename. But writers commit to a name, so the table is first set aside under one that they do not know.
-//! What it holds there is final. It is then dropped or renamed, or gets its name back. Whoever finds it aside after a failure
+//! The protocol has no conditional drop or rename. A request that lands late acts on whichever table has the name by then.
+//! And a transaction that has read a table may have copied it, so the table must not take later rows with it.
+//!
+//! So the table is first set aside, under a name that no other table ever has and that writers do not know. What it holds
+//! there is final. It is then dropped or renamed, or gets its name back. Whoever finds a table aside after a failure
 //! gives the name back, and never drops it.
 
-use crossdock_plan::TableRef;
+use std::collections::HashSet;
+
+use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use reqwest::Method;
 use serde_json::Value;
 use uuid::Uuid;
 
 use super::create::unconfirmed;
-use super::{AttachedCatalog, BranchesRead, in_doubt, is_missing};
-use crate::Transaction;
+use super::{AttachedCatalog, BranchesRead, Loaded, in_doubt, is_missing};
+use crate::Catalog;
 use crate::names::{changed_meanwhile, missing, quoted};
 use crate::sources::staging::{Leftovers, Staging};
 
@@ -21,82 +25,129 @@ use crate::sources::staging::{Leftovers, Staging};
 const DROPPING_PREFIX: &str = "crossdock_dropping_";
 const RENAMING_PREFIX: &str = "crossdock_renaming_";
 
-impl Transaction {
-    /// Drops an attached table, which commits by itself. Fails with `Conflict` if it has changed since it was read.
-    pub async fn drop_attached(&self, name: &TableRef) -> Result<()> {
-        let catalog = self.catalog.catalog_of(name)?;
-        let found = catalog.uuid_of(name).await;
-        let Some(read) = self.branches_read(name, found.clone().ok().flatten().unwrap_or_default()) else {
-            return catalog.drop_table(name).await;
-        };
-        let uuid = found?.ok_or_else(|| missing(name))?;
-        catalog.drop_if_unchanged(name, uuid, &read).await
-    }
-}
-
 impl AttachedCatalog {
-    pub(super) async fn drop_if_unchanged(
+    /// Gives a table the `new_name`, or else drops it. Fails with `Conflict` if it has changed since it was `read`, and
+    /// with `UndefinedTable` only if it has gone for good. Statements that want its old name wait until the result is dropped.
+    pub(crate) async fn drop_or_rename(
         &self,
         name: &TableRef,
         uuid: Uuid,
-        read: &BranchesRead,
-    ) -> Result<()> {
-        let (aside, _staging) = self.set_aside(name, uuid, read, DROPPING_PREFIX).await?;
-        match self.drop_table(&aside).await {
-            // The table is also gone from there if a successor has given its name back.
-            Ok(()) => self.confirm_epoch().await.map_err(in_doubt),
-            Err(failure) => Err(self.put_back_after(failure, &aside, name).await),
-        }
-    }
-
-    pub(crate) async fn rename_if_unchanged(
-        &self,
-        from: &TableRef,
-        to: &TableRef,
-        uuid: Uuid,
-        read: &BranchesRead,
-    ) -> Result<()> {
-        let (aside, _staging) = self.set_aside(from, uuid, read, RENAMING_PREFIX).await?;
-        match self.rename_table(&aside, to, uuid).await {
-            Ok(()) => Ok(()),
-            Err(failure) => Err(self.put_back_after(failure, &aside, from).await),
-        }
-    }
-
-    /// Returns the name under which the table is as it was `read`. Once the second value is dropped, the cleaner gives
-    /// a table that is still there its name back.
-    async fn set_aside(
-        &self,
-        name: &TableRef,
-        uuid: Uuid,
-        read: &BranchesRead,
-        prefix: &str,
-    ) -> Result<(TableRef, Staging)> {
+        read: Option<&BranchesRead>,
+        new_name: Option<&TableRef>,
+    ) -> Result<Staging> {
         self.check_unchanged(name, name, read).await?;
         let staging = Staging::new(&self.shared)?;
+        let prefix = if new_name.is_some() { RENAMING_PREFIX } else { DROPPING_PREFIX };
         let aside = TableRef { name: format!("{prefix}{}", staging.id.simple()), ..name.clone() };
         // The record outlasts even a success, since a second copy of the rename may land late.
-        let record =
-            Leftovers { table: Some(aside.clone()), true_name: Some(name.clone()), ..Leftovers::default() };
-        staging.record(&record).await?;
-        let may_stay_aside = |error: Error| {
-            error.with_hint(format!(
-                "It was not dropped, and may be named {aside} until its name can be given back."
-            ))
+        let record = Leftovers {
+            table: Some(aside.clone()),
+            true_name: Some(name.clone()),
+            new_name: new_name.cloned(),
+            ..Leftovers::default()
         };
-        self.rename(name, &aside, uuid).await.map_err(may_stay_aside)?.map_err(|refusal| {
-            refusal.with_hint(
-                "A table that the transaction has read first gets a temporary name, so that no write is lost. \
-                 Stop its writers, and run the statement in a transaction of its own.",
-            )
-        })?;
+        staging.record(&record).await?;
+        match self.set_aside(name, &aside, uuid).await {
+            Ok(Ok(())) => {}
+            // Another statement may have set it aside first.
+            Err(error) if is_missing(&error) => {
+                drop(staging);
+                let has_come_back = self.uuid_of(name).await?.is_some();
+                return Err(if has_come_back { changed_meanwhile(name) } else { missing(name) });
+            }
+            Err(error) => return Err(error),
+            // Where tables cannot be renamed, there is no other way to drop one.
+            Ok(Err(_)) if read.is_none() => {
+                return self.last_step(name, uuid, new_name).await.map(|()| staging);
+            }
+            Ok(Err(refusal)) => {
+                return Err(refusal.with_hint(
+                    "A table that the transaction has read first gets a temporary name, so that no write is lost. \
+                     Stop its writers, and run the statement in a transaction of its own.",
+                ));
+            }
+        }
 
         if let Err(failure) = self.check_unchanged(name, &aside, read).await {
-            let stays_aside = |error: Error| may_stay_aside(ErrorKind::Io.with(error.message));
+            let stays_aside = |error: Error| may_stay_aside(ErrorKind::Io.with(error.message), &aside);
             self.give_name_back(&aside, name).await.map_err(stays_aside)?;
             return Err(failure);
         }
-        Ok((aside, staging))
+        match self.last_step(&aside, uuid, new_name).await {
+            // The table is also gone from there if a successor has given its name back.
+            Ok(()) if new_name.is_none() => self.confirm_epoch().await.map_err(in_doubt)?,
+            Ok(()) => {}
+            Err(failure) => return Err(self.put_back_after(failure, &aside, name).await),
+        }
+        Ok(staging)
+    }
+
+    /// The inner error means that the catalog does not rename this table.
+    async fn set_aside(&self, name: &TableRef, aside: &TableRef, uuid: Uuid) -> Result<Result<()>> {
+        self.permit_change().await?;
+        match self.rename(name, aside, uuid).await.map_err(|error| may_stay_aside(error, aside))? {
+            Err(refusal) if refusal.kind == ErrorKind::Overloaded => Err(refusal),
+            Err(refusal) if refusal.kind == ErrorKind::AlreadyExists => Err(changed_meanwhile(name)),
+            outcome => Ok(outcome),
+        }
+    }
+
+    async fn last_step(&self, name: &TableRef, uuid: Uuid, new_name: Option<&TableRef>) -> Result<()> {
+        match new_name {
+            Some(new_name) => self.rename_table(name, new_name, uuid).await,
+            None => self.drop_table(name).await,
+        }
+    }
+
+    /// `None` if there is no such table.
+    pub async fn uuid_of(&self, name: &TableRef) -> Result<Option<Uuid>> {
+        Ok(self.load_settled(name).await?.map(|found| found.uuid()))
+    }
+
+    /// If a table has been set aside from this name, its fate is settled first. So one that is missing does not come back.
+    pub(super) async fn load_settled(&self, name: &TableRef) -> Result<Option<Loaded>> {
+        let mut seen = HashSet::new();
+        loop {
+            let found = self.load(name).await?;
+            let mut records = self.unsettled_records_of(name);
+            records.retain(|(id, _)| seen.insert(*id));
+            if found.is_some() || records.is_empty() {
+                return Ok(found);
+            }
+            for (id, record) in records {
+                self.shared.stagings.until_ended(id).await;
+                Box::pin(self.settle(id, &record)).await?;
+            }
+        }
+    }
+
+    fn unsettled_records_of(&self, name: &TableRef) -> Vec<(Uuid, Leftovers)> {
+        // A catalog may be attached twice.
+        let is_here = |catalog: &str| {
+            self.shared.attached(catalog).is_ok_and(|other| other.client.url == self.client.url)
+        };
+        let is_same = |other: &TableRef| {
+            other.name == name.name
+                && other.schema == name.schema
+                && matches!(&other.origin, Origin::Catalog(catalog) if is_here(catalog))
+        };
+        let root = self.shared.ledger.root();
+        let records = root.leftovers.iter().filter(|(id, record)| {
+            record.true_name.as_ref().is_some_and(is_same) && !self.shared.stagings.is_complete(**id)
+        });
+        records.map(|(id, record)| (*id, record.clone())).collect()
+    }
+
+    /// For a drop or a rename that has ended. A table that is still aside gets its name back, and a renamed one its rights.
+    pub(crate) async fn settle(&self, id: Uuid, record: &Leftovers) -> Result<()> {
+        let Some((aside, name)) = record.table.as_ref().zip(record.true_name.as_ref()) else { return Ok(()) };
+        self.give_name_back(aside, name).await?;
+        if let Some(new_name) = record.new_name.as_ref().filter(|_| !self.shared.stagings.is_complete(id))
+            && let Some(uuid) = self.uuid_under(new_name).await?
+        {
+            Catalog::of(&self.shared).transaction().complete_rename(name, new_name, uuid).await?;
+        }
+        Ok(())
     }
 
     /// For a table that was read as `name`, and now has the `present_name`.
@@ -104,8 +155,9 @@ impl AttachedCatalog {
         &self,
         name: &TableRef,
         present_name: &TableRef,
-        read: &BranchesRead,
+        read: Option<&BranchesRead>,
     ) -> Result<()> {
+        let Some(read) = read else { return Ok(()) };
         match self.current_metadata(present_name).await? {
             Some(current) if !read.are_unchanged_in(&current) => Err(changed_meanwhile(name)),
             _ => Ok(()),
@@ -120,28 +172,28 @@ impl AttachedCatalog {
         }
     }
 
-    /// Returns whether there was a table `aside`.
-    pub(crate) async fn give_name_back(&self, aside: &TableRef, name: &TableRef) -> Result<bool> {
-        let Some(uuid) = self.uuid_of(aside).await? else { return Ok(false) };
-        self.rename_table(aside, name, uuid).await.map(|()| true)
+    /// Returns whether there was a table `aside`. This takes no right, since the user may just have lost theirs.
+    async fn give_name_back(&self, aside: &TableRef, name: &TableRef) -> Result<bool> {
+        let Some(uuid) = self.uuid_under(aside).await? else { return Ok(false) };
+        Self { requester: None, ..self.clone() }.rename_table(aside, name, uuid).await.map(|()| true)
     }
 
     /// Whether its files are deleted too is up to the catalog. We never ask for that.
-    pub(super) async fn drop_table(&self, name: &TableRef) -> Result<()> {
+    pub(crate) async fn drop_table(&self, name: &TableRef) -> Result<()> {
         if self.drop_if_exists(name).await? { Ok(()) } else { Err(missing(name)) }
     }
 
     /// Returns whether there was such a table.
     pub(crate) async fn drop_if_exists(&self, name: &TableRef) -> Result<bool> {
         // A table that the catalog cannot load may still be dropped.
-        let before = self.uuid_of(name).await;
+        let before = self.uuid_under(name).await;
         if before == Ok(None) {
             return Ok(false);
         }
         let route = self.route_of(name).await?;
-        self.confirm_epoch().await?;
+        self.permit_change().await?;
         let outcome = self.client.change::<Value>(Method::DELETE, &route, None).await;
-        let after = self.uuid_of(name).await;
+        let after = self.uuid_under(name).await;
         if after.as_ref().is_ok_and(|after| after.is_none() || before.is_ok_and(|before| before != *after)) {
             return Ok(true);
         }
@@ -152,4 +204,8 @@ impl AttachedCatalog {
             outcome => Err(in_doubt(after.and(outcome).err().unwrap_or_else(|| unconfirmed(&quoted(name))))),
         }
     }
+}
+
+fn may_stay_aside(error: Error, aside: &TableRef) -> Error {
+    error.with_hint(format!("The table is kept, but may be named {aside} until its name can be given back."))
 }

@@ -55,6 +55,8 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct AttachedCatalog {
     shared: Arc<Shared>,
     client: Arc<Client>,
+    /// The handle of the user on whose behalf changes are made.
+    requester: Option<Catalog>,
 }
 
 /// A catalog's answer about one table.
@@ -88,7 +90,11 @@ impl Catalog {
 
 impl AttachedCatalog {
     pub(crate) fn new(shared: Arc<Shared>, client: Arc<Client>) -> Self {
-        Self { shared, client }
+        Self { shared, client, requester: None }
+    }
+
+    pub(crate) fn on_behalf_of(self, requester: &Catalog) -> Self {
+        Self { requester: Some(requester.clone()), ..self }
     }
 
     /// One version of a table, or `None` if there is no such table. With a `moment`, it has the rows that it had then.
@@ -101,7 +107,7 @@ impl AttachedCatalog {
         observations: &'a Observations,
     ) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
         Box::pin(async move {
-            let Some(mut loaded) = self.load(name).await? else { return Ok(None) };
+            let Some(mut loaded) = self.load_settled(name).await? else { return Ok(None) };
             (loaded.metadata, loaded.metadata_location) =
                 observations.first_metadata(name, (loaded.metadata, loaded.metadata_location));
             let (files, renewal) = self.files_of(name, &mut loaded, Purpose::Reading).await?;
@@ -208,6 +214,16 @@ impl AttachedCatalog {
             .timeout_unless_throttled(CONFIRMATION_TIMEOUT, self.shared.ledger.confirm_current())
             .await
             .ok_or_else(silent)?
+    }
+
+    /// Comes just before each request that creates, drops or renames something. The statement is seen through from here on.
+    async fn permit_change(&self) -> Result<()> {
+        self.confirm_epoch().await?;
+        if let Some(requester) = &self.requester {
+            requester.check_requester(&self.shared.ledger.root())?;
+        }
+        crate::interruption::note_sent();
+        Ok(())
     }
 
     async fn load(&self, name: &TableRef) -> Result<Option<Loaded>> {

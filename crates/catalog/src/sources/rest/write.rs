@@ -115,7 +115,7 @@ enum Found {
 
 impl AttachedCatalog {
     pub async fn begin_append(&self, name: &TableRef) -> Result<AttachedWrite> {
-        let loaded = self.load(name).await?.ok_or_else(|| missing(name))?;
+        let loaded = self.load_settled(name).await?.ok_or_else(|| missing(name))?;
         self.begin_write(name, loaded).await
     }
 

@@ -1,0 +1,136 @@
+"""Statements that take a name from an attached table, or give it one, beside late requests, rivals, cancels and crashes."""
+import os
+import socket
+import threading
+from contextlib import closing
+
+import psycopg
+import pytest
+from harness import wait_until
+from harness.clients import new_user
+from lake.parties import error_of, kill_coordinator
+from test_attached_drops import is_drop, is_rename, names
+
+DROP = "DROP TABLE lake.sales.t"
+RENAME = "ALTER TABLE lake.sales.t RENAME TO u"
+either_statement = pytest.mark.parametrize("statement", [DROP, RENAME], ids=["drop", "rename"])
+
+
+def is_first_step(request):
+    return is_drop(request) or is_rename(request)
+
+
+def is_last_step(request):
+    return is_drop(request) or is_rename(request) and b'"u"' in request.body
+
+
+@either_statement
+@pytest.mark.parametrize("is_late", [is_first_step, is_last_step])
+def test_a_late_request_spares_the_next_table_of_that_name(lake, statement, is_late):
+    lake.make([1])
+    held = []
+    lake.catalog.once(is_late, lambda request: held.append(request) or (504, {}, b"{}"))
+    assert error_of(lake.cluster, statement)
+    lake.cluster.query(DROP)
+    lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 5 AS n")
+    held[0].forward()
+    wait_until(lambda: names(lake) == ["t"], "the table to have its name")
+    assert lake.our_numbers() == [5]
+
+
+def test_a_catalog_that_cannot_rename_can_still_drop(lake):
+    lake.make([1])
+    lake.catalog.always(is_rename, lambda _: (404, {}, b'{"error": {"message": "no route", "type": "NotFoundException"}}'))
+    with pytest.raises(psycopg.errors.FeatureNotSupported), closing(lake.cluster.connect()) as connection:
+        connection.execute("BEGIN; TABLE lake.sales.t; DROP TABLE IF EXISTS lake.sales.t")
+    lake.cluster.query("DROP TABLE IF EXISTS lake.sales.t")
+    assert names(lake) == []
+
+
+@either_statement
+@pytest.mark.parametrize("fault", ["client leaves", "crash"])
+def test_rights_stay_with_their_table(lake, statement, fault):
+    lake.make([1])
+    user, is_done = new_user(lake.cluster, "none"), threading.Event()
+    lake.cluster.query(f"GRANT SELECT ON lake.sales.t TO {user[0]}")
+    with closing(lake.cluster.connect()) as connection, socket.socket(fileno=os.dup(connection.fileno())) as line:
+        def interrupt(request):
+            if fault == "client leaves":
+                line.shutdown(socket.SHUT_RDWR)
+            answer = request.forward()
+            if fault == "crash":
+                kill_coordinator(lake.cluster, is_done)
+            is_done.set()
+            return answer
+
+        lake.catalog.once(is_last_step, interrupt)
+        with pytest.raises(psycopg.OperationalError):
+            connection.execute(statement)
+    assert is_done.wait(60)
+    lake.cluster.restore()
+    lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 'private' AS pay")
+    with closing(lake.cluster.connect(*user)) as connection:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("TABLE lake.sales.t")
+        if statement == RENAME:
+            assert connection.execute("TABLE lake.sales.u").fetchall() == [(1,)]
+
+
+@either_statement
+@pytest.mark.parametrize("change", ["ALTER USER {} ROLE read", "DROP USER {}", "ALTER USER {} PASSWORD 'another one'"])
+@pytest.mark.parametrize("route", ["/tables/t", "/rename"])
+def test_the_user_is_checked_again_before_each_step(lake, statement, change, route):
+    lake.make([1])
+    user = new_user(lake.cluster, "write")
+    lake.catalog.once(lambda request: request.path.endswith(route), lambda _: lake.cluster.query(change.format(user[0])))
+    with closing(lake.cluster.connect(*user)) as connection, pytest.raises(psycopg.Error):
+        connection.execute(statement)
+    assert not lake.catalog.rules
+    wait_until(lambda: names(lake) == ["t"], "the table to have its name")
+
+
+@pytest.mark.parametrize("statement", [DROP, RENAME, "ALTER TABLE IF EXISTS lake.sales.t RENAME TO u",
+                                       "CREATE SCHEMA lake.other", "CREATE TABLE lake.sales.u (n int)"])
+def test_a_statement_that_has_only_looked_can_be_cancelled(lake, statement):
+    lake.make([1])
+    has_ended = threading.Event()
+    with closing(lake.cluster.connect()) as connection:
+        [(pid,)] = connection.execute("SELECT pg_backend_pid()")
+
+        def cancel(_):
+            lake.cluster.query(f"SELECT pg_cancel_backend({pid})")
+            has_ended.wait(20)
+
+        lake.catalog.once(lambda request: request.method == "GET", cancel)
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute(statement)
+    has_ended.set()
+    assert names(lake) == ["t"] and ("other",) not in lake.theirs.list_namespaces()
+
+
+@pytest.mark.parametrize("rival", ["DROP TABLE IF EXISTS lake.sales.t", "CREATE TABLE IF NOT EXISTS lake.sales.t (n int)",
+                                   "ALTER TABLE IF EXISTS lake.sales.t ADD m int", "TABLE lake.sales.t"])
+def test_a_table_that_is_set_aside_is_waited_for(lake, rival):
+    lake.make([1])
+    errors = []
+
+    def write_and_compete(request):
+        lake.append([2])
+        answer = request.forward()
+        errors.append(error_of(lake.cluster, f"SET statement_timeout = '1s'; {rival}"))
+        return answer
+
+    lake.catalog.once(is_rename, write_and_compete)
+    assert error_of(lake.cluster, f"BEGIN; TABLE lake.sales.t; {RENAME}")
+    assert isinstance(errors[0], psycopg.errors.QueryCanceled)
+    assert (names(lake), lake.their_numbers()) == (["t"], [1, 2])
+
+
+def test_a_table_that_a_late_request_has_set_aside_can_be_dropped(lake):
+    lake.make([1])
+    held = []
+    lake.catalog.once(is_rename, lambda request: held.append(request) or (504, {}, b"{}"))
+    assert error_of(lake.cluster, f"TABLE lake.sales.t; {DROP}")
+    assert held[0].forward()[0] < 300
+    lake.cluster.query("DROP TABLE IF EXISTS lake.sales.t")
+    assert names(lake) == []
