@@ -341,3 +341,22 @@ def test_the_next_statement_does_not_see_a_change_whose_commit_was_refused(lake)
                 connection.execute(change.format("lake.sales.t"))
             assert connection.execute("SELECT * FROM lake.sales.t ORDER BY n").fetchall() == [(1,), (2,)], change
             assert 403 in [status for *_, status in lake.catalog.seen], change
+
+
+@pytest.mark.parametrize("is_administrator", [True, False])
+def test_a_table_of_another_crossdock_can_be_altered(start_cluster, is_administrator):
+    home, cluster = start_cluster(workers=1), start_cluster(workers=1)
+    home.query("CREATE TABLE t (a int, b varchar(3) DEFAULT 'x'); INSERT INTO t VALUES (2, 'b'), (1, 'a')")
+    user, password = ("admin", home.password) if is_administrator else new_user(home, "write")
+    cluster.query(f"CREATE CATALOG lake '{home.http_url}/iceberg' WITH (user = '{user}', password = '{password}')")
+    for change in "ADD c varchar(2)", "ADD d text", "RENAME a TO n", "DROP b", "SET (delete_mode = 'merge-on-read')":
+        cluster.query(f"ALTER TABLE lake.public.t {change}")
+    cluster.query("COMMENT ON TABLE lake.public.t IS 'noted'")
+    cluster.query("OPTIMIZE lake.public.t ORDER BY n")
+    assert home.query("SELECT n, c, d FROM t ORDER BY n") == [(1, None, None), (2, None, None)]
+    assert home.value("SELECT obj_description('t'::regclass)") == "noted"
+    with pytest.raises(psycopg.errors.StringDataRightTruncation):
+        home.query("INSERT INTO t (c) VALUES ('long')")
+    for change in "ALTER c TYPE varchar(4)", "ALTER d SET DEFAULT upper('x')":
+        error = error_of(cluster, f"ALTER TABLE lake.public.t {change}")
+        assert error is None if is_administrator else "only by SQL" in str(error)

@@ -28,22 +28,18 @@ use crate::interruption::note_sent;
 use crate::layout::{built, changing, creating, with_structs_marked, with_updates};
 use crate::ledger::TableTurn;
 use crate::names::check_name;
+use crate::own_properties::check_own_properties;
 use crate::root::{Pointer, Root};
 use crate::succession::VacancyChange;
 use crate::sweep::Chore;
 use crate::version::Version;
-use crate::{
-    Acl, Catalog, KEEP_SECONDS, KEEP_VERSIONS, Object, Placer, Principal, QUERY, QUERY_ENVIRONMENT, checksum,
-    metadata,
-};
+use crate::{Acl, Catalog, Object, Placer, Principal, QUERY, QUERY_ENVIRONMENT, checksum, metadata};
 
 /// Spark reads the versions that it has expired or dropped after its commit, to find their files. So we leave them
 /// for a while.
 pub(crate) const FOREIGN_GRACE: Duration = Duration::from_secs(60 * 60);
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const INFLATION_STEP_BYTES: u64 = 1 << 20;
-/// Properties that SQL checks before it sets them. Some are SQL that runs with the rights of the table's owner.
-const OWN_PROPERTIES: &str = "crossdock.";
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -364,7 +360,9 @@ impl Catalog {
         if after.location() != update.before.location() {
             return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
         }
-        check_own_properties(&update.before, &after)?;
+        let is_administrator =
+            self.requester.as_ref().is_some_and(|requester| requester.principal.is_administrator);
+        check_own_properties(&update.before, &after, is_administrator)?;
         check_materialized_view_keeps_its_rows(&update.before, &after)?;
         with_structs_marked(Some(&update.before), crate::origin::after_foreign_commit(&update.before, after)?)
     }
@@ -469,16 +467,6 @@ fn as_plain_table(metadata: &TableMetadata) -> Result<Cow<'_, TableMetadata>> {
         return Ok(Cow::Borrowed(metadata));
     }
     built(changing(metadata.clone(), None)?.remove_properties(&of_view)).map(Cow::Owned)
-}
-
-fn check_own_properties(before: &TableMetadata, after: &TableMetadata) -> Result<()> {
-    let (before, after) = (before.properties(), after.properties());
-    let is_own =
-        |key: &&String| key.starts_with(OWN_PROPERTIES) && *key != KEEP_VERSIONS && *key != KEEP_SECONDS;
-    match before.keys().chain(after.keys()).filter(is_own).find(|&key| before.get(key) != after.get(key)) {
-        Some(key) => Err(ErrorKind::Forbidden.with(format!("the property {key} can be changed only by SQL"))),
-        None => Ok(()),
-    }
 }
 
 /// Whether a materialized view gets another snapshot or schema. We have only the client's word that it keeps its values.

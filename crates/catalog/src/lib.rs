@@ -65,6 +65,7 @@ mod metadata;
 mod names;
 mod origin;
 mod outline;
+mod own_properties;
 mod partitions;
 mod past_types;
 mod proofs;
