@@ -21,7 +21,7 @@ use crate::shard::{Objects, Shard};
 use crate::transport::Transport;
 use crate::unfinished::Bucket;
 use crate::urls::split_url;
-use crate::vended_keys::RenewedKeys;
+use crate::vended_keys::{KeySeries, RenewedKeys};
 use crate::watch::Contact;
 
 const PATIENCE: Duration = Duration::from_secs(4);
@@ -146,7 +146,7 @@ impl Client {
             contact,
             hedger,
             patience: PATIENCE,
-            has_expiring_credentials: grant.vended.is_some(),
+            vended_keys: key_series(grant).map(|series| KeySeries { series, renewed: renewed_keys.clone() }),
             ..Shard::in_memory()
         };
         Ok(Self {

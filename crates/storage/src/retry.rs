@@ -213,10 +213,19 @@ impl Shard {
                     let _waiting = self.contact.wait();
                     backoff.pause_after(error, self.outage_patience()).await?;
                 }
-                Err(error) if error.kind == ErrorKind::Configuration && self.has_expiring_credentials => {
-                    // The keys may have been renewed while the request was on its way.
+                Err(error)
+                    if error.kind == ErrorKind::Configuration
+                        && let Some(keys) = &self.vended_keys =>
+                {
+                    drop((place, permit));
                     refusals += 1;
-                    if refusals > 1 {
+                    let has_new_keys = match refusals {
+                        // They may have been renewed while the request was on its way.
+                        1 => true,
+                        2 => tokio::time::timeout(self.outage_patience(), keys.renew()).await.is_ok(),
+                        _ => false,
+                    };
+                    if !has_new_keys {
                         return Err(Error { kind: ErrorKind::StoreUnavailable, ..error });
                     }
                 }

@@ -22,6 +22,7 @@ use crate::limiter::Limiter;
 use crate::presigned::Presigner;
 use crate::transport::Transport;
 use crate::unfinished::Bucket;
+use crate::vended_keys::KeySeries;
 use crate::watch::Contact;
 use crate::window::Window;
 use crate::wire::{BUCKET, secret_key};
@@ -54,8 +55,8 @@ pub(crate) struct Shard {
     pub writes: Limiter,
     /// How long a request is tried again, counted from its first failure.
     pub patience: Duration,
-    /// If so, a refusal is reported as an outage, so that the task is sent out again with new credentials.
-    pub has_expiring_credentials: bool,
+    /// With these, a refusal is reported as an outage, so that the task is sent out again with new credentials.
+    pub vended_keys: Option<KeySeries>,
     /// See [`crate::placement`].
     pub is_excluded: watch::Sender<bool>,
     /// Hashes of the reusable names that have been written since the store was excluded.
@@ -154,7 +155,7 @@ impl Shard {
             background_uploads: transfer_window(),
             writes: Limiter::new(),
             patience: Duration::ZERO,
-            has_expiring_credentials: false,
+            vended_keys: None,
             is_excluded: watch::Sender::new(false),
             superseded: Mutex::default(),
         }

@@ -80,6 +80,11 @@ impl Storage {
         self.external.renewed_keys.add(grants);
     }
 
+    /// Resolves when a store next refuses this node the keys of one of these `series`.
+    pub async fn until_keys_are_refused(&self, series: &[u128]) {
+        self.external.renewed_keys.until_refused(series).await;
+    }
+
     /// A hash of the endpoint through which this handle reaches `url`. A URL names only a bucket and a key.
     pub fn service_of(&self, url: &str) -> u64 {
         let grant = self.access.grant_for(&format!("{}/", canonical_url(url)));

@@ -36,8 +36,11 @@ const SETTINGS: &[(&str, &str)] = &[
 const EXPIRY: &str = "s3.session-token-expires-at-ms";
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
-/// Credentials that do not say when they expire are renewed after this long at first, and less often later.
+/// Credentials may not say when they expire, or may end early, and a worker cannot ask for others. So they are renewed
+/// after this long at first, and less often later.
 const FIRST_BLIND_PAUSE: Duration = Duration::from_secs(4);
+/// Well within the time for which a query waits for its bucket.
+const LONGEST_BLIND_PAUSE: Duration = Duration::from_secs(45);
 const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 
 /// The part of a catalog's answer about a table that says how to reach its files.
@@ -84,26 +87,37 @@ impl Vendor {
         (&self.catalog.client.url, self.uuid, &self.location, &vended).hash(&mut hasher);
         let first = KeyVersion { series: hasher.digest128(), renewed_at_ms: 0 };
         let grants = self.grants(&vended, first).await?;
-        let is_vended = grants.iter().any(|grant| grant.vended.is_some());
+        let series: Vec<_> = grants.iter().filter_map(|grant| Some(grant.vended?.series)).collect();
+        let is_vended = !series.is_empty();
         let access = Access::to(grants);
-        let renewal =
-            is_vended.then(|| crossdock_resources::spawn(self.keep_renewing(access.clone(), vended, first)));
+        let renewal = is_vended
+            .then(|| crossdock_resources::spawn(self.keep_renewing(access.clone(), vended, first, series)));
         Ok((access, renewal))
     }
 
-    async fn keep_renewing(mut self, access: Access, mut vended: Vended, mut version: KeyVersion) {
+    async fn keep_renewing(
+        mut self,
+        access: Access,
+        mut vended: Vended,
+        mut version: KeyVersion,
+        series: Vec<u128>,
+    ) {
         let began = Instant::now();
-        let mut pause = vended.half_life();
+        let pause_for = |vended: &Vended| {
+            let blind_pause = (began.elapsed() / 4).clamp(FIRST_BLIND_PAUSE, LONGEST_BLIND_PAUSE);
+            vended.half_life().map_or(blind_pause, |half| half.min(blind_pause))
+        };
+        let mut pause = pause_for(&vended);
         let mut pause_while_missing = PAUSE_AFTER_FAILURE / 2;
         loop {
-            let blind_pause = (began.elapsed() / 4).max(FIRST_BLIND_PAUSE);
-            tokio::time::sleep(pause.unwrap_or(blind_pause).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+            let refusal = self.catalog.shared.files.storage.until_keys_are_refused(&series);
+            _ = tokio::join!(tokio::time::timeout(pause, refusal), tokio::time::sleep(SHORTEST_PAUSE));
             version.renewed_at_ms = now_ms().max(version.renewed_at_ms + 1);
             pause = match self.renew(&access, &vended, version).await {
                 Ok(renewed) => {
                     vended = renewed;
                     pause_while_missing = PAUSE_AFTER_FAILURE / 2;
-                    vended.half_life()
+                    pause_for(&vended)
                 }
                 Err(error) => {
                     tracing::warn!(%error, table = %self.name, "cannot renew a table's credentials");
@@ -111,7 +125,7 @@ impl Vendor {
                     if is_missing(&error) {
                         pause_while_missing = LONGEST_PAUSE.min(pause_while_missing * 2);
                     }
-                    Some(pause_while_missing.max(PAUSE_AFTER_FAILURE))
+                    pause_while_missing.max(PAUSE_AFTER_FAILURE)
                 }
             };
         }
