@@ -1,7 +1,9 @@
 """What an attached catalog says about how to reach its files."""
+import json
 import threading
 from contextlib import closing
 
+import psycopg
 import pytest
 from lake.proxy import Proxy
 
@@ -37,3 +39,40 @@ def test_a_query_gets_new_keys_when_a_restart_has_ended_its_own(attached, file, 
         cursor = connection.execute(statement)
         assert (cursor if cursor.description else connection.execute("TABLE copied")).fetchall() == [(5050,)]
     assert has_restarted.is_set()
+
+
+def vend(lake, config):
+    def add_config(request):
+        status, _, body = request.forward()
+        answer = json.loads(body)
+        return status, {}, json.dumps(answer | {"config": (answer.get("config") or {}) | config}).encode()
+
+    lake.catalog.always(lambda request: request.method == "GET" and "/tables/t" in request.path, add_config)
+
+
+@pytest.mark.parametrize("config, expected", [
+    ({"s3.sse.type": "none"}, {}), ({"s3.sse.type": "s3"}, {"": "AES256"}),
+    ({"s3.sse.type": "KMS", "s3.sse.key": "ours"}, {"": "aws:kms", "-aws-kms-key-id": "ours"})])
+def test_files_are_sent_with_the_encryption_that_the_catalog_asks_for(lake, config, expected):
+    lake.make([1])
+    vend(lake, config)
+    prefix, sent = "x-amz-server-side-encryption", []
+
+    def note_and_refuse(request):
+        headers = {name.lower(): value for name, value in request.headers.items()}
+        sent.append({name.removeprefix(prefix): value for name, value in headers.items() if name.startswith(prefix)})
+        return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
+
+    # The bucket has no key service.
+    lake.files.always(lambda request: request.method == "PUT", note_and_refuse)
+    with pytest.raises(psycopg.Error):
+        lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    assert sent and all(headers == expected for headers in sent)
+
+
+def test_an_unknown_encryption_stops_only_writes(lake):
+    lake.make([1])
+    vend(lake, {"s3.sse.type": "novel"})
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="s3.sse.type"):
+        lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    assert lake.our_numbers() == [1]

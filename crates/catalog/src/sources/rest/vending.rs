@@ -32,7 +32,12 @@ const SETTINGS: &[(&str, &str)] = &[
     ("s3.endpoint", "endpoint"),
     ("s3.region", "region"),
     ("client.region", "region"),
+    (ENCRYPTION, ENCRYPTION),
+    (ENCRYPTION_KEY, ENCRYPTION_KEY),
 ];
+/// These two keep their names until [`with_encryption`] translates them together.
+const ENCRYPTION: &str = "s3.sse.type";
+const ENCRYPTION_KEY: &str = "s3.sse.key";
 const EXPIRY: &str = "s3.session-token-expires-at-ms";
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
@@ -224,6 +229,11 @@ impl Vendor {
             }
             false => vec![of_bucket],
         };
+        let encryption =
+            shared.iter().filter(|(name, _)| [ENCRYPTION, ENCRYPTION_KEY].contains(&name.as_str()));
+        for grant in &mut grants {
+            grant.settings.extend(encryption.clone().map(|(name, value)| (name.clone(), value.clone())));
+        }
         for scoped in vended
             .storage_credentials
             .iter()
@@ -240,8 +250,31 @@ impl Vendor {
                 settings,
             ));
         }
-        Ok(grants)
+        grants.into_iter().map(|grant| with_encryption(grant, self.purpose)).collect()
     }
+}
+
+/// Gives the storage client the server-side encryption that the catalog asks for.
+fn with_encryption(mut grant: Grant, purpose: Purpose) -> Result<Grant> {
+    let key = grant.settings.remove(ENCRYPTION_KEY);
+    let kind = grant.settings.remove(ENCRYPTION).unwrap_or_default().to_ascii_lowercase();
+    let (algorithm, key_setting) = match kind.as_str() {
+        "custom" => ("sse-c", Some("aws_sse_customer_key_base64")),
+        // The store decrypts the other kinds by itself.
+        _ if purpose == Purpose::Reading => return Ok(grant),
+        "" | "none" => return Ok(grant),
+        "s3" => ("AES256", None),
+        "kms" => ("aws:kms", Some("aws_sse_kms_key_id")),
+        "dsse-kms" => ("aws:kms:dsse", Some("aws_sse_kms_key_id")),
+        _ => {
+            return Err(ErrorKind::Unsupported.with(format!(
+                "the catalog asks for an unknown kind of encryption: {ENCRYPTION} is \"{kind}\""
+            )));
+        }
+    };
+    grant.settings.insert("aws_server_side_encryption".to_owned(), algorithm.to_owned());
+    grant.settings.extend(key_setting.map(str::to_owned).zip(key));
+    Ok(grant)
 }
 
 impl Vended {
