@@ -62,6 +62,10 @@ enum Write {
 }
 
 impl Write {
+    fn is_proved_uncommitted(&self) -> bool {
+        !matches!(self, Self::Outside(staging) if staging.required_state.is_some())
+    }
+
     fn id(&self) -> Uuid {
         match self {
             Self::Own(writer) => writer.id,
@@ -144,9 +148,10 @@ impl StatementScope {
     }
 
     /// Returns true if the inherited write is proved not to have committed, and no other statement has taken it.
-    pub fn take_write(&self, inheritance: &Inheritance) -> bool {
+    /// A statement that `is_resumed` by its id also takes a write whose table has yet to prove that, and fails without the proof.
+    pub fn take_write(&self, inheritance: &Inheritance, is_resumed: bool) -> bool {
         let mut own = self.inherited_write.lock();
-        *own = inheritance.write.lock().take();
+        *own = inheritance.write.lock().take_if(|write| is_resumed || write.is_proved_uncommitted());
         if let Some(write) = &*own {
             self.shared_writes.lock().extend(inheritance.first_write.into_iter().chain([write.id()]));
         }
@@ -306,7 +311,7 @@ impl Catalog {
 impl Inheritance {
     /// Returns true for a write that is not proved uncommitted, or that another statement has taken.
     pub fn may_have_committed(&self) -> bool {
-        self.stores_rows && self.write.lock().is_none()
+        self.stores_rows && !self.write.lock().as_ref().is_some_and(Write::is_proved_uncommitted)
     }
 
     /// Returns the id of the write, while a statement can still take it.

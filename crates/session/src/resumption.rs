@@ -261,8 +261,11 @@ impl Session {
             }),
         }
         if self.stores_rows {
-            let uncommitted =
-                predecessors.iter().find(|orphan| facts.scope.take_write(&orphan.inheritance)).cloned();
+            let is_resumed = matches!(source, Some(Source::Query(_)));
+            let uncommitted = predecessors
+                .iter()
+                .find(|orphan| facts.scope.take_write(&orphan.inheritance, is_resumed))
+                .cloned();
             // A job's own record proves that it has not committed.
             if uncommitted.is_some() || job.is_none() {
                 predecessors = Vec::from_iter(uncommitted);

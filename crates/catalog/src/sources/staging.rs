@@ -59,6 +59,9 @@ pub(crate) struct Leftovers {
     pub file_count: Option<usize>,
     /// The table in another catalog whose credentials reach the files. Without one, a location's do.
     pub table: Option<TableRef>,
+    /// That table's state when the write began. While it lasts, the write has not committed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub table_state: Option<String>,
     /// Whether that table is this write's own, under a temporary name, and is to be dropped too.
     pub drops_table: bool,
     /// Set if that table was put aside to be dropped or renamed. It may hold others' writes, and is to get this name back.
@@ -145,6 +148,9 @@ pub(crate) struct Staging {
     pub storage: Option<Storage>,
     /// Whether a successor may learn of this write, and inherit it.
     pub is_shared: Arc<AtomicBool>,
+    /// Set for a write that is inherited from a root which may be a backup. Only this [`Leftovers::table_state`] can
+    /// prove it uncommitted.
+    pub required_state: Option<String>,
 }
 
 impl Staging {
@@ -157,23 +163,37 @@ impl Staging {
 
     fn with_id(shared: &Arc<Shared>, id: Uuid) -> Self {
         shared.stagings.live.lock().insert(id);
-        Self { shared: shared.clone(), id, storage: None, is_shared: Arc::default() }
+        Self { shared: shared.clone(), id, storage: None, is_shared: Arc::default(), required_state: None }
     }
 
     /// Goes on with the write that the statement has inherited, or else begins one.
     pub fn inherited_or_new(shared: &Arc<Shared>) -> Result<Self> {
         job_traces::permit_outside_write()?;
-        continuity::take_staging().inspect(continuity::note_staging).map_or_else(|| Self::new(shared), Ok)
+        let Some(mut inherited) = continuity::take_staging() else { return Self::new(shared) };
+        if inherited.required_state.is_none() {
+            continuity::note_staging(&inherited);
+            return Ok(inherited);
+        }
+        // Its files may belong to the cluster that the backup was taken from, which may also have deleted them.
+        let mut fresh = Self::new(shared)?;
+        fresh.required_state = inherited.required_state.take();
+        Ok(fresh)
     }
 
-    /// Takes over an earlier coordinator's write, if the root proves that it has published nothing.
+    /// Takes over an earlier coordinator's write, if the root or its table can prove that it has published nothing.
     pub fn inherit(shared: &Arc<Shared>, id: Uuid) -> Option<Self> {
         let root = shared.ledger.root();
-        let record = root.leftovers.get(&id).filter(|record| record.folder.is_some())?;
+        let record = root
+            .leftovers
+            .get(&id)
+            .filter(|record| record.folder.is_some() || record.table_state.is_some())?;
         let may_be_from_a_backup = record.may_be_complete || record.may_be_alive;
         let is_taken = shared.stagings.live.lock().contains(&id);
         let is_free = !(record.has_ended || record.is_publishing || may_be_from_a_backup || is_taken);
-        is_free.then(|| Self::with_id(shared, id)).inspect(|staging| staging.is_shared.store(true, SeqCst))
+        let mut staging = is_free.then(|| Self::with_id(shared, id))?;
+        staging.is_shared.store(true, SeqCst);
+        staging.required_state = record.table_state.clone().filter(|_| record.folder.is_none());
+        Some(staging)
     }
 
     /// Call it before any step that may make rows visible. It costs a commit only if the write could be run again.

@@ -129,6 +129,12 @@ fn earlier_commit() -> Option<CommitReceipt> {
     StatementScope::current()?.earlier_commit.clone()
 }
 
+/// Every commit changes it.
+fn state_of(table: &TableMetadata) -> String {
+    let snapshot_id = table.current_snapshot_id().unwrap_or_default();
+    format!("{} {snapshot_id} {} {}", table.uuid(), table.last_sequence_number(), table.last_updated_ms())
+}
+
 /// `kind` is `data` or `metadata`.
 fn folder_for(table: &TableMetadata, kind: &str) -> String {
     match table.properties().get(&format!("write.{kind}.path")) {
@@ -148,6 +154,15 @@ impl AttachedWrite {
         mut staging: Staging,
     ) -> Result<Self> {
         let mut planned = metadata::parse(&loaded.metadata)?;
+        let table_state = (creation == Creation::None).then(|| state_of(&planned));
+        if staging.required_state.is_some() && staging.required_state != table_state {
+            return Err(ErrorKind::UndefinedObject
+                .with(format!(
+                    "the query can no longer be resumed, since table {} has changed",
+                    quoted(&name)
+                ))
+                .with_hint("It may have committed. Look before you send it again."));
+        }
         // A receipt tells more, and has been looked at.
         if earlier_commit().is_none() {
             job_traces::check_table(&planned)?;
@@ -164,6 +179,7 @@ impl AttachedWrite {
         let leftovers = Leftovers {
             folder: Some(folder.clone()),
             table: Some(name.clone()),
+            table_state,
             drops_table,
             ..Leftovers::default()
         };
