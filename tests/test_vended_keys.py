@@ -1,10 +1,13 @@
 """What an attached catalog says about how to reach its files."""
 import json
 import threading
+import time
 from contextlib import closing
 
 import psycopg
 import pytest
+from harness import wait_until
+from lake.catalogs import Gate, Warehouse
 from lake.proxy import Proxy
 
 
@@ -17,6 +20,24 @@ def attached(start_cluster):
     cluster.query(f"CREATE CATALOG lake '{proxy.url}/iceberg' WITH (user = 'admin', password = '{home.password}')")
     yield home, cluster, proxy
     proxy.stop()
+
+
+def test_planning_waits_for_a_throttled_renewal(start_cluster, seaweedfs, request):
+    cluster, warehouse = start_cluster(workers=1), Warehouse(seaweedfs)
+    gate = Gate(warehouse, key_lifetime_s=3)
+    request.addfinalizer(gate.stop)
+    proxy = Proxy(gate.url)
+    request.addfinalizer(proxy.stop)
+    cluster.query(f"CREATE CATALOG lake '{proxy.url}' WITH (warehouse = 's3://{warehouse.name}', token = '{gate.CLIENT_SECRET}')")
+    cluster.query("CREATE SCHEMA lake.s; CREATE TABLE lake.s.t AS SELECT 1 AS n")
+    with closing(cluster.connect()) as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM lake.s.t LIMIT 0")
+        end = float("inf")
+        proxy.always(lambda _: time.time() < end, lambda _: (429, {}, b"{}"))
+        wait_until(lambda: max(gate.expiries.copy().values()) < time.time(), "the keys to expire")
+        gate.key_lifetime_s, end = 600, time.time() + 10
+        assert connection.execute("SELECT sum(n) FROM lake.s.t").fetchall() == [(1,)]
+    assert gate.seen["expired"]
 
 
 @pytest.mark.parametrize("throttled_renewals", [0, 3])

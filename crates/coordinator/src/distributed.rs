@@ -56,7 +56,7 @@ pub(crate) async fn run_holding(
         handle.tuning.first_attempt_bytes.unwrap_or(u64::MAX),
     );
     let driver = Driver::admit(handle, run).await?;
-    let graph = scouting::plan(&driver, query, files, &tables, driver.shape()).await?;
+    let graph = scouting::patiently(scouting::plan(&driver, query, files, &tables, driver.shape())).await?;
     let (result, _) = driver.run_until_result(graph).await?;
     Ok(Delivering::new(driver, &result, turn, tables, permits))
 }
@@ -70,7 +70,7 @@ pub(crate) async fn pass_gates(handle: &QueryHandle) -> Option<Permits> {
 
 /// `None` for a query that is small enough to need no turn.
 async fn wait_for_turn(handle: &QueryHandle, query: &Query, tables: &Pinned) -> Result<Option<Turn>> {
-    let files = scouting::count_files(query, tables).await?;
+    let files = scouting::patiently(scouting::count_files(query, tables)).await?;
     if files <= FEW_FILES {
         return Ok(None);
     }

@@ -118,7 +118,7 @@ async fn result_key(handle: &QueryHandle, plan: Key, query: &Query, tables: &Pin
         return Ok(Some(*key));
     }
     // So many files may be listed only once the query has been admitted.
-    if scouting::count_files(query, tables).await? > FEW_FILES {
+    if scouting::patiently(scouting::count_files(query, tables)).await? > FEW_FILES {
         return Ok(
             by_versions.and_then(|versions| Key::builder("result of versions").with(&versions).finish())
         );

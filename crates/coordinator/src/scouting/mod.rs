@@ -30,6 +30,8 @@ use crossdock_plan::cardinality::TableEstimate;
 use crossdock_plan::{FileSplit, Query, Relation, Scan, SourceId, TableRef};
 use crossdock_planner::{ClusterShape, StageGraph};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_scheduler::STORE_PATIENCE;
+use crossdock_storage::with_outage_patience;
 use futures::future::try_join_all;
 
 use crate::Pinned;
@@ -46,7 +48,13 @@ pub(crate) async fn files(query: &Query, tables: &Pinned) -> Result<Files> {
     let scans = query.scans().map(|scan| async move {
         Ok((scan.source, table_of(scan, tables)?.splits(scan, Top::of(scan, query)).await?))
     });
-    try_join_all(scans.collect::<Vec<_>>()).await.map(Files::from_iter)
+    patiently(try_join_all(scans.collect::<Vec<_>>())).await.map(Files::from_iter)
+}
+
+/// Nobody repeats the reads of manifests and footers that planning makes. So they wait for another party's bucket as
+/// long as a task would.
+pub(crate) fn patiently<F: Future>(planning: F) -> impl Future<Output = F::Output> {
+    with_outage_patience(STORE_PATIENCE, planning)
 }
 
 /// About how many files [`files`] would list. Scans of small tables are not counted.
