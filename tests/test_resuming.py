@@ -126,8 +126,7 @@ def test_an_update_takes_effect_once_after_two_crashes(start_cluster):
     cluster, statement = with_sorted_table(start_cluster(workers=1)), UPDATE
     for _ in range(2):
         # A query that adopts all its work could otherwise end unseen.
-        cluster.workers[0].pause()
-        Running(cluster, statement, SMALL_TASKS)
+        Running(cluster, statement, SMALL_TASKS, before_sending=cluster.workers[0].pause)
         first = pause_at_checkpoint(cluster)
         cluster.workers[0].resume()
         pause_at_checkpoint(cluster, first.name)
