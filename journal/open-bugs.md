@@ -16,7 +16,7 @@ expected failure there, or none yet.
 | lk1 | An `INSERT` into an attached table loses a column's values if `ALTER COLUMN .. TYPE numeric` commits meanwhile | Fixed |
 | lk2 | `ALTER COLUMN .. TYPE numeric` turns the column to NULL in every other branch of the table | Fixed |
 | tb3 | `rollback_to_version` empties a column that was rewritten and renamed | Fixed |
-| op1 | A drill or a restore runs a job again that has already committed outside the cluster | Partly fixed. Left: an export that was taken away, keys that cannot list or read, expired snapshots of format 1, and an earlier build's run |
+| op1 | A drill or a restore runs a job again that has already committed outside the cluster | Partly fixed. Left: an export that was taken away, and an earlier build's run. `test_open_restores.py` |
 | op3 | The audit trail's cleaner deletes another program's files under `history/` | Fixed |
 | kn4 | A table made from Parquet rounds later writes to the file's scale, which pyarrow only inferred: 0.25 is acknowledged and stored as 0.3. Also after our own export and reload | Fixed |
 | kn5 | A `numeric` column that 5eb2023 made from a query rounds: 19.99 becomes 20 | Fixed |
@@ -27,7 +27,7 @@ expected failure there, or none yet.
 | op6 | A store that restarts without some of its files is called whole, so replacing the next disk loses them | Fixed |
 | op2 | Another URL for a bucket that is not the first store is accepted, and the sweeper then deletes committed files | Fixed |
 | kn6 | Another engine's write just before `DROP` or `RENAME` of an attached table goes with the table, even if the transaction copied it first (dbt's swap) | Fixed |
-| kn9 | A crash loses the audit trail's last 5 s and the statements in flight. A stop waits only 2 s for it, and an outage drops what passes 64 MiB | Partly fixed. Left: a lost folder, a power cut, a long outage. `test_open_access.py` |
+| kn9 | A crash loses the audit trail's last 5 s and the statements in flight. A stop waits only 2 s for it, and an outage drops what passes 64 MiB | Partly fixed. Left: events that are no commit, such as reads and logins, after a lost folder, a power cut or a long outage. `test_open_access.py` |
 | kn3 | On a single store, commits are acknowledged with no witness while no worker is connected. If the disk then goes back and the coordinator's folder is lost, they are gone for good, unnoticed, with all workers present | Fixed |
 | kn1 | A bucket that is put back is served at once by a coordinator without its old folder, though a worker that remembers more is merely late. The README recommends S3 for production | Partly fixed. Left: [three kinds of start](bugs/bucket-that-is-put-back-is-served-at-once.md) |
 | kn2 | An old single disk is served, and takes writes, if the only worker that remembers more joined after the disk was taken | Partly fixed. Left: a witness that is not running. `test_open_known.py` |
@@ -70,10 +70,10 @@ expected failure there, or none yet.
 | kn24 | A write that had failed shows after `recover` or a restore, if both stores went back to before its withdrawal (simulation, seed 3289) | Fixed |
 | kn14 | False statistics in another program's Parquet or manifests make a filter miss rows | Fixed for columns' statistics, [at a cost](bugs/false-statistics-make-a-filter-miss-rows.md). Left: summaries of partitions, and the paths of position deletes |
 | kn16 | Views and defaults of 5eb2023 read a time in the reader's zone. Its scripts over Spark's timestamps change meaning | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
-| kn17 | Other engines may misread files that earlier versions wrote. Structs loaded with another table's field ids must be loaded again | Open |
+| kn17 | Other engines may misread files that earlier versions wrote. Structs loaded with another table's field ids must be loaded again | Partly fixed. Left: renamed members, files that were rewritten already, and tables without maintenance |
 | kn19 | By default Flight rounds quotients to 16 places, and sends over 292 years of hours as days. Flight's JDBC driver cuts fractions and shifts timestamps. ADBC repeats old parameters | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
-| kn20 | Listed differences from PostgreSQL: `sum(real)`, `round` of an integer, `smallint` does not overflow, byte order of strings, zones before 1970, `clock_timestamp()` stands still, ill-typed statements are answered, keys are not enforced. Not listed: a filter above `DISTINCT` or a window that tells `1.0` from `1.00` | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
-| kn25 | A version's date can be wrong if all clocks were, or another tool wrote it. Old changes of columns have no date. `FOR TIMESTAMP AS OF` then picks wrongly | Open |
+| kn20 | Listed differences from PostgreSQL: `sum(real)`, `round` of an integer, `smallint` does not overflow, byte order of strings, zones before 1970, `clock_timestamp()` stands still, ill-typed statements are answered, keys are not enforced. Not listed: a filter above `DISTINCT` or a window that tells `1.0` from `1.00` | Fixed for `clock_timestamp()`. The rest is [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
+| kn25 | A version's date can be wrong if all clocks were, or another tool wrote it. Old changes of columns have no date. `FOR TIMESTAMP AS OF` then picks wrongly | Partly fixed. Left: several wrong clocks, and old changes of columns |
 
 ## Security
 
@@ -85,8 +85,8 @@ expected failure there, or none yet.
 | se2 | A marked secret is masked only up to its first `&`, and the rest is kept in the audit trail | Fixed |
 | se3 | An `INSERT` job that has ended keeps a value in its error, and `WAIT FOR JOB` copies it to the audit trail | Fixed |
 | kn28 | A secret in a plain string, a comment or a quoted name enters the history and the trail. The log has the text of every `INSERT` | Partly fixed. Left: names, and bare words in comments. `test_open_sharing.py` |
-| tb4 | Erasure does not happen, with no warning, if another tool has lately expired a version | Partly fixed. Left: the other tool's files stay an hour, with a warning |
-| kn29 | Erased rows stay in the cache of a worker that was away during a restart of the coordinator, or 65,536 deletions. Versions that expire by themselves may not erase deleted rows | Partly fixed. Left: automatic expiry rewrites no file. [A fix was undone](bugs/checks-of-other-tools-values-were-undone.md) |
+| tb4 | Erasure does not happen, with no warning, if another tool has lately expired a version | Fixed |
+| kn29 | Erased rows stay in the cache of a worker that was away during a restart of the coordinator, or 65,536 deletions. Versions that expire by themselves may not erase deleted rows | Fixed |
 | op12 | `up` opens all of the machine's files again after one start without its store's folder | Fixed |
 | kn30 | A replaced coordinator that is cut off lets a dropped user, or an old password, list and cancel queries. For a second it runs queries, whose state and counts show in `system.queries` | Partly fixed. Left: listing and cancelling the user's own queries |
 | kn31 | A query's time, `max_scanned_mib` and join order hint at a view's hidden rows. Shared results tell what others have asked. Errors tell whether a table exists | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
@@ -104,7 +104,7 @@ expected failure there, or none yet.
 | st2 | Rows with very many nulls restart the worker, and a sort, write or MERGE that should finish gets 53200 | Fixed |
 | op10 | One worker with a damaged or stray `cluster-id` stops the coordinator, and keeps it stopped | Partly fixed. Left: a drill's worker on a bucket, or after a full restart since the backup. `test_open_drills.py` |
 | op11 | A drill's coordinator calls the live one, and stops it if the second store is away | Fixed |
-| op5 | A file that a store's disk cannot read counts as an outage, and not as damage | Partly fixed. Left: an unreadable folder. `test_open_disks.py` |
+| op5 | A file that a store's disk cannot read counts as an outage, and not as damage | Partly fixed. Left: an unreadable folder other than a write's. `test_open_disks.py` |
 | op8 | No coordinator can start while a store is too full to catch up | Fixed |
 | op9 | On a disk that is out of inodes, no table can be dropped and no coordinator starts | Fixed |
 | op13 | The manual's upgrade for containers leaves a cluster of a7173281 unable to write | Fixed |
@@ -118,7 +118,7 @@ expected failure there, or none yet.
 | kn42 | Seen once, never explained: a worker ended without a word under the fuzzer | Open |
 | kn43 | Seen once, never explained: two metadata files outlasted their dropped table. The causes of a leftover `COPY` file and a leftover upload were only inferred | Open |
 | kn44 | Nothing looks for damage in copies that no query reads, and other tools get a copy's bytes unchecked | Partly fixed. Left: nothing looks for damage in the background |
-| kn45 | `LIMIT`, `EXISTS` or `IN` does not end some correlated recursions round a cycle | Open |
+| kn45 | `LIMIT`, `EXISTS` or `IN` does not end some correlated recursions round a cycle | Partly fixed. Left: over 1,000 outer rows, several readers, `LIMIT` by a key, and conditions on windows. `test_queries.py` |
 | kn46 | Every commit waits for the second store. Every statement and login waits for the first. No coordinator starts or takes over without all stores | Open |
 | kn47 | While the second store is away, reads and logins stop once most workers have restarted. `recover` does not help | Partly fixed. Left: it takes `recover`. `test_outages.py` |
 | kn48 | If a second store goes before its neighbour has caught up, writes wait for both | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
@@ -153,21 +153,21 @@ expected failure there, or none yet.
 | fi9 | A query gives up after 2 s on a catalog that throttles in the protocol's own way | Fixed |
 | cl2 | `COMMIT` saves a transaction's writes though the query of its `WITH HOLD` cursor fails | Fixed |
 | va5 | Comparing two stored decimals of different scales fails with an overflow | Fixed |
-| kn55 | A row past a `LIMIT`, or one that a join drops, can fail the query | Partly fixed. Left: windows, computed offsets, large inputs, and subqueries in the select list under a computed limit. `test_queries.py` |
-| kn56 | `DROP ... CASCADE` keeps dependent views | Open |
-| kn57 | The upgrade fails some views, and the `REFRESH` of some materialized views. Old and new exports of UUIDs cannot share a folder | Partly fixed. Left: `REFRESH`, exports of UUIDs, and replaced tables that are read in part |
-| kn58 | Needless refusals: a correlated `WITH` read twice, `ALL TABLES IN SCHEMA` when attached, a `void` partition field, a renamed column's old name. A filter does not shorten an inferred listing | Fixed only for a correlated `WITH` with `last_value`. [A fix was undone](bugs/checks-of-other-tools-values-were-undone.md) |
-| kn59 | A statement fails after 4 s if another party's bucket is away during a view's check or a long footer, or has not answered this coordinator yet, as after a failover. A spool that takes 15 s on every store fails a query. A pause counts against a request that was already failing | Partly fixed. Left: the slow spool |
-| kn60 | After a coordinator's clock was ahead, Spark cannot expire versions, and times are refused. A clock that jumps expires tokens | Open |
+| kn55 | A row past a `LIMIT`, or one that a join drops, can fail the query | Partly fixed. Left: joins, keys, partitioned windows and large inputs. `test_queries.py` |
+| kn56 | `DROP ... CASCADE` keeps dependent views | Partly fixed. Left: dropping a column or an attached table |
+| kn57 | The upgrade fails some views, and the `REFRESH` of some materialized views. Old and new exports of UUIDs cannot share a folder | Partly fixed. Left: `REFRESH` if another view reads the column, and replaced tables that are read in part |
+| kn58 | Needless refusals: a correlated `WITH` read twice, `ALL TABLES IN SCHEMA` when attached, a `void` partition field, a renamed column's old name. A filter does not shorten an inferred listing | Partly fixed. Left: some correlated `WITH` queries, and the listing |
+| kn59 | A statement fails after 4 s if another party's bucket is away during a view's check or a long footer, or has not answered this coordinator yet, as after a failover. A spool that takes 15 s on every store fails a query. A pause counts against a request that was already failing | Fixed |
+| kn60 | After a coordinator's clock was ahead, Spark cannot expire versions, and times are refused. A clock that jumps expires tokens | Partly fixed. Left: several wrong clocks |
 | kn61 | Statements fail with 57P01 when one of several stores returns old or empty. If the first loses its disk after a withdrawal, only a restore starts the cluster. A result whose client has rows can fail with XX001. Workers' copies are not synced | Open |
 | kn62 | A cancel can overtake its statement, comes after buffered rows, and waits for a paused node. An administrator cannot cancel for others while the first store is away. A cancelled write can be resumed if the workers that recorded that are lost with the coordinator. Leases trust clocks across a suspend | Partly fixed. Left: all but the cancelled read that could be resumed |
-| kn70 | Inside a transaction, changes to attached tables and users, exports and `expire_versions` commit by themselves, so a `DELETE` stays if the `INSERT` after it fails. An erasure that fails after the commit gives only a warning | Open. [A fix was undone](bugs/checks-of-other-tools-values-were-undone.md) |
-| kn63 | The judge excuses a Flight statement that fails with 28P01 in a handover to a clock that is a day ahead | Open |
+| kn70 | Inside a transaction, changes to attached tables and users, exports and `expire_versions` commit by themselves, so a `DELETE` stays if the `INSERT` after it fails. An erasure that fails after the commit gives only a warning | Fixed for `expire_versions`. Left: attached tables, users and exports |
+| kn63 | The judge excuses a Flight statement that fails with 28P01 in a handover to a clock that is a day ahead | Fixed |
 | kn64 | A standby had to write after "up to half" of the workers died with the coordinator, and now "under half". The check of promises mends the workers' fault after 10 s if a successor waits | `tests/test_needed_waits.py` demands the wait |
 | kn65 | Tests that a lost worker is given up were replaced by tests of `recover`. Tests of a store's outage now log in beforehand | `tests/test_needed_waits.py` demands the wait |
 | kn66 | The commit simulation excuses a failed write that shows after `recover` | Fixed |
-| kn67 | 15 of the scheduler's pinned seeds went, for scripts. The bound of 10 s on output outside the store went | Open |
-| kn68 | The judge allows any error without a SQLSTATE near a coordinator's death, stops the 60 s for any fault of a store or coordinator, and judges no coordinator's memory. CI leaves out `promises handover`, and the comparison of the grammar with PostgreSQL is `#[ignore]` | Open |
+| kn67 | 15 of the scheduler's pinned seeds went, for scripts. The bound of 10 s on output outside the store went | Fixed |
+| kn68 | The judge allows any error without a SQLSTATE near a coordinator's death, stops the 60 s for any fault of a store or coordinator, and judges no coordinator's memory. CI leaves out `promises handover`, and the comparison of the grammar with PostgreSQL is `#[ignore]` | Partly fixed. Left: errors of `crossdock load` beside an old disk, and a commit that is undecided 2 s after a takeover |
 | t1c | Describing the portal of a `SUBMIT JOB` submits the job | Fixed |
 | t1d | A string of statements that fails leaves its job running | Fixed |
 | t1e | The console commits writes that follow a query which would have failed after its first 1,000 rows | Fixed |
@@ -194,7 +194,7 @@ Worst first.
 | t4h | Some CSV files of words lose their first row | Partly fixed, `test_open_files.py` |
 | t4i | Given digits beside a quotient are lost through `round`, `trunc` and `generate_series` | Fixed |
 | t2c | Rewrites, `INSERT OVERWRITE` and `ALTER` mistreat another tool's padded `char(n)` (with t2d and t2g) | Fixed |
-| t6e | `jsonb` that another tool wrote inside an array does not equal the same document | Open, `test_open_access.py`. [A fix was undone](bugs/checks-of-other-tools-values-were-undone.md) |
+| t6e | `jsonb` that another tool wrote inside an array does not equal the same document | Fixed |
 | t5e | A home of `up` that is restored in place runs its export job again | Fixed |
 | t7e | After `cp -r` of one store, a longer damaged copy of another tool's file replaces the sound one | Partly fixed. Left: a flipped bit while the other store is away |
 | t6a | After a crash the trail showed uncommitted writes as done, and lacked some events. Exports lost their destination, and some errors kept values | Fixed |
@@ -216,47 +216,47 @@ Worst first.
 | t5c | A temporary table made every commit buffer its held cursors (a regression) | Fixed |
 | t5d | After a crash on S3, a job succeeds 15 s before its `_SUCCESS` exists | Fixed |
 | t8b | Some ordinary CSV files are refused until they are given `header` (a regression) | Partly fixed. Left: an unusual name above one column of words |
-| t8d | An export without values whose names look like numbers gains its header as a row | Partly fixed. Left: an export without rows whose names look like values, or one whose every name holds a delimiter. `test_open_files.py` |
+| t8d | An export without values whose names look like numbers gains its header as a row | Partly fixed. Left: an export whose every name holds a delimiter. `test_open_files.py` |
 | op16 | A deposed coordinator's files stayed, its successor's writes waited for it after its exit, and a withdrawn commit lost to later ones | Fixed |
 | ru6 | Now and then `max_scanned_mib` fails a query that needs far less | Fixed |
 
 ## Found since b27f5502
 
-Worst first. The cases of h1f, h1h, f2c, f2e, f3c and f3e are in `test_open_crossings.py`.
+Worst first.
 
 | Id | What happens | State |
 |---|---|---|
 | h1e | With `keep_versions = 2`, `expire_versions(t, 2)` destroys the version before a `DELETE` | Fixed |
 | h2a | CSV without a header loses a first row such as `,0` or `iPhone,1999` | Partly fixed. Left: `,0` without declared columns. `test_open_files.py` |
 | f2a | CSV without a header loses a first row that holds `Valid` (a regression) | Fixed |
-| f2b | A lone quoted row of CSV after a byte order mark is lost (a regression) | Fixed, but for a row of only words (kn22) |
+| f2b | A lone quoted row of CSV after a byte order mark is lost (a regression) | Partly fixed. Left: a row of only words (kn22), and `"007"` above `12` |
 | h1b | An earlier, open `REFRESH` commits over a later one, and a deleted row returns | Fixed |
-| h1h | With `pg_temp` first in the search path, a job that creates a table succeeds and leaves none | Open. Untried: have `check_detachable` resolve the name |
-| h2b | Of two delimiters that fit, one is chosen in silence | Fixed |
+| h1h | With `pg_temp` first in the search path, a job that creates a table succeeds and leaves none | Fixed |
+| h2b | Of two delimiters that fit, one is chosen in silence | Partly fixed. Left: `1,188;35;227` is split at the semicolons |
 | h2c | A load merges the folders `k=3.10` and `k=3.1` | Fixed |
 | h2d | Times outside the day and Spark's intervals are misread, and folders' names that are not UTF-8 merge (with h2e and h2f) | Fixed |
-| f3c | After `DROP COLUMN` of an attached table whose files lack field ids, an earlier version reads that column as null | Open |
-| f2c | A duration that PyArrow adds to a file of Spark's reads as a number, and an integer can be refused (a regression of h2e's fix) | Open. `durations` matches Spark's note by position, and prefers it to Arrow's |
-| f2f | `REPEATABLE READ` misses a folder that vanishes, if the earlier read named its file in full | Open |
-| h2h | After the sample, the JSON key `E` is read as the column `e` | Open, `test_open_files.py` |
-| h2j | A crash during a local export leaves a file that other programs read | Open, with no expected failure |
-| h1c | A long export or another table's open write delays erasure without a word | Open, `test_open_erasure.py` |
-| h1d | A job that crashes while committing leaves a manifest with an erased value | Open. `delete_waste_in` takes only files of rows from a committed folder |
-| h3d | After a restore into a bucket, erased rows stay in files that were written after the backup | Open, `test_open_restores_and_full_stores.py` |
-| f3e | One `"` in a comment inverts the masking of quoted names in the trail | Open |
+| f3c | After `DROP COLUMN` of an attached table whose files lack field ids, an earlier version reads that column as null | Fixed |
+| f2c | A duration that PyArrow adds to a file of Spark's reads as a number, and an integer can be refused (a regression of h2e's fix) | Fixed |
+| f2f | `REPEATABLE READ` misses a folder that vanishes, if the earlier read named its file in full | Fixed |
+| h2h | After the sample, the JSON key `E` is read as the column `e` | Fixed |
+| h2j | A crash during a local export leaves a file that other programs read | Fixed |
+| h1c | A long export or another table's open write delays erasure without a word | Fixed |
+| h1d | A job that crashes while committing leaves a manifest with an erased value | Fixed |
+| h3d | After a restore into a bucket, erased rows stay in files that were written after the backup | Partly fixed. Left: tables that were created later, and other tools' files. `test_open_restores.py` |
+| f3e | One `"` in a comment inverts the masking of quoted names in the trail | Fixed |
 | h3a | One store's dead disk stops the cluster (a regression) | Fixed |
 | h3b | After a restore on the former standby, the second coordinator stops both (a regression) | Fixed |
-| h1i | On S3, an export in flight makes a takeover last 33 s (a regression) | Open. Untried: await `settle_restored` only once workers can join |
+| h1i | On S3, an export in flight makes a takeover last 33 s (a regression) | Fixed |
 | h1a | Maintenance runs under an administrator's limits, and can deadlock | Fixed |
 | h3c | A read-only third store holds writes up for minutes | Fixed |
-| h3e | On a full single store, `system.audit` cannot be read | Open, `test_open_restores_and_full_stores.py` |
+| h3e | On a full single store, `system.audit` cannot be read | Fixed |
 | h3f | One short copy of an audit file fails `system.audit` | Fixed |
-| f2d | A view of a3f88f76 over CSV that two delimiters fit fails after the upgrade (a regression of h2b's fix) | Open. The upgrade must give it `delimiter` |
-| f2e | Flight refuses a product beside a quotient with 22003 (a regression of kn8's fix) | Open. `cast_for_client` no longer sees that it is a product |
-| h1f | Jobs ignore `result_cache = off` | Open. `Settings::chosen` leaves the setting out |
+| f2d | A view of a3f88f76 over CSV that two delimiters fit fails after the upgrade (a regression of h2b's fix) | Fixed |
+| f2e | Flight refuses a product beside a quotient with 22003 (a regression of kn8's fix) | Fixed |
+| h1f | Jobs ignore `result_cache = off` | Fixed |
 | h1g | Erasure fails in `BEGIN READ WRITE` if the session defaults to read-only | Fixed |
-| h2g | `varchar(n)`, `char(n)` and `timestamp(p)` that are declared for files are ignored | Open, `test_open_files.py` |
-| h2i | Exporting one new file fails some concurrent reads of its local folder with XX001 | Open, with no expected failure |
+| h2g | `varchar(n)`, `char(n)` and `timestamp(p)` that are declared for files are ignored | Fixed |
+| h2i | Exporting one new file fails some concurrent reads of its local folder with XX001 | Fixed |
 
 ## No fix is asked for
 
@@ -270,20 +270,16 @@ Worst first. The cases of h1f, h1h, f2c, f2e, f3c and f3e are in `test_open_cros
 
 ## Also open
 
-- r16: a key with two slashes fails every query that lists it (`test_open_files.py`). r10 is the listing of kn58. r12, r15 and r21 are fixed.
-- Other engines' appends pass the limits of `smallint` and `varchar(n)`. Nothing is cut. [A fix was undone](bugs/checks-of-other-tools-values-were-undone.md).
-- What is left of kn34 and kn69: deleted files' entries stay in the bounded caches until they age out, only the catalog's caches are tested against the allocator's count, and a worker that is short of memory does not give up footers.
+- r10 is the listing of kn58. r12, r15, r16 and r21 are fixed.
+- What is left of kn34 and kn69: only the catalog's caches are tested against the allocator's count, and a worker that is short of memory does not give up footers.
 
 ## Unexplained sightings
 
 - kn35, kn42 and kn43 above.
 - The mix's p99 was 1.27 s in one round. A check of repeated pages saw 20 under load, where 15 are allowed.
 - Workers that are all silent are given up after 12 s, where the promise says 5.
-- Seen once: `arrow.bool8` is ingested as integers, and an `arrow.uuid` parameter comes back as bytes.
-- Seen once under load: in `test_a_bucket_that_was_put_back…[empty-standby]` the coordinator refused the bucket instead of waiting. The test's copy may be torn, or a later object may remain.
-- Seen once each: exports to CSV and JSON refuse long products that text could hold, and the folders `M%FCller` and `M%25FCller` become one value.
 - Seen once, in a check of promises on S3 (seed 1090104): a cancel took 9 s to pass a draining coordinator, which breaks D56.
-- Seen once each: a load of JSON stores null despite a `DEFAULT`, unsampled files' extra members and fields vanish under `*`, a dbt snapshot with a quotient gains a false row, and a false warning of equality deletes.
+- Seen once each: a dbt snapshot with a quotient gains a false row, and a false warning of equality deletes.
 - Seen once: `test_exports.py::test_the_patterns_of_one_query_agree_about_a_file_that_another_program_changes[moved]` failed. Its output was not kept, and 40 more runs passed.
 - Seen once each: a first `up` failed beside other `up`s, and `up --workers 1` served an old store though other workers' folders were kept.
 - In runs of the check of promises: a client died once. In three runs a paused node exited, just as the shell that had started them ended.
@@ -308,20 +304,14 @@ tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37
 
 ## Untried leads
 
-- A copy of an attached table `AS OF` a recent time misses `note_read_as_of_now`, so a later `DROP` may take a row. `rename_if_unchanged` does not confirm the epoch.
-- `read_unless_contradicted` may serve a damaged copy that has no checksums if the other's are late. t7d has no safe automatic fix, but a command could take the checksums again.
-- A restored job compares its file's date with the coordinator's clock, and so may overwrite a newer file.
-- h3b's fix has a restore give up 1,000 revisions past the named one. That may reopen op7, and nobody has checked it.
+- t7d has no safe automatic fix, but a command could take the checksums again.
+- The commit simulation does not model a standby that remembers more than a restore gave up.
+- A running `INSERT` job may delay the erasure of its own table.
 - JDBC, S3 and full disks under 300 queries. A handover during a result in parts. Adoption on 60 workers.
-- kn34 with temporary tables and writes that are rolled back.
-- Most tests run with reuse off, which is not the default.
-- In docs/security.md: D72's links, D76, D170, the spacing of logins, rights in attached catalogs, and `DROP LOCATION` during an export.
-- Backup and restore under load, and kills during a restore. Upgrades of `up`, with TLS, and `RESUME QUERY` across builds.
-- A `recover` for lost workers lapses if a background commit comes before it is read. A commit that has landed waits 2 minutes for its witness, and cannot be cancelled.
-- On S3, `RESUME QUERY` of a write to another catalog may give 42704, though the error advises it.
-- Vended `s3.sse.*` settings appear to be ignored.
-- `--require-tls` on one of three stores hangs queries (seen twice). A damaged `identity` file stops a store without naming a remedy. A standby with a wrong list of stores may fail only at the failover.
-- Jobs past the limit of 1,000 queries may fail for good. Undoing a rollback may not conflict with an open `MERGE`. CSV `COPY` drops a final `\.` without a newline.
+- The tests' shared cluster, and those that tests harm, run with reuse off, which is not the default.
+- In docs/security.md: D76.
+- A commit that has landed waits 2 minutes for its witness, and cannot be cancelled.
+- Jobs past the limit of 1,000 queries may fail for good.
 - An administrator's totals count a failed query whose epoch was never confirmed.
 - `FENCING_TIMEOUT` and `MARK_TIMEOUT` ignore throttling.
 - The last digit of 2 in 4,000 powers differs from PostgreSQL 17's.

@@ -15,7 +15,9 @@ One file for each: how it showed, its cause, its fix, its test and who found it.
 
 The table above does not count these. [The list of open bugs](../open-bugs.md) has their states.
 
+- [One double quote in a comment kept quoted names in the trail](a-quote-in-a-comment-unmasks-names.md)
 - [A stranger could use up a port's connections, or stop the coordinator](a-stranger-stops-the-cluster.md)
+- [`ALL TABLES IN SCHEMA` does not know an attached schema](all-tables-in-an-attached-schema.md)
 - [`ALTER` and `DROP` lose values beside other writers](alter-beside-other-writers.md)
 - [Any right on a table showed its count of rows, and a foreign key needed none](any-right-shows-a-tables-size.md)
 - [Arrays of arrays of unequal lengths are accepted](arrays-of-unequal-lengths-are-accepted.md)
@@ -23,56 +25,85 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A drill or a restore runs a job again that has already written outside](backup-runs-a-job-again.md)
 - [A bucket that was put back is served before a late worker is heard](bucket-that-is-put-back-is-served-at-once.md)
 - [`width_bucket` of integers differs from PostgreSQL's on an edge](buckets-of-integers-differ.md)
+- [The coordinator kept the metadata of deleted files](caches-keep-the-metadata-of-deleted-files.md)
 - [A cancel during one pass over a huge text restarts the worker](cancel-during-one-pass-restarts-the-worker.md)
 - [A read whose cancel was acknowledged just before a crash can be resumed](cancelled-read-can-be-resumed.md)
 - [A query gives up on a catalog that throttles by 503](catalog-that-throttles-by-503.md)
 - [Changing a `char(n)` to `varchar` brings another tool's padding back](change-of-type-brings-padding-back.md)
 - [The fixes of ac84a7aa lost values, and were undone](checks-of-other-tools-values-were-undone.md)
+- [`clock_timestamp()` stands still](clock-timestamp-stands-still.md)
 - [A coordinator that is closing deletes what its statements need to be resumed](closing-coordinator-cleans-up-after-resumable-statements.md)
 - [Comments, and strings in double quotes, stayed in the trail and the log](comments-and-quoted-names-last.md)
 - [Changes commit though a query of their transaction would have failed](commit-beside-an-unfinished-query.md)
 - [A commit names files that its bucket has lost](commit-names-files-that-the-bucket-lost.md)
 - [A commit is acknowledged that no worker remembers](commit-without-a-connected-worker-has-no-witness.md)
 - [Comparing two decimals of different scales overflows](comparing-decimals-overflows.md)
+- [The comparison of the grammar with PostgreSQL did not run in CI](comparison-with-postgresql-never-ran.md)
+- [A coordinator that starts with a wrong clock misdates versions](coordinator-starts-with-a-wrong-clock.md)
 - [`COPY FROM` drops a carriage return that ends a row's last value](copy-drops-a-last-carriage-return.md)
+- [`COPY FROM` took a last CSV row for its end marker](copy-misreads-its-end-marker.md)
 - [A crash loses the audit trail's last seconds](crash-loses-the-end-of-the-trail.md)
+- [A job that crashed as it committed leaves a manifest that no erasure removes](crashed-commit-leaves-a-manifest.md)
 - [CSV with two readings is read by a guess](csv-with-two-readings.md)
 - [One damaged byte in a worker's checkpoint stops the coordinator](damaged-checkpoint-file-stops-the-coordinator.md)
 - [An attached table whose data path is in another bucket cannot be changed](data-path-in-another-bucket-cannot-be-written.md)
 - [One store's dead disk stops the coordinator](dead-disk-stops-the-coordinator.md)
+- [A length or a precision that is declared for files is ignored](declared-length-of-a-files-column-is-ignored.md)
+- [A deposed coordinator closes its clients' connections without an error](deposed-coordinator-leaves-without-a-word.md)
 - [A disk that is out of inodes keeps the cluster down](disk-without-inodes-keeps-the-cluster-down.md)
 - [A drill's coordinator stops the live one](drill-challenges-the-live-coordinator.md)
 - [A worker that served a drill stops the live coordinator](drill-worker-stops-the-live-coordinator.md)
 - [Dropping an attached table takes another engine's write with it](drop-takes-another-engines-write.md)
+- [The files that 5eb2023 loaded stay misread](earlier-loads-stay-misread.md)
 - [An earlier refresh committed over a later one](earlier-refresh-undid-a-later-one.md)
+- [An earlier version reads null for a column that was dropped later](earlier-version-loses-a-dropped-column.md)
 - [A job's submission does more, or less, than was asked](effects-beside-a-submitted-job.md)
 - [Erased rows stay in the cache of a worker that was away](erased-rows-stay-in-the-cache-of-a-returning-worker.md)
+- [Erasure fails in a session with another search path](erasure-fails-with-another-search-path.md)
 - [Erasure failed in a read-write block of a read-only session](erasure-in-a-read-write-block.md)
 - [Erasure waits for an hour behind another tool's expiry](erasure-waits-for-another-tools-expiry.md)
+- [`EXISTS` and `IN` do not end a recursion that counts its depth round a cycle](exists-does-not-end-a-recursion.md)
 - [An expiry destroyed a version that it was asked to keep](expiry-pushed-out-a-version.md)
 - [An export hides that the coordinator must restart](export-hides-that-the-coordinator-must-restart.md)
+- [On S3, an export in flight makes a takeover last 30 s longer](export-holds-up-a-takeover.md)
+- [An export to CSV or JSON refuses a number that text can hold](export-to-text-refuses-a-long-number.md)
+- [An export without values gains its header as a row](export-without-values-gains-its-header-as-a-row.md)
 - [A CSV export is read back without some rows or leading spaces](exported-values-are-taken-for-syntax.md)
 - [Another program's false statistics make a filter miss rows](false-statistics-make-a-filter-miss-rows.md)
 - [A filter on a `char(n)` partition finds no rows in a large folder](filter-misses-a-padded-partition.md)
 - [A filter misses imported timestamps of milliseconds](filter-misses-imported-milliseconds.md)
+- [A first row that is spelled like a header is lost](first-row-that-is-spelled-like-a-header.md)
+- [Flight took the stored values of Arrow's extension types](flight-ignores-extension-types.md)
+- [Flight refuses a product that stands beside a quotient](flight-refuses-a-product-beside-a-quotient.md)
 - [A folder `k=007` gives 7 if another file holds `k` as numbers](folders-code-becomes-a-number.md)
+- [On a full store, the audit trail cannot be read](full-store-closes-the-audit-trail.md)
 - [A given number is rounded because a quotient stands beside it](given-number-beside-a-quotient-is-rounded.md)
 - [`system.table_versions` counts the deletes of a file that is gone](history-counts-deletes-of-a-file-that-is-gone.md)
 - [An imported file gives a dropped column's values, or overrides its partition](imported-file-is-read-by-a-false-name.md)
 - [A job's export is done twice if the coordinator dies as it ends](job-exports-twice.md)
+- [A job ignores `result_cache = off`](job-ignores-result-cache.md)
+- [A job that creates a table succeeds, and leaves none](job-makes-a-temporary-table.md)
 - [Jobs that a new password has stopped run again after a crash](job-outlasts-a-new-password.md)
+- [A JSON key in another case is taken for a column that the file has too](json-key-in-another-case-is-taken-for-a-column.md)
 - [An external table of JSON can be read only whole (up0)](json-under-a-star-can-be-read-only-whole.md)
+- [The check of the promises excused too much, and CI left out its handovers](judge-excused-too-much.md)
 - [Setting `keep_versions` turns on the compaction of another tool's table](keep-versions-turns-on-compaction.md)
 - [Kept plans, results and lists of files go round the check of locations (ru1, ru2)](kept-work-outlasts-a-location.md)
+- [A key with two slashes fails every query that lists it](key-with-two-slashes-fails-a-listing.md)
+- [The test of a bucket that was put back failed by chance](late-renewal-lands-in-a-bucket-that-was-put-back.md)
 - [A `LIKE` pattern that ends in its escape character matches](like-pattern-that-ends-in-its-escape-matches.md)
 - [Catalog rows, Flight's values, listed differences and dates of versions](limits-that-the-manual-puts-down-to-the-design.md)
 - [Secrets and erased values stay in the trail, the log and jobs' records](literals-that-last.md)
+- [A load of JSON stores null despite a `DEFAULT`](load-of-json-ignores-defaults.md)
+- [A local export shows a file before it is final](local-export-shows-a-file-before-it-is-final.md)
 - [Parquet files with and without a time zone can be queried together, but not loaded](local-times-beside-instants.md)
 - [A location inside a Delta table gives deleted rows](location-inside-a-delta-table.md)
 - [A longer, damaged copy replaces the sound one](longer-damaged-copy-replaces-the-sound-one.md)
 - [Maintenance had an administrator's limits](maintenance-had-an-administrators-limits.md)
 - [An attached catalog refuses `ALL TABLES IN SCHEMA`, a `void` field and a renamed column's name](needless-refusals-in-attached-catalogs.md)
 - [Another tool's `jsonb` inside an array does not equal the same document](nested-jsonb-of-other-tools-is-not-normalized.md)
+- [A correlated recursion reads its own round in place of the enclosing one](nested-recursion-reads-the-wrong-round.md)
+- [An earlier build's view of CSV fails if two delimiters fit](old-view-loses-its-delimiter.md)
 - [One `UPDATE` is offered for resuming under two ids, and both commit](one-update-is-resumed-twice.md)
 - [An old disk is served if its only witness joined later](only-witness-joined-after-the-old-disk.md)
 - [Another tool's append passes the limit of a `smallint` or a `varchar(n)`](other-tools-pass-the-limits-of-columns.md)
@@ -87,14 +118,18 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A product is rounded without a word when it is stored](product-is-rounded-without-a-word.md)
 - [A read-only location lends its keys to writes in an attached catalog](read-only-location-lends-its-keys-to-writes.md)
 - [A third store whose disk is read-only holds up writes](read-only-third-store-holds-up-writes.md)
+- [A table that is rebuilt from one of its versions loses a concurrent write](rebuild-from-a-version-loses-a-concurrent-write.md)
 - [`recover` does not end the stop of reads while the second store is away](recover-needs-the-second-store.md)
 - [A rename and the undoing of a creation lack the guard that drops have](rename-and-staging-lack-the-guard-of-drops.md)
+- [An attached table refuses a renamed column's old name](renamed-columns-name-stays-taken.md)
 - [A query loses its vended keys if its table is renamed](renamed-table-loses-its-vended-keys.md)
 - [`REPEATABLE READ` misses a change that leaves no date](repeatable-read-misses-an-undated-change.md)
 - [Writes wait for a replaced coordinator that has found out and exited](replaced-coordinator-exits-before-it-is-asked.md)
+- [After a restore into a bucket, erased rows stay in later files](restore-leaves-rows-that-cannot-be-erased.md)
 - [`--restore-revision` gives up writes that listed workers remember](restore-revision-does-not-ask-the-workers.md)
 - [Results in parts that share an ADBC connection stall for 30 s, and some are cancelled](results-in-parts-starve-each-other.md)
 - [`RESUME QUERY` draws again the random values that the client had read](resumed-query-draws-again.md)
+- [A resumed `REFRESH` commits over a later one](resumed-refresh-undoes-a-later-one.md)
 - [A job or a resumed query mixes a swapped-in table with old versions of the others](resuming-after-a-swap-by-renaming.md)
 - [A job or a resumed query reads old versions beside what it had not pinned](resuming-reaches-a-table-that-was-not-pinned.md)
 - [Reuse takes a query over its scan limit](reuse-takes-a-query-over-its-scan-limit.md)
@@ -102,7 +137,10 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A rollback is refused after a harmless change of a column's type](rollback-refused-after-a-harmless-change-of-type.md)
 - [Starting the second coordinator stops a restored cluster](second-coordinator-stops-a-restored-cluster.md)
 - [A copy that was cut short fails `system.audit`](short-copy-fails-the-audit-trail.md)
+- [A query failed if the spool was slow on every store](slow-spool-is-computed-again-and-again.md)
 - [Small entries of the catalog's caches were charged too little](small-cache-entries-are-charged-too-little.md)
+- [A duration in a file that PyArrow made from Spark's is read as a number](sparks-schema-outlasts-its-columns.md)
+- [Another tool's new table has rows before it was committed](staged-table-has-rows-before-its-commit.md)
 - [`CREATE TABLE AS` does not outlast its first vended keys](staged-table-outlasts-its-vended-keys.md)
 - [A standby deletes a dropped table's files as they are restored](standby-deletes-files-as-a-bucket-is-restored.md)
 - [Some statements gave up on another party's bucket after 4 s](statements-give-up-on-an-absent-bucket.md)
@@ -126,6 +164,7 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [`to_number` pads its result to the places of the format](to-number-pads-its-result.md)
 - [A query that ran beside a failed check of the epoch showed its state and counts](unconfirmed-queries-show-their-counts.md)
 - [A file that the disk cannot read counts as an outage](unreadable-file-counts-as-an-outage.md)
+- [Columns and members of unsampled files vanish under `*`](unsampled-columns-vanish-under-a-star.md)
 - [`up` creates a new cluster though its workers remember one, and cannot restore](up-creates-a-cluster-beside-its-workers.md)
 - [`up` opens the machine's files again after a start without its store (op12)](up-reopens-local-files.md)
 - [An upgrade from a7173281 leaves the cluster waiting](upgrade-from-format-2-leaves-the-cluster-waiting.md)
@@ -137,7 +176,10 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [What a query does not need fails it](what-a-query-does-not-need-fails-it.md)
 - [A write that had failed shows after `recover`](withdrawn-commit-ends-in-a-plain-error.md)
 - [A short outage of the second store fails a write that has a rival](withdrawn-commit-loses-to-a-later-one.md)
+- [After a replaced coordinator has woken, the next failover keeps dead queries' spools for another 45 s](woken-coordinator-prolongs-dead-spools.md)
+- [A calm query could lose hours of work with its workers](work-at-risk-had-no-bound.md)
 - [A write to very many partitions restarts the worker](write-to-very-many-partitions-restarts-the-worker.md)
+- [A wrong clock expires tokens, and fails Flight statements in a handover](wrong-clock-expires-tokens.md)
 
 ## Open, or only partly fixed
 
