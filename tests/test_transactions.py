@@ -519,3 +519,21 @@ def test_interleaved_transactions_lose_no_write(cluster, seed):
     """Set HISTORIES to run more of them."""
     seen = interleavings.run(cluster, seed, steps=400)
     assert seen["commit"] > 5 and seen["conflict"] > 1 and seen["hang-up"] > 0, seen
+
+
+@pytest.mark.parametrize("definition, good, bad, code", [
+    ("(v varchar(2))", "'ab'", "'too long'", "22001"),
+    ("(v char(2))", "'ab'", "'too long'", "22001"),
+    ("(v varchar(2)[])", "ARRAY['ab']", "ARRAY['ab', 'too long']", "22001"),
+    ("(v smallint)", "1", "70000", "22003"),
+    ("(v numeric(3, 0)) PARTITION BY (truncate(10, v))", "1", "-999", "22003"),
+])
+def test_a_row_that_cannot_be_stored_fails_its_own_insert(a, definition, good, bad, code):
+    """A driver sends no `ROLLBACK TO` if only the `RELEASE` fails, so its `COMMIT` would drop the good rows."""
+    a.execute(f"CREATE TABLE t {definition}")
+    with a.transaction():
+        a.execute(f"INSERT INTO t VALUES ({good})")
+        with a.transaction(force_rollback=True):
+            assert sqlstate(a, f"INSERT INTO t VALUES ({good}), ({bad})") == code
+        a.execute(f"INSERT INTO t VALUES ({good})")
+    assert rows(a, "SELECT count(*) FROM t") == [(2,)]

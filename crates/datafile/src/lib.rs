@@ -50,8 +50,8 @@ pub use scan::RARE_VALUE_BYTES;
 pub use statistics::StatisticsCheck;
 pub use whole::verify_whole;
 pub use write::{
-    ParquetWriter, WrittenFile, as_stored, file_batch, file_schema, normalized_text, parquet_writer,
-    transform, with_compact_strings, write,
+    ParquetWriter, WrittenFile, as_stored, check_writable, file_batch, file_schema, normalized_text,
+    parquet_writer, transform, with_compact_strings, write,
 };
 
 /// A cheap handle; clones share their caches.

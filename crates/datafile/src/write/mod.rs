@@ -103,6 +103,19 @@ pub fn write(
     })))
 }
 
+/// Fails if [`write`] would refuse one of the `rows`. It is for callers that accept rows before they write them.
+pub fn check_writable(rows: &RecordBatch, target: &WriteTarget) -> Result<()> {
+    let stored = stored_batch(rows, target)?;
+    partition::values_of(&stored, &target.partitioning)?;
+    file_batch(&file_schema(&target.columns), stored.columns(), stored.num_rows()).map(drop)
+}
+
+fn stored_batch(batch: &RecordBatch, target: &WriteTarget) -> Result<RecordBatch> {
+    let stored = |(values, column)| as_stored(values, column);
+    let columns = batch.columns().iter().zip(&target.columns).map(stored).collect::<Result<Vec<_>>>()?;
+    batch_of(&schema_of(columns.iter().map(|values| values.data_type().clone())), columns, batch.num_rows())
+}
+
 /// How files are encoded, wherever they are made.
 pub fn parquet_writer<W: std::io::Write + Send>(output: W, schema: SchemaRef) -> Result<ParquetWriter<W>> {
     writer_with(Compression::ZSTD(ZstdLevel::default()), output, schema)
@@ -153,7 +166,7 @@ struct File {
 
 impl Writer {
     fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        let batch = &self.as_stored(batch)?;
+        let batch = &stored_batch(batch, &self.target)?;
         let header_bytes =
             2 * size_of::<RecordBatch>() + ARRAY_HEADER_BYTES * self.schema.flattened_fields().len();
         let mut unreserved_bytes = 0;
@@ -219,17 +232,6 @@ impl Writer {
         // With no room to spare, every batch would become a row group.
         let bytes = self.memory_bytes();
         self.memory.resize(bytes + self.resources.memory_bytes() / 8)
-    }
-
-    fn as_stored(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        let stored = |(values, column)| as_stored(values, column);
-        let columns =
-            batch.columns().iter().zip(&self.target.columns).map(stored).collect::<Result<Vec<_>>>()?;
-        batch_of(
-            &schema_of(columns.iter().map(|values| values.data_type().clone())),
-            columns,
-            batch.num_rows(),
-        )
     }
 
     /// Ends a row group if that frees much, and otherwise a file.

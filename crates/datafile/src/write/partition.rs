@@ -25,10 +25,7 @@ pub(super) fn split(
     if keys.is_empty() {
         return Ok(vec![(Vec::new(), None)]);
     }
-    let values = keys
-        .iter()
-        .map(|key| transform(batch.column(key.column), key.transform))
-        .collect::<Result<Vec<_>>>()?;
+    let values = values_of(batch, keys)?;
     let converter =
         RowConverter::new(values.iter().map(|values| SortField::new(values.data_type().clone())).collect())?;
     let encoded = converter.convert_columns(&values)?;
@@ -42,6 +39,11 @@ pub(super) fn split(
         Ok((key.collect::<Result<_, _>>()?, (rows.len() < batch.num_rows()).then(|| rows.into())))
     });
     partitions.collect()
+}
+
+/// The value of each key, for each row of `batch`.
+pub(super) fn values_of(batch: &RecordBatch, keys: &[PartitionKey]) -> Result<Vec<ArrayRef>> {
+    keys.iter().map(|key| transform(batch.column(key.column), key.transform)).collect()
 }
 
 /// The partition of each of `values`, exactly as Iceberg's specification defines it.

@@ -10,7 +10,7 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Schema};
 use crossdock_catalog::{Append, NewColumn, Object, Privilege, Table, TableDefinition};
 use crossdock_coordinator::{Allowance, Charge, QueryHandle};
-use crossdock_datafile::WrittenFile;
+use crossdock_datafile::{WrittenFile, check_writable};
 use crossdock_expression::{
     Evaluator, canonical_type, cast, cast_bytes, cast_exactly, cast_with_all_digits, refuse_finer_times,
     refuse_invalid_values,
@@ -345,8 +345,20 @@ impl Load {
 }
 
 impl Ingestion {
+    /// As [`Self::push`], for a statement that ends before its rows are written. A row that the writer would refuse
+    /// must fail that statement, and not a later one.
+    pub async fn push_checked(&mut self, arrays: Vec<ArrayRef>) -> Result<()> {
+        check_writable(&self.input_batch(arrays.clone())?, &self.target)?;
+        self.push(arrays).await
+    }
+
+    fn input_batch(&self, arrays: Vec<ArrayRef>) -> Result<RecordBatch> {
+        let rows = arrays.first().map_or(0, |array| array.len());
+        batch_of(&schema_of(self.target.columns.iter().map(TableColumn::input_type)), arrays, rows)
+    }
+
     /// Takes one array for each of the table's columns.
-    pub async fn push(&mut self, arrays: Vec<ArrayRef>) -> Result<()> {
+    async fn push(&mut self, arrays: Vec<ArrayRef>) -> Result<()> {
         for (array, column) in arrays.iter().zip(self.table.columns()) {
             if array.logical_null_count() > 0 && self.table.is_not_null(column) {
                 let message =
@@ -354,10 +366,8 @@ impl Ingestion {
                 return Err(ErrorKind::NotNull.with(message));
             }
         }
-        let schema = schema_of(self.target.columns.iter().map(|column| column.input_type()));
-        let rows = arrays.first().map_or(0, |array| array.len());
         // A slice would keep all of its batch alive, and be charged for it.
-        let batch = batch_of(&schema, arrays.iter().map(detach_column).collect::<Result<_>>()?, rows)?;
+        let batch = self.input_batch(arrays.iter().map(detach_column).collect::<Result<_>>()?)?;
         let bytes = batch.get_array_memory_size();
         if self.charge.bytes() + bytes > FILE_ROWS_BYTES || !self.try_to_hold(bytes) {
             self.start_writing().await?;
@@ -369,7 +379,7 @@ impl Ingestion {
         self.gathered.push(batch);
         if self.gathered.len() - self.joined >= MAX_SMALL_BATCHES {
             let recent = self.gathered.split_off(self.joined);
-            self.gathered.push(concat_batches(&schema, &recent)?);
+            self.gathered.push(concat_batches(recent[0].schema_ref(), &recent)?);
             self.joined = self.gathered.len();
             self.charge.resize(self.gathered.iter().map(RecordBatch::get_array_memory_size).sum())?;
         }

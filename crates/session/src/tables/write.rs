@@ -98,7 +98,7 @@ impl Session {
             let types: Vec<_> = rows.columns().iter().map(|column| column.data_type().clone()).collect();
             let values = self.whole_row(&table, given, &types).await?;
             let arrays = values.iter().map(|value| Evaluator::new(value)?.evaluate(rows));
-            ingestion.push(arrays.collect::<Result<_>>()?).await?;
+            ingestion.push_checked(arrays.collect::<Result<_>>()?).await?;
         }
         self.ingestions.insert(name.clone(), ingestion);
         Ok(batches.iter().map(|rows| rows.num_rows() as u64).sum())
