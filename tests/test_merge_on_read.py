@@ -272,3 +272,17 @@ def test_only_the_version_that_removes_a_file_describes_it(cluster, t):
     assert "'p1'" in described_files(cluster, t)
     cluster.query(f"INSERT INTO {t} VALUES (200, 'p0', 0)")
     assert "'p1'" not in described_files(cluster, t)
+
+
+def test_undoing_a_rollback_conflicts_with_an_open_merge(cluster, t):
+    upsert = (f"MERGE INTO {t} USING (VALUES (500)) AS s(k) ON id = k "
+              "WHEN MATCHED THEN UPDATE SET id = k WHEN NOT MATCHED THEN INSERT (id) VALUES (k)")
+    cluster.query(upsert)
+    merged = cluster.value(f"SELECT max(version) FROM system.table_versions WHERE table_name = '{t}'")
+    cluster.query(f"CALL rollback_to_version({t}, {merged - 1})")
+    with cluster.connect() as merger:
+        merger.execute(f"BEGIN; {upsert}")
+        cluster.query(f"CALL rollback_to_version({t}, {merged})")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            merger.execute("COMMIT")
+    assert cluster.value(f"SELECT count(*) FROM {t} WHERE id = 500") == 1

@@ -19,13 +19,13 @@ use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::past_types::DatedColumns;
 use crate::retention::{Expired, Retention, check_gc_enabled};
 use crate::root::{Pointer, Root};
-use crate::snapshot::stated_rows;
+use crate::snapshot::{is_ours, stated_rows};
 use crate::sweep::Chore;
 use crate::table::Table;
 use crate::version::Version;
 use crate::{Catalog, TableChange, Transaction};
 
-/// Gets a new value whenever the main branch is moved to a snapshot that does not descend from the one before.
+/// Gets a new value whenever the main branch is [rolled back, or forward again](is_rollback).
 /// The snapshots' parents cannot tell that later, since those in between may have expired.
 pub(crate) const LAST_ROLLBACK: &str = "crossdock.last-rollback";
 /// In the summary of a snapshot that was made while the coordinator's clock may have been well behind: the latest
@@ -203,9 +203,9 @@ impl Update {
         let date_ms = after.last_updated_ms();
         after = DatedColumns::of(&self.before).note_change(after, date_ms)?;
         after = crate::snapshot::keeping_last_exclusive(&self.before, after)?;
-        let last_rollback = match descends_from(&after, self.before.current_snapshot_id()) {
-            true => self.before.properties().get(LAST_ROLLBACK).cloned(),
-            false => Some(uuid::Uuid::new_v4().to_string()),
+        let last_rollback = match is_rollback(&after, self.before.current_snapshot_id()) {
+            true => Some(uuid::Uuid::new_v4().to_string()),
+            false => self.before.properties().get(LAST_ROLLBACK).cloned(),
         };
         // Whatever the client did with the property.
         if after.properties().get(LAST_ROLLBACK) != last_rollback.as_ref() {
@@ -249,8 +249,10 @@ impl Update {
     }
 }
 
-/// Whether the current snapshot is `ancestor`, or has it among its parents.
-fn descends_from(metadata: &TableMetadata, ancestor: Option<i64>) -> bool {
+/// False if the current snapshot is `previous`, or follows it by other tools' snapshots alone. A snapshot of ours
+/// that returns to the main branch keeps its old sequence number, so an open transaction would not see it as new.
+fn is_rollback(metadata: &TableMetadata, previous: Option<i64>) -> bool {
+    let is_foreign = |id| metadata.snapshot_by_id(id).is_some_and(|snapshot| !is_ours(snapshot));
     let mut line = ancestors(metadata, metadata.current_snapshot_id());
-    ancestor.is_none_or(|ancestor| line.any(|id| id == ancestor))
+    line.find(|&id| Some(id) == previous || !is_foreign(id)) != previous
 }
