@@ -137,3 +137,26 @@ def test_a_range_over_a_timetz_takes_no_offset(cluster):
     assert cluster.query(sql.format("UNBOUNDED")) == [(1,), (2,)]
     with pytest.raises(FeatureNotSupported, match="over a timetz"):
         cluster.query(sql.format("interval '1 hour'"))
+
+
+@pytest.mark.parametrize("old, new, given, converted", [
+    ("integer", "oid", -1, 4294967295),
+    ("bigint", "oid", 4294967295, 4294967295),
+    ("bigint", "oid", -1, None),
+    ("bigint", "oid", 4294967296, None),
+    ("text", "name", "é" * 40, "é" * 31),
+    ("varchar(70)", "pg_catalog.name", "x" * 70, "x" * 63),
+    ("char(80)", "name", "x" * 70, "x" * 63),
+    ("text[]", "name[]", ["x" * 70, "y"], ["x" * 63, "y"]),
+])
+def test_a_change_to_oid_or_name_converts_the_values(cluster, old, new, given, converted):
+    with cluster.connect() as connection:
+        connection.execute(f"CREATE TEMP TABLE aliased (v {old})")
+        connection.execute("INSERT INTO aliased VALUES (%s), (NULL)", [given])
+        alter = f"ALTER TABLE aliased ALTER v TYPE {new}"
+        if converted is None:
+            with pytest.raises(NumericValueOutOfRange):
+                connection.execute(alter)
+        else:
+            connection.execute(alter)
+        assert connection.execute("SELECT v FROM aliased ORDER BY v").fetchall() == [(converted or given,), (None,)]

@@ -1,13 +1,13 @@
-//! `ALTER TABLE`, `COMMENT ON` and indexes. Only a shorter `varchar(n)` and a [new scale](super::rescale) write data files.
+//! `ALTER TABLE`, `COMMENT ON` and indexes. Only a new type that changes values or [their scale](super::rescale) writes data files.
 
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{ColumnChange, Object, Privilege, TEMPORARY_SCHEMA, Table, TableChange, View};
-use crossdock_plan::{Extension, SqlType, TableColumn, TableRef, TypeModifier};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_plan::{Extension, SqlType, TableColumn, TableRef, TypeModifier, innermost};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, ObjectType};
-use crossdock_sql::{RenameView, identifier, sql_type};
+use crossdock_sql::{RenameView, identifier, internal_type_name, sql_type};
 
 use super::changes::full_name;
 use super::declarations::{
@@ -64,6 +64,7 @@ impl Session {
             }
             self.cut_trailing_spaces(statement, operation, &name, &table).await?;
             self.catalog.alter_table(&name, changes).await?;
+            self.cast_to_alias(statement, operation, &name, &table).await?;
             self.guard_new_column_names(&name, &table).await?;
         }
         Ok(())
@@ -126,12 +127,7 @@ impl Session {
         name: &TableRef,
         table: &Arc<Table>,
     ) -> Result<()> {
-        use ast::AlterColumnOperation::SetDataType;
-        let ast::AlterTableOperation::AlterColumn { column_name, op: SetDataType { data_type, .. } } =
-            operation
-        else {
-            return Ok(());
-        };
+        let Some((column_name, data_type)) = retyped_by(operation) else { return Ok(()) };
         let column = column_of(table, column_name)?;
         let Some(limit @ TypeModifier::Length(most)) = sql_type(data_type)?.modifier else { return Ok(()) };
         if limit.holds(column.sql_type.modifier)
@@ -139,9 +135,45 @@ impl Session {
         {
             return Ok(());
         }
-        let old = quoted(&column.name);
-        let new = format!("{old}::{data_type}");
-        self.update_rows(statement, name, &format!("{old} = {new} WHERE {old} IS DISTINCT FROM {new}")).await
+        self.cast_rows(statement, name, column, data_type).await
+    }
+
+    /// A `name` is stored as `text` and an `oid` as `bigint`, but they hold less. If `operation` has given a column
+    /// one of these types, updates the values that a cast to it changes.
+    async fn cast_to_alias(
+        &mut self,
+        statement: &Statement,
+        operation: &ast::AlterTableOperation,
+        name: &TableRef,
+        before: &Arc<Table>,
+    ) -> Result<()> {
+        let Some((column_name, data_type)) = retyped_by(operation) else { return Ok(()) };
+        let alias = internal_type_name(data_type);
+        if !matches!(alias.as_deref(), Some("name" | "oid")) {
+            return Ok(());
+        }
+        let column = column_of(before, column_name)?;
+        self.catalog.note_read(name);
+        if !self.has_row_where(statement, before, &changed_by_cast(column, data_type)).await? {
+            return Ok(());
+        }
+        // As in PostgreSQL, only a negative `integer` wraps around.
+        if *innermost(&column.data_type) == DataType::Int64 {
+            return Err(misfit_in(column, ErrorKind::OutOfRange));
+        }
+        self.cast_rows(statement, name, column, data_type).await
+    }
+
+    async fn cast_rows(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        column: &TableColumn,
+        data_type: &ast::DataType,
+    ) -> Result<()> {
+        let is_changed = changed_by_cast(column, data_type);
+        let assignment = format!("{0} = {0}::{data_type} WHERE {is_changed}", quoted(&column.name));
+        self.update_rows(statement, name, &assignment).await
     }
 
     /// Runs `UPDATE name SET assignment` as a part of `statement`, if the user may.
@@ -288,9 +320,7 @@ impl Session {
         };
         self.catalog.note_read(name);
         if self.has_value(statement, table, column, &misfit).await? {
-            return Err(
-                kind.with(format!("column \"{}\" has a value that its new type cannot hold", column.name))
-            );
+            return Err(misfit_in(column, kind));
         }
         Ok(())
     }
@@ -475,6 +505,25 @@ pub(super) fn new_name_in(alter: &ast::AlterTable) -> Option<&ast::ObjectName> {
         }
         _ => None,
     }
+}
+
+/// The column whose type `operation` changes, and its new type.
+fn retyped_by(operation: &ast::AlterTableOperation) -> Option<(&ast::Ident, &ast::DataType)> {
+    use ast::AlterColumnOperation::SetDataType;
+    match operation {
+        ast::AlterTableOperation::AlterColumn { column_name, op: SetDataType { data_type, .. } } => {
+            Some((column_name, data_type))
+        }
+        _ => None,
+    }
+}
+
+fn changed_by_cast(column: &TableColumn, data_type: &ast::DataType) -> String {
+    format!("{0} IS DISTINCT FROM {0}::{data_type}", quoted(&column.name))
+}
+
+fn misfit_in(column: &TableColumn, kind: ErrorKind) -> Error {
+    kind.with(format!("column \"{}\" has a value that its new type cannot hold", column.name))
 }
 
 fn added_column(column: &ast::ColumnDef) -> Result<TableChange> {

@@ -9,7 +9,6 @@ use sqlparser::ast::{self, ArrayElemTypeDef, DateTimeField};
 
 use super::strings::with_kind;
 use super::{Binder, unsupported};
-use crate::references::name_parts;
 use crate::tree::scalar;
 use crate::typing::calls::scalar_call;
 use crate::typing::{self, INTERVAL, arrays, literals, names, numeric, operators, strings};
@@ -165,18 +164,16 @@ fn with_modifier(value: Expression, name: &ast::DataType) -> Result<Expression> 
         let modifier = scalar::bigint(modifier.try_into().unwrap_or(i64::MAX));
         Ok(scalar::call(function, vec![value.clone(), modifier], value.data_type.clone()))
     };
-    match (sql_type.modifier, names::element_name(name)) {
-        (_, ast::DataType::Custom(name, _)) => {
-            Ok(within_range(value, &name_parts(name).pop().unwrap_or_default()))
-        }
-        (Some(Length(length)), _) if sql_type.string_kind() == Some(Extension::Varchar) => {
+    match sql_type.modifier {
+        _ if let Some(name) = names::internal_type_name(name) => Ok(within_range(value, &name)),
+        Some(Length(length)) if sql_type.string_kind() == Some(Extension::Varchar) => {
             modified(AS_VARCHAR, length)
         }
-        (Some(Length(length)), _) => modified(AS_CHAR, length),
-        (Some(SecondDigits(digits)), _) if arrays::dimensions(&value.data_type) == 0 => {
+        Some(Length(length)) => modified(AS_CHAR, length),
+        Some(SecondDigits(digits)) if arrays::dimensions(&value.data_type) == 0 => {
             with_precision(value, Some(digits.into()))
         }
-        (Some(SecondDigits(digits @ ..6)), _) if *arrays::innermost(&value.data_type) != INTERVAL => {
+        Some(SecondDigits(digits @ ..6)) if *arrays::innermost(&value.data_type) != INTERVAL => {
             modified(WITH_SECOND_DIGITS, digits.into())
         }
         _ if has_modifier(name) => Err(unsupported(format!("a cast to {name} here"))),

@@ -59,6 +59,12 @@ pub fn element_name(name: &ast::DataType) -> &ast::DataType {
     }
 }
 
+/// The name of a type, or of its elements, if it is not one of SQL's keywords.
+pub fn internal_type_name(name: &ast::DataType) -> Option<String> {
+    let ast::DataType::Custom(custom, _) = element_name(name) else { return None };
+    name_parts(custom).pop()
+}
+
 /// Whether a name is that of a `numeric` without a scale, or has one in it.
 pub fn has_plain_numeric(name: &ast::DataType) -> bool {
     use ast::DataType::{Dec, Decimal, Map, Numeric, Struct};
