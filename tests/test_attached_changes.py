@@ -360,3 +360,11 @@ def test_a_table_of_another_crossdock_can_be_altered(start_cluster, is_administr
     for change in "ALTER c TYPE varchar(4)", "ALTER d SET DEFAULT upper('x')":
         error = error_of(cluster, f"ALTER TABLE lake.public.t {change}")
         assert error is None if is_administrator else "only by SQL" in str(error)
+
+
+def test_the_name_of_a_partition_field_is_refused_for_another_column(lake):
+    lake.cluster.query("CREATE TABLE lake.sales.t PARTITION BY (day(d)) AS SELECT current_date AS d")
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match='a partition field has the name "d_day"'):
+        lake.cluster.query("ALTER TABLE lake.sales.t ADD d_day int")
+    lake.cluster.query("ALTER TABLE lake.sales.t RENAME d TO e, ADD e_day int")
+    assert lake.cluster.query("SELECT e_day FROM lake.sales.t") == [(None,)]

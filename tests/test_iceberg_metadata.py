@@ -21,7 +21,7 @@ from pyiceberg.table.update import AddSchemaUpdate, RemoveSnapshotRefUpdate, Set
 from pyiceberg.transforms import IdentityTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import FloatType, IntegerType, NestedField, UUIDType
-from test_iceberg import catalog_of, commit_deletes, no_proxy, write_parquet  # noqa: F401
+from test_iceberg import catalog_of, commit_deletes, no_proxy, rows_of, write_parquet  # noqa: F401
 
 
 @pytest.fixture
@@ -292,3 +292,30 @@ def test_a_time_whose_version_has_expired_does_not_give_an_earlier_one(cluster, 
     assert count_at(third) == 3
     with pytest.raises(psycopg.errors.UndefinedObject, match="expired"):
         count_at(second)
+
+
+@pytest.mark.parametrize("is_together", [False, True])
+@pytest.mark.parametrize("changes", [
+    ["RENAME region TO old", "ADD region text", "DROP region", "RENAME old TO region"],
+    ["RENAME region TO old", "RENAME n TO region"],
+    ["SET (partitioning = 'n')", "RENAME region TO old", "RENAME d TO region", "SET (partitioning = 'old, region')"],
+    ["RENAME n TO d_day", "SET (partitioning = 'day(d)')"],
+])
+def test_a_column_may_take_the_name_of_a_partition_field(cluster, t, changes, is_together):
+    cluster.query(f"CREATE TABLE {t} (region text, n int, d date) PARTITION BY (region, day(d))")
+    cluster.query(f"INSERT INTO {t} VALUES ('north', 0), ('north', 1)")
+    steps = [f"INSERT INTO {t} VALUES ('south', 2)", *(f"ALTER TABLE {t} {change}" for change in changes),
+             f"INSERT INTO {t} VALUES ('north', 3)"]
+    for step in [";".join(steps)] if is_together else steps:
+        cluster.query(step)
+    table = catalog_of(cluster).load_table(f"public.{t}")
+    first, second, _ = table.schema().column_names
+    for step in f"DELETE FROM {t} WHERE {second} = 0", f"OPTIMIZE {t}":
+        cluster.query(step)
+        ours = cluster.query(f"SELECT * FROM {t} WHERE {first} = 'north' ORDER BY 2")
+        assert ours == rows_of(table.refresh(), row_filter=f"{first} = 'north'") == [("north", 1, None), ("north", 3, None)]
+
+
+def test_a_new_table_may_have_a_column_named_like_its_partition_field(cluster, t):
+    cluster.query(f"CREATE TABLE {t} (d date, d_day int) PARTITION BY (day(d)); INSERT INTO {t} VALUES ('2020-01-05', 5)")
+    assert cluster.query(f"SELECT d_day FROM {t} WHERE d = '2020-01-05' AND d_day = 5") == [(5,)]

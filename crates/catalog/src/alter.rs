@@ -17,7 +17,7 @@ use crate::layout::{
 };
 use crate::origin::{is_created_here, with_creator};
 use crate::types::{from_iceberg, to_iceberg};
-use crate::{column_types, past_types};
+use crate::{column_types, partition_names, past_types};
 
 /// Properties are in the metadata, which is rewritten by each of the table's commits.
 const LONGEST_TEXT_BYTES: usize = 256 << 10;
@@ -148,6 +148,7 @@ impl TableChange {
                 }
             }
         }
+        let metadata = partition_names::make_room_for(&schema, metadata)?;
         let builder = changing(metadata.clone(), None)?.add_current_schema(schema);
         let changed = built(
             builder.and_then(|builder| builder.remove_properties(&removed)?.set_properties(properties)),
@@ -237,7 +238,7 @@ fn with_partitioning(metadata: TableMetadata, keys: &[PartitionKey]) -> Result<T
             .with("the partitioning of a table of Iceberg's format version 1 cannot be changed"));
     }
     let columns = columns_of(&metadata, metadata.current_schema())?;
-    let spec = partition_spec_by_ids(keys, |place| {
+    let spec = partition_spec_by_ids(keys, metadata.current_schema(), |place| {
         (columns[place].field_id, &columns[place].name, &columns[place].sql_type)
     })?;
     let with_spec = built(changing(metadata, None)?.add_partition_spec(spec.clone()))?;

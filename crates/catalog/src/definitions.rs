@@ -202,7 +202,11 @@ impl Transaction {
             }
             draft.changes.push(change);
         }
-        draft.layout_on(base)?;
+        let attached = is_attached.then(|| base.clone());
+        let layout = draft.layout_on(base)?;
+        if let Some(before) = attached {
+            crate::partition_names::refuse_renaming(&before, &layout)?;
+        }
         self.keep(draft)
     }
 }

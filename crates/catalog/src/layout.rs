@@ -100,7 +100,7 @@ impl TableDefinition {
         let mut last_id = self.columns.len() as i32;
         let fields = (1..).zip(&self.columns).map(|(id, column)| column.to_field(id, &mut last_id));
         let schema = schema_of(fields.collect::<Result<_>>()?, Vec::new())?;
-        let spec = partition_spec(&self.partitioning, &self.columns)?;
+        let spec = partition_spec(&self.partitioning, &schema, &self.columns)?;
         let order = SortOrder::unsorted_order();
         let mut properties = self.properties.clone();
         properties.extend(
@@ -117,13 +117,20 @@ impl TableDefinition {
     }
 }
 
-fn partition_spec(keys: &[PartitionKey], columns: &[NewColumn]) -> Result<UnboundPartitionSpec> {
-    partition_spec_by_ids(keys, |place| (place as i32 + 1, &columns[place].name, &columns[place].sql_type))
+fn partition_spec(
+    keys: &[PartitionKey],
+    schema: &Schema,
+    columns: &[NewColumn],
+) -> Result<UnboundPartitionSpec> {
+    partition_spec_by_ids(keys, schema, |place| {
+        (place as i32 + 1, &columns[place].name, &columns[place].sql_type)
+    })
 }
 
 /// `column_at` gives the field id, the name and the type of a key's column.
 pub(crate) fn partition_spec_by_ids<'a>(
     keys: &[PartitionKey],
+    schema: &Schema,
     column_at: impl Fn(usize) -> (i32, &'a str, &'a SqlType),
 ) -> Result<UnboundPartitionSpec> {
     let mut spec = UnboundPartitionSpec::builder();
@@ -136,7 +143,10 @@ pub(crate) fn partition_spec_by_ids<'a>(
         let transform = to_iceberg_transform(key.transform);
         let name = match key.transform {
             Transform::Identity => column.to_owned(),
-            _ => format!("{column}_{}", transform.to_string().replace(['[', ']'], "")),
+            _ => {
+                let usual = format!("{column}_{}", transform.to_string().replace(['[', ']'], ""));
+                crate::partition_names::unused(usual, |name| schema.field_id_by_name(name).is_some())
+            }
         };
         spec = spec.add_partition_field(field_id, name, transform).map_err(refused)?;
     }

@@ -66,6 +66,7 @@ mod names;
 mod origin;
 mod outline;
 mod own_properties;
+mod partition_names;
 mod partitions;
 mod past_types;
 mod proofs;

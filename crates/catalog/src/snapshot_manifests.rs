@@ -10,7 +10,9 @@ use std::sync::Arc;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{FormatVersion, ManifestContentType, ManifestFile, ManifestStatus, TableMetadata};
+use iceberg::spec::{
+    FormatVersion, ManifestContentType, ManifestFile, ManifestStatus, PartitionField, TableMetadata,
+};
 use uuid::Uuid;
 
 use crate::file_changes::{NewFiles, PositionDeletes, Removals, concurrent_update};
@@ -167,7 +169,9 @@ impl ManifestWriter<'_> {
             }
             files.sort_by_key(|file| file.file_path());
             let mut known = std::iter::once(base.default_partition_spec()).chain(base.partition_specs_iter());
-            let spec = known.find(|spec| spec.fields() == fields);
+            // A field may have been renamed since the files were written.
+            let key = |field: &PartitionField| (field.field_id, field.source_id, field.transform);
+            let spec = known.find(|spec| spec.fields().iter().map(key).eq(fields.iter().map(key)));
             let spec = spec.ok_or_else(|| ErrorKind::Internal.with("a partition spec was not added"))?;
             parts.push(added_entries(files, base.format_version(), base.current_schema(), spec)?);
         }
