@@ -13,6 +13,8 @@ from harness.cluster import Node, preloading
 from lake.proxy import Proxy, s3_error
 from test_commit_dates import cluster_that_loses_the_second_store, has_marker
 from test_old_disks import VERSION, listed_workers, refusal, set_version, this_life_of
+from test_restored_pair import take_the_hint
+from test_store_upkeep import back_up, rows_or_error, serves_or_exits, stop, with_small_files
 
 
 def wait_for_words(node, words):
@@ -329,3 +331,37 @@ def test_an_old_disk_is_not_served_while_a_worker_that_joined_later_is_calling(s
         coordinator.kill(wipe_disk=True)
         refusal(start_with_a_new_log(coordinator))
         assert "coordinating" not in coordinator.log()
+
+
+def test_a_restore_revision_that_is_left_in_place_gives_up_no_later_write(start_cluster, tmp_path):
+    """No `recover` is run. The worker that remembers the write is only late."""
+    cluster = start_cluster(workers=1)
+    coordinator, [store], [first] = cluster.coordinator, cluster.stores, cluster.workers
+    cluster.query("CREATE TABLE t AS SELECT 1 AS a")
+    old = back_up(cluster, tmp_path / "backup") / store.name
+    cluster.query("INSERT INTO t VALUES (2)")
+    stop(first)
+    cluster.wait_for_workers(0)
+    cluster.query("CREATE SCHEMA after_the_scale_down")
+    stop(coordinator)
+    shutil.copytree(coordinator.dir, tmp_path / "coordinator")
+
+    # The store has an old disk. The operator prepares a restore, but then finds the latest disk.
+    store.swap_disk(old, keep_at=tmp_path / "latest").start()
+    take_the_hint(coordinator)
+    store.swap_disk(tmp_path / "latest").start()
+    second = cluster.add_worker()
+    coordinator.start()
+    second.start()
+    cluster.wait_for_workers(1)
+    cluster.query("INSERT INTO t VALUES (3)")
+
+    # The machine of the store and the coordinator goes back to the day of the old disk.
+    second.kill()
+    coordinator.swap_disk(tmp_path / "coordinator")
+    store.swap_disk(old).start()
+    first.start()
+    coordinator.start()
+    serves_or_exits(cluster)
+    second.start()
+    assert refusal(coordinator) != coordinator.options[-1]

@@ -12,6 +12,7 @@ Outage. Fixed.
 a late worker that remembered the next few writes joined without a word. Every acknowledged write has a worker as its witness, so a worker's memory now has no excuse.
 A coordinator keeps an objecting worker's memory as its own. Excusing that at every start kept the simulation from progress (seeds 782 and 1092), so only a standby forgets, beside another's lease.
 The test is `test_a_late_worker_objects_to_the_loss_of_one_write_more_than_a_restore_names`.
+The outside test of the operator's tools at dbe78dcf showed the same without `crossdock recover` (j3b): `test_a_restore_revision_that_is_left_in_place_gives_up_no_later_write`.
 
 **Cost.** A coordinator that was absent from the restore does not object to the loss of those revisions.
 
