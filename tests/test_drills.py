@@ -4,7 +4,7 @@ import time
 import pytest
 from harness import wait_until
 from test_rebuilt_clusters import three_steps
-from test_store_upkeep import back_up, end_of_log, rows_or_error, start_drill, stop, with_small_files
+from test_store_upkeep import back_up, end_of_log, prepare_drill, rows_or_error, serves_or_exits, start_drill, stop, with_small_files
 
 
 def test_a_worker_that_served_a_drill_does_not_stop_the_live_cluster(start_cluster, tmp_path):
@@ -49,3 +49,41 @@ def test_a_second_drill_on_the_same_machines_does_not_stop_the_live_coordinator(
     drill.coordinator.restart()
     time.sleep(10)
     assert rows_or_error(live, "TABLE t") == [(1,)], end_of_log(live.coordinator)
+
+
+@pytest.mark.parametrize("stores, live_at", [(2, 0), (2, 1), (3, 0), (3, 2)])
+def test_a_drill_that_names_one_live_store_is_refused(start_cluster, tmp_path, stores, live_at):
+    live = with_small_files(start_cluster(workers=1, stores=stores))
+    drill = prepare_drill(start_cluster, live, back_up(live, tmp_path / "backup"))
+    live.query("INSERT INTO t VALUES (1)")
+    urls = list(drill.store_urls)
+    urls[live_at] = live.store_urls[live_at]
+    drill.coordinator.options[1] = ",".join(urls)
+    drill.workers[0].start()
+    drill.coordinator.start()
+    assert not serves_or_exits(drill)
+    assert "mixes a cluster with a copy" in drill.coordinator.log()
+    assert "mixes a cluster with a copy" in drill.command("recover", "--store", ",".join(urls)).stderr
+    live.query("INSERT INTO t VALUES (1)")
+    assert live.value("SELECT sum(a * a) FROM t") == 10
+
+    drill.coordinator.options[1] = ",".join(drill.store_urls)
+    assert drill.restore().value("SELECT sum(a * a) FROM t") == 8
+
+
+@pytest.mark.parametrize("position", [0, 1])
+def test_a_store_moves_to_a_new_address_once_it_is_stopped_at_the_old(start_cluster, position):
+    cluster = with_small_files(start_cluster(workers=1, stores=2))
+    old = cluster.stores[position]
+    stop(cluster.coordinator)
+    new = cluster.add_node("store", ["--port", cluster.store_port])
+    old.copy_disk(new.dir)
+    cluster.store_urls[position] = f"http://{new.start().host}:{cluster.store_port}"
+    cluster.coordinator.options[1] = ",".join(cluster.store_urls)
+    cluster.coordinator.start()
+    assert not serves_or_exits(cluster)
+    assert "stop it at its old address" in cluster.coordinator.log()
+    stop(old)
+    cluster.coordinator.start()
+    assert serves_or_exits(cluster), end_of_log(cluster.coordinator)
+    assert cluster.value("SELECT sum(a * a) FROM t") == 8

@@ -86,6 +86,10 @@ def restore(cluster, backup):
 
 def start_drill(start_cluster, live, backup):
     """The manual's restore on new machines."""
+    return prepare_drill(start_cluster, live, backup).restore()
+
+
+def prepare_drill(start_cluster, live, backup):
     drill = start_cluster(start=False, workers=1, stores=len(live.stores))
     drill.secret, drill.password, drill.coordinator.creates_cluster = live.secret, live.password, False
     for holder in drill, *drill.nodes:
@@ -93,7 +97,7 @@ def start_drill(start_cluster, live, backup):
     for store in drill.stores:
         shutil.copytree(backup / store.name, store.dir)
     drill.recover()
-    return drill.restore()
+    return drill
 
 
 def with_small_files(cluster, count=8):

@@ -1,5 +1,7 @@
 //! What only an operator may do: create a cluster, and have its stores believed without their witnesses.
 
+use std::sync::Arc;
+
 use crossdock_commit::{Head, Recovery, Slot};
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result};
 use crossdock_storage::wire::SPOOL;
@@ -9,6 +11,7 @@ use uuid::Uuid;
 use crate::root::Root;
 use crate::root_slot::BASES_FOLDER;
 use crate::root_store::RootStore;
+use crate::store_list::check_unmixed;
 use crate::stores::Marks;
 use crate::tombstones::TOMBSTONES_FOLDER;
 
@@ -48,18 +51,20 @@ pub async fn bootstrap(storage: &Storage) -> Result<ClusterId> {
 /// head of their root. If that `may_be_backup`, its jobs will write nothing outside the cluster.
 pub async fn recover(storage: &Storage, may_be_backup: bool) -> Result<Head> {
     let roots = RootStore::new(storage);
-    let (head, mut recovery) = accept(&roots).await?;
+    let (root, mut recovery) = accept(&roots).await?;
     recovery.possible_backup.take_if(|_| !may_be_backup);
-    Marks::read(storage).await?.check_places(head.cluster)?;
+    let marks = Marks::read(storage).await?;
+    marks.check_places(root.cluster)?;
+    check_unmixed(storage, &marks, &root).await?;
     roots.write_recovery(&recovery).await?;
-    Ok(head)
+    Ok(root.head.clone())
 }
 
 /// The same with only the `first` store, for a coordinator that serves. This gives up its absent workers and its
 /// predecessors, and vouches for no disk.
 pub async fn recover_without_second_store(first: &Storage) -> Result<Head> {
     let roots = RootStore::new(first);
-    let (head, recovery) = accept(&roots).await?;
+    let (root, recovery) = accept(&roots).await?;
     let recovery = Recovery {
         incarnation: None,
         possible_backup: None,
@@ -67,17 +72,17 @@ pub async fn recover_without_second_store(first: &Storage) -> Result<Head> {
         ..recovery
     };
     roots.write_recovery(&recovery).await?;
-    Ok(head)
+    Ok(root.head.clone())
 }
 
-async fn accept(roots: &RootStore) -> Result<(Head, Recovery)> {
+async fn accept(roots: &RootStore) -> Result<(Arc<Root>, Recovery)> {
     let survey = roots.survey(Vec::new()).await?;
     let Some((root, recovery)) = survey.latest().zip(survey.accepted()) else {
         let hint =
             "If they came back empty, give them their disks. A new cluster is created by crossdock init.";
         return Err(ErrorKind::StoreLostData.with("the stores hold no cluster").with_hint(hint));
     };
-    Ok((root.head.clone(), recovery))
+    Ok((root.clone(), recovery))
 }
 
 fn in_use(message: String) -> Error {

@@ -91,6 +91,7 @@ mod sort_order;
 mod soundness;
 mod sources;
 mod spare_folders;
+mod store_list;
 mod stores;
 mod subset;
 mod succession;

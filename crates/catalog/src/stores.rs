@@ -227,6 +227,18 @@ impl Marks {
     }
 }
 
+/// Which life of `store` answers, if it has the mark of that place in the `cluster`'s list.
+pub(crate) async fn incarnation_at_place(
+    store: &Storage,
+    cluster: ClusterId,
+    position: usize,
+    stores: usize,
+) -> Option<u64> {
+    let (mark, version) = Mark::read(store).await.ok()??;
+    mark.check_place(cluster, position, stores).ok()?;
+    version.incarnation()
+}
+
 /// Asks the coordinator of `root` to stop committing.
 pub(crate) async fn ask_to_yield(storage: &Storage, root: &Root) -> Result<()> {
     let first = storage.store(0);

@@ -25,7 +25,7 @@ use crate::root::Root;
 use crate::root_store::{RootStore, Survey};
 use crate::sources::staging::Leftovers;
 use crate::stores::{self, Marks, Sequence};
-use crate::{catch_up, reused_names};
+use crate::{catch_up, reused_names, store_list};
 
 /// After losing this many races, a successor asks its predecessor to stop committing.
 const TRIES_BEFORE_ASKING: u32 = 3;
@@ -81,6 +81,8 @@ struct Campaign<'a> {
     workers_to_call: watch::Sender<Vec<String>>,
     lost_races: u32,
     has_made_second_copies: bool,
+    /// The stores' incarnations when their list was last found to be unmixed.
+    checked_stores: Vec<Option<u64>>,
 }
 
 pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<Taken> {
@@ -103,6 +105,7 @@ pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<T
         workers_to_call,
         lost_races: 0,
         has_made_second_copies: false,
+        checked_stores: Vec::new(),
     };
     let mut reminder = Reminder::new(storage);
     loop {
@@ -183,6 +186,10 @@ impl Campaign<'_> {
             marks.check_places(mark.cluster)?;
         }
         let survey = self.roots.survey(marks.checkpoints().collect()).await?;
+        if let Some(root) = survey.latest().filter(|_| self.checked_stores != marks.incarnations()) {
+            store_list::check_unmixed(self.storage, &marks, root).await?;
+            self.checked_stores = marks.incarnations();
+        }
         // Our own stores may be a copy, whose root lists the workers of the original.
         if let Some(root) = survey.latest().filter(|_| survey.is_on_a_service()) {
             check_location(self.storage, root, &self.storage.store(0).url_of("")).await?;
@@ -240,6 +247,7 @@ impl Campaign<'_> {
         }
         root.head.coordinator = branch.coordinator_id(root.coordinator);
         root.location = Some(location.clone());
+        root.note_store_addresses(storage);
         if last.epoch == Epoch(0) {
             let locations = storage.each_store().map(|store| store.url_of("")).enumerate();
             root.other_locations = locations.filter(|(_, other)| *other != location).collect();

@@ -125,6 +125,11 @@ impl Storage {
         Ok(Self::of(shards.collect::<Result<_>>()?, secret.clone()))
     }
 
+    /// A handle for a store that is not in the list, with the same secret. It tries no request twice.
+    pub fn connect_beside(&self, url: &str) -> Result<Self> {
+        Self::connect_with_patience(&[url.to_owned()], &self.secret, Duration::ZERO)
+    }
+
     /// For tests.
     pub fn in_memory() -> Self {
         Self::of(Arc::new([Arc::new(Shard::in_memory())]), Secret::new(""))

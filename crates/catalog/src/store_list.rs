@@ -1,0 +1,66 @@
+//! Refuses a list of stores that mixes a cluster's stores with copies of them, as when a drill names one live store.
+//!
+//! A copy has its original's mark, so it passes for that store at a new address. But a store that has moved no longer
+//! answers at its old one. So each takeover records its list in the root, and the next asks the addresses that it lacks.
+
+use std::time::Duration;
+
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_storage::Storage;
+use futures::future::join_all;
+
+use crate::root::Root;
+use crate::stores::{Marks, incarnation_at_place};
+
+/// The value with this key has the last coordinator's stores, with commas between them.
+const ADDRESSES_KEY: &str = "store-addresses";
+/// An earlier address that is silent for this long counts as given up.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Root {
+    pub(crate) fn note_store_addresses(&mut self, storage: &Storage) {
+        if storage.store_count() > 1 && !storage.is_service() {
+            self.values.insert(ADDRESSES_KEY.to_owned(), storage.urls().collect::<Vec<_>>().join(","));
+        }
+    }
+}
+
+/// Fails if `storage` has both a store that the coordinator of `root` used, and a copy of another that still runs.
+pub(crate) async fn check_unmixed(storage: &Storage, marks: &Marks, root: &Root) -> Result<()> {
+    let Some(earlier) = root.values.get(ADDRESSES_KEY) else { return Ok(()) };
+    let addresses: Vec<_> = storage.urls().zip(earlier.split(',')).collect();
+    let listed = &marks.incarnations();
+    let questions = addresses.iter().enumerate().map(|(position, &(given, earlier))| async move {
+        // A store without a mark is an empty replacement, and no copy.
+        marks.0[position].as_ref()?;
+        if given == earlier {
+            return Some(Relation::Same);
+        }
+        let original = storage.connect_beside(earlier).ok()?;
+        let question = incarnation_at_place(&original, root.cluster, position, listed.len());
+        let answer = crossdock_resources::timeout_unpaused(ANSWER_TIMEOUT, question).await??;
+        Some(if listed[position] == Some(answer) { Relation::Same } else { Relation::Copy })
+    });
+    let relations = join_all(questions.collect::<Vec<_>>()).await;
+    let find = |relation| relations.iter().position(|found| *found == Some(relation));
+    let Some((same, copy)) = find(Relation::Same).zip(find(Relation::Copy)) else { return Ok(()) };
+    if Marks::read(storage).await?.incarnations() != *listed {
+        return Err(ErrorKind::StoreUnavailable.with("a store has restarted while the list was checked"));
+    }
+    let (given, original) = addresses[copy];
+    let message = format!(
+        "the list of stores mixes a cluster with a copy of it: {} is the cluster's own, \
+         but {given} stands in for {original}, which still runs",
+        addresses[same].0
+    );
+    Err(ErrorKind::Configuration
+        .with(message)
+        .with_hint("A drill must list only its own stores. To move a store, stop it at its old address."))
+}
+
+/// How a listed store relates to the one that answers at the earlier address of its position.
+#[derive(Clone, Copy, PartialEq)]
+enum Relation {
+    Same,
+    Copy,
+}
