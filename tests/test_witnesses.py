@@ -365,3 +365,28 @@ def test_a_restore_revision_that_is_left_in_place_gives_up_no_later_write(start_
     serves_or_exits(cluster)
     second.start()
     assert refusal(coordinator) != coordinator.options[-1]
+
+
+def test_a_recovery_outlasts_commits_that_need_no_witness(start_cluster, bucket):
+    """The word is hidden from the coordinator until the start of a write has been committed."""
+    proxy = Proxy(bucket.url)
+    options = bucket.cluster_options | {"environment": bucket.environment | {"AWS_ENDPOINT_URL": proxy.url}}
+    cluster = with_small_files(start_cluster(workers=1, **options), 1)
+
+    def revision():
+        return json.load(bucket.client.get_object(Bucket=bucket.name, Key="crossdock/catalog/root.json")["Body"])["revision"]
+
+    def begin_writes():
+        before = revision()
+        wait_until(lambda: rows_or_error(cluster, "INSERT INTO t SELECT * FROM t LIMIT 1", 1) and revision() > before + 1, "commits")
+
+    proxy.always(lambda request: request.method == "GET" and "recovery.json" in request.path, lambda _: s3_error(404, "NoSuchKey"))
+    cluster.workers[0].kill()
+    cluster.wait_for_workers(0)
+    begin_writes()
+    cluster.recover()
+    begin_writes()
+    proxy.rules.clear()
+    assert rows_or_error(cluster, "CREATE SCHEMA s", 60) == "CREATE SCHEMA"
+    cluster.coordinator.kill()
+    proxy.stop()

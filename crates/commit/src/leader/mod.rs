@@ -45,6 +45,8 @@ pub struct Leader<R, V> {
     has_resigned: bool,
     /// The latest word of an operator. Each is acted on once.
     recovery: Option<Recovery>,
+    /// The first revision since a worker that is now absent was last in reach. A word given from then on speaks of it.
+    absent_since: u64,
     /// Why this leader must not serve again.
     deposed: Option<Error>,
     commands: Vec<Command<R, V>>,
@@ -69,6 +71,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             notice: Notice { checkpoint: head.checkpoint(), round: 0, is_urgent: false },
             has_resigned: false,
             recovery: None,
+            absent_since: head.revision,
             deposed: None,
             commands: Vec::new(),
             known: root,
@@ -170,9 +173,11 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             return;
         }
         let head = self.head();
+        // Commits that need no witness go on meanwhile, such as the start of each write. They must not void the word.
+        let earliest = head.revision.min(self.absent_since);
         let is_current = recovery
             .commit
-            .is_some_and(|seen| seen.coordinator == head.coordinator && seen.revision >= head.revision);
+            .is_some_and(|seen| seen.coordinator == head.coordinator && seen.revision >= earliest);
         let earlier = std::mem::replace(&mut self.checks.recovered, recovery.incarnation);
         if is_current || earlier != recovery.incarnation && self.is_restart_recovered() {
             self.change_members(Members::give_up_absent);
@@ -185,6 +190,9 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
     }
 
     fn note_peer(&mut self, event: PeerEvent) {
+        if matches!(event, PeerEvent::WorkerLeft { .. } | PeerEvent::WorkerInformed { .. }) {
+            self.absent_since = self.last_revision + 1;
+        }
         match event {
             PeerEvent::WorkerJoined { worker, name, member } => {
                 self.change_members(|members| members.join(worker, name, member))
