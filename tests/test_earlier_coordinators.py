@@ -7,17 +7,23 @@ import pytest
 
 from harness import BINARY, wait_until
 from test_old_disks import VERSION, set_version
+from test_store_upkeep import end_of_log, serves_or_exits, stop
+
+
+def in_format(text, number):
+    root = json.loads(text)
+    root |= {"format": number, "workers": list(root["workers"]) if number == 2 else []}
+    for member in "crossdock-crc32", "has_resigned":
+        root.pop(member, None)
+    return json.dumps(root)
 
 
 def as_of_format(cluster, number):
     """The store keeps running, so that nothing else holds up the takeover."""
     path = cluster.stores[0].dir / "objects/catalog/root.json"
-    root = json.loads(path.read_text())
-    root |= {"format": number, "workers": list(root["workers"]) if number == 2 else []}
-    for member in "crossdock-crc32", "has_resigned":
-        root.pop(member, None)
+    root = in_format(path.read_text(), number)
     path.unlink()
-    path.write_text(json.dumps(root))
+    path.write_text(root)
 
 
 @pytest.mark.parametrize("number", [1, 2])
@@ -65,3 +71,18 @@ def test_a_running_coordinator_of_another_build_is_replaced_in_its_own_format_fi
     assert old.wait() != 0
     assert "has been replaced by epoch 2" in old.log()
     wait_until(lambda: "epoch=3" in successor.log(), "the takeover")
+
+
+def test_an_upgrade_on_a_bucket_needs_no_worker_that_was_stopped_in_good_order(start_cluster, bucket):
+    cluster = start_cluster(workers=2, **bucket.cluster_options)
+    set_version(cluster, 1)
+    stop(cluster.coordinator)
+    stop(*cluster.workers)
+    root = {"Bucket": bucket.name, "Key": "crossdock/catalog/root.json"}
+    earlier = in_format(bucket.client.get_object(**root)["Body"].read(), 2)
+    assert len(json.loads(earlier)["workers"]) == 2
+    bucket.client.put_object(**root, Body=earlier)
+    cluster.add_worker().start()
+    cluster.coordinator.start()
+    assert serves_or_exits(cluster), end_of_log(cluster.coordinator)
+    set_version(cluster, 2)

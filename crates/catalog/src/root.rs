@@ -287,6 +287,7 @@ impl Root {
             crate::upgrade::convert_root(&mut root, format);
             serde_json::from_value(root).map_err(damaged)?
         };
+        root.head.predates_resignations = format < 3;
         let mut unknown = std::mem::take(&mut root.unknown_members).into_keys();
         match unknown.find(|member| !IGNORED_MEMBERS.contains(&member.as_str())) {
             Some(member) => Err(damaged(serde::de::Error::custom(format!("unknown member `{member}`")))),

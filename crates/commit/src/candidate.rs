@@ -241,6 +241,7 @@ impl Candidate {
     ///
     /// A bucket never shows that it was put back, and this node's folder may have gone back with it. So there this node
     /// must know the root's writer, and some process must have outlived that writer, unless it stopped in good order.
+    /// An earlier format shows neither, and its writer is taken to have stopped for the upgrade.
     fn is_vouched_for<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, head: &Head) -> bool {
         if !survey.is_on_a_service() || head.workers.is_empty() || !survey.is_certain() {
             return survey.is_certain();
@@ -250,7 +251,7 @@ impl Candidate {
             Origin::CopiedFolder => false,
             Origin::Folder => {
                 self.own.is_some_and(|own| own.coordinator == head.coordinator)
-                    && (head.has_resigned || self.has_running_worker_of(head))
+                    && (head.has_resigned || head.predates_resignations || self.has_running_worker_of(head))
             }
         }
     }

@@ -35,6 +35,9 @@ pub struct Head {
     /// Whether this root's writer was stopping, and so needs no fencing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_resigned: bool,
+    /// Whether this root is of format 1 or 2, whose writers stopped without saying so.
+    #[serde(skip)]
+    pub predates_resignations: bool,
 }
 
 /// The listed workers, by name. A name stands for a machine and a folder, and so outlasts a process.
@@ -89,6 +92,7 @@ impl Head {
             addresses: Vec::new(),
             predecessors: Vec::new(),
             has_resigned: false,
+            predates_resignations: false,
         }
     }
 
@@ -107,6 +111,7 @@ impl Head {
             coordinator,
             lineage: Some(lineage),
             has_resigned: false,
+            predates_resignations: false,
             ..self.clone()
         }
     }
