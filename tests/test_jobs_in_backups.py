@@ -5,6 +5,7 @@ import subprocess
 import psycopg
 import pytest
 from harness import crossdock
+from harness.clock import ShiftedClock
 from lake.parties import Place, error_of
 from lake.proxy import s3_error
 from test_bucket_restores import download, upload
@@ -174,3 +175,43 @@ def test_a_local_cluster_that_is_put_back_does_not_export_again(tmp_path):
     with up(home):
         sql("WAIT FOR JOB 'j'")
     assert len(list(out.glob("o/*.parquet"))) == 1
+
+
+def with_a_wrong_clock(start_cluster, tmp_path, minutes):
+    cluster = start_cluster(start=False, workers=1)
+    clock = ShiftedClock(tmp_path)
+    clock.move_to(minutes=minutes)
+    cluster.coordinator.environment |= clock.environment
+    return cluster.restore()
+
+
+def test_a_restored_job_overwrites_no_later_export_though_the_clock_is_ahead(start_cluster, tmp_path):
+    cluster = with_waiting_jobs(with_a_wrong_clock(start_cluster, tmp_path, 10), folder := tmp_path / "exports")
+    run_jobs_and_roll_back(cluster, folder)
+    assert_nothing_is_exported_twice(cluster.restore(), folder)
+
+
+def test_a_restarted_job_overwrites_an_earlier_export_though_the_clock_is_behind(start_cluster, tmp_path):
+    cluster = with_waiting_jobs(with_a_wrong_clock(start_cluster, tmp_path, -10), folder := tmp_path / "exports")
+    (folder / "day.csv").write_text("day\nsunday\n")
+    cluster.query(f"SUBMIT JOB 'j' AS COPY (SELECT 'monday' AS day) TO '{folder}/day.csv'")
+    stop(cluster.coordinator)
+    stop(*cluster.stores)
+    cluster.restore().query("WAIT FOR JOB 'j'")
+    assert "monday" in (folder / "day.csv").read_text()
+
+
+def test_a_job_outlasts_a_restart_though_its_table_once_had_a_branch(lake):
+    """Nothing happens to the table once the job is submitted, and nothing is restored."""
+    table, cluster = lake.make([0]), lake.cluster
+    table.manage_snapshots().create_branch(table.current_snapshot().snapshot_id, "trial").commit()
+    lake.append([7], branch="trial")
+    given_up = table.refresh().refs()["trial"].snapshot_id
+    table.manage_snapshots().remove_branch("trial").commit()
+    table.maintenance.expire_snapshots().by_id(given_up).commit()
+    stop(cluster.workers[0])
+    cluster.query("SUBMIT JOB 'j' AS INSERT INTO lake.sales.t SELECT n::bigint FROM generate_series(1, 3) AS s(n)")
+    stop(cluster.coordinator)
+    stop(*cluster.stores)
+    cluster.restore().query("WAIT FOR JOB 'j'")
+    assert lake.their_numbers() == [0, 1, 2, 3]

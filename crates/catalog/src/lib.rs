@@ -158,7 +158,7 @@ pub use sources::connections::{Connection, ConnectionKind};
 pub use sources::export::Export;
 pub use sources::folder::options::{format_to_read, usual_dialect};
 pub use sources::folder::{Format1Reading, ParquetSchema, Survey, hive, is_hidden, refuse_table_formats};
-pub use sources::job_traces::JobOrigin;
+pub use sources::job_traces::{DestinationState, JobOrigin};
 pub use sources::rest::{AttachedCatalog, AttachedWrite};
 pub use subset::{DataFile, RowsToSkip};
 pub use succession::{Placement, Placer};

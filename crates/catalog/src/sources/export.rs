@@ -22,6 +22,7 @@ use super::connections::Options;
 use super::export_receipt::{ExportReceipt, FileStamp};
 use super::folder::options::{Given, format_of_name};
 use super::folder::{absolute_url, hive, is_hidden};
+use super::job_traces::DestinationState;
 use super::publication::{Publication, delete_hidden, put_empty};
 use super::staging::{Leftovers, Staging};
 use super::{in_doubt, job_traces, lease};
@@ -46,8 +47,26 @@ pub struct Export {
     staging: Staging,
 }
 
+/// A URL that ends as a file's name does, such as in `.parquet` or `.csv.gz`, gets one file. Any other is a folder.
+fn names_one_file(url: &str, destination: &str) -> bool {
+    format_of_name(destination).is_some() && !url.ends_with('/')
+}
+
 impl Catalog {
-    /// A URL that ends as a file's name does, such as in `.parquet` or `.csv.gz`, gets one file. Any other is a folder.
+    /// Returns `None` if an export to `url` would write a folder.
+    pub async fn state_of_exported_file(
+        &self,
+        url: &str,
+        is_administrator: bool,
+    ) -> Result<Option<DestinationState>> {
+        let destination = absolute_url(url)?;
+        if !names_one_file(url, &destination) {
+            return Ok(None);
+        }
+        let storage = self.storage_for_export(&destination, is_administrator)?;
+        Ok(Some(DestinationState::File(FileStamp::of(&storage, &destination).await?)))
+    }
+
     pub async fn begin_export(
         &self,
         url: &str,
@@ -60,7 +79,7 @@ impl Catalog {
         let access = storage.access().clone();
 
         let given = Given::check(options, OPTIONS)?;
-        let is_one_file = format_of_name(&destination).is_some() && !url.ends_with('/');
+        let is_one_file = names_one_file(url, &destination);
         let mut format = Export::format_for(url, options)?;
         if let FileFormat::Text(text) = &mut format {
             text.codec = Some(text.codec_of(&destination));

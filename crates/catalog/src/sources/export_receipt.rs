@@ -23,7 +23,7 @@ pub enum ExportReceipt {
     File { destination: String, bytes: u64, replaces: Option<FileStamp> },
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct FileStamp {
     bytes: u64,
     pub(super) modified: SystemTime,

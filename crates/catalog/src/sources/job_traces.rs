@@ -2,12 +2,15 @@
 //!
 //! The root then has no receipt, and the start may look like any other. So a job leaves its mark in the ids of its
 //! files and snapshots, and looks at its destination before it writes there after such a start.
+//! It compares that with a [`DestinationState`] from its submission, so that no two clocks need to agree.
 
 use std::time::SystemTime;
 
+use crossdock_plan::TableRef;
 use crossdock_protocol::{Epoch, Error, ErrorKind, Result};
 use crossdock_storage::{ListedFile, Storage};
 use iceberg::spec::{FormatVersion, SnapshotRef, TableMetadata};
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,12 +23,22 @@ use crate::{Catalog, StatementScope};
 /// The bits of a snapshot's id that tell the commits of one job apart.
 const UNMARKED_BITS: u32 = 23;
 
+/// What a job's destination held when the job was submitted. It is stored.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DestinationState {
+    File(Option<FileStamp>),
+    Table { uuid: Uuid, last_sequence: i64, last_snapshot_ms: i64 },
+}
+
 /// Where a job comes from.
 #[derive(Clone, Copy)]
 pub struct JobOrigin {
     /// The same in every copy of the root that has the job.
     mark: u64,
     submitted: SystemTime,
+    /// If it is not known, dates are compared with `submitted`.
+    destination: Option<DestinationState>,
     /// Whether the cluster is known to have started from a backup since.
     is_from_backup: bool,
     /// Whether nothing rules that out.
@@ -35,12 +48,29 @@ pub struct JobOrigin {
 }
 
 impl Catalog {
+    /// Returns `None` if the attached catalog has no such table.
+    pub async fn state_of_attached_table(&self, name: &TableRef) -> Result<Option<DestinationState>> {
+        let table = self.catalog_of(name)?.current_metadata(name).await?;
+        Ok(table.map(|table| DestinationState::Table {
+            uuid: table.uuid(),
+            last_sequence: table.last_sequence_number(),
+            last_snapshot_ms: table.snapshots().map(|snapshot| snapshot.timestamp_ms()).max().unwrap_or(0),
+        }))
+    }
+
     /// `epoch` is that of the coordinator to which the job was submitted.
-    pub fn origin_of_job(&self, id: &str, submitted: SystemTime, epoch: Epoch) -> JobOrigin {
+    pub fn origin_of_job(
+        &self,
+        id: &str,
+        submitted: SystemTime,
+        epoch: Epoch,
+        destination: Option<DestinationState>,
+    ) -> JobOrigin {
         let nanoseconds = submitted.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos();
         JobOrigin {
             mark: xxh3_64(format!("{} {nanoseconds} {id}", self.cluster()).as_bytes()),
             submitted,
+            destination,
             is_from_backup: self.was_restored_since(epoch),
             may_be_from_backup: !self.shared.ledger.root().is_unbroken_since(epoch),
             has_had_cold_start: self.shared.ledger.root().has_started_cold_since(epoch),
@@ -99,10 +129,11 @@ pub(super) async fn check_folder(catalog: &Catalog, storage: &Storage, folder: &
 pub(super) async fn check_file(storage: &Storage, url: &str) -> Result<()> {
     let Some(job) = suspect() else { return Ok(()) };
     let found = FileStamp::of(storage, url).await?;
-    refuse_if(
-        found.is_some_and(|file| file.modified > job.submitted),
-        "its file has been written since it was submitted",
-    )
+    let is_later = |file: FileStamp| match job.destination {
+        Some(DestinationState::File(earlier)) => earlier != Some(file),
+        _ => file.modified > job.submitted,
+    };
+    refuse_if(found.is_some_and(is_later), "its file has been written since it was submitted")
 }
 
 pub(super) fn check_table(table: &TableMetadata) -> Result<()> {
@@ -110,11 +141,17 @@ pub(super) fn check_table(table: &TableMetadata) -> Result<()> {
     let has_landed =
         table.snapshots().any(|snapshot| snapshot.snapshot_id() >> UNMARKED_BITS == job.snapshot_mark());
     refuse_if(has_landed, "the table has its commit already")?;
-    let has_gap = !has_all_snapshots_since(table, milliseconds_of(job.submitted));
+    let has_gap = !has_all_snapshots_since(table, job);
     refuse_if(has_gap, "the table's history no longer shows whether it has committed")
 }
 
-fn has_all_snapshots_since(table: &TableMetadata, date_ms: i64) -> bool {
+fn has_all_snapshots_since(table: &TableMetadata, job: JobOrigin) -> bool {
+    let (sequence, date_ms) = match job.destination {
+        Some(DestinationState::Table { uuid, last_sequence, last_snapshot_ms }) if uuid == table.uuid() => {
+            (Some(last_sequence), last_snapshot_ms)
+        }
+        _ => (None, milliseconds_of(job.submitted)),
+    };
     let is_earlier = |snapshot: &&SnapshotRef| snapshot.timestamp_ms() <= date_ms;
     if table.format_version() == FormatVersion::V1 {
         // It has no sequence numbers, so the chain of parents must reach back that far.
@@ -124,8 +161,8 @@ fn has_all_snapshots_since(table: &TableMetadata, date_ms: i64) -> bool {
         return table.current_snapshot().is_none()
             || chain.take(table.snapshots().len()).any(|snapshot| is_earlier(&snapshot));
     }
-    let sequence = table.snapshots().filter(is_earlier).map(|snapshot| snapshot.sequence_number()).max();
-    has_all_snapshots_after(table, sequence.unwrap_or(0))
+    let surviving = table.snapshots().filter(is_earlier).map(|snapshot| snapshot.sequence_number()).max();
+    has_all_snapshots_after(table, sequence.or(surviving).unwrap_or(0))
 }
 
 fn refuse_if(has_trace: bool, trace: &str) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use crossdock_catalog::{ReadSet, Receipt};
+use crossdock_catalog::{DestinationState, ReadSet, Receipt};
 use crossdock_protocol::{Epoch, Error, ErrorKind, Result, UserId};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,9 @@ pub struct Job {
     pub(super) error: Option<StoredError>,
     /// That of the coordinator to which it was submitted. Earlier versions kept none.
     pub(super) epoch: Option<Epoch>,
+    /// It is missing if the destination did not answer, and in the jobs of earlier versions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) destination: Option<DestinationState>,
     /// Set once its rows may have become visible outside the cluster. Earlier versions kept none for an export.
     pub(super) receipt: Option<Receipt>,
 }
@@ -211,6 +214,7 @@ impl Job {
             sql: shorten(&lasting.text),
             settings: BTreeMap::new(),
             epoch: None,
+            destination: None,
             receipt: None,
             ..self
         }

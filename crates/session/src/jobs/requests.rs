@@ -1,10 +1,9 @@
 //! What users ask about jobs, through SQL or HTTP. A user sees their own jobs, and an administrator sees all.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
-use crossdock_catalog::TEMPORARY_SCHEMA;
-use crossdock_catalog::commit_unless;
+use crossdock_catalog::{DestinationState, TEMPORARY_SCHEMA, commit_unless};
 use crossdock_coordinator::QueryStatus;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{JobStatement, StatementKind};
@@ -15,10 +14,12 @@ use super::record::{Job, JobState, Values, no_such_job};
 use super::runner::give_up_orphans;
 use crate::canceller::unless;
 use crate::table_builder::TableBuilder;
-use crate::{Database, Outcome, Role, Rows, Session, TransactionState, User};
+use crate::{Database, Outcome, Role, Rows, Session, Statement, TransactionState, User};
 
 const MAX_ID_BYTES: usize = 128;
 const MAX_SQL_BYTES: usize = 256 << 10;
+/// A job is accepted even if its destination is away.
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct JobStatus {
     pub job: Job,
@@ -137,13 +138,15 @@ impl Session {
                 .with_hint("A job runs in a session of its own, and would not see this one's changes."));
         }
         check_id(id)?;
-        self.check_detachable(sql).await?;
+        let statement = self.parse_detachable(sql).await?;
         // Even a job that fails takes room in the root. Its statement's own rights are checked each time that it runs.
         if !self.catalog.may_write_something() {
             return Err(ErrorKind::Forbidden
                 .with("permission denied to submit a job")
                 .with_hint(format!("A job writes, and {} has no right to write anything.", self.user.name)));
         }
+        let look = Box::pin(self.state_of_destination(statement.as_ref()));
+        let destination = crossdock_resources::timeout_unpaused(DESTINATION_TIMEOUT, look).await.flatten();
         let job = Job {
             id: id.to_owned(),
             user: self.user.name.to_string(),
@@ -158,6 +161,7 @@ impl Session {
             tag: None,
             error: None,
             epoch: Some(self.catalog.outside().epoch()),
+            destination,
             receipt: None,
         };
         self.catalog.outside().change_values(|values| job.submit(values)).await?;
@@ -165,26 +169,40 @@ impl Session {
         Ok(())
     }
 
-    async fn check_detachable(&self, sql: &str) -> Result<()> {
+    /// An error here is left for the job to meet and report.
+    async fn state_of_destination(&self, statement: Option<&Statement>) -> Option<DestinationState> {
+        let statement = statement?;
+        let catalog = self.database.coordinator().catalog();
+        let state = match &statement.parsed.kind {
+            StatementKind::Export(export) => {
+                catalog.state_of_exported_file(&export.url, self.is_administrator()).await
+            }
+            _ => catalog.state_of_attached_table(&self.attached_target(statement)?).await,
+        };
+        state.ok()?
+    }
+
+    async fn parse_detachable(&self, sql: &str) -> Result<Option<Statement>> {
         if sql.len() > MAX_SQL_BYTES {
             return Err(ErrorKind::TooComplex
                 .with(format!("a job's statement may have at most {MAX_SQL_BYTES} bytes")));
         }
         // A position would count from the start of the job's statement, and not from that of the client's text.
         let parsed = self.parse_afresh(sql.to_owned()).await;
-        for statement in parsed.map_err(|error| crossdock_protocol::Error { position: None, ..error })? {
-            self.check_lasting(&statement)?;
+        let mut statements = parsed.map_err(|error| crossdock_protocol::Error { position: None, ..error })?;
+        for statement in &statements {
+            self.check_lasting(statement)?;
             if statement.parameter_count() > 0 || statement.has_masked_secrets() {
                 return Err(ErrorKind::Unsupported
                     .with("a job's statement is stored, so it cannot have parameters or secrets"));
             }
         }
-        Ok(())
+        Ok(statements.pop())
     }
 
     /// Fails unless the statement's effect outlasts the session. The schemas of the search path may come and go, so a
     /// job is checked again each time that it runs.
-    pub(crate) fn check_lasting(&self, statement: &crate::Statement) -> Result<()> {
+    pub(crate) fn check_lasting(&self, statement: &Statement) -> Result<()> {
         let refusal = || ErrorKind::Unsupported.with("a job must write a lasting table, or export");
         let writes = statement.changes_tables() || matches!(statement.parsed.kind, StatementKind::Export(_));
         if !writes || !statement.begins_with_a_query() || statement.lasts_for_the_session() {

@@ -139,7 +139,12 @@ impl Runner {
             source: Source::Job(Box::new(JobRun {
                 id: job.id,
                 receipt: job.receipt.clone(),
-                origin: catalog.origin_of_job(id, job.submitted, job.epoch.unwrap_or(Epoch(0))),
+                origin: catalog.origin_of_job(
+                    id,
+                    job.submitted,
+                    job.epoch.unwrap_or(Epoch(0)),
+                    job.destination,
+                ),
                 read_set: pins
                     .and_then(|json| serde_json::from_str::<ReadSet>(&json).ok())
                     .unwrap_or_default(),

@@ -233,7 +233,7 @@ impl AttachedCatalog {
         }
     }
 
-    async fn current_metadata(&self, name: &TableRef) -> Result<Option<TableMetadata>> {
+    pub(super) async fn current_metadata(&self, name: &TableRef) -> Result<Option<TableMetadata>> {
         self.load(name).await?.map(|loaded| metadata::parse(&loaded.metadata)).transpose()
     }
 
