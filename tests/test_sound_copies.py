@@ -11,7 +11,7 @@ from lake.files import catalog_of
 from test_damage import flip
 from test_iceberg_commits import bucket_of
 from test_lost_store import CREATE, SQUARES, exclude, has_two_copies_of_each_file
-from test_store_upkeep import NO_CACHE, Service, data_files, is_ready, serves_or_exits, stop, write_many_files
+from test_store_upkeep import NO_CACHE, Service, data_files, is_ready, rows_or_error, serves_or_exits, stop, write_many_files
 
 NUMBER = 0x1234567890ABCDEF
 ROWS = [(0,), (NUMBER,), (2 * NUMBER,)]
@@ -254,3 +254,24 @@ def test_a_copy_of_the_audit_trail_that_was_cut_short_is_passed_over(start_clust
         sound = file.read_bytes()
         file.write_bytes(sound[:int(len(sound) * share)])
     assert cluster.value(question) == 12
+
+
+@pytest.mark.parametrize("is_late, bare, damaged", [(False, 0, 0), (False, 1, 1), (True, 0, 0), (True, 1, 1), (True, 0, 1), (True, 1, 0)])
+def test_no_damaged_copy_is_served_while_one_store_has_yet_to_take_checksums(start_cluster, is_late, bare, damaged):
+    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
+    files = [data_files(store)[0] for store in cluster.stores]
+    if is_late:  # As after an upgrade from a3f88f76, or a restore by `cp -r`.
+        for store, file in zip(cluster.stores, files):
+            os.removexattr(file, ATTRIBUTE)
+            store.restart()
+        wait_until(lambda: all(ATTRIBUTE in os.listxattr(file) for file in files), "new checksums")
+    stop(cluster.coordinator)
+    stop(*cluster.workers)
+    os.removexattr(files[bare], ATTRIBUTE)  # This store's first pass has not come this far.
+    change_a_number(files[damaged])
+    if damaged != bare:  # The damage came before the checksums.
+        os.removexattr(files[damaged], ATTRIBUTE)
+        cluster.stores[damaged].restart()
+        wait_until(lambda: ATTRIBUTE in os.listxattr(files[damaged]), "checksums of the damage")
+    answer = rows_or_error(cluster.restore(), READ)
+    assert answer == ROWS or is_late and "XX001" in answer

@@ -77,7 +77,7 @@ impl Storage {
                     let error = ErrorKind::Corrupt.with(format!("the two copies of {path} differ"));
                     Err(error.with_hint("Delete the damaged one from its store's folder."))
                 }
-                (None, Some(theirs)) if !theirs.is_late => Ok(read(other).await.ok().flatten()),
+                (None, Some(_)) => Ok(read(other).await.ok().flatten()),
                 _ => Ok(None),
             }
         };

@@ -39,6 +39,10 @@ impl Checksums {
         Self::load(|buffer| rustix::fs::getxattr(path, ATTRIBUTE, buffer))
     }
 
+    pub fn are_supported_at(path: &Path) -> bool {
+        rustix::fs::getxattr(path, ATTRIBUTE, &mut [0u8; 0]) != Err(Errno::NOTSUP)
+    }
+
     /// A damaged attribute counts as none, since it says nothing against the file.
     fn load(read: impl FnOnce(&mut [u8]) -> rustix::io::Result<usize>) -> io::Result<Option<Self>> {
         let mut buffer = [0; MAX_ATTRIBUTE_BYTES];

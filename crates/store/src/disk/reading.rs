@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use crossdock_storage::endings::{ends_of, ends_properly};
-use crossdock_storage::{Fingerprint, TABLES_FOLDER};
+use crossdock_storage::{Fingerprint, TABLES_FOLDER, may_be_reused};
 use rustix::io::Errno;
 
 use super::checksums::{Builder, Checksums};
@@ -41,16 +41,34 @@ impl Disk {
     }
 
     /// Describes an object as it was written, also if it is damaged, and gives the fingerprint of its checksums.
+    ///
+    /// Another tool's file that has none gets them now. A reader compares its copies by their fingerprints, and
+    /// cannot wait for [`Self::add_missing_checksums`].
     pub fn describe(&self, key: &Key) -> Outcome<(Stamp, Option<Fingerprint>)> {
         let path = self.path_of(key);
         let stamp = self.tagged(key, self.stamp_of(key.as_str())?.ok_or(Failure::NoSuchKey)?);
         // If the attribute cannot be read, a read of the object says so. Its repair needs the tag.
-        Ok(match Checksums::at(&path).ok().flatten() {
+        Ok(match Checksums::at(&path).ok().flatten().or_else(|| self.add_checksums_if_foreign(key)) {
             Some(checksums) => {
                 (Stamp { bytes: checksums.file_bytes, ..stamp }, Some(checksums.fingerprint()))
             }
             None => (stamp, None),
         })
+    }
+
+    fn add_checksums_if_foreign(&self, key: &Key) -> Option<Checksums> {
+        let is_foreign = key.is_of_a_table() && may_be_reused(key.as_str());
+        if !is_foreign || !Checksums::are_supported_at(&self.path_of(key)) {
+            return None;
+        }
+        let object = self.read(key.clone()).ok()?;
+        if object.checksums.is_some() {
+            return object.checksums;
+        }
+        let checksums = object.late_checksums().ok()??;
+        // They serve this reader even if the disk is full or read-only.
+        checksums.attach_to(&object.file).ok();
+        Some(checksums)
     }
 
     /// Gives checksums to the table files that have none: those of an earlier version, or of a folder that was copied
@@ -113,6 +131,11 @@ impl OpenObject {
         if self.checksums.is_some() {
             return Ok(true);
         }
+        Ok(self.late_checksums()?.map_or(Ok(true), |checksums| checksums.attach_to(&self.file))?)
+    }
+
+    /// Those of the file as it is now. Returns `None` if its format does not show whether it is finished.
+    fn late_checksums(&self) -> Outcome<Option<Checksums>> {
         // The rest of an unfinished copy may yet be written into this file, which would keep the attribute.
         let [start, end] = ends_of(self.stamp.bytes).map(|range| {
             let mut bytes = Vec::new();
@@ -121,13 +144,13 @@ impl OpenObject {
         match ends_properly(&start?, &end?) {
             Some(true) => {}
             Some(false) => return Err(Failure::Invalid("the file does not end as its format demands")),
-            None => return Ok(true),
+            None => return Ok(None),
         }
         let mut builder = Builder::new(self.stamp.bytes);
         self.read_through(0..self.stamp.bytes, |piece| builder.add(piece))?;
         let mut checksums = builder.finish();
         checksums.is_late = true;
-        Ok(checksums.attach_to(&self.file)?)
+        Ok(Some(checksums))
     }
 }
 
