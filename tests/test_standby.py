@@ -270,3 +270,13 @@ def test_a_standby_takes_over_from_a_coordinator_that_no_worker_reaches(start_cl
     cluster.host = standby.host
     with cluster.connect() as connection:
         assert connection.execute("SELECT sum(n) FROM t").fetchall() == [(7,)]
+
+
+@pytest.mark.parametrize("order", [[0, 2, 1], [0, 1], [0]], ids=["swapped", "short", "first alone"])
+def test_a_standby_with_a_wrong_list_of_stores_exits_before_it_is_needed(start_cluster, order):
+    cluster = start_cluster(workers=0, stores=3, coordinator_options=["--standby"])
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
+    standby.options[1] = ",".join(cluster.store_urls[position] for position in order)
+    assert standby.start().wait() != 0
+    assert "the list of stores has changed" in standby.log()
+    cluster.query("CREATE SCHEMA s")

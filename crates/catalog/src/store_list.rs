@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::Storage;
 use futures::future::join_all;
 
 use crate::root::Root;
+use crate::root_store::RootStore;
 use crate::stores::{Marks, incarnation_at_place};
 
 /// The value with this key has the last coordinator's stores, with commas between them.
@@ -22,6 +23,21 @@ impl Root {
         if storage.store_count() > 1 && !storage.is_service() {
             self.values.insert(ADDRESSES_KEY.to_owned(), storage.urls().collect::<Vec<_>>().join(","));
         }
+    }
+}
+
+/// Says why a takeover would refuse this list of stores, and changes nothing. It fails if a store cannot be read.
+pub async fn find_fault_in_store_list(storage: &Storage) -> Result<Option<Error>> {
+    let marks = Marks::read(storage).await?;
+    let Some(mark) = marks.checkpoints().next() else { return Ok(None) };
+    if let Err(fault) = marks.check_places(mark.cluster) {
+        return Ok(Some(fault));
+    }
+    let survey = RootStore::new(storage).survey(Vec::new()).await?;
+    let Some(root) = survey.latest() else { return Ok(None) };
+    match check_unmixed(storage, &marks, root).await {
+        Err(fault) if fault.kind == ErrorKind::Configuration => Ok(Some(fault)),
+        outcome => outcome.map(|()| None),
     }
 }
 

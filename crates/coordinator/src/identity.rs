@@ -7,6 +7,9 @@ use crossdock_protocol::{ClusterId, Error, ErrorKind, Result, Secret};
 use crossdock_storage::Storage;
 use tokio::time::timeout;
 
+use crate::CoordinatorConfig;
+
+const LIST_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const SECOND_STORE_PATIENCE: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBES_BETWEEN_REMINDERS: u64 = 200;
@@ -30,6 +33,18 @@ pub async fn recover(stores: &[String], secret: &Secret, may_be_backup: bool) ->
         }
     }
     crossdock_catalog::recover(&reach(stores, secret).await?, may_be_backup).await
+}
+
+/// Fails if a standby could not take over with its list of stores. It waits until every store has answered.
+pub async fn check_store_list(config: &CoordinatorConfig) -> Result<()> {
+    loop {
+        let storage = Storage::connect(&config.stores, &config.secret)?;
+        match crossdock_catalog::find_fault_in_store_list(&storage).await {
+            Ok(fault) => return fault.map_or(Ok(()), Err),
+            Err(error) => tracing::warn!(%error, "this standby cannot check its list of stores yet"),
+        }
+        tokio::time::sleep(LIST_CHECK_INTERVAL).await;
+    }
 }
 
 async fn reach(stores: &[String], secret: &Secret) -> Result<Storage> {

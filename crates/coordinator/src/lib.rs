@@ -81,7 +81,7 @@ use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 use futures::future::BoxFuture;
 pub use handle::{CannotFail, QueryControl, QueryHandle, Results};
-pub use identity::{init, recover};
+pub use identity::{check_store_list, init, recover};
 use janitor::Janitor;
 pub use lasting::{LastingText, Redactor};
 pub use limits::{Floor, Limits, Permits, Seat};

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use crossdock_coordinator::{
     ClientAddresses, Coordinator, CoordinatorConfig, HolderState, Lease, Observed, WorkerState,
+    check_store_list,
 };
 use crossdock_frontend::{FrontendConfig, Handover};
 use crossdock_protocol::messages::LEASE;
@@ -126,7 +127,12 @@ pub async fn with_standbys(
                 .spawn(async move { Lease::acquire(&stores, &secret, addresses, address, file).await }),
         )
     };
-    let Some(lease) = shutdown.run_until_cancelled(acquire).await else { return Ok(()) };
+    let lease = tokio::select! {
+        biased;
+        lease = acquire => lease,
+        () = shutdown.cancelled() => return Ok(()),
+        Err(fault) = check_store_list(&config) => return Err(fault.into()),
+    };
     let release = CancellationToken::new();
     let lease = lease??;
     let observed = lease.observed;
