@@ -15,6 +15,7 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 from botocore.config import Config
+import pytest
 from harness import paths_under, wait_until
 
 NO_CACHE = ["--cache-limit", "0"]
@@ -315,3 +316,17 @@ def test_a_damaged_checkpoint_in_the_lease_is_not_believed(start_cluster):
     assert '"revision":' in (text := lease.read_text())
     lease.write_text(text.replace('"revision":', '"revision":9'))
     assert cluster.restore().query("TABLE t") == [(1,)]
+
+
+@pytest.mark.parametrize("position", [0, 1, 2])
+def test_a_store_that_requires_tls_must_be_named_with_https(start_cluster, position):
+    cluster = start_cluster(workers=1, stores=3)
+    stop(cluster.coordinator)
+    cluster.stores[position].options += ["--require-tls"]
+    cluster.stores[position].restart()
+    cluster.coordinator.start()
+    assert not serves_or_exits(cluster)
+    url = cluster.store_urls[position]
+    assert f"{url}: it runs with --require-tls" in cluster.coordinator.log()
+    cluster.coordinator.options[1] = cluster.coordinator.options[1].replace(url, url.replace("http:", "https:"))
+    assert with_small_files(cluster.restore()).value("SELECT sum(a * a) FROM t") == 8

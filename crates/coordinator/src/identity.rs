@@ -38,13 +38,21 @@ pub async fn recover(stores: &[String], secret: &Secret, may_be_backup: bool) ->
 /// Fails if a standby could not take over with its list of stores. It waits until every store has answered.
 pub async fn check_store_list(config: &CoordinatorConfig) -> Result<()> {
     loop {
-        let storage = Storage::connect(&config.stores, &config.secret)?;
+        let storage = connect(config, Duration::ZERO)?;
         match crossdock_catalog::find_fault_in_store_list(&storage).await {
-            Ok(fault) => return fault.map_or(Ok(()), Err),
+            Ok(Some(fault)) => return Err(fault),
+            Ok(None) => return storage.check_encryption().await,
             Err(error) => tracing::warn!(%error, "this standby cannot check its list of stores yet"),
         }
         tokio::time::sleep(LIST_CHECK_INTERVAL).await;
     }
+}
+
+pub(crate) fn connect(config: &CoordinatorConfig, patience: Duration) -> Result<Storage> {
+    let storage = Storage::connect_with_patience(&config.stores, &config.secret, patience)?;
+    // Workers on other hosts cannot reach a coordinator that listens on loopback.
+    let spans_hosts = !config.address.ip().is_loopback() || storage.has_own_store_across_a_network();
+    Ok(storage.encrypting(spans_hosts && !config.allows_plain_rows))
 }
 
 async fn reach(stores: &[String], secret: &Secret) -> Result<Storage> {

@@ -184,6 +184,8 @@ impl Coordinator {
 
     /// The same for a standby that has acquired the lease.
     pub async fn start_after(config: CoordinatorConfig, observed: Observed) -> Result<Self> {
+        // Nobody else can take over what is done here, so it waits for a store as long as a task may.
+        let storage = identity::connect(&config, crossdock_scheduler::STORE_PATIENCE)?;
         let CoordinatorConfig {
             address,
             folder,
@@ -195,15 +197,10 @@ impl Coordinator {
             max_queries,
             reuses_results,
             redactor,
-            allows_plain_rows,
+            allows_plain_rows: _,
             restore_revision,
             host_name,
         } = config;
-        // Nobody else can take over what is done here, so it waits for a store as long as a task may.
-        let storage = Storage::connect_with_patience(&stores, &secret, crossdock_scheduler::STORE_PATIENCE)?;
-        // Workers on other hosts cannot reach a coordinator that listens on loopback.
-        let spans_hosts = !address.ip().is_loopback() || storage.has_own_store_across_a_network();
-        let storage = storage.encrypting(spans_hosts && !allows_plain_rows);
         let links = BulkLinks::new(&secret, storage.is_encrypted());
         let threads = ControlThreads::new()?;
         let reception = threads.run(Reception::open(address, secret.clone())).await??;
@@ -217,6 +214,7 @@ impl Coordinator {
         };
         let open = async {
             identity::wait_for_stores(&storage).await?;
+            storage.check_encryption().await?;
             // The takeover meets the same trouble with the stores, and knows what to do about it.
             fencing::stop_earlier_build(&storage, &known_as, &secret).await.ok();
             let open_catalog = |workers| {

@@ -62,6 +62,7 @@ pub(crate) struct Bulk {
 enum Failure {
     Refused(Error),
     Broken(io::Error),
+    NeedsTls,
 }
 
 impl Bulk {
@@ -128,6 +129,11 @@ impl Bulk {
         exchange.await.map_err(|failure| self.explain(failure))
     }
 
+    /// Whether we would connect without TLS, and the store says that it refuses that.
+    pub async fn lacks_required_tls(&self) -> bool {
+        !self.is_encrypted.load(Relaxed) && matches!(self.connection().await, Err(Failure::NeedsTls))
+    }
+
     async fn connection(&self) -> Result<Connection, Failure> {
         if let Some(connection) = self.take_idle() {
             self.guard(connection.socket.socket())?;
@@ -158,7 +164,11 @@ impl Bulk {
         let mut sealer = Sealer::new(&self.proof_key, &challenge, &nonce);
         socket.write_all(&[&nonce[..], &sealer.seal(&[])].concat()).await?;
         socket.flush().await?;
-        if !receive::<Admission>(&mut socket).await?.is_ok_and(|seal| sealer.accepts(&[], &seal)) {
+        let admission = receive::<Admission>(&mut socket).await?;
+        if admission.as_ref().is_err_and(|refusal| refusal.kind == wire::tls_is_required().kind) {
+            return Err(Failure::NeedsTls);
+        }
+        if !admission.is_ok_and(|seal| sealer.accepts(&[], &seal)) {
             return Err(Failure::Refused(wire::unproven(self.identity.get().is_some())));
         }
         self.identity.check(challenge.identity).map_err(Failure::Refused)?;
@@ -197,6 +207,8 @@ impl Bulk {
     fn explain(&self, failure: Failure) -> Error {
         match failure {
             Failure::Refused(error) => error,
+            // The other end has proved nothing, so for a running cluster this is only an outage.
+            Failure::NeedsTls => Error { kind: ErrorKind::StoreUnavailable, ..wire::tls_is_required() },
             Failure::Broken(error) => {
                 // Whatever broke this connection has probably broken the others.
                 self.idle.lock().clear();

@@ -191,6 +191,20 @@ impl Storage {
         self
     }
 
+    /// Fails if a store requires TLS, and would be sent files without it. Other requests do not show that.
+    pub async fn check_encryption(&self) -> Result<()> {
+        let checks = self.shards.iter().map(|shard| async move {
+            match &shard.bulk {
+                Some(bulk) if bulk.lacks_required_tls().await => {
+                    let error = Error { kind: ErrorKind::Configuration, ..wire::tls_is_required() };
+                    Err(error.context(format_args!("cannot use the store {}", shard.url)))
+                }
+                _ => Ok(()),
+            }
+        });
+        try_join_all(checks).await.map(drop)
+    }
+
     /// Of each store that is one of ours and has answered.
     pub fn identities(&self) -> Vec<Option<u64>> {
         self.shards.iter().map(|shard| shard.bulk.as_ref()?.identity().get()).collect()

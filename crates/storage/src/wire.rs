@@ -208,6 +208,13 @@ pub fn wrong_credentials(detail: &str) -> Error {
         .with_hint("All nodes need the same CROSSDOCK_SECRET.")
 }
 
+/// The only [`Admission`] of this kind.
+pub fn tls_is_required() -> Error {
+    ErrorKind::Unsupported
+        .with("it runs with --require-tls, and refuses connections without TLS")
+        .with_hint("Name it as https:// in the coordinator's --store.")
+}
+
 /// Where one of our stores `has_answered` before, the secret is right, and the store is away.
 pub(crate) fn unproven(has_answered: bool) -> Error {
     match has_answered {

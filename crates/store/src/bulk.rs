@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use aws_lc_rs::hmac;
-use crossdock_protocol::Secret;
+use crossdock_protocol::{Error, Secret};
 use crossdock_storage::wire::{
     self, Admission, BULK_GREETING, BulkRequest, Challenge, MAX_READ_BYTES, Nonce, Seal, Sealer, Verdict,
 };
@@ -44,13 +44,19 @@ impl BulkService {
         mut socket: tokio::net::TcpStream,
         guest: &crossdock_link::Guest,
     ) -> io::Result<()> {
-        let sealer = tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut socket)).await??;
+        let sealer = tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut socket, None)).await??;
         guest.admit();
         self.hand_to_thread(socket, None, sealer).await
     }
 
+    /// Tells a client without TLS why it is not served.
+    pub async fn refuse_plain(&self, mut socket: tokio::net::TcpStream) -> io::Result<()> {
+        let refusal = self.admit(&mut socket, Some(wire::tls_is_required()));
+        tokio::time::timeout(CLIENT_PATIENCE, refusal).await?.map(drop)
+    }
+
     pub async fn serve_encrypted(&self, mut stream: TlsStream<tokio::net::TcpStream>) -> io::Result<()> {
-        let sealer = tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut stream)).await??;
+        let sealer = tokio::time::timeout(CLIENT_PATIENCE, self.admit(&mut stream, None)).await??;
         let (socket, tls) = stream.into_inner();
         self.hand_to_thread(socket, Some(tls), sealer).await
     }
@@ -75,7 +81,11 @@ impl BulkService {
         end.await.map_err(io::Error::other)?
     }
 
-    async fn admit(&self, socket: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<Sealer> {
+    async fn admit(
+        &self,
+        socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        refusal: Option<Error>,
+    ) -> io::Result<Sealer> {
         let (mut greeting, mut nonce, mut seal) =
             ([0; BULK_GREETING.len()], Nonce::default(), Seal::default());
         socket.read_exact(&mut greeting).await?;
@@ -89,7 +99,7 @@ impl BulkService {
         socket.read_exact(&mut seal).await?;
         let mut sealer = Sealer::new(&self.proof_key, &challenge, &nonce);
         let admission: Admission = match sealer.accepts(&[], &seal) {
-            true => Ok(sealer.seal(&[])),
+            true => refusal.map_or_else(|| Ok(sealer.seal(&[])), Err),
             false => Err(wire::wrong_credentials("the secret is wrong")),
         };
         socket.write_all(&wire::encode(&admission)?).await?;

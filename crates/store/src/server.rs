@@ -131,7 +131,7 @@ impl Server {
             }
             _ if self.require_tls => {
                 tracing::warn!(peer = %socket.peer_addr()?, "refused a client without TLS: name this store as https://");
-                Ok(())
+                if first[0] == BULK_GREETING[0] { self.bulk.refuse_plain(socket).await } else { Ok(()) }
             }
             byte if byte == BULK_GREETING[0] => self.bulk.serve(socket, &guest).await,
             _ => self.serve_http(socket, &self.plain_service, &guest).await,
