@@ -1,13 +1,16 @@
 """A bucket is never stopped, so a backup may be copied into it while a coordinator runs."""
 import io
 import re
+import shutil
 import time
 
 import psycopg
 import pyarrow.parquet as pq
 import pytest
 from harness import wait_until
-from test_store_upkeep import NO_CACHE, Service, rows_or_error, stop
+from test_restored_pair import take_the_hint
+from test_store_upkeep import NO_CACHE, Service, rows_or_error, stop, with_small_files
+from test_witnesses import contents, put_back
 
 
 def steps_two_and_three(cluster):
@@ -116,3 +119,24 @@ def test_an_erasure_reaches_the_writes_that_a_restore_gave_up(start_cluster, mot
     wait_until(lambda: not (given_up | with_ann) & set(service.keys(bucket)), "the erasure")
     cluster.coordinator.restart()
     assert cluster.restore().query("SELECT * FROM t ORDER BY name") == [("bob", 1), ("cy", 1), ("di", 1)]
+
+
+@pytest.mark.parametrize("is_new", [False, True], ids=["same machines", "new machines"])
+def test_a_restore_clears_the_checkpoints_that_it_gives_up(start_cluster, bucket, is_new):
+    cluster = with_small_files(start_cluster(workers=1, cores=1, **bucket.cluster_options), 1)
+    coordinator = cluster.coordinator
+    stop(coordinator)
+    backup = contents(bucket)
+    stop(cluster.restore().coordinator)
+    cluster.restore().query("SUBMIT JOB AS CREATE TABLE u AS SELECT max(md5((a + n)::text)) FROM t, generate_series(1, 1000000000) AS s(n)")
+    wait_until(lambda: bucket.keys("crossdock/checkpoints/q"), "a checkpoint")
+    stop(coordinator)
+    put_back(bucket, backup)
+    if is_new:
+        shutil.rmtree(coordinator.dir)
+        cluster.workers[0].kill(wipe_disk=True)
+        cluster.recover()
+    else:
+        take_the_hint(coordinator)
+    cluster.restore()
+    wait_until(lambda: not bucket.keys("crossdock/checkpoints/q") and not bucket.keys("crossdock/spool/"), "the checkpoints and the spool to go")
