@@ -330,3 +330,16 @@ def test_a_store_that_requires_tls_must_be_named_with_https(start_cluster, posit
     assert f"{url}: it runs with --require-tls" in cluster.coordinator.log()
     cluster.coordinator.options[1] = cluster.coordinator.options[1].replace(url, url.replace("http:", "https:"))
     assert with_small_files(cluster.restore()).value("SELECT sum(a * a) FROM t") == 8
+
+
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["empty", "deleted"])
+def test_a_store_that_has_lost_its_identity_names_the_remedy(start_cluster, is_deleted):
+    cluster = with_small_files(start_cluster(workers=1, worker_options=NO_CACHE))
+    [store] = cluster.stores
+    stop(cluster.coordinator)
+    stop(store)
+    identity = store.dir / "identity"
+    identity.unlink() if is_deleted else identity.write_text("")
+    assert store.start().wait() == 1 and "any number into that file" in store.log()
+    identity.write_text("7")
+    assert cluster.restore().value("SELECT sum(a * a) FROM t") == 8

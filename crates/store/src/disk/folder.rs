@@ -13,11 +13,13 @@ use super::{Failure, Outcome, ignore_missing, sync_folder};
 
 pub const SUBFOLDERS: [&str; 3] = ["objects", "incoming", "uploads"];
 const IDENTITY_FILE: &str = "identity";
+const DAMAGED_IDENTITY: &str =
+    "its identity file is damaged. Write any number into that file, and restart the coordinator";
 
 /// Returns the store's identity, which is chosen now if the folder has never held a store.
 pub fn claim(folder: &Path) -> Outcome<u64> {
     let identity = match ignore_missing(fs::read_to_string(folder.join(IDENTITY_FILE)))? {
-        Some(text) => text.trim().parse().map_err(|_| Failure::Invalid("its identity file is damaged"))?,
+        Some(text) => text.trim().parse().map_err(|_| Failure::Invalid(DAMAGED_IDENTITY))?,
         None => found(folder)?,
     };
     crossdock_resources::mark_folder(folder)?;
@@ -41,7 +43,8 @@ fn found(folder: &Path) -> Outcome<u64> {
     if SUBFOLDERS.into_iter().chain(["ballast"]).any(is_in_use) {
         return Err(Failure::Invalid(
             "it has never held a store, and has files of its own under a name that a store needs: \
-             objects, incoming, uploads or ballast",
+             objects, incoming, uploads or ballast. If it is a store's folder that has lost the file named identity, \
+             write any number into that file, and restart the coordinator",
         ));
     }
     let identity = xxh3_64(uuid::Uuid::new_v4().as_bytes());
