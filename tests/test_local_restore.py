@@ -8,10 +8,10 @@ from harness.cluster import base_environment
 
 
 @contextmanager
-def up(home):
+def up(home, **environment):
     """Gives whether the local cluster has started."""
     command = [BINARY, "up", "--home", home, "--workers", "1", "--cores", "1", "--memory", "256MiB"]
-    with subprocess.Popen(command, env=base_environment(), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+    with subprocess.Popen(command, env=base_environment() | environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
         try:
             yield "is up" in process.stdout.readline()
         finally:
@@ -36,3 +36,10 @@ def test_up_does_not_open_the_machines_files_again_after_its_store_was_missing(t
     (tmp_path / "away").rename(store)
     with up(home) as has_started:
         assert has_started and is_refused()
+
+
+def test_up_starts_beside_the_tls_variables_of_another_cluster(tmp_path):
+    variables = {"CROSSDOCK_TLS_CERTIFICATE": "chain.pem", "CROSSDOCK_TLS_KEY": "key.pem", "CROSSDOCK_REQUIRE_TLS": "true"}
+    with up(tmp_path / "home", **variables) as has_started:
+        assert has_started
+        assert crossdock("sql", "--home", tmp_path / "home", "CREATE TABLE t AS SELECT 1 AS a", timeout=60).returncode == 0

@@ -204,6 +204,10 @@ impl LocalCluster {
         let log = File::create(folder.with_extension("log"))?;
         let mut command = Command::new(std::env::current_exe()?);
         command.env(SECRET_VARIABLE, &self.access.secret).env(PASSWORD_VARIABLE, &self.access.password);
+        // These are another cluster's. Ours listens only on loopback, and its URLs have no TLS.
+        for variable in ["CROSSDOCK_TLS_CERTIFICATE", "CROSSDOCK_TLS_KEY", "CROSSDOCK_REQUIRE_TLS"] {
+            command.env_remove(variable);
+        }
         command.stdin(Stdio::null());
         command.args(arguments.split(' ')).arg("--dir").arg(&folder).stdout(log.try_clone()?).stderr(log);
         // In a group of its own, a node does not get the terminal's Ctrl-C: we stop it ourselves.
