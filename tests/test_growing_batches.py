@@ -1,4 +1,6 @@
 """Rows that take little memory until an operator splits or flattens them restart no worker."""
+from contextlib import suppress
+
 import psycopg
 import pytest
 
@@ -47,6 +49,16 @@ def test_a_write_to_very_many_partitions_restarts_no_worker(small_worker, column
     with pytest.raises(psycopg.errors.QueryCanceled):
         write.rows()
     check_no_restart(small_worker, write.error)
+
+
+def test_long_partition_values_restart_no_worker(small_worker):
+    small_worker.query("CREATE TABLE t (n bigint, s text) PARTITION BY (s)")
+    rows = 0
+    with suppress(psycopg.errors.OutOfMemory):
+        small_worker.query("INSERT INTO t SELECT n, repeat('x', 200000) || n FROM generate_series(1, 700) AS s(n)")
+        rows = 700
+    check_no_restart(small_worker, rows)
+    assert small_worker.value("SELECT count(*) FROM t") == rows
 
 
 def test_a_write_that_ends_files_to_make_room_loses_no_row(small_worker):

@@ -8,7 +8,7 @@ mod encoder;
 mod partition;
 mod stored;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -95,12 +95,15 @@ pub fn write(
         file_count: 0,
         written: Descriptions::default(),
     };
-    Ok(Box::new(std::iter::once_with(move || {
+    let written = std::iter::once_with(move || {
         for batch in rows {
             writer.push(&batch?)?;
         }
         writer.finish()
-    })))
+    });
+    Ok(Box::new(
+        written.flat_map(|report| report.unwrap_or_else(|error| Box::new(std::iter::once(Err(error))))),
+    ))
 }
 
 /// Fails if [`write`] would refuse one of the `rows`. It is for callers that accept rows before they write them.
@@ -217,7 +220,7 @@ impl Writer {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.written.memory_bytes() + self.partitions.values().map(Partition::memory_bytes).sum::<usize>()
+        self.written.memory_bytes + self.partitions.values().map(Partition::memory_bytes).sum::<usize>()
     }
 
     /// This file cannot be ended early. If ending its row group is not enough, the task needs a larger share.
@@ -318,44 +321,61 @@ impl Writer {
         Ok(())
     }
 
-    fn finish(mut self) -> Result<RecordBatch> {
+    /// The descriptions stay reserved until they are emitted, since the task's output copies them.
+    fn finish(mut self) -> Result<Batches> {
         if self.target.is_one_file && self.written.is_empty() {
             self.partitions.entry(Vec::new()).or_default();
         }
         self.close_all()?;
-        self.written.finish()
+        let Self { mut written, mut memory, .. } = self;
+        Ok(Box::new(std::iter::from_fn(move || {
+            let batch = (!written.is_empty()).then(|| written.take(RESERVATION_STEP_BYTES))?;
+            Some(memory.resize(written.memory_bytes).and(batch))
+        })))
     }
 }
 
-/// [`WrittenFile`]s, encoded as the column that the write will emit.
+/// Encoded [`WrittenFile`]s that the write has yet to emit. Each has its partition's values, so it may be long.
 #[derive(Default)]
-struct Descriptions(BinaryViewBuilder);
+struct Descriptions {
+    encoded: VecDeque<Box<[u8]>>,
+    memory_bytes: usize,
+}
 
 impl Descriptions {
+    /// A description's part of the queue, which is partly empty and exists twice while it grows.
+    const SLOT_BYTES: usize = 3 * size_of::<Box<[u8]>>();
+
     fn push(&mut self, file: &WrittenFile) -> Result<()> {
         let bytes = postcard::to_stdvec(file).map_err(|error| ErrorKind::Internal.with(error.to_string()))?;
-        self.0.append_value(bytes);
+        self.memory_bytes += bytes.len() + Self::SLOT_BYTES;
+        self.encoded.push_back(bytes.as_slice().into());
         Ok(())
     }
 
     fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.encoded.is_empty()
     }
 
-    fn memory_bytes(&self) -> usize {
-        self.0.allocated_size()
-    }
-
-    fn finish(mut self) -> Result<RecordBatch> {
-        let rows = self.0.len();
-        batch_of(&schema_of([DataType::BinaryView]), vec![Arc::new(self.0.finish())], rows)
+    /// Moves the first descriptions into a batch, until that has freed `bytes`.
+    fn take(&mut self, bytes: usize) -> Result<RecordBatch> {
+        let kept_bytes = self.memory_bytes.saturating_sub(bytes);
+        let mut column = BinaryViewBuilder::new();
+        while self.memory_bytes > kept_bytes
+            && let Some(description) = self.encoded.pop_front()
+        {
+            self.memory_bytes -= description.len() + Self::SLOT_BYTES;
+            column.append_value(description);
+        }
+        let rows = column.len();
+        batch_of(&schema_of([DataType::BinaryView]), vec![Arc::new(column.finish())], rows)
     }
 }
 
 fn described(files: &[WrittenFile]) -> Result<RecordBatch> {
     let mut descriptions = Descriptions::default();
     files.iter().try_for_each(|file| descriptions.push(file))?;
-    descriptions.finish()
+    descriptions.take(usize::MAX)
 }
 
 impl Partition {
