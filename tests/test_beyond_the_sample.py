@@ -4,7 +4,7 @@ import os
 import psycopg
 import pyarrow as pa
 import pytest
-from lake.files import lake, write  # noqa: F401
+from lake.files import lake, table, write  # noqa: F401
 
 
 @pytest.mark.parametrize("shape, column, declared", [("%s", "e", "e bigint"), ('{"s":[%s]}', "s[1].e", "s struct(e bigint)[]")])
@@ -16,7 +16,15 @@ def test_a_key_in_another_case_counts_only_in_a_file_that_lacks_the_name(lake, t
         lake.query(f"SELECT * FROM '{path}'")
     query = f"SELECT max({column}) FROM read_json('%s', columns => '{declared}')"
     assert lake.value(query % path) == 456
-    assert lake.value(query % write(tmp_path / "together.json", shape % '{"e":1,"E":2}' + other)) == 1
+    assert lake.value(query % write(tmp_path / "together.json", shape % '{"E":2,"e":1}')) == 1
+
+
+def test_a_declared_key_is_found_whatever_rows_came_before(lake, table, tmp_path):  # noqa: F811
+    path = write(tmp_path / "a.json", '{"name":"a","Name":null}\n{"Name":"b"}\n')
+    lake.query(f"CREATE TABLE {table} (name text)")
+    lake.load(table, path)
+    for source in table, f"read_json('{path}', columns => 'name text')":
+        assert lake.query(f"SELECT name FROM {source} ORDER BY 1") == [("a",), ("b",)]
 
 
 def test_later_parts_of_a_file_know_how_its_start_spells_a_key(lake, tmp_path):  # noqa: F811

@@ -7,7 +7,7 @@ Wrong answer (h2h). Fixed.
 **Cause.** Another case counts only if a file lacks the name, but the reader asked that of each object.
 
 **Fix.** The reader remembers each key's spelling, at every depth. A reader of a later part of a file first reads the sampled start. If the name itself comes after another case was taken for it, the query fails.
-That rule was first tried for declared columns too, and refused untidy files that had been read rightly. They take either spelling, as a load does, until one object has both.
+That rule was first tried for declared columns too, and refused untidy files that had been read rightly. They take either spelling, as a load does, [in each object](declared-json-depends-on-the-cut.md).
 
 **Cost.** Each later part of a JSON file reads 512 kB more. A key that the file's start lacks in any case can still be judged differently by two parts.
 

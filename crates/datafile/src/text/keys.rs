@@ -1,7 +1,7 @@
 //! Finds the members of JSON's objects that belong to some columns.
 //!
 //! Inference makes two columns of `e` and `E`. So an inferred column takes a key in another case only from a file that
-//! lacks its own. A declared one takes it from any object that does, until one object shows that they are two keys.
+//! lacks its own. A declared one takes it from any object that does, so no row depends on those before it.
 
 use crossdock_expression::json::{self, Kind};
 use crossdock_plan::TableColumn;
@@ -68,18 +68,10 @@ impl Keys {
             self.note(place, Spelling::Exact);
             values[place] = Some(value);
         }
-        if others.is_empty() {
-            return Ok(values);
-        }
-        let has_exact_key: Vec<_> = values.iter().map(Option::is_some).collect();
         for (key, value) in others {
             let lower_case = key.to_ascii_lowercase();
             let is_null = Kind::of(value) == Kind::Null;
-            let loose_place = self.loose_places.get(&lower_case).copied();
-            if let Some(place) = loose_place.filter(|&place| has_exact_key[place]) {
-                self.spellings[place] = Some(Spelling::Exact);
-            }
-            match loose_place {
+            match self.loose_places.get(&lower_case).copied() {
                 _ if self.tolerated.contains(&lower_case) => {}
                 Some(place) if values[place].is_none() && self.spellings[place] != Some(Spelling::Exact) => {
                     values[place] = Some(value);
