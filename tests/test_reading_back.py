@@ -159,14 +159,15 @@ def test_a_lone_quoted_row_after_a_byte_order_mark_is_kept(lake, tmp_path):  # n
 
 
 @pytest.mark.parametrize("text, options, row", [
-    ("1,x|y\n", "", (1, "x|y")), ('1,"x|y"\n', "", (1, "x|y")), ("1,Ann,a;b\n", "", (1, "Ann", "a;b")),
+    ("1,x|y\n", ", columns => 'n int, s text'", (1, "x|y")), ('1,"x|y"\n', "", (1, "x|y")),
+    ("1,x|y\n", "", None), ("1,Ann,a;b\n", "", None), ("12,rue de la Paix;75002\n5,avenue Foch;75016\n", "", None),
     ("x|y,1\n", ", header => false, columns => 's text, n int'", ("x|y", 1)),
     ("a,b,x|y\n", ", header => false, columns => 'r text, s text, t text'", ("a", "b", "x|y")),
     ("name, tags|more\nAnn, x|y\n", ", delimiter => ', '", ("Ann", "x|y")),
     ("Ann,x|y\n", ", header => false", None), ("12, Main St|Ann\n", "", None), ("Ann|Austin,TX,78701\n", "", None),
     ("1,50;Tee,lose\n", "", None), ("1,Ann,a;b\n", ", columns => 's text, t text'", None),
 ])
-def test_a_delimiter_inside_values_is_known_by_keys_or_by_declared_columns(lake, tmp_path, text, options, row):  # noqa: F811
+def test_a_delimiter_inside_values_is_known_only_by_declared_columns(lake, tmp_path, text, options, row):  # noqa: F811
     query = f"SELECT * FROM read_csv('{write(tmp_path / 'a.csv', text)}'{options})"
     if row:
         assert lake.query(query) == [row]

@@ -8,12 +8,12 @@ Needless error (f2d), from the fix that [refuses such files](csv-with-two-readin
 
 **Fix.** The upgrade gives a stored query the delimiter that its build chose, if a sampled file would now be refused or cut otherwise.
 a3f88f76 also passed over padding, which no option could say beside a delimiter. `', '` now does, and replaces the upgrade's trick of removing the option.
-The reader takes the likelier delimiter if it alone fits the declared columns, or alone gives a first column of numbers or dates.
+The reader takes the likelier delimiter if it alone fits the declared columns. A first column of numbers [proved to be no sign](house-number-decides-the-delimiter.md).
 A number in any column was rejected as a sign, since it would cut `Ann|Austin,TX,78701` at its commas.
 
-**Cost.** `12,Main St|Ann` is cut at the comma. A query of a3f88f76 whose files have several delimiters gets no option.
+**Cost.** A query of a3f88f76 whose files have several delimiters gets no option.
 
 **Test.** `test_stored_queries_keep_the_delimiter_that_their_build_chose` in `tests/test_old_csv.py`, and
-`test_a_delimiter_inside_values_is_known_by_keys_or_by_declared_columns` in `tests/test_reading_back.py`
+`test_a_delimiter_inside_values_is_known_only_by_declared_columns` in `tests/test_reading_back.py`
 
 **Found by** the outside test of dd391834.

@@ -246,16 +246,12 @@ impl Head {
     }
 
     /// Whether this delimiter gives a table, as the `likeliest` does. One that cuts fewer fields and is always followed
-    /// by a space is punctuation. One that would spoil the declared columns, or a first column of keys, is part of a value.
+    /// by a space is punctuation. One that would spoil the declared columns is part of a value.
     fn rivals(&self, likeliest: &Self, dialect: &CsvDialect) -> bool {
         let (is_named_by_file, _, most_fields) = likeliest.plausibility(dialect);
         let (_, is_table, fields) = self.plausibility(dialect);
         let is_punctuation = self.syntax.skips_spaces && fields < most_fields;
-        let is_in_value = || match [likeliest, self].map(|head| head.fits_declaration(dialect)) {
-            [true, false] => true,
-            [false, true] => false,
-            _ => !likeliest.syntax.skips_spaces && likeliest.begins_with_keys() && !self.begins_with_keys(),
-        };
+        let is_in_value = || likeliest.fits_declaration(dialect) && !self.fits_declaration(dialect);
         is_table
             && fields > 1
             && self.fault.is_none()
@@ -272,12 +268,6 @@ impl Head {
                     field.is_empty() || field == dialect.null || is_value_of(field, data_type)
                 })
         })
-    }
-
-    /// Whether the first field of every line has digits and no letters, as a number or a date has.
-    fn begins_with_keys(&self) -> bool {
-        let mut fields = self.lines.iter().map(|line| line.record.field(0));
-        fields.all(|field| field.contains(char::is_numeric) && !field.contains(char::is_alphabetic))
     }
 
     /// The delimiter with the greatest result is taken for the file's. A file that is named `.tsv` prefers tabs.
