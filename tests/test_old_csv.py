@@ -97,3 +97,34 @@ def test_stored_queries_keep_the_delimiter_that_their_build_chose(cluster, tmp_p
     for name, (_, rows) in cases.items():
         assert cluster.query(f"TABLE {name}") == rows
         assert cluster.value(f"TABLE {name}_count") == 1
+
+
+GUESSED = [
+    (["fruit,2024\nApple,5\n"], "", [("Apple", 5)]), ([",2024\nApple,5\n"], "", [("Apple", 5)]), (["iPhone,1999\nGalaxy,5\n"], "", [("Galaxy", 5)]),
+    (["1,  Ann\n2, Bob\n"], "", [(1, "Ann"), (2, "Bob")]), (['"1","Ann"\n2,Bob\n'], "", [(1, "Ann"), (2, "Bob")]),
+    (["sizes\na|b|c\n1|2|3\n"], "", [(1, 2, 3)]), (["name;tags,more;z\nAnn;a,b;1\n", "\n"], "", [("Ann", "a,b", 1)]),
+    (["Ann,1,a;b\n", "Bob|2|c\n"], ", header => false", [("Ann", 1, "a;b"), ("Bob", 2, "c")]),
+    (["shop,2023,2024\nKiel,5,6\n"], ", columns => 'a text, b int, c int'", [("Kiel", 5, 6)]),
+    (['n,m\n1,"0"\n2,3\n'], ", nullstr => '0'", [(1, None), (2, 3)]),
+]
+
+
+def test_a3f88f76s_queries_read_each_file_as_it_did(cluster, tmp_path):
+    for number, (texts, options, rows) in enumerate(GUESSED):
+        for place, text in enumerate(texts):
+            write(tmp_path / f"case{number}/{place}.csv", text)
+        query = f"SELECT * FROM read_csv('{tmp_path}/case{number}'{options}, guess_layout => true) ORDER BY 1"
+        assert cluster.query(query) == rows, texts
+
+
+def test_a3f88f76s_queries_guess_also_for_files_that_the_upgrade_did_not_see(cluster, tmp_path):
+    rows, pivot = write(tmp_path / "rows/a.csv", "Ann,1,ab\n"), write(tmp_path / "pivot.csv", "shop,2024\nKiel,5\n")
+    cluster.query(f"CREATE VIEW v AS SELECT * FROM read_csv('{rows.parent}', header => false); CREATE EXTERNAL TABLE x LOCATION '{pivot}'")
+    store_as_a3f88f76_did(cluster)
+    write(rows, "Ann,1,a;b\n")
+    cluster.restore()
+    wait_until(lambda: "upgraded the catalog" in cluster.coordinator.log(), "the upgrade")
+    write(tmp_path / "rows/b.csv", "Bob|2|c\n")
+    write(pivot, "fruit,2024\nApple,5\n")
+    assert cluster.query("TABLE v ORDER BY 1") == [("Ann", 1, "a;b"), ("Bob", 2, "c")]
+    assert cluster.query("TABLE x") == [("Apple", 5)]

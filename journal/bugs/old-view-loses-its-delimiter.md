@@ -11,7 +11,7 @@ a3f88f76 also passed over padding, which no option could say beside a delimiter.
 The reader takes the likelier delimiter if it alone fits the declared columns. A first column of numbers [proved to be no sign](house-number-decides-the-delimiter.md).
 A number in any column was rejected as a sign, since it would cut `Ann|Austin,TX,78701` at its commas.
 
-**Cost.** A query of a3f88f76 whose files have several delimiters gets no option.
+**Cost.** One delimiter does not suit all files of a3f88f76's queries, so they [now keep its rules](upgrade-judges-csv-by-a-sample.md).
 
 **Test.** `test_stored_queries_keep_the_delimiter_that_their_build_chose` in `tests/test_old_csv.py`, and
 `test_a_delimiter_inside_values_is_known_only_by_declared_columns` in `tests/test_reading_back.py`

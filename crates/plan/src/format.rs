@@ -48,6 +48,9 @@ pub struct CsvDialect {
     pub declared: Vec<(String, DataType)>,
     /// The names in the sampled headers. Without a declaration, every file's header must have one of them.
     pub sampled_names: Vec<String>,
+    /// Whether each file's layout is guessed as a3f88f76 did, which keeps the rows of the queries that it stored. Off
+    /// because a guess can lose a row. The upgrade turns it on. See journal/bugs/upgrade-judges-csv-by-a-sample.md.
+    pub guesses: bool,
 }
 
 impl Default for CsvDialect {
@@ -64,6 +67,7 @@ impl Default for CsvDialect {
             skipped_lines: None,
             declared: Vec::new(),
             sampled_names: Vec::new(),
+            guesses: false,
         }
     }
 }

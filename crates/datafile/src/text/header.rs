@@ -142,8 +142,7 @@ impl<'a> Column<'a> {
                 field.len() > 1 && field.contains(char::is_lowercase) && !field.contains(char::is_numeric);
             is_plain.then(|| field.starts_with(char::is_uppercase))
         };
-        let is_brand = self.first.starts_with(char::is_lowercase) && self.first.contains(char::is_uppercase);
-        let own = style(self.first).filter(|_| !is_brand);
+        let own = style(self.first);
         own.is_some() && !self.below.is_empty() && self.below.iter().all(|(field, _)| style(field) != own)
     }
 
@@ -166,7 +165,7 @@ pub(super) fn has_header(lines: &[Line], dialect: &CsvDialect) -> Result<bool> {
         Verdict::Header => return Ok(true),
         Verdict::Row => return Ok(false),
         Verdict::NoEvidence if !dialect.declared.is_empty() => "does not name the table's columns, and ",
-        Verdict::NoEvidence if reads_as_names(lines, dialect) => return Ok(true),
+        Verdict::NoEvidence if dialect.guesses || reads_as_names(lines, dialect) => return Ok(true),
         Verdict::NoEvidence | Verdict::Doubtful => "",
     };
     let Record { position, .. } = lines[0].record;
@@ -193,7 +192,7 @@ pub(super) fn verdict(lines: &[Line], dialect: &CsvDialect) -> Verdict {
         return Verdict::Header;
     }
     match verdict_by_kinds(lines, dialect, declared) {
-        Verdict::Row if is_alone_in_quotes(lines, dialect) => Verdict::Doubtful,
+        Verdict::Row if !dialect.guesses && is_alone_in_quotes(lines, dialect) => Verdict::Doubtful,
         verdict => verdict,
     }
 }
@@ -210,7 +209,8 @@ fn verdict_by_kinds(lines: &[Line], dialect: &CsvDialect, declared: usize) -> Ve
     let is_unique_word = |column: &Column| {
         column.kind == Kind::Word && column.below.iter().all(|(field, _)| *field != column.first)
     };
-    match verdict_as_pivot(&columns) {
+    match verdict_as_pivot(&columns, dialect.guesses) {
+        Some(verdict) if dialect.guesses => verdict,
         Some(_) if !dialect.declared.is_empty() && names + declared == 0 && values > 0 => Verdict::Doubtful,
         Some(verdict) => verdict,
         None if values > 0 && names + declared == 0 => Verdict::Row,
@@ -226,7 +226,7 @@ pub(super) fn count_names(lines: &[Line], dialect: &CsvDialect) -> usize {
 
 /// A pivot table's header has a run of labels: sorted numbers, or codes above something else. A row may have such a run
 /// by chance, so it takes two more signs to make a header. Returns `None` if the line has no such run.
-fn verdict_as_pivot(columns: &[Column]) -> Option<Verdict> {
+fn verdict_as_pivot(columns: &[Column], guesses: bool) -> Option<Verdict> {
     let labels: Vec<_> = columns.iter().filter(|column| column.kind != Kind::Word).collect();
     let (first, last) = (labels.first()?, labels.last()?);
     let numbers: Option<Vec<f64>> = labels.iter().map(|label| label.first.parse().ok()).collect();
@@ -256,10 +256,12 @@ fn verdict_as_pivot(columns: &[Column]) -> Option<Verdict> {
         return None;
     }
     let corner = &columns[0];
+    let is_brand = corner.first.starts_with(char::is_lowercase) && corner.first.contains(char::is_uppercase);
     // One number is too often a year or a zero for spelling alone to decide, as in `adidas,1999` above `Nike,899`.
-    let has_styled_name = corner.has_own_style() && (numbers.len() != 1 || is_plainly_a_name(corner.first));
+    let may_be_value = is_brand || numbers.len() == 1 && !is_plainly_a_name(corner.first);
+    let has_styled_name = corner.has_own_style() && (guesses || !may_be_value);
     // pandas leaves the corner empty. Before one number, only its name for a series is common.
-    let is_blank = corner.place > 0 && (numbers.len() != 1 || counts_from_zero);
+    let is_blank = corner.place > 0 && (guesses || numbers.len() != 1 || counts_from_zero);
     let has_name = has_corner && (is_blank || has_styled_name || columns.iter().any(|it| it.is_name));
     let is_above_fractions = !first.below.is_empty() && below.all(|(field, _)| field.contains('.'));
     let are_typical = are_periods
@@ -295,6 +297,9 @@ fn is_alone_in_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
 /// An export without values has no row to differ from, and ends its lines in carriage returns instead.
 pub(super) fn is_header_by_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
     let [first, rows @ ..] = lines else { return false };
+    if dialect.guesses {
+        return false;
+    }
     let Position { bytes, lines: lines_above } = first.record.position;
     if bytes == BYTE_ORDER_MARK.len() as u64 && lines_above == Some(0) {
         if first.unquoted().next().is_some() {

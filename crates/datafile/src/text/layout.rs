@@ -72,7 +72,9 @@ impl Layout {
         if !is_whole && lacks_records && heads[0].fault.is_none() {
             return Ok(None);
         }
-        if let Some(rival) = heads[1..].iter().find(|other| other.rivals(&heads[0], dialect)) {
+        if !dialect.guesses
+            && let Some(rival) = heads[1..].iter().find(|other| other.rivals(&heads[0], dialect))
+        {
             let [one, other] = [&heads[0], rival].map(|head| char::from(head.syntax.delimiter));
             return Err(ErrorKind::BadFile
                 .with(format!("its delimiter could be {one:?} or {other:?}"))
@@ -97,7 +99,7 @@ impl Layout {
             return Err(fault.at(position));
         }
         let layout = Self::of_table(head.syntax, &head.lines[title..], start, dialect)?;
-        if dialect.detects_delimiter && head.syntax.skips_spaces && !layout.has_header {
+        if dialect.detects_delimiter && head.syntax.skips_spaces && !layout.has_header && !dialect.guesses {
             Head::read(bytes, start, is_whole, Syntax { skips_spaces: false, ..head.syntax })
                 .check_padding_is_even()?;
         }
@@ -119,12 +121,17 @@ impl Layout {
         let fields = first.into_iter().flat_map(|first| first.record.fields());
         let mut names: Vec<_> = fields.map(|field| if has_header { field.trim() } else { "" }).collect();
         // A file of only empty lines shows no fields.
-        if names.is_empty() && dialect.declared.len() == 1 && dialect.has_header != Some(true) {
+        if names.is_empty()
+            && dialect.declared.len() == 1
+            && dialect.has_header != Some(true)
+            && !dialect.guesses
+        {
             names.push("");
         }
         let rows = &lines[has_header.into()..];
-        let quotes_nulls = rows.iter().any(|row| row.has_needless_quotes(dialect))
-            && !rows.iter().any(|row| row.unquoted().any(|field| field == dialect.null));
+        let quotes_nulls = dialect.guesses
+            || rows.iter().any(|row| row.has_needless_quotes(dialect))
+                && !rows.iter().any(|row| row.unquoted().any(|field| field == dialect.null));
         Ok(Self {
             syntax,
             names: column_names(names),
@@ -296,7 +303,9 @@ fn after_skipped_lines(bytes: &[u8], dialect: &CsvDialect) -> (Position, Option<
         let (line, after) = rest.split_at(memchr::memchr2(b'\n', b'\r', rest).unwrap_or(rest.len()));
         // In a file of one column, quotes make a value of it.
         let inside = line.strip_prefix(b"\"").and_then(|line| line.strip_suffix(b"\""));
-        match named_delimiter(inside.filter(|_| dialect.declared.len() != 1).unwrap_or(line)) {
+        match named_delimiter(
+            inside.filter(|_| dialect.declared.len() != 1 || dialect.guesses).unwrap_or(line),
+        ) {
             Some(named) if lines == 0 => delimiter = Some(named),
             _ if lines < dialect.skipped_lines.unwrap_or(0) => {}
             _ => break,

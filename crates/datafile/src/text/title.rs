@@ -39,7 +39,8 @@ pub(super) fn title_length(
         let is_named =
             dialect.declared.is_empty() || header.filled().any(|field| is_declared(field, dialect));
         // By the likeliest delimiter these lines are one column, which may well begin with a name or a value.
-        let may_be_one_column = !has_likeliest_delimiter
+        let may_be_one_column = !dialect.guesses
+            && !has_likeliest_delimiter
             && !lines[1..=place].iter().any(|line| line.follows_blank || width(line) == 0)
             && dialect.declared.len() < 2
             && lines[0].record.field_count() == 1

@@ -2,8 +2,7 @@
 //!
 //! - Catalog formats 1 and 2 had a header unless an option denied it, and kept the spaces after a delimiter. All files had
 //!   the delimiter that the first line of the first had most of.
-//! - Format 3 at first took any words above words for a header, and passed over padding even after a given delimiter.
-//!   Of two delimiters that gave a table, it took the likelier.
+//! - Format 3 at first [guessed](CsvDialect::guesses) each file's layout, so no one header or delimiter suits all.
 
 use std::sync::Arc;
 
@@ -43,52 +42,10 @@ impl Transaction {
         Ok(set)
     }
 
-    /// Gives `set` the options that keep format 3's first reading, if it differs and they suit all sampled files.
-    pub async fn with_format_3_csv(&self, set: FileSet) -> Result<FileSet> {
-        self.with_format_3_header(self.with_format_3_delimiter(set).await?).await
-    }
-
-    async fn with_format_3_delimiter(&self, mut set: FileSet) -> Result<FileSet> {
-        let Some((files, sampled, format)) = self.sampled_csv(&set).await? else { return Ok(set) };
-        let Some(given) = &format.csv else { return Ok(set) };
-        let dialect = CsvDialect { detects_padding: true, ..given.clone() };
-        let mut delimiters = Vec::new();
-        let mut is_padded = false;
-        let mut is_needed = false;
-        for file in &sampled {
-            let (syntax, has_rival) =
-                Sample::read(&files.storage, &file.id, &format).await?.likeliest_syntax(&dialect);
-            delimiters.push(char::from(syntax.delimiter));
-            is_padded |= syntax.skips_spaces;
-            is_needed |= has_rival || syntax.skips_spaces && !given.detects_padding;
-        }
-        delimiters.dedup();
-        if is_needed && let [delimiter] = delimiters[..] {
-            set.options.retain(|name, _| super::options::own_name(name) != "delimiter");
-            set.options
-                .insert("delimiter".to_owned(), format!("{delimiter}{}", if is_padded { " " } else { "" }));
-        }
-        Ok(set)
-    }
-
-    async fn with_format_3_header(&self, mut set: FileSet) -> Result<FileSet> {
-        let Some((files, sampled, format)) = self.sampled_csv(&set).await? else { return Ok(set) };
-        let Some(dialect) = &format.csv else { return Ok(set) };
-        let (mut needs_header, mut allows_header) = (false, dialect.has_header.is_none());
-        for file in &sampled {
-            let sample = Sample::read(&files.storage, &file.id, &format).await?;
-            let layout_by = |dialect| sample.layout(&TextFormat { csv: Some(dialect), ..format.clone() });
-            let with_header = CsvDialect { has_header: Some(true), ..dialect.clone() };
-            let Some(headed) = layout_by(with_header.clone()).filter(|it| !it.names.is_empty()) else {
-                continue;
-            };
-            // Words above words are still a header if those names are known.
-            let then = layout_by(CsvDialect { sampled_names: headed.names.clone(), ..dialect.clone() });
-            allows_header &= then.is_some_and(|then| then.first_row.bytes == headed.first_row.bytes);
-            needs_header |= set.columns.is_empty() && layout_by(dialect.clone()).is_none();
-        }
-        if needs_header && allows_header {
-            set.options.insert("header".to_owned(), "true".to_owned());
+    /// Gives `set` the option that keeps format 3's first reading, if its files are CSV.
+    pub async fn with_format_3_csv(&self, mut set: FileSet) -> Result<FileSet> {
+        if self.sampled_csv(&set).await?.is_some() {
+            set.options.insert("guess_layout".to_owned(), "true".to_owned());
         }
         Ok(set)
     }

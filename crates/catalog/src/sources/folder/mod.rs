@@ -64,6 +64,7 @@ const OPTIONS: &[&str] = &[
     "multiline",
     "all_varchar",
     "plain_folder",
+    "guess_layout",
 ];
 /// The column that the option of the same name adds.
 const FILENAME: &str = "filename";
