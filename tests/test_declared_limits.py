@@ -35,3 +35,13 @@ def test_clients_are_told_a_declared_length_which_holds_in_arrays_too(lake, tmp_
         assert (cursor.description[0].display_size, cursor.fetchall()) == (2, [("ab", "ab")])
     with pytest.raises(psycopg.errors.StringDataRightTruncation):
         lake.query(f"SELECT list FROM {files}")
+
+
+@pytest.mark.parametrize("kind, shape", [("interval(1)", "%s"), ("interval day to second(1)", "%s"), ("interval(1)[]", "{%s}")])
+def test_an_interval_is_read_if_it_fits_its_precision(lake, tmp_path, kind, shape):  # noqa: F811
+    query = f"SELECT v::text FROM read_csv('{tmp_path}/a.csv', columns => 'n int, v {kind}')"
+    write(tmp_path / "a.csv", "n,v\n1," + shape % "00:00:01.5")
+    assert lake.value(query) == shape % "00:00:01.5"
+    write(tmp_path / "a.csv", "n,v\n1," + shape % "00:00:01.55")
+    with pytest.raises(psycopg.Error, match="would have to be cut"):
+        lake.query(query)

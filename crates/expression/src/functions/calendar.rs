@@ -330,7 +330,7 @@ pub(super) fn rounded_moment(microseconds: i64, digits: i64, data_type: &DataTyp
     rounded(microseconds.saturating_sub(origin), digits).saturating_add(origin)
 }
 
-/// Rounds times or timestamps, or arrays of them, to so many digits after the point.
+/// Rounds times, timestamps or intervals, or arrays of them, to so many digits after the point.
 pub fn with_second_digits(moments: &ArrayRef, digits: u8) -> Result<ArrayRef> {
     super::conversions::map_elements(moments, &|moments| {
         let data_type = moments.data_type();
@@ -340,6 +340,10 @@ pub fn with_second_digits(moments: &ArrayRef, digits: u8) -> Result<ArrayRef> {
                 TimeTz { microseconds: rounded(value.microseconds, digits.into()), ..value }.packed()
             };
             return time_tz::from_packed(time_tz::packed(moments)?.unary_opt(round), data_type);
+        }
+        if let Some(intervals) = moments.as_primitive_opt::<IntervalMonthDayNanoType>() {
+            let round = |value| rounded_interval(value, digits.into());
+            return Ok(Arc::new(intervals.try_unary::<_, IntervalMonthDayNanoType, _>(round)?));
         }
         let microseconds = arrow::compute::cast(moments, &DataType::Int64)?;
         let round = |value| rounded_moment(value, digits.into(), data_type);
@@ -352,8 +356,10 @@ pub fn with_second_digits(moments: &ArrayRef, digits: u8) -> Result<ArrayRef> {
 
 fn round_interval(arguments: &Arguments) -> Result<ArrayRef> {
     let (value, digits) = (arguments.read::<IntervalMonthDayNanoType>(0), arguments.read::<Int64Type>(1));
-    arguments.map::<IntervalMonthDayNanoType>(|row| {
-        let Interval { months, days, microseconds } = value(row).into();
-        interval(months.into(), days.into(), rounded(microseconds, digits(row)).into())
-    })
+    arguments.map::<IntervalMonthDayNanoType>(|row| rounded_interval(value(row), digits(row)))
+}
+
+fn rounded_interval(value: IntervalMonthDayNano, digits: i64) -> Result<IntervalMonthDayNano> {
+    let Interval { months, days, microseconds } = value.into();
+    interval(months.into(), days.into(), rounded(microseconds, digits).into())
 }
