@@ -45,3 +45,13 @@ def test_an_interval_is_read_if_it_fits_its_precision(lake, tmp_path, kind, shap
     write(tmp_path / "a.csv", "n,v\n1," + shape % "00:00:01.55")
     with pytest.raises(psycopg.Error, match="would have to be cut"):
         lake.query(query)
+
+
+def test_a_materialized_view_that_keeps_a_bpchar_takes_a_char_with_a_length(lake, tmp_path):  # noqa: F811
+    """a3f88f76 made such a column of an external table's char(2)."""
+    path = write(tmp_path / "a.csv", "n,v\n1,US\n")
+    lake.query(f"CREATE EXTERNAL TABLE codes (n int, v char(2)) LOCATION '{path}'")
+    lake.query("CREATE VIEW code_view AS SELECT 'DE'::bpchar AS v; CREATE MATERIALIZED VIEW kept_codes AS TABLE code_view")
+    lake.query("CREATE OR REPLACE VIEW code_view AS SELECT v FROM codes")
+    lake.query("REFRESH MATERIALIZED VIEW kept_codes")
+    assert lake.query("TABLE kept_codes") == [("US",)]

@@ -254,8 +254,11 @@ fn check_result_fits(name: &TableRef, table: &Table, result: &TableDefinition) -
     let result = result.stored_columns()?;
     let fits = result.len() == table.columns().len()
         && result.iter().zip(table.columns()).all(|(new, kept)| {
+            // An earlier version gave no length to a `char(n)` of files.
+            let unbounded = SqlType::from(new.sql_type.data_type.clone()).for_column().lowered();
             new.field_id == first_field_id(table, kept)
-                && is_kept_exactly(&new.input_type(), &kept.input_type())
+                && (is_kept_exactly(&new.input_type(), &kept.input_type())
+                    || new.sql_type.string_kind().is_some() && unbounded == kept.input_type())
         });
     if fits {
         return Ok(());
