@@ -20,7 +20,8 @@ def test_a_value_beyond_a_declared_limit_is_refused(lake, tmp_path, source, kind
         name, content = {"csv": ("a.csv", f"n,v\n1,{value}\n"), "json": ("a.json", f'{{"n":1,"v":"{value}"}}'),
                          "parquet": ("a.parquet", {"n": [1], "v": [value]}), "folder": (f"v={value}/a.csv", "n\n1\n")}[source]
         write(tmp_path / folder / name, content)
-        return lake.value(f"SELECT count(*) FROM read_files('{tmp_path / folder}', columns => 'n int, v {kind}') WHERE v >= '{fitting}'")
+        unless_skipped = "OR n = 1" if source == "folder" else ""  # A folder that a filter rules out is not read.
+        return lake.value(f"SELECT count(*) FROM read_files('{tmp_path / folder}', columns => 'n int, v {kind}') WHERE v >= '{fitting}' {unless_skipped}")
 
     assert count("fitting", fitting) == 1
     with pytest.raises(psycopg.Error, match='column "v"'):
@@ -55,3 +56,18 @@ def test_a_materialized_view_that_keeps_a_bpchar_takes_a_char_with_a_length(lake
     lake.query("CREATE OR REPLACE VIEW code_view AS SELECT v FROM codes")
     lake.query("REFRESH MATERIALIZED VIEW kept_codes")
     assert lake.query("TABLE kept_codes") == [("US",)]
+
+
+@pytest.mark.parametrize("name, content", [("a.csv", "n\n1\n"), ("a.json", '{"n":1}'), ("a.parquet", {"n": [1]})])
+@pytest.mark.parametrize("kind, others", [("varchar(2)", ["unknown"]), ("text", ["m%FCller", "m%25FCller"])])
+def test_a_refused_name_of_a_folder_fails_only_its_readers(lake, tmp_path, name, content, kind, others):  # noqa: F811
+    for value in "US", *others:
+        write(tmp_path / f"v={value}" / name, content)
+    files = f"read_files('{tmp_path}', columns => 'n int, v {kind}')"
+    assert lake.value(f"SELECT sum(n) FROM {files}") == 1 + len(others)
+    assert lake.query(f"SELECT * FROM {files} WHERE v = 'US'") == [(1, "US")]
+    for selected in "*", "max(v)", "DISTINCT v":
+        with pytest.raises(psycopg.Error, match=others[0]):
+            lake.query(f"SELECT {selected} FROM {files}")
+    with pytest.raises(psycopg.Error, match=others[0]):
+        lake.query(f"SELECT count(*) FROM {files} WHERE v = '{others[0]}'")

@@ -39,9 +39,7 @@ use crossdock_plan::{FileFormat, FileSplit, KeyFilter, Scan};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, Result};
 use crossdock_resources::Resources;
 use crossdock_storage::{Priority, Storage};
-pub use decode::{
-    CacheFiller, CachedColumns, check_declared_limit, may_be_exported_uuid, may_convert, widens,
-};
+pub use decode::{CacheFiller, CachedColumns, may_be_exported_uuid, may_convert, merged_folder, widens};
 pub use footer::Footer;
 use futures::TryFutureExt;
 pub use import::LocalFile;

@@ -126,6 +126,8 @@ pub struct ScanOptions {
     pub is_pruned_by_folders: bool,
     /// Whether its type comes from files that hold it, and would change a folder's name, such as `007`.
     pub misreads_folders: bool,
+    /// The values that two folders would give though they mean different ones, and that must not be read.
+    pub merged_folders: Vec<String>,
     /// The zone of those times that a Parquet file stores without one, where this column has a `timestamptz`. `None` stands for UTC.
     pub zone_of_local_times: Option<String>,
 }

@@ -178,6 +178,7 @@ pub fn may_convert(from: &DataType, to: &DataType) -> bool {
 
 /// The values of a column that the file does not have.
 pub(crate) fn defaults(column: &TableColumn, rows: usize) -> Result<ArrayRef> {
+    super::validation::check_folder(column)?;
     match &column.initial_default {
         Some(value) if column.drops_padding() => Ok(without_padding(&value.0.to_array_of_size(rows)?)),
         Some(value) => Ok(value.0.to_array_of_size(rows)?),

@@ -38,8 +38,8 @@ pub(crate) use self::evolution::{FILLED_LEAF_BYTES, all_leaves, defaults, evolve
 pub use self::evolution::{may_be_exported_uuid, may_convert, widens};
 pub use self::recording::{CacheFiller, CachedColumns};
 pub(crate) use self::unsampled::unsampled_column;
-pub(crate) use self::validation::check_against_folder;
-pub use self::validation::check_declared_limit;
+pub use self::validation::merged_folder;
+pub(crate) use self::validation::{check_against_folder, check_declared_limit};
 use crate::calendar::LegacyCalendar;
 use crate::fetch::Fetcher;
 use crate::rows::Rows;

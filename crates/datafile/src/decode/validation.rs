@@ -18,7 +18,7 @@ use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::DataType;
 use crossdock_expression::{cast, refuse_invalid_values, shown, within};
 use crossdock_plan::{Extension, TableColumn, TypeModifier, has_part};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 
 use crate::Footer;
 use crate::write::{foreign_text_key, normalized_text, with_normalized_parts, without_padding};
@@ -69,7 +69,7 @@ fn declared_limit(column: &TableColumn) -> Option<TypeModifier> {
 }
 
 /// Fails if a table would refuse or change one of `values` for that limit. Only the padding of a `char(n)` means nothing.
-pub fn check_declared_limit(values: &ArrayRef, column: &TableColumn) -> Result<()> {
+pub(crate) fn check_declared_limit(values: &ArrayRef, column: &TableColumn) -> Result<()> {
     let Some(limit) = declared_limit(column) else { return Ok(()) };
     let values = cast(values, &column.input_type())?;
     let fitted = within(&values, limit)?;
@@ -78,6 +78,25 @@ pub fn check_declared_limit(values: &ArrayRef, column: &TableColumn) -> Result<(
     }
     let kind = if column.sql_type.rounds_seconds() { ErrorKind::InvalidText } else { ErrorKind::TextTooLong };
     Err(kind.with(format!("a value would have to be cut to fit {}", column.sql_type)))
+}
+
+/// Fails if the value that a file's folder gives to `column` must not be read.
+pub(super) fn check_folder(column: &TableColumn) -> Result<()> {
+    let Some(value) = &column.initial_default else { return Ok(()) };
+    let text = value.0.try_as_str().flatten();
+    if let Some(merged) = column.scan.merged_folders.iter().find(|merged| Some(merged.as_str()) == text) {
+        return Err(merged_folder(&column.name, merged));
+    }
+    check_declared_limit(&value.0.to_array()?, column)
+        .map_err(|error| error.context(format_args!("the folder {} of column \"{}\"", value.0, column.name)))
+}
+
+pub fn merged_folder(name: &str, value: &str) -> Error {
+    ErrorKind::BadFile
+        .with(format!(
+            "the folder {name}={value} has escapes that are not valid, and would give the value of another"
+        ))
+        .with_hint("Rename it, or read the two folders apart.")
 }
 
 /// Some writers store durations as times, which may then lie outside the day.

@@ -4,9 +4,10 @@ use std::collections::HashSet;
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::DataType;
+use crossdock_datafile::merged_folder;
 use crossdock_datafile::text::{Conversion, type_of_all};
 use crossdock_expression::cast;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 use crossdock_storage::odd_keys;
 use datafusion_common::ScalarValue;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
@@ -72,19 +73,18 @@ impl PathColumn {
         if are_distinct && !has_versions { data_type } else { DataType::Utf8View }
     }
 
-    /// Fails if a name that cannot be decoded, such as `M%FCller`, is what another decodes to, as `M%25FCller` does.
-    pub fn check_names_stay_apart(&self) -> Result<()> {
+    /// The names that cannot be decoded, such as `M%FCller`, and are what another decodes to, as `M%25FCller` does.
+    pub(super) fn merged_values(&self) -> Vec<String> {
         let values = |is_undecoded: bool| {
             let keys = self.keys.iter().flatten().filter(move |key| key.is_undecoded == is_undecoded);
             keys.filter_map(|key| key.value.as_deref())
         };
-        let undecoded: HashSet<_> = values(true).collect();
-        let Some(value) = values(false).find(|value| undecoded.contains(value)) else { return Ok(()) };
-        let message = format!(
-            "the folder {}={value} has escapes that are not UTF-8, and would give the value of another",
-            self.name
-        );
-        Err(ErrorKind::BadFile.with(message).with_hint("Rename it, or read the two folders apart."))
+        let mut undecoded: HashSet<_> = values(true).collect();
+        values(false).filter(|value| undecoded.remove(value)).map(str::to_owned).collect()
+    }
+
+    pub fn check_names_stay_apart(&self) -> Result<()> {
+        self.merged_values().first().map_or(Ok(()), |value| Err(merged_folder(&self.name, value)))
     }
 
     /// Whether the names are labels, such as `007`, that would lose their spelling as values of `data_type`.

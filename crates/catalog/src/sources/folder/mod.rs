@@ -20,9 +20,9 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
+use crossdock_datafile::Footer;
 use crossdock_datafile::prune::Bounds;
 use crossdock_datafile::text::Conversion;
-use crossdock_datafile::{Footer, check_declared_limit};
 use crossdock_expression::cast;
 use crossdock_plan::{Extension, FileFormat, FileSet, SqlType, TableColumn, TextFormat, with_strings_as};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Result};
@@ -338,6 +338,8 @@ impl Folder {
         }
         for (column, number) in columns.iter_mut().zip(1..) {
             column.field_id = -number;
+            let given = from_paths.iter().find(|given| given.name == column.name);
+            column.scan.merged_folders = given.map(PathColumn::merged_values).unwrap_or_default();
         }
         TableColumn::ignore_case(&mut columns);
         if !is_declared {
@@ -416,16 +418,13 @@ fn exact_bounds(values: &ArrayRef) -> Bounds {
 
 /// What the folders' names are as values of `column`.
 fn values_in(given: &PathColumn, column: &TableColumn, zone: Option<&str>) -> Result<ArrayRef> {
-    given.check_names_stay_apart()?;
     let written = match column.extension() {
         Some(Extension::Uuid) => column.input_type(),
         _ => column.data_type.clone(),
     };
     let values =
         hive::values_of(given.keys.iter().map(Option::as_ref), &written, Conversion::Declared { zone });
-    let stored =
-        |values| check_declared_limit(&values, column).and_then(|()| cast(&values, &column.data_type));
-    values.and_then(stored).map_err(|error| {
+    values.and_then(|values| cast(&values, &column.data_type)).map_err(|error| {
         error
             .context(format_args!("the folders of column \"{}\"", column.name))
             .with_hint("To ignore the folders, give hive_partitioning => false.")
