@@ -6,7 +6,7 @@ use std::path::{Component, PathBuf};
 
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::odd_keys::unmarked;
-use crossdock_storage::{ListedFile, Storage, canonical_url};
+use crossdock_storage::{ListedFile, Storage, canonical_url, split_url};
 use futures::{StreamExt, TryStreamExt, stream};
 use regex_automata::meta::Regex;
 
@@ -19,7 +19,7 @@ pub(super) const WILDCARDS: [char; 3] = ['*', '?', '['];
 pub(crate) fn absolute_url(given: &str) -> Result<String> {
     let url = canonical_url(given);
     if url.contains("://") && !url.starts_with("file://") {
-        return Ok(url.trim_end_matches('/').to_owned());
+        return Ok(without_spare_slashes(url.trim_end_matches('/')));
     }
     let path = match (url.strip_prefix("file://"), url.strip_prefix("~/").zip(std::env::home_dir())) {
         (Some(path), _) => PathBuf::from(path),
@@ -34,6 +34,16 @@ pub(crate) fn absolute_url(given: &str) -> Result<String> {
         }
     }
     Ok(format!("file://{}", direct.display()))
+}
+
+/// A listing drops the slashes at both ends of its folder, and its files' URLs must begin as the pattern does.
+fn without_spare_slashes(url: &str) -> String {
+    let (fixed, wanted) = url.split_at(fixed_part(url).len());
+    match split_url(fixed).map(|(bucket, path)| (bucket, path.trim_matches('/'))) {
+        None => url.to_owned(),
+        Some((bucket, "")) => format!("{bucket}{wanted}"),
+        Some((bucket, path)) => format!("{bucket}/{path}{wanted}"),
+    }
 }
 
 /// Such as `_SUCCESS`, `_temporary` and `.part-0.crc`, but not the folder of a column called `_day`.
