@@ -174,3 +174,10 @@ def test_a_delimiter_inside_values_is_known_only_by_declared_columns(lake, tmp_p
     else:
         with pytest.raises(psycopg.errors.BadCopyFileFormat, match="delimiter =>"):
             lake.query(query)
+
+
+@pytest.mark.parametrize("nulls, values", [(65_535, 0), (65_536, 0), (65_537, 0), (300_000, 0), (3_000_000, 0), (65_536, 2), (1_500_000, 2)])
+def test_an_export_that_begins_with_many_nulls_gains_no_row(lake, tmp_path, nulls, values):  # noqa: F811
+    path = tmp_path / "a.csv"
+    lake.query(f"""COPY (SELECT CASE WHEN n > {nulls} THEN 2000 END AS "2024" FROM generate_series(1, {nulls + values}) n ORDER BY n) TO '{path}'""")
+    assert lake.query(f"""SELECT count(*), count("2024") FROM read_csv('{path}', all_varchar => true)""") == [(nulls + values, values)]

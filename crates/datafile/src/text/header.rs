@@ -18,13 +18,16 @@ use super::quoting::needs_quotes;
 use super::records::Record;
 use super::scalars::type_of_all;
 
+/// So many empty lines in a row count as a file without values.
+pub(super) const MARKED_LINES: usize = 64 << 10;
+
 /// A record that is not a blank line.
 pub(super) struct Line {
     pub record: Record,
     pub end: Position,
     pub follows_blank: bool,
-    /// Whether it ends in a carriage return, and the file has nothing but more of those after it.
-    pub ends_file_in_returns: bool,
+    /// Whether it ends in a carriage return, and only more of those follow: to the file's end, or [`MARKED_LINES`].
+    pub ends_in_returns: bool,
 }
 
 impl Line {
@@ -311,7 +314,7 @@ pub(super) fn is_header_by_quotes(lines: &[Line], dialect: &CsvDialect) -> bool 
                 && dialect.delimiter != b'|'
                 && !needs_quotes(&field.replace('|', "-"), dialect)
         };
-        return first.ends_file_in_returns
+        return first.ends_in_returns
             || (first.has_needless_quotes(dialect) || first.record.fields().any(has_only_bars))
                 && (!rows.is_empty() || first.has_only_words())
                 && rows.iter().all(|row| {

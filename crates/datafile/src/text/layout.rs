@@ -10,7 +10,7 @@ use crossdock_plan::CsvDialect;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::faults::{ENCODING_HINT, Fault, Position};
-use super::header::{Line, has_header, is_header_by_quotes, is_value_of};
+use super::header::{Line, MARKED_LINES, has_header, is_header_by_quotes, is_value_of};
 use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK, Text};
 use super::quoting::{USUAL_DELIMITERS, named_delimiter};
 use super::records::{Record, RecordReader, Syntax};
@@ -208,8 +208,11 @@ impl Head {
                 Ok(true) => head.lines.push(Line {
                     record: std::mem::take(&mut record),
                     end,
-                    ends_file_in_returns: is_whole
-                        && bytes[end.bytes as usize - 1..].iter().all(|&byte| byte == b'\r'),
+                    ends_in_returns: (is_whole || bytes.len() - end.bytes as usize >= MARKED_LINES)
+                        && bytes[end.bytes as usize - 1..]
+                            .iter()
+                            .take(MARKED_LINES)
+                            .all(|&byte| byte == b'\r'),
                     follows_blank: std::mem::take(&mut follows_blank),
                 }),
                 Ok(false) => break,

@@ -10,7 +10,8 @@ use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 
-use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK};
+use super::header::MARKED_LINES;
+use super::input::BYTE_ORDER_MARK;
 use super::layout::Layout;
 use super::quoting::needs_quotes;
 use crate::WrittenFile;
@@ -75,6 +76,9 @@ fn write_csv(batch: &RecordBatch, dialect: &CsvDialect, text: &mut Vec<u8>) -> R
 /// Puts the header before the first `rows`, in the plainest form that a reader tells from them: as it is, in quotes, or
 /// in quotes after a byte order mark. If even that fails and the file has no values, its lines end in carriage returns.
 fn with_header(rows: &[u8], target: &WriteTarget, dialect: &CsvDialect) -> Vec<u8> {
+    // A reader may not look past so many empty lines.
+    let is_blank = rows.iter().take(MARKED_LINES).all(|&byte| byte == b'\n');
+    let (rows, rest) = rows.split_at(if is_blank { rows.len().min(MARKED_LINES) } else { rows.len() });
     let text_of = |mark: &[u8], quotes_all| {
         let mut text = mark.to_vec();
         let names = target.columns.iter().map(|column| Some(column.name.as_str()));
@@ -89,11 +93,13 @@ fn with_header(rows: &[u8], target: &WriteTarget, dialect: &CsvDialect) -> Vec<u
     };
     let mut unmarked = [false, true].into_iter().map(|quotes_all| text_of(b"", quotes_all));
     let mut text = unmarked.find(is_read_back).unwrap_or_else(|| text_of(BYTE_ORDER_MARK, true));
-    // So few rows are the whole file, and a reader sees their end.
-    if text.len() < BUFFER_BYTES && rows.iter().all(|&byte| byte == b'\n') && !is_read_back(&text) {
+    if is_blank && !is_read_back(&text) {
         let header_end = text.len() - rows.len() - 1;
         text[header_end..].fill(b'\r');
+        // The last return must not join the next line's break.
+        text.extend(rest.first().map(|_| b'\n'));
     }
+    text.extend(rest);
     text
 }
 
