@@ -1,7 +1,9 @@
 """A length or a precision that is declared for files in place holds for every value that is read."""
+import json
 from datetime import datetime, time, timezone
 
 import psycopg
+import pyarrow as pa
 import pytest
 from lake.files import lake, write  # noqa: F401
 
@@ -71,3 +73,17 @@ def test_a_refused_name_of_a_folder_fails_only_its_readers(lake, tmp_path, name,
             lake.query(f"SELECT {selected} FROM {files}")
     with pytest.raises(psycopg.Error, match=others[0]):
         lake.query(f"SELECT count(*) FROM {files} WHERE v = '{others[0]}'")
+
+
+@pytest.mark.parametrize("ending", ["json", "parquet"])
+@pytest.mark.parametrize("kind, value, part", [
+    ("struct(n int, a varchar(%d))", {"n": 1, "a": "abc"}, "(s).a"), ("struct(a char(%d)[])[]", [{"a": ["abc"]}], "s[1].a[1]"),
+    ("struct(b struct(a varchar(%d)))", {"b": {"a": "abc"}}, "((s).b).a"), ("map(text, varchar(%d))", {"a": "abc"}, "s['a']"),
+])
+def test_a_declared_length_holds_inside_structs_and_maps(lake, tmp_path, ending, kind, value, part):  # noqa: F811
+    stored = pa.array([value, None], pa.map_(pa.string(), pa.string()) if kind.startswith("map") else None)
+    path = write(tmp_path / f"a.{ending}", json.dumps({"s": value}) + "\n{}" if ending == "json" else {"s": stored})
+    query = f"SELECT {part} FROM read_files('{path}', columns => 's {kind}') ORDER BY 1"
+    assert lake.query(query % 3) == [("abc",), (None,)]
+    with pytest.raises(psycopg.errors.StringDataRightTruncation):
+        lake.query(query % 2)

@@ -38,3 +38,9 @@ def test_kn23_a_random_prefix_of_delta_lake_is_refused_though_its_keys_cannot_se
     place.proxy.always(lambda request: not re.search("orders(/|%2F)us", request.path), lambda _: s3_error(403, "AccessDenied"))
     with suppress(psycopg.errors.FeatureNotSupported):
         assert place.cluster.query(f"SELECT n FROM '{place.url}/orders/us'") == []
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="k2i in journal/open-bugs.md")
+def test_k2i_a_length_inside_a_tables_struct_is_enforced(place):  # noqa: F811
+    with pytest.raises(psycopg.errors.StringDataRightTruncation):
+        place.cluster.query("CREATE TABLE short_member (s struct(a varchar(2))); INSERT INTO short_member VALUES ({'a': 'abc'})")

@@ -67,6 +67,8 @@ pub struct FileSet {
     pub options: BTreeMap<String, String>,
     /// Empty if they are to be inferred.
     pub columns: Vec<(String, SqlType)>,
+    /// The lengths and precisions inside their structs and maps. A path has the place of a column, and of each child.
+    pub inner_limits: Vec<(Vec<usize>, crate::TypeModifier)>,
 }
 
 /// Picks one version of a table.

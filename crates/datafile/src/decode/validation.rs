@@ -37,7 +37,7 @@ impl Footer {
                 || self.has_foreign_text(field)
         };
         match column.extension() {
-            _ if self.unsupported_type(field, column).is_some() || declared_limit(column).is_some() => true,
+            _ if self.unsupported_type(field, column).is_some() || has_declared_limit(column) => true,
             Some(Extension::Uuid) => {
                 *self.fields()[field].data_type() != DataType::FixedSizeBinary(UUID_BYTES as i32)
             }
@@ -68,8 +68,20 @@ fn declared_limit(column: &TableColumn) -> Option<TypeModifier> {
     column.sql_type.modifier.filter(|modifier| column.field_id < 0 && !modifier.holds(None))
 }
 
-/// Fails if a table would refuse or change one of `values` for that limit. Only the padding of a `char(n)` means nothing.
+fn has_declared_limit(column: &TableColumn) -> bool {
+    declared_limit(column).is_some() || column.children.iter().any(has_declared_limit)
+}
+
+/// Fails if a table would refuse or change a part of `values` for its limit. Only the padding of a `char(n)` means nothing.
 pub(crate) fn check_declared_limit(values: &ArrayRef, column: &TableColumn) -> Result<()> {
+    for (place, child) in column.children.iter().enumerate().filter(|(_, child)| has_declared_limit(child)) {
+        let part = match values.data_type() {
+            DataType::List(_) => values.as_list::<i32>().values(),
+            DataType::Map(..) => values.as_map().entries().column(place),
+            _ => values.as_struct().column(place),
+        };
+        check_declared_limit(part, child)?;
+    }
     let Some(limit) = declared_limit(column) else { return Ok(()) };
     let values = cast(values, &column.input_type())?;
     let fitted = within(&values, limit)?;

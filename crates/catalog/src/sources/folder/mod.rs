@@ -325,6 +325,11 @@ impl Folder {
         } else {
             shape.columns.clone()
         };
+        for (path, limit) in &self.set.inner_limits {
+            let part =
+                path[1..].iter().fold(&mut columns[path[0]], |column, &place| &mut column.children[place]);
+            part.sql_type.modifier = Some(*limit);
+        }
         for column in from_paths.iter_mut() {
             let mut names = columns.iter().map(|known| &known.name);
             let loosely = names.clone().find(|name| name.eq_ignore_ascii_case(&column.name));
