@@ -128,3 +128,10 @@ def test_a3f88f76s_queries_guess_also_for_files_that_the_upgrade_did_not_see(clu
     write(pivot, "fruit,2024\nApple,5\n")
     assert cluster.query("TABLE v ORDER BY 1") == [("Ann", 1, "a;b"), ("Bob", 2, "c")]
     assert cluster.query("TABLE x") == [("Apple", 5)]
+
+
+def test_a3f88f76s_external_tables_go_on_ignoring_their_lengths(cluster, tmp_path):
+    path = write(tmp_path / "a.json", '{"v":"abc","s":{"a":"abc"},"c":"a"}')
+    cluster.query(f"CREATE EXTERNAL TABLE x (v varchar(2), s struct(a varchar(2)), c char(2)) LOCATION '{path}'; CREATE VIEW above AS TABLE x")
+    store_as_a3f88f76_did(cluster)
+    assert cluster.restore().query("SELECT v, (s).a, c FROM above") == [("abc", "abc", "a ")]

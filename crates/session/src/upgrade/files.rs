@@ -21,6 +21,7 @@ pub async fn with_readings_of(format: u32, query: &str, catalog: &Transaction) -
             2 => catalog.with_early_csv(FileSet::clone(files), format).await?,
             _ => catalog.with_format_3_csv(FileSet::clone(files)).await?,
         };
+        let amended = without_limits(amended);
         if amended != **files {
             calls.insert(place.start, (place.end, call_of(&name.schema, &amended)));
         }
@@ -34,6 +35,14 @@ fn amended(files: &FileSet, reading: Format1Reading) -> FileSet {
     let with_digits = |data_type| SqlType { data_type, modifier: Some(TypeModifier::Scale) };
     files.columns.extend(reading.columns.into_iter().map(|(name, data_type)| (name, with_digits(data_type))));
     files
+}
+
+/// Earlier builds ignored lengths and precisions. That of a `char(n)` stays, since it also pads.
+fn without_limits(mut files: FileSet) -> FileSet {
+    for (_, declared) in &mut files.columns {
+        declared.modifier = declared.modifier.filter(|modifier| modifier.holds(None));
+    }
+    FileSet { inner_limits: Vec::new(), ..files }
 }
 
 fn call_of(function: &str, files: &FileSet) -> String {
