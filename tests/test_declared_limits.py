@@ -61,7 +61,7 @@ def test_a_materialized_view_that_keeps_a_bpchar_takes_a_char_with_a_length(lake
 
 
 @pytest.mark.parametrize("name, content", [("a.csv", "n\n1\n"), ("a.json", '{"n":1}'), ("a.parquet", {"n": [1]})])
-@pytest.mark.parametrize("kind, others", [("varchar(2)", ["unknown"]), ("text", ["m%FCller", "m%25FCller"])])
+@pytest.mark.parametrize("kind, others", [("varchar(2)", ["unknown"]), ("text", ["m%FCller", "m%25FCller"]), ("text", ["top1%", "top1%25"])])
 def test_a_refused_name_of_a_folder_fails_only_its_readers(lake, tmp_path, name, content, kind, others):  # noqa: F811
     for value in "US", *others:
         write(tmp_path / f"v={value}" / name, content)

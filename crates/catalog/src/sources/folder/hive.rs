@@ -20,7 +20,7 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'
 pub struct Key {
     pub name: String,
     pub value: Option<String>,
-    /// Whether the value has escapes that are not UTF-8, and so stands as it is written.
+    /// Whether the value has a lone `%`, or escapes that are not UTF-8, which stand as they are written.
     pub is_undecoded: bool,
 }
 
@@ -120,7 +120,9 @@ pub fn keys_of(path: &str, shared_depth: usize) -> Vec<Key> {
     let decoded = |text: &str| percent_decode_str(text).decode_utf8().unwrap_or(text.into()).into_owned();
     let key = |folder: &&str| {
         let (name, value) = folder.split_once('=').filter(|(name, _)| !name.is_empty())?;
-        let is_undecoded = percent_decode_str(value).decode_utf8().is_err();
+        let is_escape = |rest: &str| rest.bytes().take_while(u8::is_ascii_hexdigit).count() >= 2;
+        let is_undecoded =
+            percent_decode_str(value).decode_utf8().is_err() || !value.split('%').skip(1).all(is_escape);
         Some(Key { name: decoded(name), value: (value != NULL).then(|| decoded(value)), is_undecoded })
     };
     let path = odd_keys::unmarked(path);
