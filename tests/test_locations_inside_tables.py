@@ -58,3 +58,17 @@ def test_the_data_folder_of_an_iceberg_table_is_refused_if_its_keys_cannot_look_
     with pytest.raises(psycopg.errors.FeatureNotSupported, match="plain_folder"):
         place.cluster.query(query.format(""))
     assert place.cluster.value(query.format(", plain_folder => true")) == 2
+
+
+@pytest.mark.parametrize("sign", [f"{0:020}.json", "_last_checkpoint", "deletion vector", "mapped column", "Iceberg's name"])
+def test_any_folder_is_refused_if_something_within_reach_shows_a_table(place, sign):  # noqa: F811
+    key = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+    place.proxy.always(lambda request: "list-type" in request.path and not re.search("orders(/|%2F)us", request.path), lambda _: s3_error(403, "AccessDenied"))
+    query = f"SELECT count(*) FROM '{place.url}/orders/us/*.parquet'"
+    place.put("orders/us/a.parquet", parquet_of(n=[1]))
+    assert place.cluster.value(query) == 1
+    name, column = {"deletion vector": (f"us/deletion_vector_{key}.bin", "n"), "mapped column": ("us/b.parquet", f"col-{key}"),
+                    "Iceberg's name": (f"us/00000-0-{key}.parquet", "n")}.get(sign, (f"_delta_log/{sign}", "n"))
+    place.put(f"orders/{name}", parquet_of(**{column: [1]}))
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        place.cluster.query(query)

@@ -1,7 +1,6 @@
 # A location inside a Delta table gives deleted rows
 
-Wrong answer (kn23). Fixed, unless the keys cannot list above a folder that is named neither as a partition nor as Iceberg's `data`.
-There, every answer that the keys can get is that of a plain folder.
+Wrong answer (kn23, k2k). Fixed, unless the keys can neither list nor read above a folder, and nothing in it shows a table.
 
 **How it showed.** A location on `orders/region=north` gave deleted and doubled rows. One on `orders` was refused.
 
@@ -17,13 +16,16 @@ whose parent cannot be listed would close all locations whose keys are limited b
 
 **Found by** the outside test of known issues at a3f88f76.
 
-**Why the rest cannot be fixed.** With keys that see nothing above the folder, only its own name and its files can tell.
+**Found later** by the outside test of files at a7c98394 (k2k): this page wrongly said that nothing more could be known. Keys that may not list can often read, so Delta Lake's first commit and
+`_last_checkpoint` are now asked for by name, at two requests for each folder that may not be listed. Deletion vectors and mapped columns count as signs, and Iceberg's names count in any folder.
+
+**What is left.** With keys that may neither list nor read above the folder, only its own name and its files can tell.
 
 | Format | Its folders below the table's | Known by |
 |---|---|---|
 | Iceberg, Hudi, Paimon, DuckLake, Hive's transactional tables | Any | The names of the files or their folders |
 | Delta Lake, Spark's streams | `region=north` | The sign in the name |
-| Delta Lake with random prefixes | Two letters or digits, such as `us` or `01` | Nothing |
+| Delta Lake with random prefixes | Two letters or digits, such as `us` or `01` | A deletion vector or a mapped column, if it has one |
 
 Spark names the files of the last kind as it names those of a plain folder `sales/us`, and every other request is denied for both. To refuse one is to refuse the other.
 `tests/known_issues/test_open_files.py` has the case.

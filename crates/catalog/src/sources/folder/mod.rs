@@ -112,6 +112,9 @@ impl Folder {
             check_one_format(&listed)?;
         }
         let mut shape = Shape::of(&files, &listed, format, &given, !self.set.columns.is_empty()).await?;
+        if !given.flag("plain_folder", false)? && !self.roots()?.iter().any(|root| **root == **first) {
+            table_formats::check_columns(&self.set.patterns[0], &shape.columns)?;
+        }
         let mut from_paths = self.path_columns(&listed, &shape, &given)?;
         let mut columns = self.columns(&mut shape, &mut from_paths)?;
         if given.flag(FILENAME, false)? && shape.has(FILENAME) {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
+use crossdock_plan::TableColumn;
 use crossdock_protocol::{Access, Error, ErrorKind, Grant, Result};
 use crossdock_storage::{ListedFile, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,6 +19,7 @@ use super::listings::{Depth, Listings, folders_above};
 use crate::version::CONCURRENT_READS;
 
 const ICEBERG: &str = "an Iceberg table";
+const DELTA: &str = "a Delta Lake table";
 const DELTA_LOG: &str = "_delta_log";
 const HUDI: &str = "a Hudi table";
 const PAIMON: &str = "a Paimon table";
@@ -25,7 +27,7 @@ const PAIMON: &str = "a Paimon table";
 /// Each has a format, the folder of its log within a table's, and the names of the files that prove that to be one.
 static LOGS: LazyLock<[(&str, &str, Regex); 5]> = LazyLock::new(|| {
     [
-        ("a Delta Lake table", DELTA_LOG, regex("")),
+        (DELTA, DELTA_LOG, regex("")),
         ("the output of a Spark stream", "_spark_metadata", regex("")),
         (HUDI, ".hoodie", regex("")),
         (
@@ -52,6 +54,8 @@ static DATA_FILES: LazyLock<[(&str, Regex); 4]> = LazyLock::new(|| {
     ]
 });
 
+static DELETION_VECTOR: LazyLock<Regex> = LazyLock::new(|| regex(r"/deletion_vector_[0-9a-f-]{36}\.bin$"));
+
 /// A log is known by the first page of its listing.
 const PROBED_FILES: usize = 1000;
 
@@ -72,6 +76,10 @@ pub(super) async fn check_listed(
         let is_inside = storage.access().grant_for(&format!("{folder}/")).is_some();
         let storage = if is_inside { storage.clone() } else { with_whole_bucket(storage, file) };
         let service = storage.service_of(folder);
+        let known = listings.recall(service, folder, Depth::OneLevel).filter(|_| !is_plain);
+        if known.is_some_and(|known| known.files.iter().any(|file| DELETION_VECTOR.is_match(&*file.id.url))) {
+            return Err(refusal(folder, DELTA));
+        }
         for (format, log_name, proof) in &*LOGS {
             let log = format!("{folder}/{log_name}");
             let check =
@@ -88,6 +96,9 @@ pub(super) async fn check_listed(
                             Some(found) => check(&found),
                             None if !is_plain && *log_name == DELTA_LOG && leads_into_table(folder, file) => {
                                 Err(doubt_about(folder))
+                            }
+                            None if *log_name == DELTA_LOG => {
+                                check(&delta_files_by_name(&storage, &log).await?)
                             }
                             None => Ok(()),
                         }
@@ -145,16 +156,36 @@ fn with_whole_bucket(storage: &Storage, file: &str) -> Storage {
 
 /// `None` if the folder may not be listed.
 async fn probe(storage: &Storage, folder: &str) -> Result<Option<Vec<ListedFile>>> {
-    match storage.list_files(folder, PROBED_FILES).await {
+    unless_denied(storage.list_files(folder, PROBED_FILES).await)
+}
+
+/// Keys that may not list a log may still read it. It has its first commit, or else a checkpoint.
+async fn delta_files_by_name(storage: &Storage, log: &str) -> Result<Vec<ListedFile>> {
+    let find = |name| async move { unless_denied(storage.find_file(&format!("{log}/{name}")).await) };
+    let (first, checkpoint) = tokio::try_join!(find("00000000000000000000.json"), find("_last_checkpoint"))?;
+    Ok(first.into_iter().chain(checkpoint).flatten().collect())
+}
+
+fn unless_denied<T>(answer: Result<T>) -> Result<Option<T>> {
+    match answer {
         Err(error) if matches!(error.kind, ErrorKind::Forbidden | ErrorKind::Configuration) => Ok(None),
-        listed => listed.map(Some),
+        answer => answer.map(Some),
+    }
+}
+
+/// Fails if the files at `url` have the names that Delta Lake maps a table's columns to.
+pub(super) fn check_columns(url: &str, columns: &[TableColumn]) -> Result<()> {
+    static MAPPED: LazyLock<Regex> = LazyLock::new(|| regex(r"^col-[0-9a-f-]{36}$"));
+    match columns.iter().any(|column| MAPPED.is_match(&column.name)) {
+        true => Err(refusal(url, DELTA)),
+        false => Ok(()),
     }
 }
 
 /// Whether the way from `folder` to `file` begins with a partition, or is that from an Iceberg table to a data file.
 fn leads_into_table(folder: &str, file: &str) -> bool {
     static WAY: LazyLock<Regex> = LazyLock::new(|| {
-        regex(r"^([^/]*=[^/]*/|data/(.*/)?(\d{5}-\d+|\d{8}_\d{6}_\d{5}_[a-z0-9]{5})-[0-9a-f-]{36})")
+        regex(r"^([^/]*=[^/]*/|(.*/)?(\d{5}-\d+|\d{8}_\d{6}_\d{5}_[a-z0-9]{5})-[0-9a-f-]{36})")
     });
     WAY.is_match(&file[folder.len() + 1..])
 }
