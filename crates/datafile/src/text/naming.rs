@@ -74,9 +74,9 @@ pub(super) fn are_names(columns: &[(&str, Vec<&str>)]) -> bool {
     columns.iter().any(is_usual_name) || 2 * columns.iter().filter(has_sign).count() > columns.len()
 }
 
-/// Whether `field` has a usual name in it, or is spelled as only names are.
+/// Whether `field` has only usual names in it. A row of sums is called `total` too.
 pub(super) fn is_plainly_a_name(field: &str) -> bool {
-    field.contains('_') || words_of(field).any(is_usual)
+    words_of(field).all(is_usual) && !matches!(field.to_lowercase().as_str(), "total" | "totals")
 }
 
 fn is_rare(fields: &[&str], holds: impl Fn(&str) -> bool) -> bool {
