@@ -104,7 +104,7 @@ impl Janitor {
     ///
     /// A successor may have adopted earlier epochs' data, and ours if we have made checkpoints. So that is deleted only
     /// while we are confirmed, which takes the catalog's store. If that is away, no successor can start, and only earlier
-    /// epochs' data waits for a later sweep. If we are confirmed, a later epoch's data is what a restore has given up.
+    /// epochs' data waits for a later sweep.
     async fn garbage_among(&self, mut paths: Vec<String>) -> Result<Vec<String>> {
         paths.retain(|path| self.is_garbage(path));
         let is_own = |path: &String| {
@@ -132,6 +132,6 @@ impl Janitor {
             }
             Spooled::Copy(stage, id) => self.control.needs_object(stage, id),
         };
-        !is_needed
+        query.epoch <= self.epoch && !is_needed
     }
 }

@@ -40,30 +40,7 @@ pub(crate) async fn run(control: Arc<Control>, catalog: Catalog) {
     add_orphans(&control, &catalog, found);
     catalog.begin_cleaning();
     control.orphans.loaded.cancel();
-    let clear_given_up = async {
-        while may_have_garbage && let Err(error) = delete_given_up(&control, &catalog).await {
-            tracing::warn!(%error, "cannot delete the checkpoints that a restore gave up");
-            sleep(SWEEP_INTERVAL).await;
-        }
-    };
-    tokio::join!(
-        expire_orphans(&control),
-        keep_saving(&control),
-        keep_sweeping(&control, may_have_garbage),
-        clear_given_up
-    );
-}
-
-/// A later epoch's checkpoint is no successor's if we are confirmed after it was listed. So a restore has given it up.
-async fn delete_given_up(control: &Control, catalog: &Catalog) -> Result<()> {
-    let choose = |mut paths: Vec<String>| async move {
-        paths.retain(|path| checkpoint::query_at(path).is_some_and(|query| query.epoch > control.epoch));
-        if !paths.is_empty() {
-            catalog.confirm_epoch().await?;
-        }
-        Ok(paths)
-    };
-    control.storage.delete_chosen(FOLDER, choose).await
+    tokio::join!(expire_orphans(&control), keep_saving(&control), keep_sweeping(&control, may_have_garbage));
 }
 
 /// Returns how many objects there are, including those that cannot be read.
