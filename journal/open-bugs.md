@@ -278,6 +278,7 @@ Worst first.
 - kn35, kn42 and kn43 above.
 - The mix's p99 was 1.27 s in one round. A check of repeated pages saw 20 under load, where 15 are allowed.
 - Workers that are all silent are given up after 12 s, where the promise says 5.
+- Seen once under load: in `test_a_standby_serves_reads_after_…[2-a worker returns]` the standby took no write for 60 s. 64 more runs passed. Two clusters may have drawn the same addresses, which the harness now prevents.
 - Seen once, in a check of promises on S3 (seed 1090104): a cancel took 9 s to pass a draining coordinator, which breaks D56.
 - Seen once each: a dbt snapshot with a quotient gains a false row, and a false warning of equality deletes.
 - Seen once: `test_exports.py::test_the_patterns_of_one_query_agree_about_a_file_that_another_program_changes[moved]` failed. Its output was not kept, and 40 more runs passed.

@@ -67,6 +67,16 @@ def free_ports(host, count):
     return list(ports)
 
 
+def claim_subnet() -> tuple[str, socket.socket]:
+    """Loopback addresses that no other cluster takes while the socket is open. Workers' ports are the same in every cluster."""
+    claim = socket.socket(socket.AF_UNIX)
+    while True:
+        subnet = f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"
+        with suppress(OSError):
+            claim.bind(f"\0crossdock-tests-{subnet}")
+            return subnet, claim
+
+
 class Node:
     """One process. `options` and `environment` may be changed between its lives."""
 
@@ -207,7 +217,7 @@ class Cluster:
                             | {"CROSSDOCK_SECRET": self.secret, "CROSSDOCK_PASSWORD": self.password}
                             | ({"CROSSDOCK_PLAIN_PASSWORDS": "true"} if network else {}))
         self._hosts, self._session, self._spare_connections = network, None, []
-        self._network = network.subnet if network else f"127.{128 + secrets.randbelow(127)}.{secrets.randbelow(256)}"
+        self._network, self._claim = (network.subnet, None) if network else claim_subnet()
         self.host = f"{self._network}.1"
         ports = free_ports("" if network else self.host, 5)
         self.postgres_port, self.http_port, self.flight_port, self.worker_port, self.store_port = ports
