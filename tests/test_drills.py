@@ -87,3 +87,21 @@ def test_a_store_moves_to_a_new_address_once_it_is_stopped_at_the_old(start_clus
     cluster.coordinator.start()
     assert serves_or_exits(cluster), end_of_log(cluster.coordinator)
     assert cluster.value("SELECT sum(a * a) FROM t") == 8
+
+
+@pytest.mark.parametrize("power_cuts", [1, 2])
+def test_a_drills_worker_does_not_stop_a_cluster_that_has_had_a_power_cut_since_the_backup(start_cluster, tmp_path, power_cuts):
+    live = start_cluster(workers=1, stores=power_cuts)
+    drill = start_drill(start_cluster, live, back_up(live, tmp_path / "backup"))
+    stop(*drill.nodes)
+    for number in range(power_cuts):
+        live.query(f"CREATE SCHEMA before{number}")
+        for node in live.nodes:
+            node.kill()
+        live.restore()
+    live.coordinator.should_run = False
+    [spare] = drill.workers
+    spare.options = live.workers[0].options
+    spare.start().should_run = False
+    wait_until(lambda: "served a copy of this cluster" in live.coordinator.log(), "the worker to be refused")
+    assert rows_or_error(live, "CREATE SCHEMA later") == "CREATE SCHEMA"

@@ -9,7 +9,11 @@ Crash (op10). Fixed, unless the live cluster has lost its proof since the backup
 **Fix.** The ids of a recovered or restored cluster's coordinators name the coordinator whose root they began from. The root counts its latest *unbroken* takeovers: by a node that remembers its predecessor, on stores that had not all restarted.
 If a worker's branch began within those, these stores have held our history ever since, so that branch ran on others. The worker is refused, unless the root lists it. The root then names the branch, so the proof outlasts a power cut.
 
-**What is left.** If the live stores and coordinator have all restarted between the backup and the first meeting, or the coordinator has lost its folder, or the root is in a bucket, the worker still stops the coordinator.
+**After a power cut** that proof was gone. So the root also counts takeovers *in place*, at which the first store, the coordinator and a worker all had their folders. Such folders may have gone back to snapshots,
+so this excuses only a branch that began *apart*: on a copy, with no node that remembered the cluster. Its ids say so. A restore by the cluster's own nodes keeps its witnesses.
+The cost: after a real move, the new workers do not stop the old machines if those all start again with their folders.
+
+**What is left.** If a restart of the whole cluster has replaced every worker's folder or the first store's, or the coordinator has lost its folder, or the root is in a bucket, the worker still stops the coordinator.
 It then shows just what the last witness of a rebuilt cluster shows after that has gone back to its backup. Only the operator could tell the two apart, by saying at `recover` that the copy is a drill.
 
 **Cost of the fix.** After a real move, the new workers do not stop the old coordinator if that is started again, with its folder, on old stores that kept running. That cannot be told from a drill.

@@ -243,7 +243,7 @@ impl Campaign<'_> {
         let mut branch = Branch::of(last.coordinator);
         if claim.forks {
             let now = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() as u32);
-            branch = Branch::fork(last.coordinator, now, survey.first.is_moved);
+            branch = Branch::fork(last.coordinator, now, survey.first.is_moved, claim.has_only_new_nodes);
         }
         root.head.coordinator = branch.coordinator_id(root.coordinator);
         root.location = Some(location.clone());

@@ -12,6 +12,8 @@ use uuid::{Builder, Uuid, Version};
 /// A [`digest`] fills the 15 bits above the flag in an id's second field, and these bits of its third.
 const LOW_BITS: u32 = 12;
 const LOW_MASK: u16 = (1 << LOW_BITS) - 1;
+/// The second to fourth bytes of an id's last field, if its branch began apart. Otherwise they are random.
+const APART: [u8; 3] = *b"own";
 
 /// The default stands for the history that began with the cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,24 +21,29 @@ pub struct Branch {
     /// In seconds since 1970, and later than that of the branch that it came from.
     began: u32,
     is_on_a_copy: bool,
+    /// Whether it began on a copy that no node with a memory of the cluster came to, as a drill does.
+    #[serde(default)]
+    pub(crate) began_apart: bool,
     /// The [`digest`] of the coordinator from whose root it began.
     parent: u32,
 }
 
 impl Branch {
     pub fn of(coordinator: Uuid) -> Self {
-        let (began, high, low, _) = coordinator.as_fields();
+        let (began, high, low, rest) = coordinator.as_fields();
         let parent = u32::from(high >> 1) << LOW_BITS | u32::from(low & LOW_MASK);
         match coordinator.get_version() {
-            Some(Version::Custom) => Self { began, is_on_a_copy: high & 1 == 1, parent },
+            Some(Version::Custom) => {
+                Self { began, is_on_a_copy: high & 1 == 1, began_apart: rest[1..4] == APART, parent }
+            }
             _ => Self::default(),
         }
     }
 
     /// Begins a branch from a root that the coordinator `parent` wrote.
-    pub fn fork(parent: Uuid, now_seconds: u32, is_on_a_copy: bool) -> Self {
+    pub fn fork(parent: Uuid, now_seconds: u32, is_on_a_copy: bool, has_only_new_nodes: bool) -> Self {
         let began = now_seconds.max(Self::of(parent).began.saturating_add(1));
-        Self { began, is_on_a_copy, parent: digest(parent) }
+        Self { began, is_on_a_copy, began_apart: is_on_a_copy && has_only_new_nodes, parent: digest(parent) }
     }
 
     pub(crate) fn began_from(self, coordinator: Uuid) -> bool {
@@ -49,7 +56,11 @@ impl Branch {
             return random;
         }
         let high = ((self.parent >> LOW_BITS) as u16) << 1 | u16::from(self.is_on_a_copy);
-        Builder::from_fields(self.began, high, self.parent as u16 & LOW_MASK, random.as_fields().3)
+        let mut rest = *random.as_fields().3;
+        if self.began_apart {
+            rest[1..4].copy_from_slice(&APART);
+        }
+        Builder::from_fields(self.began, high, self.parent as u16 & LOW_MASK, &rest)
             .with_version(Version::Custom)
             .into_uuid()
     }

@@ -104,6 +104,8 @@ pub struct Claim {
     pub is_restore: bool,
     /// Whether the driver is to begin a new [`crate::Branch`].
     pub forks: bool,
+    /// Whether neither this node nor any worker remembers the cluster, except from a copied folder.
+    pub has_only_new_nodes: bool,
     /// Whether there is a sign that another cluster may have gone on from this root. A mere failover gives none.
     pub is_from_backup: bool,
 }
@@ -292,6 +294,8 @@ impl Candidate {
         let lineage = Arc::make_mut(head.lineage.get_or_insert_default());
         let is_unbroken = restore.is_none() && self.follows_directly(survey, last);
         lineage.unbroken_takeovers = if is_unbroken { lineage.unbroken_takeovers + 1 } else { 0 };
+        let is_in_place = is_unbroken || restore.is_none() && self.follows_in_place(survey, last);
+        lineage.takeovers_in_place = if is_in_place { lineage.takeovers_in_place + 1 } else { 0 };
         if !is_unbroken && self.origin != Origin::Standby && !self.has_running_worker_of(last) {
             lineage.last_cold_start = head.epoch.0;
         }
@@ -329,7 +333,15 @@ impl Candidate {
         }
         let forks = restore.is_some() || self.rests_on_recovery(survey) && !self.has_original_witness();
         let is_from_backup = restore.is_some() || self.suspects_backup(survey, last);
-        Decision::Claim(Box::new(Claim { head, is_restore: restore.is_some(), forks, is_from_backup }))
+        let has_only_new_nodes =
+            (self.own.is_none() || self.origin == Origin::CopiedFolder) && !self.has_original_witness();
+        Decision::Claim(Box::new(Claim {
+            head,
+            is_restore: restore.is_some(),
+            forks,
+            has_only_new_nodes,
+            is_from_backup,
+        }))
     }
 
     /// Whether the stores and this node have both stayed with the `last` root since its writer served.
@@ -338,6 +350,20 @@ impl Candidate {
             && !survey.is_on_a_service()
             && self.origin != Origin::CopiedFolder
             && self.own.is_some_and(|own| own.coordinator == last.coordinator)
+    }
+
+    /// Whether the first store, this node and a worker all have the folders with which they served the `last` root's writer.
+    fn follows_in_place<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, last: &Head) -> bool {
+        let knows_writer =
+            |memory: Option<Checkpoint>| memory.is_some_and(|it| it.coordinator == last.coordinator);
+        !survey.first.is_moved
+            && !survey.is_on_a_service()
+            && self.origin != Origin::CopiedFolder
+            && knows_writer(self.own)
+            && self
+                .workers
+                .values()
+                .any(|worker| knows_writer(worker.remembered) && !worker.has_copied_folder)
     }
 
     fn has_original_witness(&self) -> bool {

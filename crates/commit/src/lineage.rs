@@ -30,6 +30,10 @@ pub struct Lineage {
     /// How many of the latest takeovers were by a node that knew its predecessor, on stores that had kept running.
     #[serde(default)]
     pub unbroken_takeovers: usize,
+    /// How many of the latest takeovers were unbroken, or found the store, the coordinator and a worker each with the
+    /// folder that it had under the predecessor.
+    #[serde(default)]
+    pub takeovers_in_place: usize,
     /// The latest epoch that began after the stores, the coordinators and the listed workers may all have been down.
     #[serde(default)]
     pub last_cold_start: u64,
@@ -66,8 +70,10 @@ impl Lineage {
 
     /// Whether `branch` cannot have run on these stores, since they have held this history ever since it left that.
     pub fn ran_elsewhere(&self, branch: Branch) -> bool {
-        let mut unbroken = self.terms.iter().rev().take(self.unbroken_takeovers);
-        self.copies.contains(&branch) || unbroken.any(|&(coordinator, _)| branch.began_from(coordinator))
+        // Folders that are in place may have gone back to snapshots. That hides no branch in which they had no part.
+        let in_place = if branch.began_apart { self.takeovers_in_place } else { 0 };
+        let mut held = self.terms.iter().rev().take(self.unbroken_takeovers.max(in_place));
+        self.copies.contains(&branch) || held.any(|&(coordinator, _)| branch.began_from(coordinator))
     }
 
     /// Returns whether that is news.
