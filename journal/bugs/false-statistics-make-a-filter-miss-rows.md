@@ -1,6 +1,6 @@
 # Another program's false statistics make a filter miss rows
 
-Wrong answer (kn14). Fixed for the statistics of columns.
+Wrong answer (kn14). Fixed, but for a false partition of a file.
 
 **How it showed.** A file read in place holds 777777, and its footer says that the greatest value is 3. `WHERE x > 10` skips it.
 
@@ -30,7 +30,12 @@ Partitions still prune. `trust_statistics`, on a location, a catalog or a table,
 The cost grows with the rows in the partitions that are left, so on billions of unpartitioned rows a short query becomes a scan of one column. Tables that Crossdock has loaded or written since a3f88f76 pay nothing.
 Another tool's equality delete now applies to every older file of its partition, so all of those must be rewritten before it goes.
 
-**What is left.** A manifest's partition values, their summary in the list of manifests, and the range of paths in a position delete are still believed.
+**Summaries and paths.** A list's false summary of partitions hid a manifest, and a position delete's false range of paths brought rows back. Now a summary rules out only a manifest that Crossdock wrote.
+The others are read, and let go at once if no file's partition fits. The coordinator reads each of another program's position delete files, and caches the true range with the manifest.
+Ignoring the range was rejected: with a delete file for each data file, the work would grow with the square of a partition's files.
+The cost, not measured, is a read of every such manifest and delete file whenever the cache lacks it. `tests/test_unchecked_manifests.py` has the tests.
+
+**What is left.** The partition that a manifest gives a file is believed. So is the summary of one of our manifests that another program has copied into its list.
 
 **Test.** `tests/test_unchecked_bounds.py`. Equality deletes have no test with false bounds.
 

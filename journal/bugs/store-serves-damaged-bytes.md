@@ -16,6 +16,7 @@ The test is `test_a_restore_that_was_cut_short_can_be_copied_again`.
 The same test of disks got a wrong answer from such a flipped bit, though the other store's checksums differed.
 Late checksums now say that they are late (t7e). A reader of another tool's file asks for them beside each read, and compares late or missing ones with the other store's. The original wins, and repairs the other. Two late copies that differ give XX001.
 That costs a `HEAD` for each range of such a file, with several stores, and those ranges no longer share a request. While the other store is away, the copy is served as it is.
+Refusing it then would stop reads of all older files of other tools in every outage after an upgrade, since all their checksums are late. A fix needs a mark that a late copy has been compared, and a sweep that sets it. That has not been built.
 The first version still answered wrongly with two late copies, since the Parquet reader then tried each copy by itself.
 
 What is left of t7d has no fix. A file that got late checksums while damaged and was then overwritten with the sound bytes looks just like one that got them while sound and was then damaged.

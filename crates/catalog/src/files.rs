@@ -11,7 +11,7 @@ use crossdock_datafile::{Cache, Footer, Reader, WrittenFile};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileTag, FileVersion, Grant, Result};
 use crossdock_storage::Storage;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use iceberg::io::FileIO;
 use iceberg::spec::{
     FormatVersion, ManifestFile, ManifestListWriter, PartitionField, SchemaRef, Snapshot, TableMetadata,
@@ -28,7 +28,7 @@ use crate::manifest_schema::ManifestSchema;
 use crate::manifest_writer::{self, Entry, Header};
 use crate::sources::connections::Connections;
 use crate::version::CONCURRENT_READS;
-use crate::{CacheSizes, OUTLINE_SUFFIX, checksum, entry, manifest_list, metadata};
+use crate::{CacheSizes, OUTLINE_SUFFIX, checksum, delete_ranges, entry, manifest_list, metadata};
 
 pub(crate) const METADATA_SUFFIX: &str = "metadata.json";
 /// Of a manifest, a list of them, or a table's metadata. Each is held whole, and a user chooses which file is taken for one.
@@ -38,7 +38,8 @@ const MANIFEST_ENTRY_BYTES: usize = 2 << 10;
 const CONCURRENT_DELETIONS: usize = 16;
 const COMMIT_BUFFER_BYTES: usize = 2 << 20;
 
-/// A manifest's version and URL, and the fingerprint of the schema that it was decoded by.
+/// A manifest's version and URL, and the fingerprint of the schema that it was decoded by. That is inverted once its
+/// position deletes have been measured.
 type ManifestKey = (FileVersion, String, u128);
 
 #[derive(Clone)]
@@ -415,6 +416,27 @@ impl Files {
         let schema = schema.clone();
         let load = self.decode(url, move |bytes| Manifest::decode(bytes, &schema).map(Arc::new));
         self.manifests.get_or_load(key, load).await
+    }
+
+    /// Like [`Self::manifest_at`], for those who ask which data files a delete file applies to.
+    pub async fn measured_manifest_at(
+        &self,
+        url: &str,
+        added_by: i64,
+        schema: &Arc<ManifestSchema>,
+    ) -> Result<Arc<Manifest>> {
+        let stated = self.manifest_at(url, added_by, schema).await?;
+        if self.trusts_statistics || !stated.files.iter().any(delete_ranges::has_unchecked_range) {
+            return Ok(stated);
+        }
+        let key = (self.version_of(url, Uuid::nil(), added_by), url.to_owned(), !schema.fingerprint);
+        let schema = schema.clone();
+        let load = async {
+            let mut manifest = self.decode(url, move |bytes| Manifest::decode(bytes, &schema)).await?;
+            delete_ranges::measure(self, &mut manifest, added_by).await;
+            Ok(Arc::new(manifest))
+        };
+        self.manifests.get_or_load(key, load.boxed()).await
     }
 
     /// The whole entries of a manifest's live files, for rewriting them.

@@ -31,6 +31,7 @@ mod contested_names;
 mod continuity;
 mod copies;
 mod definitions;
+mod delete_ranges;
 mod deleted_files;
 mod deletes;
 mod draft;

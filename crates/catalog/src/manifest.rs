@@ -178,12 +178,17 @@ impl Manifest {
 
     /// Which of `files` may hold rows for `scan`. With `tops`, only for the first rows in those orders.
     pub fn files_for(&self, scan: &Scan, tops: &[Top]) -> Vec<usize> {
-        let bounds = |column: usize| self.bounds(&scan.columns[column]);
         let wanted = may_match(scan, self.files.len(), |column| self.bounds(column));
-        let wanted =
-            self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan, bounds));
+        let wanted = &wanted & &self.in_partitions_for(scan);
         let first = may_be_first(scan, tops, self.files.len(), |column| self.bounds(column));
         (&wanted & &first).set_indices().collect()
+    }
+
+    /// For each file, whether its partition may hold rows for `scan`.
+    pub fn in_partitions_for(&self, scan: &Scan) -> BooleanBuffer {
+        let bounds = |column: usize| self.bounds(&scan.columns[column]);
+        let all = BooleanBuffer::new_set(self.files.len());
+        self.partitions.iter().fold(all, |wanted, field| &wanted & &field.may_match(scan, bounds))
     }
 
     /// For each file.

@@ -95,8 +95,11 @@ impl ManifestWriter<'_> {
         let mut decoded = None;
         if !self.removals.touched.is_empty() {
             let schema = self.schemas.of(&listed)?;
-            decoded =
-                Some(self.files.manifest_at(&listed.manifest_path, listed.added_snapshot_id, schema).await?);
+            decoded = Some(
+                self.files
+                    .measured_manifest_at(&listed.manifest_path, listed.added_snapshot_id, schema)
+                    .await?,
+            );
         }
         Ok(Inherited { listed, decoded, dropped: Vec::new() })
     }
@@ -330,4 +333,10 @@ impl Inherited {
 
 pub(crate) fn live_files(manifest: &ManifestFile) -> u64 {
     [manifest.added_files_count, manifest.existing_files_count].into_iter().flatten().map(u64::from).sum()
+}
+
+/// Whether the manifest at `url` has a name such as this module gives.
+pub(crate) fn is_named_by_us(url: &str) -> bool {
+    let id = url.rsplit_once("/manifest-").and_then(|(_, name)| name.strip_suffix(".avro"));
+    id.is_some_and(|id| Uuid::try_parse(id).is_ok())
 }

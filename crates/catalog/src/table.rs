@@ -18,7 +18,7 @@ use crate::deletes::DeleteIndex;
 use crate::files::Files;
 use crate::layout::NAME_MAPPING;
 use crate::lineage::{self, Lineage};
-use crate::manifest::{File, Manifest};
+use crate::manifest::{Content, File, Manifest};
 use crate::provenance::TRUST_STATISTICS;
 use crate::subset::Subset;
 use crate::top::{Containers, Top, may_be_first};
@@ -275,17 +275,24 @@ impl Table {
         tops: &[Top],
     ) -> Result<Manifests<'a>> {
         let first = may_be_first(scan, tops, list.manifests.len(), |column| list.bounds(column));
-        let wanted = &list.may_match(scan) & &first;
+        let wanted = &list.may_match(scan, self.trusts_statistics()) & &first;
         let reads = wanted.set_indices().map(|index| async move {
             let listed = &list.manifests[index];
             if let Some(manifest) = &listed.in_memory {
-                return Ok((listed, manifest.clone()));
+                return Ok(Some((listed, manifest.clone())));
             }
             let manifest = self.files.manifest_at(&listed.url, listed.added_by, &listed.schema).await?;
             listed.counts.check(&listed.url, manifest.files.len() as u64, manifest.rows())?;
-            Ok((listed, manifest))
+            if manifest.files.first().is_none_or(|file| matches!(file.content, Content::Data)) {
+                // What a true summary would have ruled out is not held.
+                let fits = || manifest.in_partitions_for(scan).count_set_bits() > 0;
+                return Ok((listed.has_checked_summary || fits()).then_some((listed, manifest)));
+            }
+            let measured = self.files.measured_manifest_at(&listed.url, listed.added_by, &listed.schema);
+            Ok(Some((listed, measured.await?)))
         });
-        stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await
+        let reads = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS);
+        reads.try_collect::<Vec<_>>().await.map(|found| found.into_iter().flatten().collect())
     }
 
     /// Fails if the file may not be read, or cannot be.

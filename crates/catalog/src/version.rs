@@ -25,6 +25,7 @@ use crate::outline::{self, Outline};
 use crate::partitions::{self, PartitionBounds};
 use crate::past_types::{self, DatedColumns};
 use crate::snapshot::TOTAL_POSITION_DELETES;
+use crate::snapshot_manifests::is_named_by_us;
 use crate::types::sql_literal;
 use crate::{ColumnStatistics, TableStatistics};
 
@@ -85,6 +86,8 @@ pub(crate) struct ListedManifest {
     pub in_memory: Option<Arc<Manifest>>,
     pub schema: Arc<ManifestSchema>,
     pub counts: LiveCounts,
+    /// Whether the list's summary of its partitions is one that Crossdock has computed.
+    pub has_checked_summary: bool,
     /// How many of its files' rows are sure not to have been deleted.
     pub surviving_rows: u64,
     pub spec_id: i32,
@@ -258,10 +261,14 @@ impl ManifestList {
     }
 
     /// Which of the manifests may have files for `scan`.
-    pub fn may_match(&self, scan: &Scan) -> BooleanBuffer {
+    pub fn may_match(&self, scan: &Scan, trusts_statistics: bool) -> BooleanBuffer {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
         let wanted = may_match(scan, self.manifests.len(), |column| self.bounds(column));
-        self.partitions.iter().fold(wanted, |wanted, field| &wanted & &field.may_match(scan, bounds))
+        let is_doubted: BooleanBuffer =
+            self.manifests.iter().map(|listed| !trusts_statistics && !listed.has_checked_summary).collect();
+        self.partitions
+            .iter()
+            .fold(wanted, |wanted, field| &wanted & &(&field.may_match(scan, bounds) | &is_doubted))
     }
 
     /// For each manifest.
@@ -286,6 +293,7 @@ impl ListedManifest {
             in_memory: None,
             schema: schemas.of(listed)?.clone(),
             counts: LiveCounts::of(listed),
+            has_checked_summary: is_named_by_us(&listed.manifest_path),
             surviving_rows: 0,
             spec_id: listed.partition_spec_id,
             sequence: listed.sequence_number,

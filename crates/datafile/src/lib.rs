@@ -18,6 +18,7 @@ mod footer;
 mod import;
 mod limits;
 mod memory;
+mod named_files;
 mod packed;
 pub mod prune;
 mod rows;

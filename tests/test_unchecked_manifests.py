@@ -1,0 +1,66 @@
+"""What another program falsely says of a manifest's partitions, or of the files that a delete names, changes no answer."""
+import struct
+from pathlib import Path
+
+import pyarrow as pa
+import pytest
+from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.manifest import DataFileContent, ManifestContent, read_manifest_list, write_manifest_list
+from pyiceberg.typedef import Record
+from test_iceberg import commit_deletes, write_parquet
+
+PATH_ID, POSITION_ID = 2147483546, 2147483545
+
+
+@pytest.fixture
+def table(tmp_path):
+    """It has two files in the partition 1."""
+    catalog = SqlCatalog("other", uri="sqlite:///:memory:", warehouse=f"file://{tmp_path}")
+    catalog.create_namespace("sales")
+    table = catalog.create_table("sales.t", pa.schema({"k": pa.int64(), "n": pa.int64()}))
+    table.update_spec().add_identity("k").commit()
+    for numbers in [1, 2], [3, 4]:
+        table.append(pa.table({"k": [1, 1], "n": numbers}))
+    return table
+
+
+def delete_odd_numbers(table, stated_range):
+    paths = sorted(task.file.file_path for task in table.scan().plan_files())
+    file = write_parquet(table, "places", {("file_path", PATH_ID): pa.array(paths), ("pos", POSITION_ID): pa.array([0, 0])})
+    lower, upper = ({PATH_ID: path.encode()} for path in stated_range(paths))
+    commit_deletes(table, content=DataFileContent.POSITION_DELETES, lower_bounds=lower, upper_bounds=upper, **file | {"partition": Record(1)})
+
+
+def registered(start_cluster, tmp_path, table):
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    cluster.query(f"CALL register_table(t, '{table.refresh().metadata_location}')")
+    return cluster
+
+
+@pytest.mark.parametrize("content", ManifestContent, ids=lambda content: content.name)
+def test_a_false_summary_of_partitions_hides_no_manifest(start_cluster, tmp_path, table, content):
+    delete_odd_numbers(table, lambda paths: paths)
+    snapshot = table.refresh().current_snapshot()
+    manifests = list(read_manifest_list(table.io.new_input(snapshot.manifest_list)))
+    for manifest in manifests:
+        if manifest.content == content:
+            [summary] = manifest.partitions
+            summary[2] = summary[3] = struct.pack("<q", 9)
+    Path(snapshot.manifest_list.removeprefix("file://")).unlink()
+    output = table.io.new_output(snapshot.manifest_list)
+    with write_manifest_list(2, output, snapshot.snapshot_id, snapshot.parent_snapshot_id, snapshot.sequence_number, "deflate") as writer:
+        writer.add_manifests(manifests)
+    cluster = registered(start_cluster, tmp_path, table)
+    for _ in "their list", "ours":
+        assert cluster.query("SELECT n FROM t WHERE k = 1 ORDER BY n") == [(2,), (4,)]
+        cluster.query("INSERT INTO t VALUES (2, 6)")
+
+
+@pytest.mark.parametrize("stated_range", [lambda paths: paths[:1] * 2, lambda _: "ab"], ids=["one file", "no file"])
+def test_a_false_range_of_paths_brings_no_deleted_row_back(start_cluster, tmp_path, table, stated_range):
+    delete_odd_numbers(table, stated_range)
+    cluster = registered(start_cluster, tmp_path, table)
+    for change in "SELECT", "UPDATE t SET n = n WHERE n = 2", "UPDATE t SET n = n WHERE n = 4", "OPTIMIZE t":
+        cluster.query(change)
+        assert cluster.query("SELECT n FROM t ORDER BY n") == [(2,), (4,)], change
