@@ -15,7 +15,6 @@ One gate for all deletions was considered, and not built. The proofs differ too 
 | `Sweeper::delete_unlisted_metadata` | A commit took the file off the table's log, it lies in that table's folder, and no query or expiry holds it. Not confirmed: no later root lists it again |
 | `Sweeper::delete_old_tombstones` | The name has our form, and its folder is no longer watched. Confirmed |
 | `Expired::delete` | An expired version names it inside the table's folder. All kept lists and manifests were read, and none names it, under any bucket. Confirmed |
-| `given_up::delete_writes` | The folder has the name of a write of ours. A root taken after the listing does not list it, nor another expiry of its table. All of the table's manifests were read, and no version needs a file in it. Confirmed |
 | `delete_foreign_files` | A client asked. No version or pending expiry has the name, while commits to the table wait. Confirmed, and conditional on the object's tag |
 | `uploads::abort_uploads_in` | The upload's write can no longer commit. No object is touched |
 | The S3 endpoint in `frontend` | It deletes only the parts of the upload that the client completes or aborts |

@@ -1,11 +1,9 @@
 """A bucket is never stopped, so a backup may be copied into it while a coordinator runs."""
-import io
 import re
 import shutil
 import time
 
 import psycopg
-import pyarrow.parquet as pq
 import pytest
 from harness import wait_until
 from test_restored_pair import take_the_hint
@@ -95,30 +93,6 @@ def test_a_commit_is_refused_if_the_bucket_has_lost_its_files(start_cluster, buc
     cluster.coordinator.restart()
     cluster.workers[0].restart(wipe_disk=True)
     assert cluster.restore().query("TABLE t") == [(1,)]
-
-
-def test_an_erasure_reaches_the_writes_that_a_restore_gave_up(start_cluster, moto):
-    bucket = (service := Service(moto)).new_bucket()
-    cluster = start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=service.environment, worker_options=NO_CACHE)
-    cluster.query("CREATE TABLE t WITH (maintenance = 'off') AS SELECT * FROM (VALUES ('ann', 1), ('bob', 1)) AS v(name, x)")
-    cluster.query("INSERT INTO t VALUES ('cy', 1)")
-    stop(cluster.coordinator)
-    backup = download(service, bucket)
-    cluster.restore().query("UPDATE t SET x = 2")
-    stop(cluster.coordinator)
-    given_up = set(service.keys(bucket, "c/tables/")) - set(backup)
-    with_ann = {key for key, body in download(service, bucket).items()
-                if re.fullmatch(r"c/tables/.*\.parquet", key) and "ann" in str(pq.read_table(io.BytesIO(body)).to_pylist())}
-    assert with_ann & given_up
-    upload(service, bucket, backup)
-    steps_two_and_three(cluster)
-    cluster.query("INSERT INTO t VALUES ('di', 1)")
-    cluster.query("DELETE FROM t WHERE name = 'ann'")
-    assert given_up <= set(service.keys(bucket)), "a restore alone deletes nothing"
-    cluster.query("CALL expire_versions(t, 1)")
-    wait_until(lambda: not (given_up | with_ann) & set(service.keys(bucket)), "the erasure")
-    cluster.coordinator.restart()
-    assert cluster.restore().query("SELECT * FROM t ORDER BY name") == [("bob", 1), ("cy", 1), ("di", 1)]
 
 
 @pytest.mark.parametrize("is_new", [

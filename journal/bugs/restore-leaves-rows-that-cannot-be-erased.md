@@ -1,18 +1,19 @@
 # After a restore into a bucket, erased rows stay in later files
 
-Broken erasure (h3d). Fixed for our own writes to the backup's tables.
+Broken erasure (h3d, k4e). Open: a fix was undone, since it [lost data](expiry-deletes-a-live-write.md).
 
 **How it showed.** Back up, `UPDATE`, restore, `DELETE`, `expire_versions`. The row stayed in the file of the `UPDATE` that was given up.
 
 **Cause.** The sweeper looks only where the root points, and the restored root had never heard of that write.
 
-**Fix.** In a cluster that has ever started from a backup, the first expiry of each table under each coordinator lists the table. It deletes a write's folder if the root does not list it,
-no version and no logged metadata needs any file in it, and no other expiry of the table is pending. Sweeping at the restore was rejected: a restore may be a mistake, and a late worker may yet say so.
+**Attempt** (0af61960). In a cluster that had ever started from a backup, the first expiry of each table under each coordinator listed the table. It deleted a write's folder if the root did not list it,
+no version and no logged metadata needed any listed file in it, and no other expiry of the table was pending. Sweeping at the restore was rejected: a restore may be a mistake, and a late worker may yet say so.
 
-**Left.** Other tools' later files cannot be told from those of a write that is under way. Tables that were made after the backup keep their folders, since no erasure names them.
+**Why it failed.** It took what a listing lacked for proof, so one incomplete listing cost a live write. It also missed a table with one version, where nothing expires (k4e),
+tables that were made after the backup, and other tools' later files. A leak is better than a loss.
 
-**Cost.** That listing, and one read of the table's manifests.
+**Next try.** A stored root must name the waste before anything [is deleted](../deleting-on-proof.md). Until then, the operator deletes what the backup lacks.
 
-**Test.** `test_an_erasure_reaches_the_writes_that_a_restore_gave_up` in `tests/test_bucket_restores.py`.
+**Test.** Three expected failures in `tests/known_issues/test_open_restores.py`.
 
 **Found by** the outside test of disks and operators' mistakes at b27f5502.

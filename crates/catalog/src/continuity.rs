@@ -191,10 +191,6 @@ impl Root {
     pub(crate) fn note_start_from_backup(&mut self) {
         self.values.insert(RESTORED_EPOCH_KEY.to_owned(), self.epoch.0.to_string());
     }
-
-    pub(crate) fn descends_from_a_backup(&self) -> bool {
-        self.values.contains_key(RESTORED_EPOCH_KEY)
-    }
 }
 
 pub(crate) fn note_writer(writer: &Arc<Writer>) {

@@ -46,7 +46,6 @@ mod foreign;
 mod foreign_files;
 mod foreign_limits;
 mod foreign_snapshots;
-mod given_up;
 mod history;
 mod interruption;
 mod late_files;

@@ -4,7 +4,7 @@
 //! successor finishes what a crash interrupted. A file is deleted only on the strength of a root
 //! that is stored, and what one root calls waste no later root needs. So even a coordinator that
 //! has been replaced without knowing it can delete nothing of value. Other tools' files take more
-//! care: see [`crate::reused_names`]. Only a restore leaves files that no root lists: see [`crate::given_up`].
+//! care: see [`crate::reused_names`].
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -26,7 +26,7 @@ use crate::history::milliseconds_of;
 use crate::root::{Pointer, Root};
 use crate::tombstones::{self, Tombstone};
 use crate::uploads::abort_uploads_in;
-use crate::{Shared, given_up, reused_names};
+use crate::{Shared, reused_names};
 
 pub(crate) const TICK: Duration = Duration::from_secs(1);
 /// A stalled attempt may finish a file long after its write has ended, so a folder is looked at
@@ -207,8 +207,6 @@ pub(crate) struct Sweeper {
     closed_earlier: HashSet<String>,
     /// The expiries that have deleted all that they can ahead of an earlier one.
     partly_swept: parking_lot::Mutex<HashSet<String>>,
-    /// The folders of the tables that are known to hold no write that a restore gave up.
-    searched: parking_lot::Mutex<HashSet<String>>,
     next_look_for_uploads: Instant,
     next_look_for_tombstones: Instant,
 }
@@ -228,7 +226,6 @@ impl Sweeper {
             shared,
             watched: HashMap::new(),
             partly_swept: Default::default(),
-            searched: Default::default(),
             next_look_for_uploads: now,
             next_look_for_tombstones: now,
         }
@@ -246,7 +243,6 @@ impl Sweeper {
         let chores = self.shared.ledger.root().chores.clone();
         self.watched.retain(|path, _| chores.contains_key(path));
         self.partly_swept.get_mut().retain(|path| chores.contains_key(path));
-        self.searched.get_mut().retain(|folder| !matches!(chores.get(folder), Some(Chore::Dropped { .. })));
         let now = Instant::now();
         let due = chores.keys().filter(|path| self.watched.get(*path).is_none_or(|watch| watch.due <= now));
         let swept = self.sweep_all(due.collect(), &chores).await;
@@ -402,20 +398,7 @@ impl Sweeper {
             self.partly_swept.lock().insert(before.to_owned());
             return Ok(());
         }
-        if root.descends_from_a_backup() && !self.searched.lock().contains(table_folder) {
-            self.search_for_given_up_writes(table_folder, revision).await;
-        }
         ledger.commit_deletions(|root| Ok(root.chores.remove(before))).await.map(drop)
-    }
-
-    /// A table that cannot be read whole must not hold up its later expiries. Each of those tries again.
-    async fn search_for_given_up_writes(&self, table_folder: &str, revision: u64) {
-        match given_up::delete_writes(&self.shared, table_folder, revision).await {
-            Ok(is_done) => self.searched.lock().extend(is_done.then(|| table_folder.to_owned())),
-            Err(error) => {
-                tracing::warn!(%error, table_folder, "cannot delete the writes that a restore gave up")
-            }
-        }
     }
 
     /// Those of `paths` that have been watched for long enough, or are crowded out by the later ones.
