@@ -10,13 +10,24 @@ Hang. Fixed.
 A root, base or mark that fails three reads is replaced like a damaged one, and a store with a damaged mark catches up like an empty one. Catching up passes over a file that it cannot read, and `/ready` says 503 until it is copied.
 With a single store there is nothing to repair from, so the read is still tried again.
 An unreadable lease expires like a damaged one. A table file whose inode is unreadable is listed as empty, and so is repaired. Leaving it out was rejected, since catching up would take it for deleted.
-A write's folder that cannot be read is listed as one object of a reserved name. Nothing in that folder is then copied or deleted, all else is, and `/ready` says 503.
-Moving the folder aside was rejected, since the fault may pass, and the folder may hold the only copies.
+A folder that cannot be read still fails its listing, and the store's start. Its names are unknown, so that store must be emptied.
 
-**Left.** Any other folder that cannot be read still fails its listing, and the store's start, so that store must be emptied. Such folders may hold other tools' files, and without their names an old disk's outdated copies would be served.
+**Tried and undone** (de686c76). A store listed a write's unreadable folder as one object of a reserved name, and went on. Only some readers of listings knew that name:
+
+| Reader | With the incomplete listing |
+|---|---|
+| Catching up at a takeover, anti-entropy | They left the folder alone, and counted the comparison as incomplete |
+| Readmission of an excluded store | It copied nothing of that folder, and could still end the absence |
+| The check of a moved store | It could not see that a file in the folder was missing |
+| Sweeps | They deleted nothing live, but could finish a chore and leave its files for good |
+| Workers' caches | They dropped live files, which costs only time |
+| The S3 endpoint | It showed other tools a listing without the files |
+| The search for given-up writes | It [deleted a live write](expiry-deletes-a-live-write.md) |
+
+So a listing is again whole or an error. Another try should give a partial listing only to a caller that asks for one.
 
 **Cost.** If both of the root's disks fail reads at the same moment, the coordinator may exit where it used to wait.
 
-**Test.** `tests/test_unreadable_files.py` and `tests/test_unreadable_folders.py`.
+**Test.** `tests/test_unreadable_files.py`.
 
 **Found by** the outside test of backups at a3f88f76.

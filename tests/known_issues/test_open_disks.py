@@ -8,7 +8,6 @@ from test_jobs_in_backups import put_back_in_place
 from test_old_disks import VERSION, set_version
 from test_sound_copies import READ, ROWS, start_with_a_flipped_bit_and_no_checksums, with_a_foreign_file
 from test_store_upkeep import NO_CACHE, Service, comes_true, data_files, is_ready, rows_or_error, serves_or_exits, stop, with_small_files
-from test_unreadable_folders import BAD_FOLDERS
 
 
 @pytest.mark.xfail(reason="journal/bugs/store-serves-damaged-bytes.md")
@@ -22,13 +21,25 @@ def test_a_file_that_got_its_checksums_with_a_flipped_bit_can_be_copied_again(st
     assert rows_or_error(cluster, READ) == ROWS
 
 
+BAD_FOLDERS = r"""
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <sys/stat.h>
+void *opendir(const char *path) {
+    struct stat found;
+    if (stat(path, &found) == 0 && (found.st_mode & 07777) == 01700) return errno = EIO, (void *)0;
+    return ((void *(*)(const char *))dlsym(RTLD_NEXT, "opendir"))(path);
+}"""
+
+
 @pytest.mark.xfail(reason="op5 in journal/open-bugs.md")
-def test_op5_a_tables_top_folder_that_one_store_cannot_list_does_not_keep_other_files_from_being_copied(start_cluster, tmp_path):
+def test_op5_a_folder_that_one_store_cannot_list_does_not_keep_other_files_from_being_copied(start_cluster, tmp_path):
     cluster = start_cluster(start=False, workers=1, stores=2)
     cluster.stores[0].environment |= preloading(tmp_path, BAD_FOLDERS)
     stop(with_small_files(cluster.restore()).coordinator)
     hidden, lost, *_ = data_files(cluster.stores[0])
-    hidden.parent.parent.chmod(0o1700)
+    hidden.parent.chmod(0o1700)
     lost.unlink()
     cluster.restore()
     assert comes_true(lost.exists, 15)

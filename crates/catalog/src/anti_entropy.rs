@@ -17,7 +17,7 @@ use crossdock_storage::{HISTORY_FOLDER, MAX_PLACES, Storage, TABLES_FOLDER};
 use tokio::time::{sleep, timeout};
 
 use crate::Shared;
-use crate::copies::{Freshness, copy_all, list_each, missing_copies, unreadable_folders};
+use crate::copies::{Freshness, copy_all, list_each, missing_copies};
 use crate::surplus_copies::{delete_stand_ins, spare_copies};
 use crate::sweep::TICK;
 
@@ -104,7 +104,6 @@ async fn compare_folder(shared: &Shared, storage: &Storage, folder: &str) -> Res
     }
     // A successor's deletions do not wait for us.
     ledger.confirm_current().await?;
-    let is_complete =
-        copy_all(storage, &missing).await?.is_ok() && unreadable_folders(&listings).next().is_none();
+    let is_complete = copy_all(storage, &missing).await?.is_ok();
     Ok(delete_stand_ins(storage, &[folder], |_| true, ledger.confirm_current()).await? && is_complete)
 }

@@ -18,9 +18,7 @@ use crossdock_protocol::{Epoch, ErrorKind, Result};
 use crossdock_storage::{HISTORY_FOLDER, MAX_PLACES, Storage, TABLES_FOLDER};
 
 use crate::copies::Freshness::{self, Current, GoneBack, WasAbsent};
-use crate::copies::{
-    COPIED_FOLDERS, Listing, MissingCopy, copy_all, list_each, missing_copies, unreadable_folders,
-};
+use crate::copies::{COPIED_FOLDERS, Listing, MissingCopy, copy_all, list_each, missing_copies};
 use crate::expiry::unless_gone;
 use crate::files::{Files, METADATA_SUFFIX};
 use crate::foreign_files::FileSet;
@@ -67,7 +65,6 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         };
         let listings = list_each(storage, TABLES_FOLDER).await?;
         check_unchanged().await?;
-        is_complete &= unreadable_folders(&listings).next().is_none();
         let missing = missing_copies(storage, &listings, |position| freshness[position]);
         let (needed, mut others): (Vec<_>, Vec<_>) = missing.into_iter().partition(|copy| is_behind(copy.to));
         let unmatched = others.iter().filter(|copy| is_behind(copy.from)).map(|copy| (copy.from, copy.path));

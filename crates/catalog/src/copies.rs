@@ -5,7 +5,6 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_storage::wire::UNREADABLE_FOLDER;
 use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER, may_be_reused};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
@@ -50,15 +49,6 @@ pub(crate) async fn list_each(storage: &Storage, folder: &str) -> Result<Vec<Lis
         Result::<Listing>::Ok(files.map(|file| (file.path, file.bytes)).collect())
     });
     let mut listings = try_join_all(listings).await?;
-    // Nothing is known of one store's copies in such a folder, so nothing in it is copied or deleted.
-    let unknown: Vec<_> = unreadable_folders(&listings).map(str::to_owned).collect();
-    for listing in &mut listings {
-        listing.retain(|path, _| {
-            !unknown
-                .iter()
-                .any(|folder| path.strip_prefix(folder).is_some_and(|name| name != UNREADABLE_FOLDER))
-        });
-    }
     let mut shorter = Vec::new();
     for (from, listing) in listings.iter().enumerate() {
         for (path, bytes) in listing {
@@ -229,10 +219,4 @@ async fn try_to_copy(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()>
         },
         outcome => outcome.map(drop),
     }
-}
-
-/// The folders that some store cannot list. Each ends with `/`.
-pub(crate) fn unreadable_folders(listings: &[Listing]) -> impl Iterator<Item = &str> {
-    let ours = listings.iter().flat_map(Listing::keys).filter(|path| !crossdock_storage::may_be_reused(path));
-    ours.filter_map(|path| path.strip_suffix(UNREADABLE_FOLDER))
 }

@@ -42,8 +42,6 @@ pub const IDENTITY_HEADER: &str = "x-crossdock-store";
 pub const DAMAGED_CODE: &str = "ObjectDamaged";
 /// The same for one that the disk cannot read. Its kind is `Io`: it is neither gone nor known to be damaged.
 pub const UNREADABLE_CODE: &str = "ObjectUnreadable";
-/// A listing shows a write's folder that the disk cannot read as holding only an empty object of this name.
-pub const UNREADABLE_FOLDER: &str = "_unreadable-folder";
 /// The user metadata in which a `HEAD` gives [`crate::Storage::fingerprint`].
 pub const FINGERPRINT_METADATA: &str = "crossdock-fingerprint";
 /// Is present if [`crate::Fingerprint::is_late`].

@@ -2,11 +2,7 @@
 
 use std::fs;
 
-use crossdock_storage::may_be_reused;
-use crossdock_storage::wire::UNREADABLE_FOLDER;
-
-use super::reading::is_of_one_file;
-use super::{Disk, Failure, Key, Outcome, Stamp, ignore_missing};
+use super::{Disk, Key, Outcome, Stamp, ignore_missing};
 
 pub enum Entry {
     Object {
@@ -44,14 +40,7 @@ impl Disk {
             let (is_folder, is_later) = (name.ends_with('/'), name.as_str() > after);
             if is_folder && recursive {
                 if is_later || after.starts_with(&name) {
-                    match self.names_unless_unreadable(&name)? {
-                        Some(names) => pending.extend(names),
-                        None => {
-                            let sign =
-                                Entry::Object { key: name + UNREADABLE_FOLDER, stamp: Stamp::unreadable() };
-                            entries.extend(Some(sign).filter(|sign| sign.name() > after));
-                        }
-                    }
+                    pending.extend(self.names_in(&name)?);
                 }
             } else if is_folder && is_later {
                 entries.push(Entry::Folder { prefix: name });
@@ -62,25 +51,9 @@ impl Disk {
         Ok(entries)
     }
 
-    /// `None` for the folder of one write that the disk cannot read. Any other folder fails the whole listing, since an old
-    /// disk's files under names that may be used again must be compared with ours.
-    pub(super) fn names_unless_unreadable(&self, folder: &str) -> Outcome<Option<Vec<String>>> {
-        let is_of_a_write = || {
-            Key::parse(format!("{folder}{UNREADABLE_FOLDER}"))
-                .is_ok_and(|key| key.is_of_a_table() && !may_be_reused(key.as_str()))
-        };
-        match self.names_in(folder) {
-            Err(Failure::Io(error)) if is_of_one_file(&error) && is_of_a_write() => {
-                tracing::warn!(%error, folder, "the disk cannot read a folder");
-                Ok(None)
-            }
-            names => names.map(Some),
-        }
-    }
-
     /// The full names of what `folder` holds, greatest first. Those of folders end with `/`, which
     /// makes each sort where its keys do.
-    fn names_in(&self, folder: &str) -> Outcome<Vec<String>> {
+    pub(super) fn names_in(&self, folder: &str) -> Outcome<Vec<String>> {
         let mut names = Vec::new();
         for entry in ignore_missing(fs::read_dir(self.objects.join(folder)))?.into_iter().flatten() {
             let Some(entry) = ignore_missing(entry)? else { break };

@@ -234,7 +234,7 @@ impl Disk {
     fn recover(&self) -> Outcome<()> {
         let (mut folders, mut next) = (vec![String::new()], 0);
         while let Some(folder) = folders.get(next).cloned() {
-            for name in self.names_unless_unreadable(&folder)?.unwrap_or_default() {
+            for name in self.names_in(&folder)? {
                 if name.ends_with('/') {
                     folders.push(name);
                 } else if let Some(key) = Key::parse(name).ok().filter(Key::is_spooled) {
@@ -254,7 +254,7 @@ impl Disk {
         match ignore_missing(fs::metadata(self.objects.join(name))) {
             Err(error) if reading::is_of_one_file(&error) && is_of_a_table() => {
                 tracing::warn!(%error, key = name, "the disk cannot read a file");
-                Ok(Some(Stamp::unreadable()))
+                Ok(Some(Stamp { bytes: 0, modified: SystemTime::now(), tag: "unreadable-1".into() }))
             }
             found => Ok(found?.filter(Metadata::is_file).as_ref().map(Stamp::of)),
         }
@@ -286,10 +286,6 @@ impl Disk {
 }
 
 impl Stamp {
-    fn unreadable() -> Self {
-        Self { bytes: 0, modified: SystemTime::now(), tag: "unreadable-1".into() }
-    }
-
     fn of(metadata: &Metadata) -> Self {
         let (seconds, nanoseconds) = (metadata.mtime(), metadata.mtime_nsec());
         Self {
