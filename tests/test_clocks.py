@@ -299,3 +299,44 @@ def test_a_token_outlasts_one_wrong_clock_and_a_handover(start_cluster, tmp_path
     wait_until(lambda: "serving clients" in standby.log(), "the successor")
     cluster.http_url = cluster.http_url.replace(cluster.host, standby.host)
     assert status() == 200
+
+
+@pytest.mark.parametrize("days", [-2, 2], ids=["started behind", "started ahead"])
+def test_a_token_lasts_a_day_though_the_clock_was_wrong_before_the_login(start_cluster, tmp_path, days):
+    (tmp_path / "own").mkdir()
+    others, own = ShiftedClock(tmp_path), ShiftedClock(tmp_path / "own")
+    cluster = start_cluster(start=False, workers=0, coordinator_options=["--standby"], environment=others.environment)
+    cluster.coordinator.environment |= own.environment
+    own.move_to(minutes=days * 24 * 60)
+    cluster.restore()
+    own.move_to(minutes=0)  # From here on, every clock is right.
+    cluster.query("CREATE SCHEMA today")
+    token = http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
+    status = lambda: http(f"{cluster.http_url}/api/workers", headers={"Authorization": f"Bearer {token}"})[0]
+    cluster.coordinator.terminate()
+    assert cluster.coordinator.wait() == 0
+    cluster.restore()
+    assert status() == 200, "it is seconds old"
+    for clock in others, own:
+        clock.move_to(minutes=48 * 60)
+    cluster.query("CREATE SCHEMA later")
+    assert status() == 401, "it is two days old"
+
+
+@pytest.mark.parametrize("is_put_right", [True, False], ids=["put right", "outvoted"])
+def test_a_user_can_sign_in_though_the_clock_was_wrong_before_their_sign_outs(start_cluster, tmp_path, is_put_right):
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(start=False, workers=0 if is_put_right else 1)
+    cluster.coordinator.environment |= clock.environment
+    clock.move_to(minutes=2 * 24 * 60)
+    cluster.restore()
+    if is_put_right:
+        clock.move_to(minutes=0)
+    cluster.query("CREATE SCHEMA today")
+    sign_in = lambda: {"Authorization": "Bearer " + http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]}
+    for _ in range(16):
+        assert http(f"{cluster.http_url}/api/logout", body="", headers=sign_in())[0] < 300
+    clock.move_to(minutes=0)
+    cluster.coordinator.terminate()
+    assert cluster.coordinator.wait() == 0
+    cluster.restore()
+    assert http(f"{cluster.http_url}/api/workers", headers=sign_in())[0] == 200

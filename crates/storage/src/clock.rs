@@ -78,7 +78,7 @@ pub fn now() -> SystemTime {
 
 /// Takes the time that a worker has shown as it joined.
 pub fn note_worker(name: &str, time: SystemTime) {
-    let readings = READINGS.lock();
+    let mut readings = READINGS.lock();
     let (None, Some(store)) = (readings.confirmed, readings.of_store) else { return };
     let Workers { clocks, majority } = &mut *WORKERS.lock();
     if clocks.len() < MAX_WORKERS_HEARD {
@@ -90,7 +90,10 @@ pub fn note_worker(name: &str, time: SystemTime) {
     // Every reading is a little behind, having been delayed or cut to seconds.
     let best = || Reading::of(agreeing(store).fold(store, SystemTime::max));
     let is_outvoted = agreeing(store).count() > agreeing(SystemTime::now()).count();
-    *majority = is_outvoted.then(|| majority.unwrap_or_else(best));
+    if is_outvoted != majority.is_some() {
+        *majority = is_outvoted.then(best);
+        readings.steady = majority.unwrap_or(readings.at_start);
+    }
 }
 
 /// A time that has surely come, whichever clock is wrong. Nothing is deleted for its age by any other.
@@ -117,6 +120,7 @@ pub fn latest_shown() -> SystemTime {
 
 /// The time by which tokens age. It need not be the time of day, but it is the same on a coordinator and its standbys.
 /// It follows a jump of this machine's clock only if a store confirms it, as after the machine was suspended.
+/// A clock that was wrong from the start counts only until it is put right, or the workers side with the stores.
 pub fn steady() -> SystemTime {
     READINGS.lock().steady.carried_forward()
 }
@@ -137,11 +141,10 @@ pub(crate) fn note_answer(of_store: Reading) {
     if !agree(own.time, of_store.time) {
         return;
     }
-    if let Some(before) = readings.confirmed.replace(own) {
-        match own.time.duration_since(before.at(own.taken)) {
-            Ok(ahead) => readings.steady.time += ahead,
-            Err(behind) => readings.steady.time -= behind.duration(),
-        }
+    match readings.confirmed.replace(own).map(|before| own.time.duration_since(before.at(own.taken))) {
+        Some(Ok(ahead)) => readings.steady.time += ahead,
+        Some(Err(behind)) => readings.steady.time -= behind.duration(),
+        None => readings.steady = own,
     }
 }
 
