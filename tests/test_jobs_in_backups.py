@@ -3,6 +3,7 @@ import shutil
 import subprocess
 
 import psycopg
+import pyarrow as pa
 import pytest
 from harness import crossdock
 from harness.clock import ShiftedClock
@@ -215,3 +216,34 @@ def test_a_job_outlasts_a_restart_though_its_table_once_had_a_branch(lake):
     stop(*cluster.stores)
     cluster.restore().query("WAIT FOR JOB 'j'")
     assert lake.their_numbers() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("version", [2, 1], ids=["control", "format 1"])
+def test_a_job_goes_on_though_its_table_got_its_first_snapshot_meanwhile(lake, version):
+    lake.theirs.create_table("sales.t", pa.schema([("n", pa.int64())]), properties={"format-version": str(version)})
+    cluster = lake.cluster
+    stop(cluster.workers[0])
+    cluster.query("SUBMIT JOB 'j' AS INSERT INTO lake.sales.t SELECT n::bigint FROM generate_series(1, 3) AS s(n)")
+    lake.append([0])
+    for node in cluster.coordinator, *cluster.stores:
+        node.kill()
+    cluster.restore().query("WAIT FOR JOB 'j'")
+    assert lake.their_numbers() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("is_emptied", [False, True], ids=["its rows stay", "its rows were deleted"])
+def test_a_job_is_not_run_again_if_its_snapshot_was_the_first_and_has_expired(lake, tmp_path, is_emptied):
+    table = lake.theirs.create_table("sales.t", pa.schema([("n", pa.int64())]), properties={"format-version": "1"})
+    cluster = with_waiting_jobs(lake.cluster, folder := tmp_path / "exports")
+    cluster.query(f"SUBMIT JOB 'attached' AS INSERT INTO lake.sales.t {ROWS}")
+
+    def write_more():
+        if is_emptied:
+            table.refresh().delete()
+        earlier = [snapshot.snapshot_id for snapshot in table.refresh().snapshots()]
+        lake.append([4])
+        table.refresh().maintenance.expire_snapshots().by_ids(earlier).commit()
+
+    run_jobs_and_roll_back(cluster, folder, write_more)
+    assert_nothing_is_exported_twice(cluster.restore(), folder)
+    assert lake.their_numbers() == ([4] if is_emptied else [1, 2, 3, 4])

@@ -159,10 +159,23 @@ fn has_all_snapshots_since(table: &TableMetadata, job: JobOrigin) -> bool {
             table.snapshot_by_id(snapshot.parent_snapshot_id()?)
         });
         return table.current_snapshot().is_none()
-            || chain.take(table.snapshots().len()).any(|snapshot| is_earlier(&snapshot));
+            || chain
+                .take(table.snapshots().len())
+                .any(|snapshot| is_earlier(&snapshot) || was_empty_until(table, snapshot, job));
     }
     let surviving = table.snapshots().filter(is_earlier).map(|snapshot| snapshot.sequence_number()).max();
     has_all_snapshots_after(table, sequence.or(surviving).unwrap_or(0))
+}
+
+/// Whether `snapshot` is the table's first, and its first change since the job was submitted.
+/// Having no parent does not prove that, since some catalogs clear the link when the parent expires.
+fn was_empty_until(table: &TableMetadata, snapshot: &SnapshotRef, job: JobOrigin) -> bool {
+    let count = |name: &str| snapshot.summary().additional_properties.get(name).map(String::as_str);
+    let dates = table.metadata_log().iter().map(|entry| entry.timestamp_ms);
+    let previous_change = dates.filter(|&date| date < snapshot.timestamp_ms()).max();
+    snapshot.parent_snapshot_id().is_none()
+        && count("total-data-files") == count("added-data-files").or(Some("0"))
+        && previous_change.is_some_and(|date| date <= milliseconds_of(job.submitted))
 }
 
 fn refuse_if(has_trace: bool, trace: &str) -> Result<()> {
