@@ -16,11 +16,12 @@ def test_a_job_is_refused_if_the_search_path_would_make_its_table_temporary(star
         assert connection.execute("SELECT n FROM made ORDER BY n").fetchall() == [(1,), (2,)]
 
 
-def test_a_job_obeys_result_cache_off(start_cluster):
+@pytest.mark.parametrize("setting, versions", [("off", 2), ("on", 1)])
+def test_a_job_obeys_result_cache_off(start_cluster, setting, versions):
     cluster = start_cluster(workers=1, reuse=True)
     cluster.query("CREATE TABLE s AS SELECT 1 AS n; CREATE MATERIALIZED VIEW m AS SELECT * FROM s")
     with cluster.connect() as connection:
-        connection.execute("SET result_cache = off")
+        connection.execute(f"SET result_cache = {setting}")
         connection.execute("SUBMIT JOB 'j' AS REFRESH MATERIALIZED VIEW m")
         connection.execute("WAIT FOR JOB 'j'")
-    assert cluster.value("SELECT count(*) FROM system.table_versions WHERE table_name = 'm'") == 2
+    assert cluster.value("SELECT count(*) FROM system.table_versions WHERE table_name = 'm'") == versions

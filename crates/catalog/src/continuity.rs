@@ -130,13 +130,20 @@ pub struct StatementScope {
     /// An earlier commit of the same statement, which may still land.
     pub(crate) earlier_commit: Option<CommitReceipt>,
     pub(crate) job: Option<JobOrigin>,
+    /// The key of the value in which the hook stores what the statement has pinned.
+    pub(crate) pins_key: Option<String>,
 }
 
 impl StatementScope {
     /// For a statement that must commit exactly once, however often it is run.
-    pub fn with_hook(hook: MilestoneHook, earlier: Option<Receipt>, job: JobOrigin) -> Self {
+    pub fn with_hook(
+        hook: MilestoneHook,
+        earlier: Option<Receipt>,
+        job: JobOrigin,
+        pins_key: String,
+    ) -> Self {
         let earlier_commit = if let Some(Receipt::Commit(commit)) = earlier { Some(commit) } else { None };
-        Self { hook: Some(hook), earlier_commit, job: Some(job), ..Self::default() }
+        Self { hook: Some(hook), earlier_commit, job: Some(job), pins_key: Some(pins_key), ..Self::default() }
     }
 
     pub async fn run<T>(self: Arc<Self>, statement: impl Future<Output = T>) -> T {

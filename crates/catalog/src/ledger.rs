@@ -157,7 +157,7 @@ impl Ledger {
     fn is_any_pinned(&self, is_wanted: impl Fn(Arc<Pointer>) -> bool) -> bool {
         let seen = self.seen.lock();
         let held = seen.retired.iter().filter_map(Weak::upgrade);
-        held.chain(crate::ReadSet::pinned_by(&seen.root.values)).any(is_wanted)
+        held.chain(crate::ReadSet::pinned_by(&seen.root.values, None)).any(is_wanted)
     }
 
     /// Keeps for good every version that a query may be holding now.

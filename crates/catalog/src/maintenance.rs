@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use crate::origin::is_all_ours;
 use crate::retention::Retention;
 use crate::sweep::Chore;
-use crate::{Catalog, Transaction};
+use crate::{Catalog, StatementScope, Transaction};
 
 /// The property that turns maintenance of a table `on` or `off`.
 pub const MAINTENANCE: &str = "crossdock.maintenance";
@@ -121,9 +121,11 @@ impl Transaction {
         // A statement that waits to be resumed has only its open write, and a job between two tries only its pins.
         let is_its_write =
             |chore: &Chore| matches!(chore, Chore::Open { table_folder, .. } if *table_folder == folder);
+        let own_pins = StatementScope::current().and_then(|scope| scope.pins_key.clone());
         Ok(is_claimed
             || root.chores.values().any(is_its_write)
-            || crate::ReadSet::pinned_by(&root.values).any(|pinned| pinned.folder == folder)
+            || crate::ReadSet::pinned_by(&root.values, own_pins.as_deref())
+                .any(|pinned| pinned.folder == folder)
             || root.pointer_in(&folder).map(|latest| latest.last_write())
                 != seen.as_ref().map(|seen| seen.last_write()))
     }

@@ -112,12 +112,16 @@ impl ReadSet {
     /// A value of the catalog whose key begins with this is a read set in JSON. Its versions last as long as it does.
     pub const KEY_PREFIX: &str = "pins/";
 
-    /// Returns the versions that are pinned by `values`.
-    pub(crate) fn pinned_by(values: &BTreeMap<String, String>) -> impl Iterator<Item = Arc<Pointer>> {
+    /// Returns the versions that are pinned by `values`, leaving out the value whose key is `except`.
+    pub(crate) fn pinned_by(
+        values: &BTreeMap<String, String>,
+        except: Option<&str>,
+    ) -> impl Iterator<Item = Arc<Pointer>> {
         let stored = values
             .range(Self::KEY_PREFIX.to_owned()..)
             .take_while(|(key, _)| key.starts_with(Self::KEY_PREFIX));
         stored
+            .filter(move |(key, _)| Some(key.as_str()) != except)
             .filter_map(|(_, json)| serde_json::from_str::<Self>(json).ok())
             .flat_map(|read_set| read_set.tables)
     }

@@ -52,7 +52,7 @@ impl JobRun {
             };
             job.save(values)
         };
-        StatementScope::with_hook(Box::new(hook), self.receipt.clone(), self.origin)
+        StatementScope::with_hook(Box::new(hook), self.receipt.clone(), self.origin, pins_key_of(&self.id))
     }
 }
 
