@@ -2,6 +2,8 @@
 import os
 import shutil
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness import wait_until
 from test_standby import Pair
@@ -67,3 +69,20 @@ def test_a_coordinator_that_was_only_paused_repeats_no_event(start_cluster):
         first.resume()
         wait_until(lambda: "standing by" in first.log(), "it to write its last batch and stand by")
         assert connection.execute(count).fetchall() == [(4,)]
+
+
+@pytest.mark.parametrize("kind", ["load", "expire_versions", "drop"])
+def test_the_last_change_is_in_the_trail_with_its_table(start_cluster, tmp_path, kind):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE api_tokens AS SELECT 1::bigint AS a")
+    cluster.query("INSERT INTO api_tokens VALUES (2)")
+    count = "SELECT count(*) FROM system.audit WHERE action IN ('load', 'statement') AND concat(objects) LIKE '%api_tokens%'"
+    before = cluster.value(count)
+    if kind == "load":
+        pq.write_table(pa.table({"a": [3]}), tmp_path / "f.parquet")
+        cluster.load("api_tokens", tmp_path / "f.parquet")
+    else:
+        cluster.query({"expire_versions": "CALL expire_versions(api_tokens, 1)", "drop": "DROP TABLE api_tokens"}[kind])
+    cluster.query("SELECT 1")
+    cluster.coordinator.restart(wipe_disk=True)
+    assert cluster.restore().value(count) == before + 1

@@ -312,9 +312,12 @@ impl Statement {
 
     /// One that takes changes back counts. So do all that are ours alone, though a few of them only look.
     pub(crate) fn may_change_the_catalog(&self) -> bool {
-        use ast::Statement::{Copy, Rollback};
+        use ast::Statement::{Analyze, Call, Copy, Rollback};
         self.changes_tables()
-            || matches!(self.syntax(), None | Some(Copy { to: false, .. } | Rollback { .. }))
+            || matches!(
+                self.syntax(),
+                None | Some(Analyze(_) | Call(_) | Copy { to: false, .. } | Rollback { .. })
+            )
     }
 
     /// Whether it changes nothing unless a query of its own has succeeded first.

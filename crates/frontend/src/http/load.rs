@@ -241,6 +241,7 @@ async fn commit(
     }
     let transaction = database.transaction(&user);
     let mut entry = database.audit().begin("load", &user).watching(&transaction);
+    entry.note_start();
     Ok(Json(json!({"rows": entry.note(append.commit_in(transaction).await)?})))
 }
 

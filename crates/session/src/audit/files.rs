@@ -23,9 +23,9 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Event;
 use super::ledger::{Author, Ledger};
 use super::tail::{self, Tail};
+use super::{Event, Touched};
 use crate::blocking;
 use crate::table_builder::TableBuilder;
 
@@ -65,7 +65,7 @@ pub(super) struct Files {
     author: Author,
     /// It is locked after `waiting`.
     ledger: Mutex<Ledger>,
-    /// No other lock is taken while this is held.
+    /// While this is held, only an entry's [`Touched`] is locked.
     tail: Arc<Mutex<Tail>>,
     retention: Duration,
     waiting: Mutex<Waiting>,
@@ -138,9 +138,9 @@ impl Files {
         }
     }
 
-    pub fn note_start(&self, entry: u64, event: &Event) {
+    pub fn note_start(&self, entry: u64, event: &Event, touched: Touched) {
         self.ledger.lock().note_start(entry, event);
-        self.tail.lock().note_start(entry, event);
+        self.tail.lock().note_start(entry, event, touched);
     }
 
     pub fn forget(&self, entry: u64) {

@@ -104,13 +104,15 @@ impl Drop for Uncommitted {
     }
 }
 
+/// The objects on which a right has been required.
+type Touched = Arc<Mutex<BTreeSet<Object>>>;
+
 /// What is known of an entry so far.
 struct Draft {
     event: Event,
     /// Shared with whatever finds out which queries are involved.
     details: Details,
-    /// Those on which a right has been required.
-    touched: Arc<Mutex<BTreeSet<Object>>>,
+    touched: Touched,
     /// Whether the statement has values that its recorded text lacks: its parameters or literals.
     has_hidden_values: bool,
 }
@@ -223,10 +225,11 @@ impl Entry {
     }
 
     /// From here on, a crash leaves the entry in the trail, as it is now and with an unknown outcome.
-    pub(crate) fn note_start(&self) {
+    pub fn note_start(&self) {
+        let touched = self.draft.lock().touched.clone();
         let event = self.draft.lock().finish(&self.audit.coordinator);
         if self.audit.open.drafts.lock().contains_key(&self.number) {
-            self.audit.files.note_start(self.number, &event);
+            self.audit.files.note_start(self.number, &event, touched);
         }
     }
 
@@ -295,7 +298,7 @@ impl Draft {
     fn finish(&self, coordinator: &Coordinator) -> Event {
         let mut event = self.event.clone();
         event.elapsed = event.started.elapsed().unwrap_or_default();
-        event.objects.extend(self.touched.lock().iter().map(|object| recorded(&object.to_string())));
+        event.objects.extend(names_of(&self.touched));
         let mut hides_values = self.has_hidden_values;
         // A statement that changes a table may run several queries. The last one stands for it.
         for status in self.details.queries.lock().iter().filter_map(|&id| coordinator.query_status(id)) {
@@ -353,6 +356,10 @@ impl Event {
             self.objects.iter().chain(&self.sql).chain(self.error.as_ref().map(|error| &error.message));
         size_of::<Self>() + self.user.len() + texts.chain(&self.profile).map(String::len).sum::<usize>()
     }
+}
+
+fn names_of(touched: &Touched) -> Vec<String> {
+    touched.lock().iter().map(|object| recorded(&object.to_string())).collect()
 }
 
 /// An object's name or an error's message, either of which may repeat a URL that a client gave.

@@ -1,6 +1,7 @@
 //! The events of changes that no stored batch has yet. They go into the root with each commit, so that a change which has
 //! landed is in the trail even if the coordinator's machine is lost.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 use std::time::UNIX_EPOCH;
 
@@ -14,8 +15,8 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use parquet::file::reader::ChunkReader;
 use serde::{Deserialize, Serialize};
 
-use super::Event;
 use super::ledger::Author;
+use super::{Event, Touched, names_of};
 
 /// The key of the root's value, which is lines of JSON, compressed.
 pub(super) const KEY: &str = "audit-tail";
@@ -45,10 +46,29 @@ pub(super) struct Tail {
     pub inherited: Vec<Carried>,
 }
 
-struct Line {
-    json: Vec<u8>,
-    /// `None` while the entry is under way.
-    batch: Option<u64>,
+enum Line {
+    /// It learns of its objects as it goes, so it is encoded for each commit.
+    UnderWay(Box<Carried>, Touched),
+    Ended {
+        json: Vec<u8>,
+        batch: u64,
+    },
+}
+
+impl Line {
+    fn json(&self) -> Cow<'_, [u8]> {
+        match self {
+            Self::UnderWay(carried, touched) => {
+                let mut carried = carried.clone();
+                let objects = &mut carried.event.objects;
+                objects.extend(names_of(touched));
+                objects.sort_unstable();
+                objects.dedup();
+                encode(&carried).into()
+            }
+            Self::Ended { json, .. } => json.into(),
+        }
+    }
 }
 
 impl Tail {
@@ -59,9 +79,9 @@ impl Tail {
         Self { author, next_batch: 0, lines: BTreeMap::new(), waiting_bytes: 0, inherited }
     }
 
-    pub fn note_start(&mut self, entry: u64, event: &Event) {
+    pub fn note_start(&mut self, entry: u64, event: &Event, touched: Touched) {
         if event.may_change {
-            self.lines.insert(entry, Line { json: self.line_of(event.clone().interrupted()), batch: None });
+            self.lines.insert(entry, Line::UnderWay(self.carry(event.clone().interrupted()).into(), touched));
         }
     }
 
@@ -69,9 +89,9 @@ impl Tail {
     pub fn note_end(&mut self, entry: u64, event: Option<&Event>) {
         self.lines.remove(&entry);
         if let Some(event) = event.filter(|event| event.may_change) {
-            let json = self.line_of(event.clone());
+            let json = encode(&self.carry(event.clone()));
             self.waiting_bytes += json.len();
-            self.lines.insert(entry, Line { json, batch: Some(self.next_batch) });
+            self.lines.insert(entry, Line::Ended { json, batch: self.next_batch });
         }
     }
 
@@ -85,28 +105,24 @@ impl Tail {
         self.waiting_bytes = 0;
     }
 
-    pub fn forget_batch(&mut self, batch: u64) {
-        self.lines.retain(|_, line| line.batch != Some(batch));
+    pub fn forget_batch(&mut self, stored: u64) {
+        self.lines.retain(|_, line| !matches!(line, Line::Ended { batch, .. } if *batch == stored));
     }
 
     pub fn value(&self) -> Option<String> {
-        let inherited: Vec<_> = self.inherited.iter().map(encode).collect();
+        let inherited = self.inherited.iter().map(|carried| encode(carried).into());
         let mut text = Vec::new();
-        for line in self.lines.values().rev().map(|line| &line.json).chain(&inherited) {
+        for line in self.lines.values().rev().map(Line::json).chain(inherited) {
             if text.len() + line.len() <= MAX_BYTES {
-                text.extend_from_slice(line);
+                text.extend_from_slice(&line);
             }
         }
         let text = Some(text).filter(|text| !text.is_empty())?;
         Some(BASE64_STANDARD.encode(zstd::bulk::compress(&text, COMPRESSION_LEVEL).ok()?))
     }
 
-    fn line_of(&self, event: Event) -> Vec<u8> {
-        encode(&Carried {
-            author: self.author,
-            least_batch: self.next_batch,
-            event: Event { profile: None, ..event },
-        })
+    fn carry(&self, event: Event) -> Carried {
+        Carried { author: self.author, least_batch: self.next_batch, event: Event { profile: None, ..event } }
     }
 }
 
