@@ -1,99 +1,114 @@
-"""What an attached catalog says about how to reach its files."""
+"""Which keys reach an attached table's files, and how they last as long as a statement."""
+
 import json
 import threading
 import time
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor
 
-import psycopg
 import pytest
-from harness import wait_until
-from lake.catalogs import Gate, Warehouse
-from lake.proxy import Proxy
+from harness.s3 import REGION
+from lake.catalogs import KEYS, Gate
+from lake.parties import error_of
+from lake.proxy import s3_error
+
+KEY_LIFETIME_S = 4
 
 
-@pytest.fixture
-def attached(start_cluster):
-    """A cluster that has a table, one that has attached it as `lake`, and the proxy between them."""
-    home, cluster = start_cluster(workers=1), start_cluster(workers=1)
-    proxy = Proxy(home.http_url)
-    home.query("CREATE TABLE t AS SELECT n FROM generate_series(1, 100) s(n)")
-    cluster.query(f"CREATE CATALOG lake '{proxy.url}/iceberg' WITH (user = 'admin', password = '{home.password}')")
-    yield home, cluster, proxy
-    proxy.stop()
+class TableGate(Gate):
+    """Its keys reach only one table's files. They come in `config` or in `storage-credentials`.
+    Requests for data files wait until `is_open` is set."""
+
+    def __init__(self, lake, in_config=False, key_lifetime_s=KEY_LIFETIME_S, **options):
+        self.in_config, self.scopes, self.is_reading, self.is_open = in_config, {}, threading.Event(), threading.Event()
+        super().__init__(lake.warehouse, key_lifetime_s=key_lifetime_s, **options)
+        self.is_open.set()
+        self.attach(lake.cluster, "vending")
+
+    def _catalog(self, request, body):
+        status, headers, answer = super()._catalog(request, body)
+        if b"storage-credentials" in answer:
+            table = json.loads(answer)
+            [keys] = table["storage-credentials"]
+            keys["prefix"] = table["metadata"]["location"]
+            self.scopes[keys["config"]["s3.session-token"]] = keys["prefix"].removeprefix("s3:/") + "/"
+            if self.in_config:
+                table["config"] |= table.pop("storage-credentials")[0]["config"]
+            answer = json.dumps(table).encode()
+        return status, headers, answer
+
+    def _files(self, request, body):
+        if ".parquet" in request.path:
+            self.is_reading.set()
+            self.is_open.wait(60)
+            self.seen["parts"] += "partNumber" in request.path
+            if not request.path.startswith(self.scopes[request.headers["X-Amz-Security-Token"]]):
+                return s3_error(403, "AccessDenied")
+        return super()._files(request, body)
 
 
-def test_planning_waits_for_a_throttled_renewal(start_cluster, seaweedfs, request):
-    cluster, warehouse = start_cluster(workers=1), Warehouse(seaweedfs)
-    gate = Gate(warehouse, key_lifetime_s=3)
-    request.addfinalizer(gate.stop)
-    proxy = Proxy(gate.url)
-    request.addfinalizer(proxy.stop)
-    cluster.query(f"CREATE CATALOG lake '{proxy.url}' WITH (warehouse = 's3://{warehouse.name}', token = '{gate.CLIENT_SECRET}')")
-    cluster.query("CREATE SCHEMA lake.s; CREATE TABLE lake.s.t AS SELECT 1 AS n")
-    with closing(cluster.connect()) as connection:
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM lake.s.t LIMIT 0")
-        end = float("inf")
-        proxy.always(lambda _: time.time() < end, lambda _: (429, {}, b"{}"))
-        wait_until(lambda: max(gate.expiries.copy().values()) < time.time(), "the keys to expire")
-        gate.key_lifetime_s, end = 600, time.time() + 10
-        assert connection.execute("SELECT sum(n) FROM lake.s.t").fetchall() == [(1,)]
-    assert gate.seen["expired"]
+@pytest.mark.parametrize("options, new_name, is_swapped", [
+    ({}, "sales.old", True),
+    ({}, "archive.old", False),
+    ({"key_lifetime_s": 3600, "announces_expiry": False, "in_config": True}, "sales.old", True),
+])
+def test_a_query_keeps_its_keys_if_its_table_is_renamed(lake, options, new_name, is_swapped):
+    lake.cluster.query("CREATE TABLE lake.sales.t PARTITION BY (k) AS SELECT n, n % 48 AS k FROM generate_series(1, 480000) g(n)")
+    lake.make([1], "sales.new")
+    lake.theirs.create_namespace("archive")
+    gate = TableGate(lake, **options)
+    gate.is_open.clear()
+    with ThreadPoolExecutor(1) as threads:
+        answer = threads.submit(lake.cluster.value, "SELECT sum(n) FROM vending.sales.t")
+        assert gate.is_reading.wait(60)
+        lake.theirs.rename_table("sales.t", new_name)
+        if is_swapped:
+            lake.theirs.rename_table("sales.new", "sales.t")
+        # Keys without an expiry are renewed in this time too.
+        time.sleep(KEY_LIFETIME_S + 1)
+        assert not answer.done()
+        gate.is_open.set()
+        assert answer.result() == 480000 * 480001 // 2
 
 
-@pytest.mark.parametrize("throttled_renewals", [0, 3])
-@pytest.mark.parametrize("file, statement", [
-    (".avro", "SELECT sum(n) FROM lake.public.t"), (".parquet", "SELECT sum(n) FROM lake.public.t"),
-    (".parquet", "CREATE TABLE copied AS SELECT sum(n) AS n FROM lake.public.t")])
-def test_a_query_gets_new_keys_when_a_restart_has_ended_its_own(attached, file, statement, throttled_renewals):
-    home, cluster, proxy = attached
-    has_restarted = threading.Event()
-
-    def restart(_):
-        home.coordinator.kill()
-        home.restore()
-        for _ in range(throttled_renewals):
-            proxy.once(lambda request: request.path.startswith("/iceberg"), lambda _: (429, {}, b"{}"))
-        has_restarted.set()
-
-    proxy.once(lambda request: file in request.path, restart)
-    with closing(cluster.connect()) as connection:
-        cursor = connection.execute(statement)
-        assert (cursor if cursor.description else connection.execute("TABLE copied")).fetchall() == [(5050,)]
-    assert has_restarted.is_set()
+def test_an_upload_outlasts_the_keys_that_it_began_with(lake):
+    lake.cluster.query("CREATE TABLE lake.sales.t (n bigint)")
+    gate = TableGate(lake)
+    # No keys last from one request to the next.
+    gate.read_delay_s = KEY_LIFETIME_S
+    with lake.cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '120s'")
+        connection.execute("INSERT INTO vending.sales.t SELECT (random() * 9e18)::bigint FROM generate_series(1, 2000000)")
+    assert gate.seen["parts"] > 0
+    assert lake.cluster.value("SELECT count(n + 1) FROM lake.sales.t") == 2000000
 
 
-def vend(lake, config):
-    def add_config(request):
-        status, _, body = request.forward()
-        answer = json.loads(body)
-        return status, {}, json.dumps(answer | {"config": (answer.get("config") or {}) | config}).encode()
-
-    lake.catalog.always(lambda request: request.method == "GET" and "/tables/t" in request.path, add_config)
-
-
-@pytest.mark.parametrize("config, expected", [
-    ({"s3.sse.type": "none"}, {}), ({"s3.sse.type": "s3"}, {"": "AES256"}),
-    ({"s3.sse.type": "KMS", "s3.sse.key": "ours"}, {"": "aws:kms", "-aws-kms-key-id": "ours"})])
-def test_files_are_sent_with_the_encryption_that_the_catalog_asks_for(lake, config, expected):
-    lake.make([1])
-    vend(lake, config)
-    prefix, sent = "x-amz-server-side-encryption", []
-
-    def note_and_refuse(request):
-        headers = {name.lower(): value for name, value in request.headers.items()}
-        sent.append({name.removeprefix(prefix): value for name, value in headers.items() if name.startswith(prefix)})
-        return 403, {}, b"<Error><Code>AccessDenied</Code></Error>"
-
-    # The bucket has no key service.
-    lake.files.always(lambda request: request.method == "PUT", note_and_refuse)
-    with pytest.raises(psycopg.Error):
-        lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
-    assert sent and all(headers == expected for headers in sent)
+def test_a_staged_table_s_query_outlasts_its_first_keys(lake):
+    lake.make([1, 2, 3])
+    gate = TableGate(lake)
+    gate.is_open.clear()
+    with ThreadPoolExecutor(1) as threads:
+        creation = threads.submit(lake.cluster.query, "CREATE TABLE vending.sales.new AS SELECT n FROM vending.sales.t")
+        assert gate.is_reading.wait(60)
+        time.sleep(KEY_LIFETIME_S + 1)
+        assert not creation.done()
+        assert lake.theirs.list_tables("sales") == [("sales", "t")]
+        gate.is_open.set()
+        creation.result()
+    assert sorted(lake.theirs.load_table("sales.new").scan().to_arrow()["n"].to_pylist()) == [1, 2, 3]
 
 
-def test_an_unknown_encryption_stops_only_writes(lake):
-    lake.make([1])
-    vend(lake, {"s3.sse.type": "novel"})
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="s3.sse.type"):
-        lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
-    assert lake.our_numbers() == [1]
+@pytest.mark.parametrize("kind", ["data", "metadata"])
+def test_a_table_whose_files_go_to_another_bucket_needs_a_writable_location_there(lake, kind):
+    bucket = lake.bucket.replace("warehouse", kind)
+    lake.server.client.create_bucket(Bucket=bucket)
+    lake.make([1, 2], properties={f"write.{kind}.path": f"s3://{bucket}/t"})
+    location = f"CREATE LOCATION elsewhere 's3://{bucket}' WITH ({KEYS}, endpoint = '{lake.server.url}', region = '{REGION}'"
+    changes = ["INSERT INTO lake.sales.t SELECT n + 10 FROM lake.sales.t", "DELETE FROM lake.sales.t WHERE n = 1"]
+    lake.cluster.query(f"{location})")
+    assert lake.our_numbers() == [1, 2]
+    assert [getattr(error_of(lake.cluster, change), "sqlstate", None) for change in changes] == ["42501"] * 2
+    lake.cluster.query("DROP LOCATION elsewhere")
+    lake.cluster.query(f"{location}, writable)")
+    for change in changes:
+        lake.cluster.query(change)
+    assert lake.their_numbers() == [2, 11, 12]

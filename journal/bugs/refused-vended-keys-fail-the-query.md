@@ -12,6 +12,6 @@ A worker has no message for that, so all keys are renewed after 4 s at first, an
 
 **Cost.** A long query loads each attached table that often. A request that the keys really forbid fails a quarter of a second later, or 4 s later on a worker.
 
-**Test.** `tests/test_vended_keys.py`.
+**Test.** `tests/test_vended_settings.py`.
 
 **Found by** the outside test of attached catalogs and files at dbe78dcf.

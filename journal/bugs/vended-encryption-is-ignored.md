@@ -10,6 +10,6 @@ Security (j2l). Fixed.
 
 **Cost.** None. Earlier files keep the bucket's default encryption until they are rewritten.
 
-**Test.** `tests/test_vended_keys.py` checks the headers for `s3` and `kms`. No bucket with a key service was tried, and neither was `custom`.
+**Test.** `tests/test_vended_settings.py` checks the headers for `s3` and `kms`. No bucket with a key service was tried, and neither was `custom`.
 
 **Found by** the outside test of attached catalogs and files at dbe78dcf.
