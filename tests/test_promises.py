@@ -178,9 +178,36 @@ def a_load_that_began_during_a_handover_and_was_refused(history):
     return load
 
 
+def interrupted_after_a_failover(history, sent, stall_s):
+    """A kill at 10 s, a successor at 13 s, the restart by 16 s and a handover at 20 s, from the end of the record."""
+    read, end = history.completed("read")[0], history.events["seen"][-1].at
+    vars(read).update(complete=False, sqlstate="57P01", gave_up=False, sent=end + sent, first_rows_at=end + sent, stall_s=stall_s, at=end + 21)
+    history.events["query"].append(Event(query="q0_0", number=read.number, at=read.sent))
+    history.events["succeeded"].append(Event(at=end + 13))
+    history.faults.append(Event(kind="kill", nodes=["coordinator0"], hosts=[read.host], at=end + 10, until=end + 16))
+    history.faults.append(Event(kind="handover", nodes=["coordinator1"], at=end + 20, until=read.at))
+    return read
+
+
+@caught_by("handovers_interrupt_nothing")
+def a_reader_that_was_awake_in_the_failover_before_a_handover(history):
+    return interrupted_after_a_failover(history, sent=5, stall_s=1)
+
+
+@caught_by("handovers_interrupt_nothing")
+def a_stalled_read_that_was_sent_after_the_failover(history):
+    return interrupted_after_a_failover(history, sent=15, stall_s=6)
+
+
 @caught_by("cancel_means_stop")
 def a_thread_that_runs_on(history):
     later(history, "worker", 6, queries=["q1_1"])
+
+
+@caught_by("cancel_means_stop")
+def a_thread_that_runs_on_while_its_output_is_adopted(history):
+    a_thread_that_runs_on(history)
+    history.events["released"].append(Event(queries=["q1_1"], at=history.seen("worker")[-1].at))
 
 
 @caught_by("cancel_means_stop")

@@ -18,7 +18,10 @@ A second staged failover was added. Two columns trade names under six long state
 
 - A replacement counted as over before the old coordinator had stepped down, so a login that it refused had no cause.
 - A client that had stopped reading heard of a takeover only during the next handover, which was blamed for it.
-- Adopted exchange data keeps the name of the first query. For the statements of the two failovers, the 60 s begin when the last of them has ended.
+  It is excused only if it had asked the old coordinator before a successor served, and its stall had not ended when that fault began.
+- Adopted exchange data keeps the name of the first query. For the statements of the two failovers, the 60 s begin when the last of them has ended. Their threads get no more time.
+
+The last two excuses were wider at first. An outside review of the changed tests noticed, and three further lies now hold them to this.
 
 **Still open.** `crossdock load` prints no SQLSTATE, so any error of its is allowed while a store has an old or empty disk.
 

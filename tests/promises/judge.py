@@ -174,13 +174,20 @@ def loads_in_a_handover(history):
         yield from ((load, handover) for load in history.statements if load.protocol == "load" and handover.at < load.at and load.sent < served)
 
 
+def has_slept_through_a_failover(statement, handover, history):
+    """A client that had stopped reading hears only in the handover that its own coordinator was ended before."""
+    for fault in history.faults_on("coordinator", {"kill", "replace"}):
+        succeeded = min([fault.until, *(event.at for event in history.events["succeeded"] if event.at > fault.at)])
+        was_its_own = statement.host in (fault.hosts or []) and statement.sent < succeeded and fault.until < handover.at
+        if was_its_own and statement.stall_s and statement.first_rows_at and fault.at < statement.first_rows_at + statement.stall_s:
+            return True
+    return False
+
+
 def handovers_interrupt_nothing(history):
     for statement, handover in [*running_at_a_handover(history), *loads_in_a_handover(history)]:
-        # A client that had stopped reading hears only now of a failover that came before.
-        earlier = [fault for fault in history.faults_on("coordinator", {"kill", "replace"})
-                   if statement.first_rows_at and statement.sent < fault.until < handover.at and statement.host in (fault.hosts or [])]
-        if not statement.complete and statement.sqlstate in (None, "57P01") and not statement.gave_up and not earlier:
-            if statement.at < handover.at + DRAIN_S - SKEW_S:
+        if not statement.complete and statement.sqlstate in (None, "57P01") and not statement.gave_up:
+            if statement.at < handover.at + DRAIN_S - SKEW_S and not has_slept_through_a_failover(statement, handover, history):
                 yield f"{statement} had {statement.at - handover.at:.1f} s to finish"
 
 
@@ -206,7 +213,6 @@ def query_ends(history):
     """When the client knew that each query was over. One that died with its coordinator may have no known id."""
     statements, epoch_of = {statement.number: statement for statement in history.statements}, lambda id: int(id[1:].split("_")[0])
     ends = {query.query: statements[query.number].at for query in history.events["query"] if query.number is not None}
-    ends |= {query: release.at for release in history.events["released"] for query in release.queries}
     epochs = {epoch_of(query.query): query.at for query in reversed(history.events["query"])}
     last = max(statement.at for statement in history.statements if statement.kind != "set up")
     return lambda id: ends.get(id) or min((at for epoch, at in epochs.items() if epoch > epoch_of(id)), default=last)
@@ -243,12 +249,14 @@ def outages_of(store, history):
 
 def nothing_is_left(history):
     end_of, since = query_ends(history), {}
+    # Adopted exchange data keeps the name of the query that made it.
+    released = {query: release.at for release in history.events["released"] for query in release.queries}
     outages = {store: list(outages_of(store, history)) for store in {seen.node for seen in history.seen("store")}}
     for seen in history.seen("store"):
         # A worker that wakes may write again what was deleted, and that gets its own minute.
         since[seen.node] = {query: since.get(seen.node, {}).get(query, seen.at) for query in seen.queries}
         for query, appeared in since[seen.node].items():
-            if seconds_free_of(outages[seen.node], max(appeared, end_of(query)), seen.at) > DELETE_S:
+            if seconds_free_of(outages[seen.node], max(appeared, released.get(query) or end_of(query)), seen.at) > DELETE_S:
                 since[seen.node][query] = math.inf
                 yield f"{seen.node} still had the spool of {query} at {seen.at:.2f}"
     yield from leftovers(history)
