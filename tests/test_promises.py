@@ -35,7 +35,11 @@ def test_no_handover_or_takeover_breaks_a_promise(tmp_path):
 
 
 @pytest.mark.long
-@pytest.mark.timeout(1800)
+def test_two_failovers_in_a_row_break_no_promise(tmp_path):
+    check_promises("failovers", tmp_path / "record")
+
+
+@pytest.mark.long
 def test_no_fault_breaks_a_promise(tmp_path):
     check_promises("local", tmp_path / "record")
 

@@ -25,7 +25,7 @@ The last two excuses were wider at first. An outside review of the changed tests
 
 **Still open.** `crossdock load` prints no SQLSTATE, so any error of its is allowed while a store has an old or empty disk.
 
-**Cost.** A round takes about half a minute longer, so its tests may now take 30 minutes before they count as hung. Each statement still has 240 s.
+**Cost.** The two failovers take about half a minute. Without a standby they are a test of their own, so that the usual round keeps its 600 s. The new test of handovers has 30 minutes. Each statement still has 240 s.
 
 **Test.** `tests/test_promises.py` plants five more lies. A record of an earlier build, which the old judge passed, fails the new one.
 

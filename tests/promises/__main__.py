@@ -7,11 +7,14 @@ import time
 from functools import partial
 from pathlib import Path
 
+from harness import wait_until
 from harness.network import enter_namespaces
 
-from . import exports, failovers, faults, losses, standby
+from . import exports, faults, losses, standby
 from .clients import SIDE_CLIENTS, Client, Crowd
+from .failovers import StagedFailover, TwoFailovers, stage_all
 from .judge import DELETE_S, History, breaches, leftovers, tally, untested
+from .protocols import PATIENCE_S
 from .record import Recorder, read_record
 from .reruns import Rerunner
 from .testbed import Testbed
@@ -25,7 +28,7 @@ MAX_EXTRA_ROUNDS = 2
 
 def local(options):
     """Start a cluster on this machine, harm it under load, and judge the record."""
-    return harm_and_judge(options, Workload, faults.play)
+    return harm_and_judge(options, Workload, faults.play, stagings=[StagedFailover])
 
 
 def exchange(options):
@@ -35,10 +38,20 @@ def exchange(options):
 
 def handover(options):
     """The same, with a standby that takes over again and again, and clocks that jump."""
-    return harm_and_judge(options, Workload, partial(faults.play, core_faults=standby.Successions), standby.NEEDED, has_standby=True)
+    return harm_and_judge(options, Workload, partial(faults.play, core_faults=standby.Successions), standby.NEEDED, has_standby=True,
+                          stagings=[StagedFailover, TwoFailovers])
 
 
-def harm_and_judge(options, chooser, play, needed=None, has_standby=False, has_half_on_disk=False):
+def failovers(options):
+    """The same, with no faults but two failovers in a row amid long statements."""
+    def warm_up(*_):
+        wait_until(lambda: set(untested(History(read_record(options.record)))) <= {"audits"}, "the load to get going", PATIENCE_S, interval_s=1)
+
+    needed = [*(f"{kind}: complete" for kind in ("read", "append", "ledger", "transfer", "export")), "threads seen", "spools seen", "audits"]
+    return harm_and_judge(options, Workload, warm_up, needed, stagings=[TwoFailovers])
+
+
+def harm_and_judge(options, chooser, play, needed=None, has_standby=False, has_half_on_disk=False, stagings=()):
     enter_namespaces()
     testbed = Testbed(options.record / "nodes", options.workers, options.stores, options.cores, options.memory_mib,
                       options.workers_a_machine, has_standby, has_half_on_disk)
@@ -56,8 +69,7 @@ def harm_and_judge(options, chooser, play, needed=None, has_standby=False, has_h
         side_clients = [*SIDE_CLIENTS, partial(exports.Exporter, testbed.exports)]
         with Crowd(client, options.clients, options.seed, chooser, side_clients).sending() as crowd:
             play(testbed, crowd, options.seed, options.rounds, options.longest_outage_s)
-            if play is not losses.play:
-                failovers.play(testbed, crowd)
+            stage_all(stagings, testbed, crowd)
             for _ in range(MAX_EXTRA_ROUNDS):
                 client.count_versions()
                 if set(untested(History(read_record(client.folder)))) - {"audits"}:  # Those come last.
@@ -150,7 +162,7 @@ def parse():
 
     load = {"seed": 1, "clients": 8, "orders": 60_000}
     shape = {"rounds": 1, "stores": 2, "cores": 1, "memory_mib": 256, "store_mbit": 0}
-    for run in local, handover:
+    for run in local, handover, failovers:
         command(run, **load, **shape, longest_outage_s=8, workers=4, workers_a_machine=1)
     command(exchange, **load, **shape, longest_outage_s=4, workers=6, workers_a_machine=2)
     for options in command(drive, **load, seconds=120), command(audit):

@@ -205,9 +205,9 @@ class TwoFailovers(StagedFailover):
             return {case: pool.submit(self.go_on, case, query) for case, query in queries.items()}
 
 
-def play(testbed, crowd):
-    crowd.client.recorder.note("staging a failover")
-    for staging in StagedFailover, TwoFailovers:
+def stage_all(stagings, testbed, crowd):
+    for staging in stagings:
+        crowd.client.recorder.note("staging a failover", cases=list(staging.cases))
         for tries in range(MAX_TRIES):
             if staging(testbed, crowd, 500 * 4 ** tries).stage():
                 break

@@ -394,7 +394,8 @@ def long_statements_go_on(history):
             yield f"the {fate.case} gave {fate.rows} and {fate.sqlstate} {fate.error!r}, and not {expected}"
         if fate.case in MUST_ADOPT and not fate.has_adopted:
             yield f"the {fate.case} started over"
-    if history.events["staging a failover"] and {fate.case for fate in history.events["continued"]} != {*FATES, *FATES_AFTER_TWO}:
+    staged = {case for staging in history.events["staging a failover"] for case in staging.cases or FATES}
+    if {fate.case for fate in history.events["continued"]} != staged:
         yield "the staged failover did not catch every statement"
 
 
