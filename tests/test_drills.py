@@ -1,4 +1,5 @@
 """A drill runs on a copy of the stores. Neither its workers nor its coordinator stop the live cluster."""
+import json
 import time
 
 import pytest
@@ -105,3 +106,38 @@ def test_a_drills_worker_does_not_stop_a_cluster_that_has_had_a_power_cut_since_
     spare.start().should_run = False
     wait_until(lambda: "served a copy of this cluster" in live.coordinator.log(), "the worker to be refused")
     assert rows_or_error(live, "CREATE SCHEMA later") == "CREATE SCHEMA"
+
+
+def forget_addresses(folders):
+    """Leaves the stores' folders as a3f88f76 would have, which noted no addresses."""
+    names = "store.json", "root.json", "root-copy.json"
+    for file in [file for folder in folders for name in names for file in folder.glob(f"objects/catalog/{name}")]:
+        document = json.loads(file.read_text())
+        del document["crossdock-crc32"]
+        document.pop("addresses", None)
+        document.get("values", {}).pop("store-addresses", None)
+        file.write_text(json.dumps(document))
+
+
+@pytest.mark.parametrize("stores, live_at, is_upgraded", [(2, 0, False), (2, 1, False), (3, 2, False), (3, 2, True)])
+def test_a_drill_of_an_earlier_releases_backup_that_names_one_live_store_is_refused(start_cluster, tmp_path, stores, live_at, is_upgraded):
+    live = with_small_files(start_cluster(workers=1, stores=stores))
+    backup = back_up(live, tmp_path / "backup")
+    stop(live.coordinator)
+    stop(*live.stores)
+    forget_addresses([*backup.iterdir(), *(store.dir for store in live.stores)])
+    for store in live.stores:
+        store.start()
+    if is_upgraded:
+        live.restore()
+    drill = prepare_drill(start_cluster, live, backup)
+    urls = list(drill.store_urls)
+    urls[live_at] = live.store_urls[live_at]
+    drill.coordinator.options[1] = ",".join(urls)
+    assert "mixes a cluster with a copy" in drill.command("recover", "--store", ",".join(urls)).stderr
+    assert drill.coordinator.start().wait() != 0
+    assert ("which still runs" if is_upgraded else "copied or moved") in drill.coordinator.log()
+    assert live.restore().value("SELECT sum(a * a) FROM t") == 8
+
+    drill.coordinator.options[1] = ",".join(drill.store_urls)
+    assert drill.restore().value("SELECT sum(a * a) FROM t") == 8

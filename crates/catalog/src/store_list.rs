@@ -2,7 +2,9 @@
 //!
 //! A copy has its original's mark, so it passes for that store at a new address. But a store that has moved no longer
 //! answers at its old one. So each takeover records its list in the root, and the next asks the addresses that it lacks.
+//! The marks have the list too, since a store may know of a later one than a backup's root does.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -18,10 +20,15 @@ const ADDRESSES_KEY: &str = "store-addresses";
 /// An earlier address that is silent for this long counts as given up.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// Only a list of several of our own stores can be mixed with a copy.
+pub(crate) fn addresses_to_note(storage: &Storage) -> Option<String> {
+    (storage.store_count() > 1 && !storage.is_service()).then(|| storage.urls().collect::<Vec<_>>().join(","))
+}
+
 impl Root {
     pub(crate) fn note_store_addresses(&mut self, storage: &Storage) {
-        if storage.store_count() > 1 && !storage.is_service() {
-            self.values.insert(ADDRESSES_KEY.to_owned(), storage.urls().collect::<Vec<_>>().join(","));
+        if let Some(addresses) = addresses_to_note(storage) {
+            self.values.insert(ADDRESSES_KEY.to_owned(), addresses);
         }
     }
 }
@@ -43,7 +50,34 @@ pub async fn find_fault_in_store_list(storage: &Storage) -> Result<Option<Error>
 
 /// Fails if `storage` has both a store that the coordinator of `root` used, and a copy of another that still runs.
 pub(crate) async fn check_unmixed(storage: &Storage, marks: &Marks, root: &Root) -> Result<()> {
-    let Some(earlier) = root.values.get(ADDRESSES_KEY) else { return Ok(()) };
+    let in_marks = marks.0.iter().flatten().filter_map(|(mark, _)| mark.addresses.as_ref());
+    let lists: BTreeSet<_> = in_marks.chain(root.values.get(ADDRESSES_KEY)).collect();
+    if lists.is_empty() && addresses_to_note(storage).is_some() {
+        return check_folders(storage, marks);
+    }
+    for earlier in lists {
+        check_against(earlier, storage, marks, root).await?;
+    }
+    Ok(())
+}
+
+/// Earlier versions noted no addresses. So nobody can be asked whether a copy's original still runs.
+fn check_folders(storage: &Storage, marks: &Marks) -> Result<()> {
+    let find = |is_copy| storage.urls().zip(marks.on_copies()).find(|(_, found)| *found == Some(is_copy));
+    let Some(((own, _), (copy, _))) = find(false).zip(find(true)) else { return Ok(()) };
+    Err(mixed(own, &format!("{copy} has a folder that was copied or moved")).with_hint(
+        "A drill must list only its own stores. If a store has moved, start the earlier release once with this \
+         list, or start every store on a copy of its folder.",
+    ))
+}
+
+fn mixed(own: &str, other: &str) -> Error {
+    ErrorKind::Configuration.with(format!(
+        "the list of stores mixes a cluster with a copy of it: {own} is the cluster's own, but {other}"
+    ))
+}
+
+async fn check_against(earlier: &str, storage: &Storage, marks: &Marks, root: &Root) -> Result<()> {
     let addresses: Vec<_> = storage.urls().zip(earlier.split(',')).collect();
     let listed = &marks.incarnations();
     let questions = addresses.iter().enumerate().map(|(position, &(given, earlier))| async move {
@@ -64,13 +98,7 @@ pub(crate) async fn check_unmixed(storage: &Storage, marks: &Marks, root: &Root)
         return Err(ErrorKind::StoreUnavailable.with("a store has restarted while the list was checked"));
     }
     let (given, original) = addresses[copy];
-    let message = format!(
-        "the list of stores mixes a cluster with a copy of it: {} is the cluster's own, \
-         but {given} stands in for {original}, which still runs",
-        addresses[same].0
-    );
-    Err(ErrorKind::Configuration
-        .with(message)
+    Err(mixed(addresses[same].0, &format!("{given} stands in for {original}, which still runs"))
         .with_hint("A drill must list only its own stores. To move a store, stop it at its old address."))
 }
 

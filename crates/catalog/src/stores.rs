@@ -34,6 +34,7 @@ use uuid::Uuid;
 use crate::checksum;
 use crate::expiry::unless_gone;
 use crate::root::Root;
+use crate::store_list::addresses_to_note;
 
 const PATH: &str = "catalog/store.json";
 const CONCURRENT_LOOKUPS: usize = 32;
@@ -77,6 +78,9 @@ pub(crate) struct Mark {
     compared_in: Option<u64>,
     #[serde(default)]
     absences: Absences,
+    /// The list in which the store was last used. See [`crate::store_list`].
+    #[serde(default)]
+    pub addresses: Option<String>,
 }
 
 impl Mark {
@@ -92,6 +96,7 @@ impl Mark {
             replaced: None,
             compared_in: None,
             absences: Absences::new(),
+            addresses: None,
         }
     }
 
@@ -193,6 +198,14 @@ impl Marks {
                 || Restart::between(mark.compared_in, version.incarnation()) != Restart::InPlace
         };
         self.0.iter().map(|found| self.0.len() > 1 && found.as_ref().is_some_and(is_in_doubt)).collect()
+    }
+
+    /// Says of each store whether it has another folder than when its files were last compared, if that is known.
+    pub fn on_copies(&self) -> impl Iterator<Item = Option<bool>> {
+        self.0.iter().map(|found| {
+            let (mark, version) = found.as_ref()?;
+            Some(Restart::between(Some(mark.compared_in?), version.incarnation()) != Restart::InPlace)
+        })
     }
 
     /// Has the next takeover compare the files of all the stores, now that `root` is restored.
@@ -506,6 +519,7 @@ impl Stores {
             let raised = Mark {
                 compared_in: mark.compared_in,
                 absences: absences.clone(),
+                addresses: addresses_to_note(&self.storage),
                 ..Mark::new(position, mark.stores, Some(next), ours)
             };
             match raised.write(&self.storage.store(position), Some(&version)).await {
