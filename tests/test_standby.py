@@ -280,3 +280,16 @@ def test_a_standby_with_a_wrong_list_of_stores_exits_before_it_is_needed(start_c
     assert standby.start().wait() != 0
     assert "the list of stores has changed" in standby.log()
     cluster.query("CREATE SCHEMA s")
+
+
+@pytest.mark.parametrize("order, fault", [([3, 1, 2], "which still runs"), ([0, 1, 3], "which still runs"), ([0, 1, 1], "twice")])
+def test_a_standby_that_names_a_spare_store_or_one_store_twice_exits(start_cluster, order, fault):
+    cluster = start_cluster(workers=0, stores=3, coordinator_options=["--standby"])
+    spare = cluster.add_node("store", ["--port", cluster.store_port]).start()
+    urls = [*cluster.store_urls, f"http://{spare.host}:{cluster.store_port}"]
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
+    standby.options[1] = ",".join(urls[position] for position in order)
+    with cluster.connect() as connection:
+        assert standby.start().wait() != 0
+        assert fault in standby.log()
+        connection.execute("CREATE SCHEMA s")

@@ -33,7 +33,7 @@ impl Root {
     }
 }
 
-/// Says why a takeover would refuse this list of stores, and changes nothing. It fails if a store cannot be read.
+/// Says why a standby must not take over with this list, and changes nothing. It fails if a store cannot be read.
 pub async fn find_fault_in_store_list(storage: &Storage) -> Result<Option<Error>> {
     let marks = Marks::read(storage).await?;
     let Some(mark) = marks.checkpoints().next() else { return Ok(None) };
@@ -42,7 +42,7 @@ pub async fn find_fault_in_store_list(storage: &Storage) -> Result<Option<Error>
     }
     let survey = RootStore::new(storage).survey(Vec::new()).await?;
     let Some(root) = survey.latest() else { return Ok(None) };
-    match check_unmixed(storage, &marks, root).await {
+    match check_stand_ins(storage, &marks, root, Spares::Refused).await {
         Err(fault) if fault.kind == ErrorKind::Configuration => Ok(Some(fault)),
         outcome => outcome.map(|()| None),
     }
@@ -50,13 +50,24 @@ pub async fn find_fault_in_store_list(storage: &Storage) -> Result<Option<Error>
 
 /// Fails if `storage` has both a store that the coordinator of `root` used, and a copy of another that still runs.
 pub(crate) async fn check_unmixed(storage: &Storage, marks: &Marks, root: &Root) -> Result<()> {
+    check_stand_ins(storage, marks, root, Spares::Allowed).await
+}
+
+/// Whether an empty store may replace one that still runs. A standby's takeover is nobody's decision, so there it may not.
+#[derive(Clone, Copy, PartialEq)]
+enum Spares {
+    Allowed,
+    Refused,
+}
+
+async fn check_stand_ins(storage: &Storage, marks: &Marks, root: &Root, spares: Spares) -> Result<()> {
     let in_marks = marks.0.iter().flatten().filter_map(|(mark, _)| mark.addresses.as_ref());
     let lists: BTreeSet<_> = in_marks.chain(root.values.get(ADDRESSES_KEY)).collect();
     if lists.is_empty() && addresses_to_note(storage).is_some() {
         return check_folders(storage, marks);
     }
     for earlier in lists {
-        check_against(earlier, storage, marks, root).await?;
+        check_against(earlier, storage, marks, root, spares).await?;
     }
     Ok(())
 }
@@ -77,12 +88,20 @@ fn mixed(own: &str, other: &str) -> Error {
     ))
 }
 
-async fn check_against(earlier: &str, storage: &Storage, marks: &Marks, root: &Root) -> Result<()> {
+async fn check_against(
+    earlier: &str,
+    storage: &Storage,
+    marks: &Marks,
+    root: &Root,
+    spares: Spares,
+) -> Result<()> {
     let addresses: Vec<_> = storage.urls().zip(earlier.split(',')).collect();
     let listed = &marks.incarnations();
     let questions = addresses.iter().enumerate().map(|(position, &(given, earlier))| async move {
         // A store without a mark is an empty replacement, and no copy.
-        marks.0[position].as_ref()?;
+        if marks.0[position].is_none() && (given == earlier || spares == Spares::Allowed) {
+            return None;
+        }
         if given == earlier {
             return Some(Relation::Same);
         }

@@ -1,5 +1,6 @@
 //! Reaches the stores for a start or for an operator's command, once they answer.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use crossdock_commit::Head;
@@ -37,6 +38,10 @@ pub async fn recover(stores: &[String], secret: &Secret, may_be_backup: bool) ->
 
 /// Fails if a standby could not take over with its list of stores. It waits until every store has answered.
 pub async fn check_store_list(config: &CoordinatorConfig) -> Result<()> {
+    let mut seen = HashSet::new();
+    if let Some(url) = config.stores.iter().find(|url| !seen.insert(url.trim_end_matches('/'))) {
+        return Err(ErrorKind::Configuration.with(format!("the list of stores names {url} twice")));
+    }
     loop {
         let storage = connect(config, Duration::ZERO)?;
         match crossdock_catalog::find_fault_in_store_list(&storage).await {
