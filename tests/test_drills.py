@@ -141,3 +141,28 @@ def test_a_drill_of_an_earlier_releases_backup_that_names_one_live_store_is_refu
 
     drill.coordinator.options[1] = ",".join(drill.store_urls)
     assert drill.restore().value("SELECT sum(a * a) FROM t") == 8
+
+
+@pytest.mark.parametrize("is_late", [False, True], ids=["all answer", "a store is late"])
+def test_a_drill_that_is_refused_leaves_the_live_lease_alone(start_cluster, tmp_path, is_late):
+    live = start_cluster(workers=1, stores=2, coordinator_options=["--standby"])
+    drill = prepare_drill(start_cluster, live, back_up(live, tmp_path / "backup"))
+    drill.coordinator.options += ["--standby"]
+    drill.restore()
+    for number in range(10):
+        drill.query(f"CREATE SCHEMA s{number}")
+    stop(drill.coordinator, live.coordinator)
+    lease = live.stores[0].dir / "objects/catalog/lease.json"
+    released = lease.read_text()
+    drill.coordinator.options[1] = f"{live.store_urls[0]},{drill.store_urls[1]}"
+    if is_late:
+        stop(drill.stores[1])
+    earlier = len(drill.coordinator.log())
+    drill.coordinator.start().should_run = False
+    if is_late:
+        wait_until(lambda: "cannot check its list" in drill.coordinator.log()[earlier:], "the check to fail")
+        drill.stores[1].start()
+    assert drill.coordinator.wait() != 0
+    assert "mixes a cluster with a copy" in drill.coordinator.log()
+    assert lease.read_text() == released
+    live.restore().query("CREATE SCHEMA s0")

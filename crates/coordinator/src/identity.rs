@@ -1,7 +1,8 @@
 //! Reaches the stores for a start or for an operator's command, once they answer.
 
 use std::collections::HashSet;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use crossdock_commit::Head;
 use crossdock_protocol::{ClusterId, Error, ErrorKind, Result, Secret};
@@ -10,7 +11,8 @@ use tokio::time::timeout;
 
 use crate::CoordinatorConfig;
 
-const LIST_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const LIST_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const LIST_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const SECOND_STORE_PATIENCE: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBES_BETWEEN_REMINDERS: u64 = 200;
@@ -36,18 +38,31 @@ pub async fn recover(stores: &[String], secret: &Secret, may_be_backup: bool) ->
     crossdock_catalog::recover(&reach(stores, secret).await?, may_be_backup).await
 }
 
-/// Fails if a standby could not take over with its list of stores. It waits until every store has answered.
-pub async fn check_store_list(config: &CoordinatorConfig) -> Result<()> {
+/// Fails if a standby could not take over with its list of stores. It waits until every store has answered,
+/// and only then sets `may_take_lease`.
+pub async fn check_store_list(config: &CoordinatorConfig, may_take_lease: &AtomicBool) -> Result<()> {
     let mut seen = HashSet::new();
     if let Some(url) = config.stores.iter().find(|url| !seen.insert(url.trim_end_matches('/'))) {
         return Err(ErrorKind::Configuration.with(format!("the list of stores names {url} twice")));
     }
+    let mut next_warning = Instant::now();
     loop {
         let storage = connect(config, Duration::ZERO)?;
         match crossdock_catalog::find_fault_in_store_list(&storage).await {
             Ok(Some(fault)) => return Err(fault),
-            Ok(None) => return storage.check_encryption().await,
-            Err(error) => tracing::warn!(%error, "this standby cannot check its list of stores yet"),
+            Ok(None) => {
+                storage.check_encryption().await?;
+                may_take_lease.store(true, Relaxed);
+                return Ok(());
+            }
+            Err(error) => {
+                // Damage is for a takeover to repair or report.
+                may_take_lease.store(!is_outage(&error), Relaxed);
+                if Instant::now() >= next_warning {
+                    tracing::warn!(%error, "this standby cannot check its list of stores yet");
+                    next_warning = Instant::now() + LIST_WARNING_INTERVAL;
+                }
+            }
         }
         tokio::time::sleep(LIST_CHECK_INTERVAL).await;
     }
@@ -84,7 +99,7 @@ pub(crate) async fn wait_for_stores(storage: &Storage) -> Result<()> {
     let mut probes = 0;
     loop {
         match storage.probe().await {
-            Err(error) if matches!(error.kind, ErrorKind::StoreUnavailable | ErrorKind::Io) => {
+            Err(error) if is_outage(&error) => {
                 if probes % PROBES_BETWEEN_REMINDERS == 0 {
                     tracing::info!(%error, "waiting for the stores");
                 }
@@ -94,4 +109,8 @@ pub(crate) async fn wait_for_stores(storage: &Storage) -> Result<()> {
             outcome => return outcome,
         }
     }
+}
+
+fn is_outage(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::StoreUnavailable | ErrorKind::Io)
 }

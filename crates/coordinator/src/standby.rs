@@ -169,13 +169,14 @@ impl Sighting {
 
 impl Lease {
     /// Stands by until the lease is free, released or expired, and then takes it. It has connections of
-    /// its own, so that it never waits behind a query's requests.
+    /// its own, so that it never waits behind a query's requests. Until `may_take` is set, it only watches.
     pub async fn acquire(
         stores: &[String],
         secret: &Secret,
         addresses: ClientAddresses,
         address_for_workers: SocketAddr,
         file: CheckpointFile,
+        may_take: &AtomicBool,
     ) -> Result<Self> {
         let connect_to = |store: &[String]| Storage::connect_with_patience(store, secret, Duration::ZERO);
         let connect = || connect_to(&stores[..stores.len().min(1)]);
@@ -212,7 +213,7 @@ impl Lease {
                 let may_do_better = is_cut_off || calls.has_recent_call();
                 let is_taken = lease.may_take(found, gap, &mut sighting).await?
                     || may_do_better && better_placed_for >= EXPIRY_AFTER_AN_OUTAGE;
-                if is_taken {
+                if is_taken && may_take.load(Relaxed) {
                     lease.write().await?;
                     return Ok(true);
                 }

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -118,20 +118,22 @@ pub async fn with_standbys(
     lease_thread: &Handle,
     shutdown: &CancellationToken,
 ) -> Result<()> {
+    // With a wrong list, the lease may be another cluster's, which would take our checkpoint for a commit that it has lost.
+    let may_take_lease = Arc::<AtomicBool>::default();
     let acquire = {
+        let may_take = may_take_lease.clone();
         let (stores, secret) = (config.stores.clone(), config.secret.clone());
         let addresses = addresses_of(&frontend);
         let (address, file) = (config.address, config.checkpoint_file.clone());
-        AbortOnDropHandle::new(
-            lease_thread
-                .spawn(async move { Lease::acquire(&stores, &secret, addresses, address, file).await }),
-        )
+        AbortOnDropHandle::new(lease_thread.spawn(async move {
+            Lease::acquire(&stores, &secret, addresses, address, file, &may_take).await
+        }))
     };
     let lease = tokio::select! {
         biased;
         lease = acquire => lease,
         () = shutdown.cancelled() => return Ok(()),
-        Err(fault) = check_store_list(&config) => return Err(fault.into()),
+        Err(fault) = check_store_list(&config, &may_take_lease) => return Err(fault.into()),
     };
     let release = CancellationToken::new();
     let lease = lease??;
