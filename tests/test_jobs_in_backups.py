@@ -1,6 +1,7 @@
 """A cluster that starts from a backup runs no job that writes outside, since the original may have finished it."""
 import shutil
 import subprocess
+import threading
 
 import psycopg
 import pyarrow as pa
@@ -247,3 +248,17 @@ def test_a_job_is_not_run_again_if_its_snapshot_was_the_first_and_has_expired(la
     run_jobs_and_roll_back(cluster, folder, write_more)
     assert_nothing_is_exported_twice(cluster.restore(), folder)
     assert lake.their_numbers() == ([4] if is_emptied else [1, 2, 3, 4])
+
+
+def test_a_job_is_accepted_within_a_short_timeout_while_its_destination_is_silent(lake):
+    lake.make([0])
+    may_answer = threading.Event()
+    with lake.cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '4900ms'")
+        lake.catalog.always(lambda request: True, lambda request: (may_answer.wait(), request.forward())[1])
+        try:
+            connection.execute("SUBMIT JOB 'j' AS INSERT INTO lake.sales.t SELECT n::bigint FROM generate_series(1, 3) AS s(n)")
+        finally:
+            may_answer.set()
+    lake.cluster.query("WAIT FOR JOB 'j'")
+    assert lake.their_numbers() == [0, 1, 2, 3]

@@ -240,7 +240,7 @@ impl Session {
     }
 
     /// `longest` is the user's own limit. A statement may run several queries, and the time is for all of them.
-    fn time_left(&self, longest: Option<Duration>) -> Option<Duration> {
+    pub(crate) fn time_left(&self, longest: Option<Duration>) -> Option<Duration> {
         let timeout = self.settings.statement_timeout().into_iter().chain(longest).min()?;
         Some(timeout.saturating_sub(self.waited + self.canceller.elapsed()))
     }

@@ -146,7 +146,11 @@ impl Session {
                 .with_hint(format!("A job writes, and {} has no right to write anything.", self.user.name)));
         }
         let look = Box::pin(self.state_of_destination(statement.as_ref()));
-        let destination = crossdock_resources::timeout_unpaused(DESTINATION_TIMEOUT, look).await.flatten();
+        // The other half of the statement's time is for the commit.
+        let patience = self
+            .time_left(self.limits().time_left)
+            .map_or(DESTINATION_TIMEOUT, |left| DESTINATION_TIMEOUT.min(left / 2));
+        let destination = crossdock_resources::timeout_unpaused(patience, look).await.flatten();
         let job = Job {
             id: id.to_owned(),
             user: self.user.name.to_string(),
