@@ -146,6 +146,9 @@ def test_a_range_over_a_timetz_takes_no_offset(cluster):
     ("bigint", "oid", 4294967296, None),
     ("text", "name", "é" * 40, "é" * 31),
     ("varchar(70)", "pg_catalog.name", "x" * 70, "x" * 63),
+    ("jsonb", "name", "1", "1"),
+    ("jsonb", "name", f'"{"x" * 70}"', '"' + "x" * 62),
+    ("json", "name", f'"{"x" * 70}"', '"' + "x" * 62),
     ("char(80)", "name", "x" * 70, "x" * 63),
     ("text[]", "name[]", ["x" * 70, "y"], ["x" * 63, "y"]),
 ])

@@ -154,7 +154,9 @@ impl Session {
         }
         let column = column_of(before, column_name)?;
         self.catalog.note_read(name);
-        if !self.has_row_where(statement, before, &changed_by_cast(column, data_type)).await? {
+        // The old type may have no comparison with the new one.
+        let is_changed = format!("{0}::text <> {0}::{data_type}::text", quoted(&column.name));
+        if !self.has_row_where(statement, before, &is_changed).await? {
             return Ok(());
         }
         // As in PostgreSQL, only a negative `integer` wraps around.
@@ -171,8 +173,10 @@ impl Session {
         column: &TableColumn,
         data_type: &ast::DataType,
     ) -> Result<()> {
-        let is_changed = changed_by_cast(column, data_type);
-        let assignment = format!("{0} = {0}::{data_type} WHERE {is_changed}", quoted(&column.name));
+        let assignment = format!(
+            "{0} = {0}::{data_type} WHERE {0} IS DISTINCT FROM {0}::{data_type}",
+            quoted(&column.name)
+        );
         self.update_rows(statement, name, &assignment).await
     }
 
@@ -516,10 +520,6 @@ fn retyped_by(operation: &ast::AlterTableOperation) -> Option<(&ast::Ident, &ast
         }
         _ => None,
     }
-}
-
-fn changed_by_cast(column: &TableColumn, data_type: &ast::DataType) -> String {
-    format!("{0} IS DISTINCT FROM {0}::{data_type}", quoted(&column.name))
 }
 
 fn misfit_in(column: &TableColumn, kind: ErrorKind) -> Error {
