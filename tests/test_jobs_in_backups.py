@@ -1,4 +1,5 @@
 """A cluster that starts from a backup runs no job that writes outside, since the original may have finished it."""
+import os
 import shutil
 import subprocess
 import threading
@@ -262,3 +263,12 @@ def test_a_job_is_accepted_within_a_short_timeout_while_its_destination_is_silen
             may_answer.set()
     lake.cluster.query("WAIT FOR JOB 'j'")
     assert lake.their_numbers() == [0, 1, 2, 3]
+
+
+def test_a_job_replaces_a_file_that_is_dated_before_1970(start_cluster, tmp_path):
+    cluster = with_waiting_jobs(start_cluster(workers=1), folder := tmp_path / "exports")
+    (file := folder / "day.csv").write_text("day\nsunday\n")
+    os.utime(file, (-86400, -86400))
+    cluster.query(f"SUBMIT JOB 'j' AS COPY (SELECT 'monday' AS day) TO '{file}'")
+    cluster.restore().query("WAIT FOR JOB 'j'")
+    assert "monday" in file.read_text()

@@ -37,6 +37,7 @@ pub enum ExportReceipt {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct FileStamp {
     bytes: u64,
+    /// No earlier than 1970, or it could not be stored.
     pub(super) modified: SystemTime,
 }
 
@@ -47,7 +48,8 @@ impl FileStamp {
         match store.find(path).await {
             // S3 tells keys that may not list a bucket that a missing object is forbidden.
             Err(error) if error.kind == ErrorKind::Configuration => Ok(None),
-            found => Ok(found?.map(|file| Self { bytes: file.bytes, modified: file.modified })),
+            found => Ok(found?
+                .map(|file| Self { bytes: file.bytes, modified: file.modified.max(SystemTime::UNIX_EPOCH) })),
         }
     }
 }
