@@ -298,6 +298,7 @@ def test_a_time_whose_version_has_expired_does_not_give_an_earlier_one(cluster, 
 @pytest.mark.parametrize("changes", [
     ["RENAME region TO old", "ADD region text", "DROP region", "RENAME old TO region"],
     ["RENAME region TO old", "RENAME n TO region"],
+    ["RENAME region TO old", "ADD region text", "RENAME old TO region_1000", "DROP region"],
     ["SET (partitioning = 'n')", "RENAME region TO old", "RENAME d TO region", "SET (partitioning = 'old, region')"],
     ["RENAME n TO d_day", "SET (partitioning = 'day(d)')"],
 ])

@@ -13,10 +13,14 @@ use crate::metadata;
 
 /// Renames the partition fields whose names `schema` newly gives to another column.
 pub(crate) fn make_room_for(schema: &Schema, table: TableMetadata) -> Result<TableMetadata> {
+    // The library refuses a name that no column has had even to the field's own column.
+    let is_new = |name: &str| table.schemas_iter().all(|earlier| earlier.field_by_name(name).is_none());
     let is_in_the_way = |field: &PartitionField| {
         schema.field_id_by_name(&field.name).is_some_and(|column| {
             table.current_schema().field_id_by_name(&field.name) != Some(column)
-                && (field.transform != Transform::Identity || field.source_id != column)
+                && (field.transform != Transform::Identity
+                    || field.source_id != column
+                    || is_new(&field.name))
         })
     };
     let fields = || table.partition_specs_iter().flat_map(|spec| spec.fields());
