@@ -340,3 +340,20 @@ def test_a_user_can_sign_in_though_the_clock_was_wrong_before_their_sign_outs(st
     assert cluster.coordinator.wait() == 0
     cluster.restore()
     assert http(f"{cluster.http_url}/api/workers", headers=sign_in())[0] == 200
+
+
+def test_a_workers_wrong_clock_deletes_no_fresh_row(start_cluster, tmp_path):
+    clock = ShiftedClock(tmp_path)
+    cluster = start_cluster(start=False, workers=1)
+    cluster.workers[0].environment |= clock.environment
+    cluster.restore().query("CREATE TABLE events AS SELECT n, now() AS at FROM generate_series(1, 100) n")
+    clock.move_to(minutes=2 * 24 * 60)
+    cluster.query("DELETE FROM events WHERE at < clock_timestamp() - interval '1 day'")
+    assert cluster.value("SELECT count(*) FROM events") == 100
+
+
+def test_a_limit_ends_a_recursion_that_starts_from_the_clock(start_cluster):
+    assert start_cluster(workers=1).query("""
+        WITH RECURSIVE r(d) AS (SELECT clock_timestamp()::date UNION ALL SELECT d + 1 FROM r)
+        SELECT extract(dow FROM (SELECT d FROM r WHERE extract(dow FROM d) = m LIMIT 1))::int
+        FROM generate_series(1, 2) m ORDER BY m""") == [(1,), (2,)]

@@ -15,7 +15,7 @@ Wrong answers. Partly fixed. These are kn18, kn19, kn20 and kn25, which the outs
 | kn20 | `sum(real)` and `round` of an integer | Kept. [PostgreSQL's answers lose digits](../a-real-numeric.md#what-is-not-mended-and-why), and its sum depends on the order of rows, which would make ours depend on how a query is cut. Another type would also change the columns of stored views |
 | kn20 | The order of strings, and zones before 1970 | Kept. They are those of PostgreSQL with the collation `C` and its own zone data |
 | kn20 | `smallint` does not overflow, and ill-typed statements are answered | Kept. The answer is right, where PostgreSQL has an error. To copy the error would stop programs that follow the manual, and correct no answer |
-| kn20 | `clock_timestamp()` stands still | [Fixed](clock-timestamp-stands-still.md) |
+| kn20 | `clock_timestamp()` stands still | Open. `random()` is seeded so that a task that is run again gives the same rows, which a partly sent result needs. A clock cannot be seeded, so a lost worker would fail such a query |
 | kn20 | Keys are not enforced | Open, and not tried. To refuse them would fail the `CREATE TABLE` of every ORM, and other engines' writes cannot be checked |
 | kn25 | A version's date is wrong if all clocks were, and old changes of columns have none | No fix: the true time was never recorded anywhere. [One wrong clock](coordinator-starts-with-a-wrong-clock.md) is outvoted |
 

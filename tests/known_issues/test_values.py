@@ -17,6 +17,11 @@ def test_flight_sends_every_digit_of_a_quotient(lake):
         assert cursor.fetchall() == lake.query("SELECT 1 / 3.0")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the statement's start")
+def test_clock_timestamp_moves_during_a_statement(lake):
+    assert lake.value("SELECT max(clock_timestamp()) > statement_timestamp() FROM generate_series(1, 100000)")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="keys are only recorded")
 def test_a_primary_key_refuses_a_duplicate(lake, table):
     assert answer(lake, f"CREATE TABLE {table} (id int PRIMARY KEY); INSERT INTO {table} VALUES (1), (1)") == REFUSED

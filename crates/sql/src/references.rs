@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use crossdock_plan::{AsOf, Expression, ExpressionKind, Origin, Relation, TableRef};
+use crossdock_plan::{AsOf, Origin, Relation, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
@@ -103,21 +103,10 @@ fn moment_of(moment: &ast::Expr, context: &Context) -> Result<Option<ScalarValue
         Relation::Values(rows) if rows.0.num_rows() == 1 => {
             Ok(Some(ScalarValue::try_from_array(rows.0.column(0), 0)?))
         }
-        Relation::Project { mut columns, .. } => {
-            let moment = Some(at_statement_start(columns.swap_remove(0))).filter(typing::is_constant);
-            moment.as_ref().map(typing::evaluate).transpose()
+        Relation::Project { columns, .. } if typing::is_constant(&columns[0]) => {
+            typing::evaluate(&columns[0]).map(Some)
         }
         _ => Ok(None),
-    }
-}
-
-/// A version is chosen more than once, and `clock_timestamp()` must give the same one each time.
-fn at_statement_start(mut value: Expression) -> Expression {
-    match &value.kind {
-        ExpressionKind::Call { function, .. } if function == crossdock_expression::CLOCK_SINCE => {
-            value.operands.remove(0)
-        }
-        _ => Expression { operands: value.operands.into_iter().map(at_statement_start).collect(), ..value },
     }
 }
 

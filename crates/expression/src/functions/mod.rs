@@ -8,7 +8,6 @@ mod borrowed;
 mod bytes;
 mod calendar;
 mod call;
-mod clock;
 mod conversions;
 mod date_format;
 mod date_reading;
@@ -41,7 +40,6 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 pub(crate) use call::Call;
-pub use clock::CLOCK_SINCE;
 pub use conversions::{
     AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, CLIENT_CAST, EXACT_CAST, FROM_STORED_NUMERIC, TEXT_FILE_CAST,
     WITH_PADDING, WITH_SECOND_DIGITS, WITHIN_LIMIT, within,
@@ -72,7 +70,6 @@ pub fn functions() -> &'static Functions {
             borrowed::all,
             bytes::all,
             calendar::all,
-            clock::all,
             date_format::all,
             draws::all,
             fields::all,

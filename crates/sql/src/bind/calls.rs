@@ -217,11 +217,7 @@ impl Binder<'_> {
             ("current_user" | "session_user" | "current_role" | "user", []) => self.user_name(),
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),
             ("now" | "transaction_timestamp", []) => Ok(self.now()),
-            ("clock_timestamp", []) => {
-                let start = self.named_call("statement_timestamp", arguments)?;
-                scalar_call(crossdock_expression::CLOCK_SINCE, vec![start])
-            }
-            ("statement_timestamp", []) => {
+            ("statement_timestamp" | "clock_timestamp", []) => {
                 Ok(moment(self.context.read_clock(|context| context.statement_time)))
             }
             ("current_schemas", [with_implicit]) => {
