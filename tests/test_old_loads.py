@@ -1,10 +1,12 @@
 """Files that 5eb2023 loaded as they came, though they were not as Iceberg prescribes."""
+import json
 from datetime import datetime
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import test_old_clusters
 from harness import wait_until
+from harness.clients import http
 from lake.files import catalog_of
 from pyiceberg.types import LongType
 
@@ -51,3 +53,44 @@ def test_maintenance_rewrites_only_the_files_that_other_engines_would_misread(un
     times = loaded("nanoseconds")
     assert times.scan("id = 1").to_arrow()["at"].to_pylist() == [datetime(2023, 11, 14, 22, 13, 20)]
     assert {pq.read_schema(times.io.new_input(url).open()).field("at").type for url in files_of("nanoseconds")} == {pa.timestamp("us")}
+
+
+def change_schema(cluster, change):
+    change(catalog_of(cluster).load_table("public.t").update_schema()).commit()
+
+
+def remove_earlier_schemas(cluster):
+    """As Iceberg's expiry does with `clean_expired_metadata`."""
+    cluster.query("INSERT INTO t VALUES (2, NULL)")
+    cluster.query("CALL expire_versions(t, 1)")
+    metadata = catalog_of(cluster).load_table("public.t").metadata
+    unused = [schema.schema_id for schema in metadata.schemas if schema.schema_id != metadata.current_schema_id]
+    request = {"requirements": [], "updates": [{"action": "remove-schemas", "schema-ids": unused}]}
+    status, _ = http(f"{cluster.http_url}/iceberg/v1/namespaces/public/tables/t", ("admin", cluster.password),
+                     json.dumps(request), {"Content-Type": "application/json"})
+    assert status == 200 and unused
+
+
+def test_a_sound_files_dropped_member_does_not_return_once_its_schema_is_removed(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (id int, s struct(a bigint))")
+    change_schema(cluster, lambda update: update.add_column(("s", "c"), LongType()))
+    cluster.query("INSERT INTO t VALUES (1, {'a': 1, 'c': 99})")
+    change_schema(cluster, lambda update: update.delete_column(("s", "c")))
+    remove_earlier_schemas(cluster)
+    change_schema(cluster, lambda update: update.add_column(("s", "c"), LongType()))
+    assert cluster.query("SELECT s.a, s.c FROM t WHERE id = 1") == [(1, None)]
+
+
+def test_a_sound_files_members_keep_their_values_after_a_forgotten_trade_of_names(start_cluster):
+    def trade():
+        for old, new in ("a", "x"), ("b", "a"), ("x", "b"):
+            catalog_of(cluster).load_table("public.t").update_schema().rename_column(("s", old), new).commit()
+
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (id int, s struct(a bigint, b bigint))")
+    trade()
+    cluster.query("INSERT INTO t VALUES (1, {'b': 1, 'a': 2})")
+    trade()
+    remove_earlier_schemas(cluster)
+    assert cluster.query("SELECT s.a, s.b FROM t WHERE id = 1") == [(1, 2)]

@@ -7,7 +7,7 @@ Wrong answer. Partly fixed.
 
 **Cause.** Only new loads had been mended.
 
-**Fix.** If a table of ours keeps all its schemas, and in those a member's name and id have only ever gone together, then every sound file agrees about them. So the name counts first, which changes only the unsound files.
+**Fix.** If a table of ours keeps all its schemas, and in those a member's name and id have only ever gone together, then every sound file agrees about them. So the name counts first [in those loads' files](sound-files-members-are-read-by-name.md), which changes only the unsound files.
 The id still serves where a writer has respelled the name. Maintenance reads the footers of an idle table's earlier loads, and rewrites the files that a load would not copy today.
 
 **Wrong guess.** Such a file was said to look like a sound one of a table whose members were renamed. But the table's schemas tell whether any was.

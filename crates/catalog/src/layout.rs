@@ -272,12 +272,18 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
             .map_err(|error| error.context(format_args!("column \"{}\"", field.name)))
     });
     let mut columns = columns.collect::<Result<Vec<_>>>()?;
-    let has_every_schema =
-        metadata.schemas_iter().all(|schema| (schema.schema_id() as usize) < metadata.schemas_iter().len());
-    if has_every_schema && crate::origin::is_created_here(metadata) {
+    let has_members = columns.iter().any(|column| !column.children.is_empty());
+    if has_members && crate::origin::is_created_here(metadata) && !has_lost_a_schema(metadata) {
         columns.iter_mut().for_each(|column| mark_lasting_names(column, metadata));
     }
     Ok(columns)
+}
+
+/// Whether the ids of its schemas, or of their fields, have a gap. A removed schema's id may be used again, but no field's.
+fn has_lost_a_schema(metadata: &TableMetadata) -> bool {
+    let is_kept = |id| metadata.schemas_iter().any(|schema| schema.field_by_id(id).is_some());
+    metadata.schemas_iter().any(|schema| schema.schema_id() as usize >= metadata.schemas_iter().len())
+        || !(1..=metadata.last_column_id()).all(is_kept)
 }
 
 fn mark_lasting_names(column: &mut TableColumn, metadata: &TableMetadata) {

@@ -19,7 +19,7 @@ use crate::files::Files;
 use crate::layout::NAME_MAPPING;
 use crate::lineage::{self, Lineage};
 use crate::manifest::{Content, File, Manifest};
-use crate::provenance::TRUST_STATISTICS;
+use crate::provenance::{Provenance, TRUST_STATISTICS};
 use crate::subset::Subset;
 use crate::top::{Containers, Top, may_be_first};
 use crate::version::{CONCURRENT_READS, ListedManifest, ManifestList, Version};
@@ -343,6 +343,7 @@ impl Table {
             file_rows,
             constants,
             namings,
+            is_of_earlier_load: entry.file().provenance == Provenance::EarlierLoad,
             deletes,
             ..FileSplit::whole(self.file_id(entry)?, entry.file().rows)
         })

@@ -99,8 +99,7 @@ pub struct TableColumn {
     pub is_required: bool,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
-    /// Whether it is a member that has always had its name, and has had it alone. That name then counts before an id,
-    /// since loads once kept the ids of another table's members.
+    /// Whether it is a member that has always had its name, and has had it alone. See [`ScanOptions::prefers_name`].
     #[serde(default)]
     pub has_lasting_name: bool,
     /// The members of a struct, the element of a list, or the key and the value of a map.
@@ -113,11 +112,14 @@ pub struct TableColumn {
     pub verbatim_of: Option<Extension>,
 }
 
-/// How a scan treats a column of a folder's files.
+/// How a scan treats a column of files that may not be as Iceberg prescribes, such as a folder's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanOptions {
     /// Whether a file that lacks the column's name may have it in another case.
     pub ignores_case: bool,
+    /// Whether its name counts before an id. [`FileSplit::in_file`] sets this for a lasting name in an earlier load's file.
+    #[serde(default)]
+    pub prefers_name: bool,
     /// Whether its type is our guess from a sample of files, which a later value may prove wrong.
     pub is_inferred: bool,
     /// What the sample of a text file had here, if a later value could call for another type.
@@ -346,13 +348,18 @@ impl TableColumn {
         }
     }
 
+    fn prefer_lasting_names(&mut self) {
+        self.scan.prefers_name = self.has_lasting_name;
+        self.children.iter_mut().for_each(Self::prefer_lasting_names);
+    }
+
     /// Which of a file's fields is this column. Each has a name, and perhaps an id.
     pub fn place_among<'a>(&self, fields: impl Iterator<Item = (Option<i32>, &'a str)>) -> Option<usize> {
         let (mut by_id, mut in_another_case) = (None, None);
         for (place, (field_id, name)) in fields.enumerate() {
             match field_id {
-                Some(_) if self.has_lasting_name && name == self.name => return Some(place),
-                Some(id) if self.has_lasting_name && id == self.field_id => by_id = Some(place),
+                Some(_) if self.scan.prefers_name && name == self.name => return Some(place),
+                Some(id) if self.scan.prefers_name && id == self.field_id => by_id = Some(place),
                 Some(id) if self.field_id >= 0 && id == self.field_id => return Some(place),
                 Some(_) if self.field_id >= 0 => {}
                 _ if self.stored_names.iter().any(|stored| stored == name) => return Some(place),
@@ -427,6 +434,9 @@ pub struct FileSplit {
     /// What the file's names may mean if it has no ids. Its footer rules some out, and the rest must agree.
     /// Empty if the table's name mapping holds.
     pub namings: Vec<Naming>,
+    /// Whether an earlier version loaded the file as it came, perhaps with the ids of another table's members.
+    #[serde(default)]
+    pub is_of_earlier_load: bool,
     pub deletes: Arc<[DeleteFile]>,
 }
 
@@ -439,6 +449,7 @@ impl FileSplit {
             file_rows: None,
             constants: Arc::default(),
             namings: Vec::new(),
+            is_of_earlier_load: false,
             deletes: Arc::default(),
         }
     }
@@ -449,12 +460,15 @@ impl FileSplit {
             let url = Literal(ScalarValue::Utf8View(Some(self.file.url.to_string())));
             return Cow::Owned(TableColumn { initial_default: Some(url), ..column.clone() });
         }
-        let column = match self.constants.iter().find(|(field_id, _)| *field_id == column.field_id) {
+        let mut column = match self.constants.iter().find(|(field_id, _)| *field_id == column.field_id) {
             Some((_, value)) => {
                 Cow::Owned(TableColumn { initial_default: Some(value.clone()), ..column.clone() })
             }
             None => Cow::Borrowed(column),
         };
+        if self.is_of_earlier_load && !column.children.is_empty() {
+            column.to_mut().prefer_lasting_names();
+        }
         match self.namings.first() {
             Some(naming) => naming.apply(column),
             None => column,
