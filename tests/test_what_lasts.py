@@ -115,3 +115,25 @@ def test_a_quoted_name_is_not_kept_after_a_comment_with_a_quote(start_cluster):
     with pytest.raises(psycopg.errors.UndefinedColumn):
         cluster.query('SELECT a /* 5" disk */ FROM t WHERE a = "Private9"')
     assert "Private9" not in str(cluster.query("TABLE system.audit")) + cluster.coordinator.log()
+
+
+@pytest.mark.parametrize("value", ['U&"Private9" UESCAPE \'!\'', 'U&"Private9"', "absent = U&'Private9'"])
+def test_text_with_unicode_escapes_is_not_kept(start_cluster, value):
+    cluster = start_cluster(workers=1)
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        cluster.query(f"SELECT {value} AS shown")
+    kept = str(cluster.query("TABLE system.audit")) + cluster.coordinator.log()
+    assert "AS shown" in kept and "Private9" not in kept
+
+
+@pytest.mark.parametrize("options", [[], ["--record-literals"]])
+def test_a_jobs_quoted_name_is_kept_only_if_it_is_a_column(start_cluster, options):
+    cluster = start_cluster(workers=1, coordinator_options=options)
+    cluster.query('CREATE TABLE t (a text, "Known" text)')
+    for name in "Known", "Private9":
+        cluster.query(f"""SUBMIT JOB '{name[0]}' AS DELETE FROM t WHERE a = "{name}" """)
+    cluster.query("WAIT FOR JOB 'K'")
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        cluster.query("WAIT FOR JOB 'P'")
+    trail = str(cluster.query("TABLE system.audit"))
+    assert 'a = "Known"' in trail and "Private9" not in trail + cluster.coordinator.log()

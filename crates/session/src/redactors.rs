@@ -6,14 +6,22 @@ use crossdock_protocol::{Error, ErrorKind};
 pub fn without_literals(text: &str, enough_bytes: usize, error: Option<&Error>) -> LastingText {
     let masked = crossdock_sql::with_literals_masked(text, enough_bytes);
     let hides_values = masked.has_literals || may_have_parameters(&masked.text);
-    after(error, LastingText { text: masked.text, hides_values })
+    let text = ahead_of_job(masked.is_submission, masked.text);
+    after(error, LastingText { text, hides_values })
 }
 
 pub fn without_inserted_values(text: &str, enough_bytes: usize, error: Option<&Error>) -> LastingText {
-    match crossdock_sql::with_literals_masked(text, usize::MAX).is_insert {
-        true => without_literals(text, enough_bytes, error),
-        false => after(error, LastingText { text: text.to_owned(), hides_values: may_have_parameters(text) }),
+    let masked = crossdock_sql::with_literals_masked(text, usize::MAX);
+    if masked.is_insert {
+        return without_literals(text, enough_bytes, error);
     }
+    let hides_values = may_have_parameters(text);
+    after(error, LastingText { text: ahead_of_job(masked.is_submission, text.to_owned()), hides_values })
+}
+
+/// A submission is recorded before anyone knows whether its columns exist. The record of the job's run keeps their names.
+fn ahead_of_job(is_submission: bool, text: String) -> String {
+    if is_submission { crossdock_sql::with_quoted_names_masked(&text) } else { text }
 }
 
 /// Other dialects write strings in double quotes. Here those fail as unknown columns, so then no such name is kept.

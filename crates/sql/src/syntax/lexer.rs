@@ -450,9 +450,10 @@ impl<'a> Lexer<'a> {
 
     /// Reads the `UESCAPE` that may follow `U&'text'`, and replaces the escapes in `text`.
     fn unicode_escapes(&mut self, text: &str) -> Result<String> {
-        self.skip_blanks()?;
+        let mut ahead = Lexer { rest: self.rest, column: self.column };
         let mut escape = "\\".to_owned();
-        if self.eat("uescape") {
+        if ahead.skip_blanks().is_ok() && ahead.eat("uescape") {
+            *self = ahead;
             self.skip_blanks()?;
             escape = if self.eat("'") { self.string(false)? } else { String::new() };
         }

@@ -14,6 +14,7 @@ pub struct Masked {
     pub text: String,
     pub has_literals: bool,
     pub is_insert: bool,
+    pub is_submission: bool,
 }
 
 /// Only the strings that name a job, a query, or files that are read or exported are kept.
@@ -49,6 +50,7 @@ pub fn with_literals_masked(text: &str, enough_bytes: usize) -> Masked {
         masked.text.extend([comments(&text[end..bytes.start]), if is_literal { MASK } else { written }]);
         masked.has_literals |= is_literal;
         masked.is_insert |= is_one_of(previous[1], &["insert"]) && is_one_of(written, &["into", "overwrite"]);
+        masked.is_submission |= is_one_of(previous[1], &["submit"]) && is_one_of(written, &["job"]);
         (previous, end) = ([previous[1], written], bytes.end);
     }
     masked.text += comments(&text[end..]);
@@ -60,9 +62,10 @@ pub fn with_quoted_names_masked(text: &str) -> String {
     let between =
         |bytes: Range<usize>| Some(&text[bytes]).filter(|it| !it.contains('"')).unwrap_or(MASKED_COMMENT);
     let (mut masked, mut end) = (String::new(), 0);
-    for (_, bytes) in lexer::tokens_with_bytes(text) {
+    for (token, bytes) in lexer::tokens_with_bytes(text) {
+        let is_quoted_name = matches!(token, Token::Word(word) if word.quote_style == Some('"'));
         let written = &text[bytes.clone()];
-        masked.extend([between(end..bytes.start), if written.ends_with('"') { "\"...\"" } else { written }]);
+        masked.extend([between(end..bytes.start), if is_quoted_name { "\"...\"" } else { written }]);
         end = bytes.end;
     }
     masked + between(end..text.len())
@@ -89,6 +92,7 @@ mod tests {
         for (text, expected) in [
             (r#"SELECT a /* 5" */ = "b""c" -- tag"#, r#"SELECT a /* ... */ = "..." -- tag"#),
             (r#"SELECT FROM '/5"' WHERE "b""#, r#"SELECT FROM '/5"' WHERE "...""#),
+            (r#"SELECT U&"a" UESCAPE '!', U&"b" FROM t"#, r#"SELECT "...", "..." FROM t"#),
             (r#"SELECT "a", "cut sho"#, r#"SELECT "...", /* ... */ "#),
         ] {
             assert_eq!(with_quoted_names_masked(text), expected);
