@@ -42,6 +42,26 @@ def test_a_uuid_parameter_stays_a_uuid(cluster, table, column):
         assert cursor.fetchall() == [(str(value),)]
 
 
+def test_a_uuid_inside_a_parameter_stays_a_uuid(cluster, table):
+    value = uuid.uuid4()
+    ids = pa.array([value.bytes], pa.uuid())
+    listed = pa.ListArray.from_arrays([0, 1], ids)
+    cluster.query(f"CREATE TABLE {table} (ids uuid[])")
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        for nested in listed, pa.LargeListArray.from_arrays([0, 1], ids), pa.StructArray.from_arrays([ids], ["u"]), pa.StructArray.from_arrays([listed], ["u"]):
+            cursor.execute("SELECT $1::text", pa.table({"x": nested}))
+            assert str(value) in cursor.fetchall()[0][0]
+        cursor.executemany(f"INSERT INTO {table} VALUES ($1)", pa.table({"x": listed}))
+        cursor.execute(f"SELECT ids[1]::text FROM {table} WHERE ids[1] = ANY($1)", pa.table({"x": listed}))
+        assert cursor.fetchall() == [(str(value),)]
+
+
+def test_an_ingestion_that_refuses_a_uuid_names_its_type(cluster, table):
+    cluster.query(f"CREATE TABLE {table} (id text)")
+    with flight(cluster) as connection, connection.cursor() as cursor, pytest.raises(adbc_driver_manager.Error, match="data is of type uuid"):
+        cursor.adbc_ingest(table, pa.table({"id": pa.array([uuid.uuid4().bytes], pa.uuid())}), mode="append")
+
+
 def copied(cluster, table, format, data):
     cluster.query(f"CREATE TABLE {table} (a text)")
     with cluster.connect() as connection, connection.cursor().copy(f"COPY {table} FROM STDIN (FORMAT {format})") as copy:

@@ -24,7 +24,7 @@ use arrow::datatypes::{
     DataType, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
     IntervalUnit, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
 };
-use crossdock_plan::{Extension, map_parts, matching_members, type_name};
+use crossdock_plan::{Extension, is_marked_as_uuid, map_of, map_parts, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 pub use escapes::check_escapes;
 pub use exact::{cast_exactly, cast_for_client, cast_with_all_digits, has_digits, has_nanoseconds};
@@ -77,6 +77,28 @@ pub fn canonical_type(data_type: &DataType) -> DataType {
                 .collect(),
         ),
         other => other.clone(),
+    }
+}
+
+/// The [canonical type](canonical_type) of `field`, but with `uuid` for each part that is marked as one.
+pub fn type_with_uuids(field: &Field) -> DataType {
+    use DataType::*;
+    let named = |part: &Arc<Field>| Field::new(part.name(), type_with_uuids(part), true);
+    match field.data_type() {
+        _ if is_marked_as_uuid(field) => Extension::Uuid.data_type(),
+        List(element)
+        | LargeList(element)
+        | ListView(element)
+        | LargeListView(element)
+        | FixedSizeList(element, _) => DataType::new_list(type_with_uuids(element), true),
+        Struct(members) => Struct(members.iter().map(named).collect()),
+        Map(entries, _)
+            if let Struct(pair) = entries.data_type()
+                && let [key, value] = &pair[..] =>
+        {
+            map_of(type_with_uuids(key), type_with_uuids(value))
+        }
+        other => canonical_type(other),
     }
 }
 

@@ -8,14 +8,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::Schema;
 use arrow::ipc::{reader::StreamReader, writer::StreamWriter};
 use aws_lc_rs::{digest::SHA256_OUTPUT_LEN, hmac};
 use bytes::Bytes;
-use crossdock_expression::{canonical_type, cast, refuse_finer_times, refuse_invalid_values};
-use crossdock_plan::schema_of;
-use crossdock_plan::{Extension, is_marked_as_uuid};
+use crossdock_expression::{
+    canonical_type, cast, refuse_finer_times, refuse_invalid_values, type_with_uuids,
+};
+use crossdock_plan::{Extension, has_part, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{Statement, Users};
 use datafusion_common::ScalarValue;
@@ -94,20 +95,23 @@ impl Handle {
             let message = format!("{given} parameters were given, but the statement takes {wanted}");
             return Err(ErrorKind::Protocol.with(message));
         }
-        let convert = |value: &ScalarValue| {
-            let given = value.to_array()?;
-            refuse_invalid_values(&given)?;
-            refuse_finer_times(&given)?;
-            Ok(ScalarValue::try_from_array(&cast(&given, &canonical_type(given.data_type()))?, 0)?)
-        };
+        let convert =
+            |value: &ScalarValue| Ok(ScalarValue::try_from_array(&canonical(&value.to_array()?)?, 0)?);
         self.parameters.iter().map(convert).collect()
     }
 }
 
+fn canonical(given: &ArrayRef) -> Result<ArrayRef> {
+    refuse_invalid_values(given)?;
+    refuse_finer_times(given)?;
+    cast(given, &canonical_type(given.data_type()))
+}
+
 fn values_of(row: &RecordBatch) -> Result<Vec<ScalarValue>> {
     let values = row.columns().iter().zip(row.schema_ref().fields()).map(|(column, field)| {
-        let column = match is_marked_as_uuid(field) {
-            true => cast(&cast(column, &canonical_type(column.data_type()))?, &Extension::Uuid.data_type())?,
+        let meant = type_with_uuids(field);
+        let column = match has_part(&meant, &|part| Extension::of(part) == Some(Extension::Uuid)) {
+            true => cast(&canonical(column)?, &meant)?,
             false => column.clone(),
         };
         Ok(ScalarValue::try_from_array(&column, 0)?)

@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use crossdock_catalog::{Append, NewColumn, Object, Privilege, Table, TableDefinition};
 use crossdock_coordinator::{Allowance, Charge, QueryHandle};
 use crossdock_datafile::{WrittenFile, check_writable};
 use crossdock_expression::{
     Evaluator, canonical_type, cast, cast_bytes, cast_exactly, cast_with_all_digits, refuse_finer_times,
-    refuse_invalid_values,
+    refuse_invalid_values, type_with_uuids,
 };
 use crossdock_operators::detach_column;
 use crossdock_plan::{
@@ -294,7 +294,7 @@ impl Session {
             .await?;
         self.release_snapshot();
         for (field, column) in schema.fields().iter().zip(load.columns()) {
-            check_assignable(&canonical_type(field.data_type()), column)?;
+            check_assignable(field, column)?;
         }
         Ok(load)
     }
@@ -484,16 +484,16 @@ fn is_assignable(sent: &DataType, wanted: &DataType) -> bool {
     }
 }
 
-fn check_assignable(sent: &DataType, column: &LoadColumn) -> Result<()> {
+fn check_assignable(sent: &Field, column: &LoadColumn) -> Result<()> {
     let wanted = &column.data_type;
-    if is_assignable(sent, wanted) {
+    if is_assignable(sent.data_type(), wanted) {
         return Ok(());
     }
     let message = format!(
         "column \"{}\" is of type {} but the data is of type {}",
         column.name,
         type_name(wanted),
-        type_name(sent)
+        type_name(&type_with_uuids(sent))
     );
     Err(ErrorKind::TypeMismatch.with(message))
 }
