@@ -1,5 +1,6 @@
 """Disks that fail, on nodes that still answer."""
 import errno
+import hashlib
 import re
 import time
 from contextlib import suppress
@@ -68,16 +69,33 @@ def test_a_query_waits_for_a_disk_that_is_very_slow(start_cluster, tmp_path):
     assert time.monotonic() - began >= 17
 
 
-def test_a_query_waits_for_a_spool_that_is_very_slow_on_every_store(start_cluster, tmp_path):
-    cluster = start_cluster(workers=1, stores=2, worker_options=["--copy-memory-limit", "0", "--spill-limit", "1MiB"], start=False)
+def start_with_slow_spools(cluster, folder):
     source = SLOW_DISK.replace('strstr(path, "/tables/") && strstr(path, ".parquet")', 'strstr(path, "/spool/")')
-    environment = preloading(tmp_path, source) | {"SLOW_FROM": str(tmp_path)}
+    environment = preloading(folder, source) | {"SLOW_FROM": str(folder)}
     for store in cluster.stores:
         store.environment |= environment
-    with cluster.restore().connect() as connection:
+    return cluster.restore()
+
+
+def test_a_query_waits_for_a_spool_that_is_very_slow_on_every_store(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, stores=2, worker_options=["--copy-memory-limit", "0", "--spill-limit", "1MiB"], start=False)
+    with start_with_slow_spools(cluster, tmp_path).connect() as connection:
         began = time.monotonic()
         assert connection.execute("SELECT count(DISTINCT md5(n::text)) FROM generate_series(1, 300000) AS s(n)").fetchall() == [(300_000,)]
         assert time.monotonic() - began >= 17
+
+
+@pytest.mark.long
+@pytest.mark.timeout(1200)
+def test_a_large_result_arrives_whole_from_a_spool_that_is_very_slow_on_every_store(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1, stores=2, start=False)
+    with start_with_slow_spools(cluster, tmp_path).connect() as connection:
+        began = time.monotonic()
+        rows = connection.execute("SELECT md5(n::text) FROM generate_series(1, 3000000) AS s(n)")
+        assert time.monotonic() - began >= 17
+        missing = {hashlib.md5(b"%d" % n).hexdigest() for n in range(1, 3_000_001)}
+        missing.difference_update(digest for digest, in rows)
+        assert (rows.rowcount, len(missing)) == (3_000_000, 0)
 
 
 def stand_by_with_a_disk_that_can_fail(pair, error, folder):

@@ -13,6 +13,7 @@ and with a tenth of the rows it passed without the fix. The new test has tasks r
 
 **Cost.** If the disks of all stores hang, tasks keep their slots until their requests time out.
 
-**Test.** `tests/test_failing_disks.py::test_a_query_waits_for_a_spool_that_is_very_slow_on_every_store`
+**Test.** `tests/test_failing_disks.py::test_a_query_waits_for_a_spool_that_is_very_slow_on_every_store`. The older case stands beside it, and checks all 3,000,000 rows.
+It takes about 260 s, so it lacks its old limit of 200 s.
 
 **Found by** our own list of known issues.
