@@ -19,12 +19,6 @@ A job then starts over, and `RESUME QUERY` gives 40001. Comparing the sets of fo
 
 **Test.** tests/test_swapped_tables.py.
 
-**The reporter's case of a resumed query** can end in "waited 60 s for a checkpoint". Its query takes 1.8 s here, and a query gets a checkpoint only after 2 s.
-It passes with this patch. Our own test uses a query that never ends.
-
-    -SLOW = "md5(repeat(n::text, 1000))"
-    +SLOW = "md5(repeat(n::text, 20000))"
-
 **An outside case needs a correction.** On a fast machine, ex1's query ends in 2 s, before its first checkpoint, at a3f88f76 too. With every assertion kept, this copy passes:
 
 ```diff
