@@ -9,8 +9,11 @@ The lexer also took the blanks after `U&"..."` or `U&'...'` into the token, so t
 
 **Fix.** A submission keeps no quoted names. A name is known by its token's kind, and a token ends before the blanks.
 
+**What is left.** The test of jobs found another hole, which is open. A statement that waits for another change of its table, in a job or not, logs that wait as a finished query before it is bound, and that line has the quoted name.
+`tests/known_issues/test_logged_names.py` shows it.
+
 **Cost.** A sound job's quoted names are only in the row of its run, and in its record.
 
-**Test.** `tests/test_what_lasts.py::test_text_with_unicode_escapes_is_not_kept`, `test_a_jobs_quoted_name_is_kept_only_if_it_is_a_column`
+**Test.** `tests/test_what_lasts.py::test_text_with_unicode_escapes_is_not_kept`, `test_the_trail_keeps_a_jobs_quoted_name_only_if_it_is_a_column`
 
 **Found by** the outside test of a7c98394.
