@@ -195,8 +195,7 @@ def test_a_view_of_an_earlier_version_notices_however_what_it_reads_is_replaced(
     monkeypatch.setenv("no_proxy", "*")
     cluster = start_cluster(workers=1)
     removals = {"replaced": "CREATE OR REPLACE TABLE replaced.u (other int)", "dropped": "DROP TABLE dropped.u",
-                "renamed": "ALTER TABLE renamed.u RENAME TO away",
-                "emptied": "DROP SCHEMA emptied CASCADE; CREATE SCHEMA emptied; CREATE TABLE emptied.u (other int)",
+                "renamed": "ALTER TABLE renamed.u RENAME TO away", "emptied": "DROP SCHEMA emptied CASCADE; CREATE SCHEMA emptied",
                 "dropped_by_a_tool": lambda: catalog_of(cluster).drop_table("dropped_by_a_tool.u"),
                 "renamed_by_a_tool": lambda: catalog_of(cluster).rename_table("renamed_by_a_tool.u", "renamed_by_a_tool.away")}
     cluster.query("CREATE TABLE t AS SELECT * FROM (VALUES (1), (2)) AS x(id)")

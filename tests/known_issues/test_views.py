@@ -5,10 +5,10 @@ from test_old_views import store_as_an_earlier_version_did
 from test_stored_sql import run  # noqa: F401
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DROP COLUMN ... CASCADE keeps the views that read the column")
-def test_cascade_drops_the_views_that_read_a_column(run):
-    run("CREATE TABLE t (n int, m int)", "CREATE VIEW v AS SELECT n FROM t", "ALTER TABLE t DROP n CASCADE")
-    assert run("SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema()") == [("t",)]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DROP TABLE ... CASCADE keeps the views that read the table")
+def test_cascade_drops_the_views_that_read_a_table(run):
+    run("CREATE TABLE t (n int)", "CREATE VIEW v AS SELECT * FROM t", "DROP TABLE t CASCADE")
+    assert run("SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema()") == []
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.NumericValueOutOfRange, reason="a refresh gives no more places to a column that a view reads")

@@ -21,12 +21,10 @@ impl Session {
         restrict: bool,
     ) -> Result<()> {
         if what == ObjectType::Schema {
-            let mut dropped = [self.catalog.views(), self.catalog.tables()].concat();
             for name in names {
                 self.drop_schema(&self.own_schema(name)?, if_exists, cascade).await?;
             }
-            dropped.retain(|name| !self.catalog.contains(name));
-            return if cascade { self.note_dependents(&dropped).await } else { Ok(()) };
+            return Ok(());
         }
         if what == ObjectType::Index {
             for name in names {
@@ -41,7 +39,8 @@ impl Session {
         };
         let mut seen = std::collections::HashSet::new();
         names.retain(|name| seen.insert(name.clone()));
-        let existing: Vec<_> = names.iter().filter(|name| self.catalog.contains(name)).cloned().collect();
+        let existing = names.iter().filter(|name| self.catalog.contains(name));
+        let existing: Vec<_> = existing.map(|name| Object::relation(name).to_string()).collect();
         for name in &names {
             match what {
                 ObjectType::Table | ObjectType::View | ObjectType::MaterializedView => {
@@ -50,14 +49,10 @@ impl Session {
                 _ => Err(unsupported(format_args!("DROP {what}"))),
             }?;
         }
-        if cascade {
-            return self.note_dependents(&existing).await;
-        }
-        let existing: Vec<_> = existing.iter().map(|name| Object::relation(name).to_string()).collect();
         self.keep_views_of(&existing, cascade, restrict).await
     }
 
-    /// [`Self::keep_views`] for a drop of the `existing` relations, wherever they lie.
+    /// Obeys `CASCADE` or `RESTRICT` for a drop of the `existing` relations, wherever they lie.
     pub(super) async fn keep_views_of(
         &mut self,
         existing: &[String],
@@ -108,7 +103,8 @@ impl Session {
         if let Some(view) = views.first().filter(|_| restrict) {
             return Err(ErrorKind::HasDependents.with(format!("cannot drop what view {view} reads")));
         }
-        self.warnings.extend(views.iter().map(kept_view_warning));
+        self.warnings
+            .extend(views.iter().map(|view| format!("view {view} is kept, although what it reads is gone")));
         Ok(())
     }
 
@@ -123,10 +119,6 @@ impl Session {
         }
         self.catalog.drop_schema(schema, cascade)
     }
-}
-
-pub(super) fn kept_view_warning(view: &TableRef) -> String {
-    format!("view {view} is kept, although what it reads is gone")
 }
 
 pub(super) fn reads_a_column(view: &View, table: &Table, columns: &[Ident]) -> bool {

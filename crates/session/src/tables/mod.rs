@@ -4,7 +4,6 @@
 mod alter;
 mod attached;
 mod attached_views;
-mod cascade;
 mod changes;
 pub(crate) mod declarations;
 mod defaults;
@@ -27,7 +26,6 @@ mod views;
 mod write;
 
 pub(crate) use alter::schema_comment_key;
-pub(crate) use cascade::Dependent;
 pub(crate) use changes::{full_name, target_of};
 use crossdock_catalog::TableLock;
 use crossdock_coordinator::Permits;

@@ -53,9 +53,6 @@ impl Session {
         if let Some(name) = column_names.iter().find(|name| !names.insert(*name)) {
             return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
         }
-        if !create.or_replace {
-            self.drop_dependent_named(&name).await?;
-        }
         if create.materialized {
             return self.create_materialized_view(statement, &name, query, &environment).await.map(drop);
         }

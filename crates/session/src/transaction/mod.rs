@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use crate::audit::Uncommitted;
 use crate::canceller::unless;
 use crate::settings::Settings;
-use crate::tables::{DeferredExpiry, Dependent};
+use crate::tables::DeferredExpiry;
 use crate::{Outcome, Session, Statement};
 
 const MAX_SAVEPOINTS: usize = 1000;
@@ -54,8 +54,6 @@ pub(crate) struct Block {
     savepoints: Vec<(String, Mark, Arc<Charge>)>,
     /// They run once the block has committed. Each has the moment of its call.
     pub(crate) expiries: Vec<(Moment, DeferredExpiry)>,
-    /// Each has the moment of its `DROP`.
-    pub(crate) dependents: Vec<(Moment, Dependent)>,
 }
 
 /// Orders cursors and portals among a session's blocks and savepoints. A rollback closes those that came later.
@@ -286,7 +284,6 @@ impl Session {
             claims: Mutex::default(),
             savepoints: Vec::new(),
             expiries: Vec::new(),
-            dependents: Vec::new(),
         }
     }
 
@@ -355,9 +352,6 @@ impl Session {
         let mut has_changes = false;
         let commit = async {
             self.finish_ingestions().await?;
-            for (_, dependent) in &block.dependents {
-                Box::pin(self.drop_unless_replaced(dependent)).await?;
-            }
             has_changes = self.catalog.has_changed_since(&block.start.catalog);
             // As in PostgreSQL, an error of a held cursor undoes the changes of its transaction.
             if has_changes {
@@ -434,7 +428,6 @@ impl Session {
         let mark = block.savepoints[index].1.clone();
         block.read_only = mark.read_only;
         block.expiries.retain(|(called, _)| *called < mark.moment);
-        block.dependents.retain(|(dropped, _)| *dropped < mark.moment);
         let irreversible = block.irreversible - mark.irreversible;
         self.return_to(mark);
         rolled_back(irreversible)
