@@ -56,13 +56,6 @@ def test_a_rollback_takes_back_an_expiry_that_waits_for_the_commit(cluster, t, e
     assert versions(cluster, t) == left
 
 
-@pytest.mark.parametrize(("ending", "left"), [("ROLLBACK", [1, 2]), ("COMMIT", [2])])
-def test_an_expiry_after_begin_waits_for_the_commit_even_if_the_table_is_unchanged(cluster, t, ending, left):
-    insert(cluster, t, 1)
-    assert warnings_of(cluster, "BEGIN", f"CALL expire_versions({t}, 1)", ending) == []
-    assert versions(cluster, t) == left
-
-
 @pytest.mark.long
 def test_a_deleted_row_leaves_its_file_once_its_last_version_has_expired_by_itself(cluster, t):
     cluster.query(f"ALTER TABLE {t} SET (keep_versions = 1, delete_mode = 'merge-on-read')")

@@ -9,7 +9,7 @@ use crossdock_sql::{StatementKind, ast};
 use futures::future::BoxFuture;
 
 use super::changes::full_name;
-use crate::{Outcome, Session, Statement, TransactionState};
+use crate::{Outcome, Session, Statement};
 
 /// A call of `expire_versions` that waits for its transaction to commit.
 pub(crate) struct DeferredExpiry {
@@ -20,8 +20,7 @@ pub(crate) struct DeferredExpiry {
 }
 
 impl Session {
-    /// Waits for the commit after a `BEGIN`, so that a rollback takes it back. It also waits if an implicit block has
-    /// changed the table, since the rows that the block has deleted are to go too.
+    /// Waits for the commit if this transaction has changed the table, since the rows that it has deleted are to go too.
     pub(super) async fn expire_versions(
         &mut self,
         statement: &Statement,
@@ -30,7 +29,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.catalog.require(Privilege::Alter, &Object::relation(name))?;
         let folder = self.catalog.folder_to_expire(name).await?;
-        if (self.transaction_state() == TransactionState::Open || self.catalog.has_changed_table_in(&folder))
+        if self.catalog.has_changed_table_in(&folder)
             && let Some(block) = &mut self.block
         {
             block.expiries.push((self.moment, DeferredExpiry { statement: statement.clone(), folder, keep }));
@@ -40,25 +39,17 @@ impl Session {
         self.changed("CALL")
     }
 
-    /// If the transaction `has_committed` anything, a failure is only a warning. An error would tell the client otherwise.
-    pub(crate) fn expire_after_commit(
-        &mut self,
-        expiry: DeferredExpiry,
-        has_committed: bool,
-    ) -> BoxFuture<'_, Result<()>> {
+    /// A failure is only a warning, because an error would tell the client that its transaction has not committed.
+    pub(crate) fn expire_after_commit(&mut self, expiry: DeferredExpiry) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             self.catalog.release_snapshot();
-            let Some(name) = self.catalog.table_in(&expiry.folder) else { return Ok(()) };
+            let Some(name) = self.catalog.table_in(&expiry.folder) else { return };
             let interruption = self.interruption();
             let work = self.expire_now(&expiry.statement, &name, expiry.keep);
             if let Err(error) = crossdock_catalog::commit_unless(interruption, work).await {
-                if !has_committed {
-                    return Err(error);
-                }
                 tracing::warn!(table = %name, %error, "cannot expire versions after a commit");
                 self.warnings.push(format!("the transaction has committed, but expire_versions failed for {name}, so call it again: {error}"));
             }
-            Ok(())
         })
     }
 

@@ -349,12 +349,10 @@ impl Session {
 
     /// If this fails, the block has ended all the same, and has been rolled back.
     async fn commit_block(&mut self, mut block: Block) -> Result<()> {
-        let mut has_changes = false;
         let commit = async {
             self.finish_ingestions().await?;
-            has_changes = self.catalog.has_changed_since(&block.start.catalog);
             // As in PostgreSQL, an error of a held cursor undoes the changes of its transaction.
-            if has_changes {
+            if self.catalog.has_changed_since(&block.start.catalog) {
                 let held = self.cursors.finish_held_since(block.start.moment, self.allowance());
                 unless(self.interruption(), held).await?;
             }
@@ -369,11 +367,9 @@ impl Session {
         self.settings.end_block();
         self.close_block();
         let expiries = std::mem::take(&mut block.expiries);
-        let mut has_committed = has_changes || block.irreversible > 0;
         drop(block);
         for (_, expiry) in expiries {
-            self.expire_after_commit(expiry, has_committed).await?;
-            has_committed = true;
+            self.expire_after_commit(expiry).await;
         }
         Ok(())
     }
