@@ -102,21 +102,6 @@ def test_a_given_number_is_not_rounded_like_the_quotient_beside_it(lake, table, 
     assert lake.value(f"SELECT max(v) FROM {table}") == Decimal("1.5")
 
 
-@pytest.mark.parametrize("query", [
-    "SELECT balance * coalesce(rate, 1 / 3.0) FROM {t}",
-    "SELECT balance * CASE WHEN rate > 0 THEN 1.05 ELSE 1 / 3.0 END FROM {t}",
-    "SELECT coalesce(balance, sqrt(rate)) * (1 + abs(coalesce(rate, 1 / 3.0)) - 1) FROM {t}",
-    "SELECT balance * r FROM {t}, (SELECT rate FROM {t} UNION ALL SELECT 1 / 3.0 ORDER BY 1 DESC NULLS LAST LIMIT 1) AS s(r)",
-    "SELECT max(balance) * max(coalesce(rate, 1 / 3.0)) FROM {t}"])
-def test_a_product_is_rounded_only_in_the_rows_that_take_the_quotient(lake, table, query):
-    insert = f"INSERT OVERWRITE {table} {query.format(t=table)}"
-    lake.query(f"CREATE TABLE {table} (balance numeric, rate numeric); INSERT INTO {table} VALUES (0.1234567890123456, 1.05)")
-    with refused():
-        lake.query(insert)
-    lake.query(f"UPDATE {table} SET rate = NULL; {insert}")
-    assert lake.value(f"SELECT balance FROM {table}") == Decimal("0.0411522630041152")
-
-
 def test_a_quotient_beside_a_given_number_is_still_rounded(lake, table):
     rows = f"(VALUES ('{LONG}', 1.0), (NULL, 1.0)) AS s(x, a)"
     values = f"SELECT coalesce(x::numeric, a / 3) AS v FROM {rows}"

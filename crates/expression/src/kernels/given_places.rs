@@ -1,10 +1,8 @@
 //! Marks the values of an inexact `numeric` that have digits which somebody gave, past those of a plain `numeric`.
 //!
 //! A type cannot tell the `x` of `coalesce(x, a / b)` from the quotient. The mark keeps only `x` from being rounded.
-//! A shorter `x` is marked as exact, since its product with another exact value may be long.
 
 use arrow::array::{Array, ArrayRef};
-use arrow::buffer::BooleanBuffer;
 use crossdock_plan::number::{GivenPlaces, Numbers, NumbersBuilder};
 use crossdock_plan::{Exactness, Numeric, PLAIN_SCALE};
 use crossdock_protocol::Result;
@@ -24,51 +22,28 @@ pub fn inherit(result: ArrayRef, sources: &[&ArrayRef]) -> Result<ArrayRef> {
     for source in sources {
         given.extend(of_rows(source)?);
     }
-    marked(result, &given, sources)
+    marked(result, &given)
 }
 
 /// The same for `products` that have been cast to an inexact type. There, all their digits count as given.
 pub fn inherit_from_products(result: ArrayRef, products: &ArrayRef) -> Result<ArrayRef> {
     let given = [of_rows(products)?, all_places(products, true)?];
-    marked(result, &Vec::from_iter(given.into_iter().flatten()), &[products])
+    marked(result, &Vec::from_iter(given.into_iter().flatten()))
 }
 
-fn marked(result: ArrayRef, given: &[Marks], sources: &[&ArrayRef]) -> Result<ArrayRef> {
-    let exact = exact_rows(&result, sources)?;
-    if given.is_empty() && exact.count_set_bits() == 0 {
+fn marked(result: ArrayRef, given: &[Marks]) -> Result<ArrayRef> {
+    if given.is_empty() {
         return Ok(result);
     }
     let numbers = Numbers::of(&result)?;
     let mut builder = NumbersBuilder::with_capacity(result.len());
     for row in 0..result.len() {
-        let kept = in_row(given, row)
-            .map(|places| GivenPlaces { count: places.count.min(numbers.get(row).scale), ..places })
-            .filter(|places| places.count > PLAIN);
-        let is_exact = exact.value(row);
-        match kept.or_else(|| if is_exact { places_of(numbers, row, true) } else { None }) {
-            None if is_exact => builder.push_exact(numbers, row),
-            None => builder.push_unmarked(numbers, row),
-            places => builder.push_with_given_places(&numbers.get(row), places),
-        }
+        let number = numbers.get(row);
+        let kept =
+            in_row(given, row).map(|places| GivenPlaces { count: places.count.min(number.scale), ..places });
+        builder.push_with_given_places(&number, kept.filter(|places| places.count > PLAIN));
     }
     Ok(builder.finish(Numeric::of_operand(result.data_type()), result.nulls().cloned()))
-}
-
-/// The rows in which a `result` of an inexact type comes from exact values alone.
-fn exact_rows(result: &ArrayRef, sources: &[&ArrayRef]) -> Result<BooleanBuffer> {
-    let is_inexact =
-        |array: &ArrayRef| Numeric::of_operand(array.data_type()).exactness >= Exactness::Inexact;
-    if !is_inexact(result) {
-        return Ok(BooleanBuffer::new_unset(result.len()));
-    }
-    let mut exact = BooleanBuffer::new_set(result.len());
-    for source in sources.iter().filter(|source| is_inexact(source)) {
-        let numbers = Numbers::of(source)?;
-        let rows = source.len();
-        let is_exact = |row: usize| numbers.is_marked_exact(row.min(rows - 1));
-        exact = &exact & &BooleanBuffer::collect_bool(result.len(), is_exact);
-    }
-    Ok(exact)
 }
 
 pub fn in_row<'a>(sources: impl IntoIterator<Item = &'a Marks>, row: usize) -> Option<GivenPlaces> {
@@ -86,13 +61,11 @@ pub fn of_rows(source: &ArrayRef) -> Result<Option<Marks>> {
 
 fn all_places(source: &ArrayRef, is_product: bool) -> Result<Option<Marks>> {
     let numbers = Numbers::of(source)?;
-    Ok(if_any((0..source.len()).map(|row| places_of(numbers, row, is_product))))
-}
-
-fn places_of(numbers: Numbers, row: usize, is_product: bool) -> Option<GivenPlaces> {
-    let is_short = numbers.small(row).is_some_and(|small| small.scale <= PLAIN);
-    let count = if is_short { 0 } else { numbers.get(row).trimmed().scale };
-    (count > PLAIN).then_some(GivenPlaces { count, is_product })
+    Ok(if_any((0..source.len()).map(|row| {
+        let is_short = numbers.small(row).is_some_and(|small| small.scale <= PLAIN);
+        let count = if is_short { 0 } else { numbers.get(row).trimmed().scale };
+        (count > PLAIN).then_some(GivenPlaces { count, is_product })
+    })))
 }
 
 fn if_any(rows: impl Iterator<Item = Option<GivenPlaces>> + Clone) -> Option<Marks> {

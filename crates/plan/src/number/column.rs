@@ -2,8 +2,7 @@
 //!
 //! A value's bytes are its scale, in two bytes with the high one first, and then its units, signed and with the low
 //! byte first. Units of up to 23 digits take ten bytes, so that the whole value lies inside its view.
-//! The scale needs ten bits. The six above them hold the value's [given places](Numbers::given_places),
-//! or say that it [is exact](Numbers::is_marked_exact).
+//! The scale needs ten bits. The six above them hold the value's [given places](Numbers::given_places).
 //!
 //! A value also has a *key*, whose bytes are equal and sort as the numbers do: a tag for its sign, the place of its point,
 //! and its digits without trailing zeros, two to a byte. No scale begins with such a tag, so a key can be read as a value.
@@ -28,8 +27,6 @@ const MAX_LENGTH: u32 = 2 * MAX_DIGITS;
 const SCALE_BITS: u32 = 10;
 /// Given places are counted from a plain `numeric`'s, and only up to this many, which no column has.
 const MAX_EXTRA_PLACES: u32 = 30;
-/// No count of given places has this mark.
-const EXACT_MARK: u32 = 1;
 
 const RECENT_KEYS: usize = 1024;
 
@@ -81,7 +78,7 @@ impl<'a> Numbers<'a> {
             Self::Varying(values) => values,
         };
         let view = values.views()[row];
-        let scale = head_of(view) & !(EXACT_MARK << SCALE_BITS);
+        let scale = u32::from(((view >> 32) as u16).swap_bytes());
         let units = match view as u32 {
             INLINE_BYTES => view as i128 >> UNITS_SHIFT,
             _ => i128::from_le_bytes(values.value(row).get(2..)?.try_into().ok()?),
@@ -108,15 +105,9 @@ impl<'a> Numbers<'a> {
     #[inline(always)]
     pub fn given_places(self, row: usize) -> Option<GivenPlaces> {
         let Self::Varying(values) = self else { return None };
-        let mark = head_of(values.views()[row]) >> SCALE_BITS;
+        let mark = u32::from(((values.views()[row] >> 32) as u16).swap_bytes()) >> SCALE_BITS;
         let places = GivenPlaces { count: PLAIN_SCALE as u32 + mark / 2, is_product: mark % 2 == 1 };
         (1..=MAX_EXTRA_PLACES).contains(&(mark / 2)).then_some(places)
-    }
-
-    /// Whether a value of an inexact type is exact, and has no more places than a plain `numeric`.
-    #[inline(always)]
-    pub fn is_marked_exact(self, row: usize) -> bool {
-        matches!(self, Self::Varying(values) if head_of(values.views()[row]) >> SCALE_BITS == EXACT_MARK)
     }
 
     /// Calls `visit` with a value's units, as signed digits, and its scale.
@@ -159,12 +150,6 @@ impl<'a> Numbers<'a> {
         }
         builder.finish(numeric, array.nulls().cloned())
     }
-}
-
-/// A value's scale, with its mark.
-#[inline(always)]
-fn head_of(view: u128) -> u32 {
-    ((view >> 32) as u16).swap_bytes().into()
 }
 
 /// Each digit is written as one more than it is, and a zero ends them.
@@ -225,25 +210,6 @@ impl NumbersBuilder {
         let Some(GivenPlaces { count, is_product }) = places else { return self.push(number) };
         let extra_places = (count - PLAIN_SCALE as u32).min(MAX_EXTRA_PLACES);
         self.push_long(number, 2 * extra_places + u32::from(is_product));
-    }
-
-    /// See [`Numbers::is_marked_exact`].
-    #[inline]
-    pub fn push_exact(&mut self, numbers: Numbers, row: usize) {
-        self.push_row(numbers, row, EXACT_MARK);
-    }
-
-    #[inline]
-    pub fn push_unmarked(&mut self, numbers: Numbers, row: usize) {
-        self.push_row(numbers, row, 0);
-    }
-
-    #[inline]
-    fn push_row(&mut self, numbers: Numbers, row: usize, mark: u32) {
-        match numbers.small(row).or_else(|| numbers.get(row).small()) {
-            Some(small) => self.push_small(Small { scale: mark << SCALE_BITS | small.scale, ..small }),
-            None => self.push_long(&numbers.get(row), mark),
-        }
     }
 
     fn push_long(&mut self, number: &Number, mark: u32) {
