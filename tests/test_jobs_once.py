@@ -8,7 +8,6 @@ from types import SimpleNamespace
 
 import pytest
 from harness import Relay, wait_until
-from harness.cluster import preloading
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from lake.parties import Lake, Place, error_of
 from lake.proxy import Proxy
@@ -102,12 +101,6 @@ class Crash:
         return self.has_happened
 
 
-def shows(name, method, path):
-    """Whether the request makes the file `name` appear: as a whole, or as the end of an upload in parts."""
-    key, _, query = path.partition("?")
-    return key.endswith(f"/{name}") and method == ("POST" if "uploadId" in query else "PUT")
-
-
 def is_step(request):
     """Whether it changes the root or another party's data. Nothing can depend on a new file of the cluster's own."""
     return request.method in ("PUT", "POST", "DELETE") and not re.match(r"/store-\w+(?!\w|/c/catalog/)", request.path)
@@ -142,7 +135,7 @@ def crash_at_each_step(place, stores, seaweedfs, kind):
             cluster.restore().query(sql)
         assert cluster.query(f"SELECT n FROM {result} ORDER BY n") == [(1,), (2,), (3,)], f"after a crash at step {step}"
         if kind == "file":
-            assert sum(status == 200 and shows(f"{name}.parquet", method, path) for method, path, status in place.proxy.seen) == 1, f"after a crash at step {step}"
+            assert place.proxy.seen.count(("PUT", f"/{place.bucket}/{name}.parquet", 200)) == 1, f"after a crash at step {step}"
         if not has_crashed:
             break
     lake.stop()
@@ -169,63 +162,6 @@ def test_a_job_whose_export_was_taken_away_during_the_crash_fails_and_says_why(p
         place.client.delete_object(Bucket=place.bucket, Key=key)
     assert "no longer shows whether" in str(error_of(place.cluster.restore(), "WAIT FOR JOB 'out'"))
     assert not place.visible()
-
-
-SINGLE_FILE = [f"SUBMIT JOB 'out' AS COPY ({ROWS}) TO '{{}}/out.csv'", "WAIT FOR JOB 'out'"]
-
-
-def test_a_file_that_is_taken_away_during_the_failover_is_not_written_again(place):
-    crash = Crash(place.cluster, [place.proxy], lambda request: shows("out.csv", request.method, request.path))
-    assert crash.during(sql.format(place.url) for sql in SINGLE_FILE)
-    assert place.visible() == ["out.csv"]
-    place.client.delete_object(Bucket=place.bucket, Key="out.csv")
-    assert "no longer shows whether" in str(error_of(place.cluster.restore(), "WAIT FOR JOB 'out'"))
-    assert not place.visible()
-
-
-DIES_AFTER_RENAMING = r"""
-#define _GNU_SOURCE
-#include <fcntl.h>
-#include <signal.h>
-#include <stdio.h>
-#include <string.h>
-int rename(const char *from, const char *to) {
-    int outcome = renameat(AT_FDCWD, from, AT_FDCWD, to);
-    if (outcome == 0 && strstr(to, "/exports/out.csv")) raise(SIGKILL);
-    return outcome;
-}
-"""
-
-
-def test_a_local_file_that_is_taken_away_during_the_failover_is_not_written_again(start_cluster, tmp_path):
-    cluster = start_cluster(start=False, workers=1)
-    cluster.coordinator.environment |= preloading(tmp_path, DIES_AFTER_RENAMING)
-    (folder := tmp_path / "exports").mkdir()
-    cluster.restore().query(f"CREATE LOCATION exports '{folder}' WITH (writable)")
-    cluster.coordinator.should_run = False
-    error_of(cluster, SINGLE_FILE[0].format(folder))
-    wait_until(lambda: not cluster.coordinator.is_running(), "the crash")
-    (folder / "out.csv").unlink()
-    assert "no longer shows whether" in str(error_of(cluster.restore(), "WAIT FOR JOB 'out'"))
-    assert not (folder / "out.csv").exists()
-
-
-def test_a_crash_before_a_jobs_file_appears_leaves_no_upload_open(place):
-    crash = Crash(place.cluster, [place.proxy], lambda request: "/out.csv?partNumber" in request.path)
-    assert crash.during(sql.format(place.url) for sql in SINGLE_FILE)
-    assert place.client.list_multipart_uploads(Bucket=place.bucket).get("Uploads")
-    place.cluster.restore().query("WAIT FOR JOB 'out'")
-    assert place.visible() == ["out.csv"]
-    assert not place.client.list_multipart_uploads(Bucket=place.bucket).get("Uploads")
-
-
-@pytest.mark.parametrize("rows", [0, 40_000], ids=["empty", "several parts"])
-def test_a_jobs_file_has_the_same_bytes_as_a_statements(place, rows):
-    export = f"COPY (SELECT n, repeat('x', 1000) FROM generate_series(1, {rows}) AS s(n) ORDER BY n) TO '{place.url}/{{}}.csv' (HEADER false)"
-    for sql in export.format("plain"), "SUBMIT JOB 'out' AS " + export.format("job"), "WAIT FOR JOB 'out'":
-        place.cluster.query(sql)
-    plain, job = (place.client.get_object(Bucket=place.bucket, Key=f"{name}.csv")["Body"].read() for name in ("plain", "job"))
-    assert job.count(b"\n") == rows and job == plain
 
 
 def test_the_folder_of_a_job_that_has_succeeded_has_its_mark_after_a_crash_at_any_step(place, store):

@@ -12,14 +12,10 @@ Wrong answer. Fixed.
 whether the files stay. For one file, it compares the file's size and date with those from before. If the destination no longer tells, the job fails and says so.
 
 **Cost.** One `HEAD` for a job's export to one file. On S3, a job that died while it placed its files waits 15 s for its lease.
+A new file that was taken away before the successor looked cannot be told from one that never landed, and is written again.
 
-**A single file that was taken away** before the successor looked could not be told from one that never landed, and was written again.
-No marker tells the two apart, since a crash can fall between the marker and the copy. Failing the job whenever the file is absent would fail jobs that never wrote.
-Now the step that shows the file uses something up: a multipart upload, or a local file's hidden name. The export's record names that first.
-The cleaner withdraws it, and notes whether it was still there. Only then does the job run again.
-
-That costs two commits. On S3 the file passes through the coordinator, 16 MiB at a time, since not every service copies into a part, and its ETag and the bucket's event are a multipart upload's.
-A crash before the record leaves an upload without parts. A second crash between the withdrawal and its note fails a job that could have run again.
+No marker can tell the two apart on S3, since a crash can fall between the marker and the copy. Failing the job whenever the file is absent would fail jobs that never wrote.
+A multipart copy whose id is in the receipt would tell, since the upload vanishes as the file appears. That has not been tried. It needs the right to list parts and a service that copies into a part, and it changes the file's ETag and the event that a bucket sends. `tests/known_issues/test_open_jobs.py` has the case.
 
 **A job succeeded before its `_SUCCESS` existed** (t5d, from the outside test of this fix). The successor left the mark to the cleaner, which waits for the lease. Without a crash, too, the job's end was committed before the mark.
 Now the successor writes the mark itself, and the job ends with the commit after the mark.

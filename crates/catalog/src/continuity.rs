@@ -101,7 +101,7 @@ pub enum Receipt {
 impl Receipt {
     /// Whether a request that is still on its way could land the write, though [`Catalog::has_landed`] has denied it.
     pub fn may_land_late(&self) -> bool {
-        !matches!(self, Self::Export(ExportReceipt::Folder { .. } | ExportReceipt::File { id: Some(_), .. }))
+        !matches!(self, Self::Export(ExportReceipt::Folder { .. }))
     }
 }
 

@@ -13,7 +13,7 @@ use crossdock_plan::{
 };
 use crossdock_protocol::{Access, ErrorKind, Result};
 use crossdock_resources::AbortOnDropHandle;
-use crossdock_storage::{Handover, ListedFile, Storage};
+use crossdock_storage::{ListedFile, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
@@ -321,9 +321,6 @@ impl Export {
         // An export of no rows changes its folder too.
         let marker = (!self.target.is_one_file).then(|| success_marker(&self.destination));
         transaction.note_export(&self.destination, names.iter().cloned().chain(marker));
-        if self.target.is_one_file && is_job {
-            return self.hand_over(&files[0]).await;
-        }
         if self.target.is_one_file {
             note_sent();
         }
@@ -347,7 +344,8 @@ impl Export {
         if self.target.is_one_file {
             return Ok(());
         }
-        let leftovers = self.hidden_leftovers();
+        let leftovers =
+            Leftovers { folder: Some(self.target.folder.clone()), has_lease: true, ..Leftovers::default() };
         let unmarked = Some(self.destination.clone());
         self.staging
             .record(&Leftovers { unmarked, file_count: Some(files.len()), ..leftovers.clone() })
@@ -357,25 +355,6 @@ impl Export {
         // The export is complete. If this fails, the cleaner looks whether the mark is still due.
         self.staging.record_completion(&leftovers).await.ok();
         Ok(())
-    }
-
-    /// Places a job's single file. A later try can tell whether that has happened, even if the file is gone by then.
-    async fn hand_over(&self, file: &WrittenFile) -> Result<()> {
-        let handover = Handover::prepare(&self.storage, &file.url, &self.destination).await?;
-        self.staging
-            .record(&Leftovers { handover: Some(handover.clone()), ..self.hidden_leftovers() })
-            .await?;
-        note_sent();
-        handover.complete(&self.storage, file.bytes).await.map_err(in_doubt)?;
-        self.lease.abort();
-        // If either of these fails, the cleaner and the job's runner make up for it.
-        delete_hidden(&self.storage, &self.target.folder).await.ok();
-        self.staging.record_completion(&self.hidden_leftovers()).await.ok();
-        Ok(())
-    }
-
-    fn hidden_leftovers(&self) -> Leftovers {
-        Leftovers { folder: Some(self.target.folder.clone()), has_lease: true, ..Leftovers::default() }
     }
 
     /// Only a job keeps its receipt, so no other export looks at the file that it replaces.
@@ -391,12 +370,7 @@ impl Export {
             });
         }
         let replaces = if is_job { FileStamp::of(&self.storage, &destination).await? } else { None };
-        Ok(ExportReceipt::File {
-            destination,
-            bytes: files.iter().map(|file| file.bytes).sum(),
-            replaces,
-            id: Some(self.staging.id),
-        })
+        Ok(ExportReceipt::File { destination, bytes: files.iter().map(|file| file.bytes).sum(), replaces })
     }
 
     fn name_of(&self, number: usize, file: &WrittenFile) -> Result<String> {

@@ -19,19 +19,8 @@ const SETTLING_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ExportReceipt {
-    Folder {
-        id: Uuid,
-        hidden_folder: String,
-        destination: String,
-        file_count: usize,
-    },
-    File {
-        destination: String,
-        bytes: u64,
-        replaces: Option<FileStamp>,
-        /// That of the export's record. Earlier versions gave none.
-        id: Option<Uuid>,
-    },
+    Folder { id: Uuid, hidden_folder: String, destination: String, file_count: usize },
+    File { destination: String, bytes: u64, replaces: Option<FileStamp> },
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -58,17 +47,10 @@ impl ExportReceipt {
     /// Returns `None` if someone else has changed the destination, so that it no longer tells.
     pub(crate) async fn has_landed(&self, shared: &Shared) -> Result<Option<bool>> {
         match self {
-            Self::File { destination, bytes, replaces, id } => {
-                let storage = &location_of(shared, destination, false)?;
-                let mut found = FileStamp::of(storage, destination).await?;
-                let mut may_have_landed = false;
-                if let Some(id) = id.filter(|_| found == *replaces) {
-                    let record = record_once(shared, id, |record| record.handover.is_none()).await?;
-                    may_have_landed = record.is_none_or(|record| record.may_be_handed_over);
-                    found = FileStamp::of(storage, destination).await?;
-                }
+            Self::File { destination, bytes, replaces } => {
+                let found = FileStamp::of(&location_of(shared, destination, false)?, destination).await?;
                 if found == *replaces {
-                    return Ok((!may_have_landed).then_some(false));
+                    return Ok(Some(false));
                 }
                 Ok(found.is_some_and(|file| file.bytes == *bytes).then_some(true))
             }
@@ -76,8 +58,7 @@ impl ExportReceipt {
             Self::Folder { file_count: 0, .. } => Ok(Some(false)),
             Self::Folder { id, hidden_folder, destination, file_count } => {
                 // No query reads the files of such an export, and the cleaner deletes them.
-                let is_settled = |record: &Leftovers| !record.may_be_complete && !record.may_go_on;
-                let record = record_once(shared, *id, is_settled).await?.unwrap_or_default();
+                let record = settled_record(shared, *id).await?.unwrap_or_default();
                 if record.destination.is_some() {
                     return Ok(Some(false));
                 }
@@ -95,15 +76,11 @@ impl ExportReceipt {
 }
 
 /// Waits until the cleaner has decided for good whether the export's files stay.
-async fn record_once(
-    shared: &Shared,
-    id: Uuid,
-    is_settled: fn(&Leftovers) -> bool,
-) -> Result<Option<Leftovers>> {
+async fn settled_record(shared: &Shared, id: Uuid) -> Result<Option<Leftovers>> {
     let wait = async {
         loop {
             match shared.ledger.root().leftovers.get(&id) {
-                Some(record) if !record.has_ended || !is_settled(record) => {}
+                Some(record) if !record.has_ended || record.may_be_complete || record.may_go_on => {}
                 record => return record.cloned(),
             }
             tokio::time::sleep(POLL_INTERVAL).await;

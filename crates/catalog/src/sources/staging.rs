@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Access, ErrorKind, FileVersion, Result};
-use crossdock_storage::{Handover, Storage};
+use crossdock_storage::Storage;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -57,12 +57,6 @@ pub(crate) struct Leftovers {
     /// How many files that export has, if it is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub file_count: Option<usize>,
-    /// How a job's single file gets its name. It is recorded before that can happen.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub handover: Option<Handover>,
-    /// That handover could no longer be withdrawn.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub may_be_handed_over: bool,
     /// The table in another catalog whose credentials reach the files. Without one, a location's do.
     pub table: Option<TableRef>,
     /// That table's state when the write began. While it lasts, the write has not committed.
@@ -458,11 +452,6 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
     if record.may_go_on {
         record = settle(shared, id, &record).await?;
     }
-    if let Some((handover, folder)) = record.handover.as_ref().zip(record.folder.as_ref()) {
-        let is_withdrawn = handover.withdraw(&location_of(shared, folder, true)?).await?;
-        amend(shared, id, |record| (record.handover, record.may_be_handed_over) = (None, !is_withdrawn))
-            .await?;
-    }
     let record = &record;
     if let Some(folder) = &record.folder {
         // It is put back only if it works, since its credentials may have expired.
@@ -516,9 +505,9 @@ pub(super) async fn mark_once(
     amend(shared, publication.id, |record| record.unmarked = None).await
 }
 
-async fn amend(shared: &Shared, id: Uuid, change: impl Fn(&mut Leftovers)) -> Result<()> {
+async fn amend(shared: &Shared, id: Uuid, change: fn(&mut Leftovers)) -> Result<()> {
     let commit = shared.ledger.commit(|root| {
-        root.leftovers.entry(id).and_modify(&change);
+        root.leftovers.entry(id).and_modify(change);
         Ok(())
     });
     commit.await
