@@ -57,17 +57,3 @@ def test_what_only_an_unsampled_file_has_does_not_vanish(lake, tmp_path, ending,
 @pytest.mark.parametrize("ending, usual, wider", [("csv", "n\n1\n", "n,\n1,\n"), ("parquet", {"n": [1]}, {"n": [1], "extra": pa.array([None], pa.int64())})])
 def test_an_unsampled_column_without_values_is_not_missed(lake, tmp_path, ending, usual, wider):  # noqa: F811
     assert lake.query(f"SELECT * FROM '{folder_with_an_unsampled_file(tmp_path, ending, usual, wider)}'") == [(1,)] * 300
-
-
-@pytest.mark.parametrize("ending, usual, wider", [
-    ("csv", "n,m\n1,1\n", "n,m,extra\n1,1,2\n"), ("parquet", {"n": [1], "m": [1]}, {"n": [1], "m": [1], "extra": [2]}),
-    ("json", '{"n":1,"m":1}', '{"n":1,"m":1,"extra":2}'),
-])
-def test_every_kind_of_star_misses_an_unsampled_column_and_names_do_not(lake, tmp_path, ending, usual, wider):  # noqa: F811
-    folder, view = folder_with_an_unsampled_file(tmp_path, ending, usual, wider), f"starred_{ending}"
-    lake.query(f"CREATE VIEW {view} AS SELECT * FROM '{folder}'")
-    for source in f"'{folder}'", view:
-        assert len(lake.query(f"SELECT n, m FROM {source}")) == 300
-        for star in "*", "* EXCLUDE (m)", "* REPLACE (0 AS m)":
-            with pytest.raises(psycopg.Error, match='"extra"'):
-                lake.query(f"SELECT {star} FROM {source}")

@@ -113,7 +113,6 @@ async fn check_column(
             access: files.storage.access().clone(),
             format: FileFormat::Parquet,
             trusts_statistics: false,
-            omitted_from_star: 0,
             starred_names: Default::default(),
         },
         filter: None,

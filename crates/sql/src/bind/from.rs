@@ -140,7 +140,7 @@ impl Binder<'_> {
             return Err(self.forbidden(&name_parts(name).join(".")));
         }
         let keeps_names = !matches!(origin, Origin::Files(_));
-        let mut inferred_scans = Vec::new();
+        let mut inferred_scan = None;
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
             Table::Stored { columns, statistics, files } => {
                 let table = StoredTable {
@@ -152,7 +152,7 @@ impl Binder<'_> {
                 let types: Vec<_> = columns.iter().map(type_as_read).collect();
                 let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
                 if columns.iter().all(|column| column.scan.is_inferred) {
-                    inferred_scans.extend(output.columns.first().copied());
+                    inferred_scan = output.columns.first().copied();
                 }
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
                 let values = stored.map(|(stored, column)| {
@@ -170,20 +170,21 @@ impl Binder<'_> {
                 let values = self.tree.columns.values(&output.columns).into_iter().map(read_stored);
                 Named::without_modifiers(self.tree.columns.project(output.node, values), names)
             }
-            // Its user did not write the `*` in its query, so only a `*` over the view itself counts.
-            Table::View(view) => {
+            // Its user did not write the `*` in its query, so only a `*` over the table itself counts.
+            Table::View(view) if view.is_external_table => {
                 let starred = std::mem::take(&mut self.starred_scans);
                 let result = self.view(&reference, view);
-                inferred_scans.extend(std::mem::replace(&mut self.starred_scans, starred));
+                inferred_scan = std::mem::replace(&mut self.starred_scans, starred).into_iter().next();
                 result?
             }
+            Table::View(view) => self.view(&reference, view)?,
         };
         let item = self.as_from_item(result, None);
         let mut item = self.with_resolved_columns(item, &reference)?;
         for field in &mut item.fields {
             field.table.clone_from(&label);
             field.schema = schema.clone();
-            field.inferred_scans.clone_from(&inferred_scans);
+            field.inferred_scan = inferred_scan;
             field.defined_name = keeps_names.then(|| field.name.clone());
         }
         Ok(item)

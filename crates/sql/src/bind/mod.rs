@@ -107,10 +107,8 @@ struct Binder<'a> {
     named_columns: ColumnSet,
     /// The types of the operands so far of the value that is being bound. See `modifiers`.
     operand_types: Option<Vec<SqlType>>,
-    /// The [scans of files](scope::Field::inferred_scans) over which a `*` has been expanded.
+    /// The [scans of files](scope::Field::inferred_scan) over which a `*` has been expanded.
     starred_scans: ColumnSet,
-    /// Such a scan, once for each column that `EXCLUDE` or `REPLACE` has taken from a `*` over it.
-    omissions: Vec<Column>,
     parameters: Vec<Expression>,
     /// See [`Context::parameter_types`].
     declared_types: Vec<DataType>,
@@ -172,7 +170,6 @@ impl<'a> Binder<'a> {
             named_columns: ColumnSet::new(),
             operand_types: None,
             starred_scans: ColumnSet::new(),
-            omissions: Vec::new(),
             declared_types,
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,

@@ -33,8 +33,8 @@ pub struct Field {
     pub is_whole: bool,
     /// Null only where an outer join found no row of the field's table. See `whole_rows`.
     pub presence: Option<Column>,
-    /// For a field of files whose columns were inferred, or of a view with a `*` over such, each scan's first column.
-    pub inferred_scans: Vec<Column>,
+    /// For a field that comes straight from files whose columns were inferred, the first column of that scan.
+    pub inferred_scan: Option<Column>,
 }
 
 /// Part or all of a `FROM` clause.
@@ -100,7 +100,7 @@ impl Field {
             is_merged: false,
             is_whole: false,
             presence: None,
-            inferred_scans: Vec::new(),
+            inferred_scan: None,
         }
     }
 

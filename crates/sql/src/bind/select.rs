@@ -255,20 +255,13 @@ impl Binder<'_> {
                 let name = table.pop().unwrap_or_default();
                 let table = self.full_qualifier(&table);
                 let count = fields.len();
-                let omitted = fields
-                    .extract_if(.., |field| field.name == name && (table.is_empty() || field.is_in(&table)));
-                self.omissions.extend(omitted.flat_map(|field| field.inferred_scans));
+                fields.retain(|field| field.name != name || !(table.is_empty() || field.is_in(&table)));
                 if fields.len() == count {
                     return Err(missing(&name, "EXCLUDE"));
                 }
             }
         }
-        self.starred_scans.extend(fields.iter().flat_map(|field| &field.inferred_scans));
-        let replacements = options.opt_replace.iter().flat_map(|replace| &replace.items);
-        let replaced = fields
-            .iter()
-            .filter(|field| replacements.clone().any(|it| identifier(&it.column_name) == field.name));
-        self.omissions.extend(replaced.flat_map(|field| &field.inferred_scans));
+        self.starred_scans.extend(fields.iter().filter_map(|field| field.inferred_scan));
         let mut items = fields
             .into_iter()
             .map(|field| Item {
@@ -278,7 +271,7 @@ impl Binder<'_> {
                 syntax: None,
             })
             .collect_vec();
-        for replacement in replacements {
+        for replacement in options.opt_replace.iter().flat_map(|replace| &replace.items) {
             let name = identifier(&replacement.column_name);
             let item =
                 items.iter_mut().find(|item| item.name == name).ok_or_else(|| missing(&name, "REPLACE"))?;

@@ -70,7 +70,7 @@ impl Binder<'_> {
 
     /// Notes that the statement wants all the columns of `table`.
     fn note_star(&mut self, table: &[String]) -> Result<()> {
-        let scans: Vec<_> = self.row_of(table)?.flat_map(|field| field.inferred_scans.clone()).collect();
+        let scans: Vec<_> = self.row_of(table)?.filter_map(|field| field.inferred_scan).collect();
         self.starred_scans.extend(scans);
         Ok(())
     }
@@ -79,11 +79,9 @@ impl Binder<'_> {
     pub(super) fn refuse_other_columns(&mut self) {
         self.tree.for_each_operator(&mut |operator| {
             if let Operator::Read { source: Source::Table(table), columns } = operator
-                && let Some((first, _)) = columns.first()
-                && self.starred_scans.contains(first)
+                && columns.first().is_some_and(|(first, _)| self.starred_scans.contains(first))
             {
                 let table = Arc::make_mut(table);
-                table.files.omitted_from_star = self.omissions.iter().filter(|scan| *scan == first).count();
                 table.files.starred_names =
                     Some(table.columns.iter().map(|column| column.name.clone()).collect());
             }
