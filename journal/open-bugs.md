@@ -62,17 +62,17 @@ expected failure there, or none yet.
 | va4 | `to_number` pads its result to the places of the format | Fixed |
 | va2 | A fractional power just under a power of ten has one more digit than PostgreSQL's | Fixed |
 | lk3 | After a coordinator's crash, a job reads an attached table with the columns of its last write, and not those that it pinned | Fixed |
-| lk4 | A job's export is done twice if the coordinator dies as it ends | Partly fixed. Left: a single exported file that is taken away during the failover is written again. `test_open_jobs.py` |
+| lk4 | A job's export is done twice if the coordinator dies as it ends | Partly fixed. Left: a single exported file that is taken away during the failover is written again. A fix hung (k7b), and was undone. `test_open_jobs.py` |
 | tb8 | One `UPDATE` is offered for resuming under two ids, and both commit | Fixed |
 | ru3 | Partial aggregates take unchecked statistics as proof, so even a query without a filter gets a wrong sum | Fixed |
 | kn15 | Damage in another program's file without checksums gives a wrong answer. Its sound second copy is not read, and never repairs it | Partly fixed. Left: buckets, and stores that were copied without their attributes |
 | op14 | After a takeover from 5eb2023, that coordinator answers without a write that its successor has acknowledged | Fixed |
 | kn24 | A write that had failed shows after `recover` or a restore, if both stores went back to before its withdrawal (simulation, seed 3289) | Fixed |
-| kn14 | False statistics in another program's Parquet or manifests make a filter miss rows | Fixed for columns' statistics, [at a cost](bugs/false-statistics-make-a-filter-miss-rows.md). Left: summaries of partitions, and the paths of position deletes |
+| kn14 | False statistics in another program's Parquet or manifests make a filter miss rows | Fixed for statistics, summaries and paths, [at a cost](bugs/false-statistics-make-a-filter-miss-rows.md). Left: a file's false partition, and a false summary of our own manifest. `test_open_manifests.py` |
 | kn16 | Views and defaults of 5eb2023 read a time in the reader's zone. Its scripts over Spark's timestamps change meaning | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
 | kn17 | Other engines may misread files that earlier versions wrote. Structs loaded with another table's field ids must be loaded again | Partly fixed. Left: renamed members, files that were rewritten already, and tables without maintenance |
 | kn19 | By default Flight rounds quotients to 16 places, and sends over 292 years of hours as days. Flight's JDBC driver cuts fractions and shifts timestamps. ADBC repeats old parameters | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
-| kn20 | Listed differences from PostgreSQL: `sum(real)`, `round` of an integer, `smallint` does not overflow, byte order of strings, zones before 1970, `clock_timestamp()` stands still, ill-typed statements are answered, keys are not enforced. Not listed: a filter above `DISTINCT` or a window that tells `1.0` from `1.00` | Fixed for `clock_timestamp()`. The rest is [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
+| kn20 | Listed differences from PostgreSQL: `sum(real)`, `round` of an integer, `smallint` does not overflow, byte order of strings, zones before 1970, `clock_timestamp()` stands still, ill-typed statements are answered, keys are not enforced. Not listed: a filter above `DISTINCT` or a window that tells `1.0` from `1.00` | Open, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md). A fix of `clock_timestamp()` lost rows (k1a), and was undone |
 | kn25 | A version's date can be wrong if all clocks were, or another tool wrote it. Old changes of columns have no date. `FOR TIMESTAMP AS OF` then picks wrongly | Partly fixed. Left: several wrong clocks, and old changes of columns |
 
 ## Security
@@ -102,9 +102,9 @@ expected failure there, or none yet.
 | kn36 | Coordinators and stores have no ceiling on memory. After 32 abandoned steps the coordinator restarts itself, and fails everybody's queries | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
 | st1 | A write to very many partitions restarts the worker three times | Fixed |
 | st2 | Rows with very many nulls restart the worker, and a sort, write or MERGE that should finish gets 53200 | Fixed |
-| op10 | One worker with a damaged or stray `cluster-id` stops the coordinator, and keeps it stopped | Partly fixed. Left: a drill's worker on a bucket, or after a full restart since the backup. `test_open_drills.py` |
+| op10 | One worker with a damaged or stray `cluster-id` stops the coordinator, and keeps it stopped | Partly fixed. Left: buckets, lost or replaced folders, and backups of a3f88f76 (k7f). `test_open_drills.py` |
 | op11 | A drill's coordinator calls the live one, and stops it if the second store is away | Fixed |
-| op5 | A file that a store's disk cannot read counts as an outage, and not as damage | Partly fixed. Left: an unreadable folder other than a write's. `test_open_disks.py` |
+| op5 | A file that a store's disk cannot read counts as an outage, and not as damage | Partly fixed. Left: an unreadable folder. A fix was undone. `test_open_disks.py` |
 | op8 | No coordinator can start while a store is too full to catch up | Fixed |
 | op9 | On a disk that is out of inodes, no table can be dropped and no coordinator starts | Fixed |
 | op13 | The manual's upgrade for containers leaves a cluster of a7173281 unable to write | Fixed |
@@ -154,14 +154,14 @@ expected failure there, or none yet.
 | cl2 | `COMMIT` saves a transaction's writes though the query of its `WITH HOLD` cursor fails | Fixed |
 | va5 | Comparing two stored decimals of different scales fails with an overflow | Fixed |
 | kn55 | A row past a `LIMIT`, or one that a join drops, can fail the query | Partly fixed. Left: joins, keys, partitioned windows and large inputs. `test_queries.py` |
-| kn56 | `DROP ... CASCADE` keeps dependent views | Partly fixed. Left: dropping a column or an attached table |
+| kn56 | `DROP ... CASCADE` keeps dependent views | Open. [Two fixes were undone](bugs/cascade-keeps-views.md) |
 | kn57 | The upgrade fails some views, and the `REFRESH` of some materialized views. Old and new exports of UUIDs cannot share a folder | Partly fixed. Left: `REFRESH` if another view reads the column, and replaced tables that are read in part |
 | kn58 | Needless refusals: a correlated `WITH` read twice, `ALL TABLES IN SCHEMA` when attached, a `void` partition field, a renamed column's old name. A filter does not shorten an inferred listing | Partly fixed. Left: some correlated `WITH` queries, and the listing |
 | kn59 | A statement fails after 4 s if another party's bucket is away during a view's check or a long footer, or has not answered this coordinator yet, as after a failover. A spool that takes 15 s on every store fails a query. A pause counts against a request that was already failing | Fixed |
 | kn60 | After a coordinator's clock was ahead, Spark cannot expire versions, and times are refused. A clock that jumps expires tokens | Partly fixed. Left: several wrong clocks |
 | kn61 | Statements fail with 57P01 when one of several stores returns old or empty. If the first loses its disk after a withdrawal, only a restore starts the cluster. A result whose client has rows can fail with XX001. Workers' copies are not synced | Open |
 | kn62 | A cancel can overtake its statement, comes after buffered rows, and waits for a paused node. An administrator cannot cancel for others while the first store is away. A cancelled write can be resumed if the workers that recorded that are lost with the coordinator. Leases trust clocks across a suspend | Partly fixed. Left: all but the cancelled read that could be resumed |
-| kn70 | Inside a transaction, changes to attached tables and users, exports and `expire_versions` commit by themselves, so a `DELETE` stays if the `INSERT` after it fails. An erasure that fails after the commit gives only a warning | Fixed for `expire_versions`. Left: attached tables, users and exports |
+| kn70 | Inside a transaction, changes to attached tables and users, exports and `expire_versions` commit by themselves, so a `DELETE` stays if the `INSERT` after it fails. An erasure that fails after the commit gives only a warning | Open. [A fix was undone](bugs/statements-in-a-block-commit-by-themselves.md) |
 | kn63 | The judge excuses a Flight statement that fails with 28P01 in a handover to a clock that is a day ahead | Fixed |
 | kn64 | A standby had to write after "up to half" of the workers died with the coordinator, and now "under half". The check of promises mends the workers' fault after 10 s if a successor waits | `tests/test_needed_waits.py` demands the wait |
 | kn65 | Tests that a lost worker is given up were replaced by tests of `recover`. Tests of a store's outage now log in beforehand | `tests/test_needed_waits.py` demands the wait |
@@ -242,7 +242,7 @@ Worst first.
 | h2j | A crash during a local export leaves a file that other programs read | Fixed |
 | h1c | A long export or another table's open write delays erasure without a word | Fixed |
 | h1d | A job that crashes while committing leaves a manifest with an erased value | Fixed |
-| h3d | After a restore into a bucket, erased rows stay in files that were written after the backup | Partly fixed. Left: tables that were created later, and other tools' files. `test_open_restores.py` |
+| h3d | After a restore into a bucket, erased rows stay in files that were written after the backup | Open, `test_open_restores.py`. A fix lost data (k4f), and was undone |
 | f3e | One `"` in a comment inverts the masking of quoted names in the trail | Fixed |
 | h3a | One store's dead disk stops the cluster (a regression) | Fixed |
 | h3b | After a restore on the former standby, the second coordinator stops both (a regression) | Fixed |
@@ -251,12 +251,76 @@ Worst first.
 | h3c | A read-only third store holds writes up for minutes | Fixed |
 | h3e | On a full single store, `system.audit` cannot be read | Fixed |
 | h3f | One short copy of an audit file fails `system.audit` | Fixed |
-| f2d | A view of a3f88f76 over CSV that two delimiters fit fails after the upgrade (a regression of h2b's fix) | Fixed |
+| f2d | A view of a3f88f76 over CSV that two delimiters fit fails after the upgrade (a regression of h2b's fix) | Fixed for the upgrade. Our own export of a value with a bar without a header needs `delimiter` |
 | f2e | Flight refuses a product beside a quotient with 22003 (a regression of kn8's fix) | Fixed |
 | h1f | Jobs ignore `result_cache = off` | Fixed |
 | h1g | Erasure fails in `BEGIN READ WRITE` if the session defaults to read-only | Fixed |
 | h2g | `varchar(n)`, `char(n)` and `timestamp(p)` that are declared for files are ignored | Fixed |
 | h2i | Exporting one new file fails some concurrent reads of its local folder with XX001 | Fixed |
+
+## Found since dbe78dcf
+
+Worst first.
+
+| Id | What happens | State |
+|---|---|---|
+| j1f | A row that cannot be stored fails a later statement, and takes the transaction's other rows with it | Fixed |
+| j2a | A table that is rebuilt from its own version loses a later row | Fixed |
+| k5c | The same if `TRUNCATE` comes first | K5C |
+| j2b | A late `DROP` in an attached catalog drops the next table of that name | Partly fixed. Left: a table that its catalog cannot rename or load. `test_open_attached.py` |
+| j3a | A drill that names one live store destroys live tables (with k6a) | Partly fixed. Left: stores that only a3f88f76 has served. `test_old_drills.py` |
+| j3b | `--restore-revision` that is left in place gives up later writes (a regression) | Fixed |
+| j3h | A restored job overwrites a newer export if the clock was ahead (with j3i) | Fixed, unless the destination was away at the submission |
+| j2k | `COPY` takes a last CSV row for its end marker | Fixed |
+| k1a | A worker's wrong clock made `DELETE` take fresh rows (with k1e) | Gone: the change was undone |
+| k4f | One failed listing made an expiry delete a live write | Gone: the change was undone |
+| k3a | `CASCADE` dropped views that should stay (with k3c and k3h) | Gone: the change was undone |
+| k3b | An expiry after `BEGIN` took the version that was current at its call | Gone: the change was undone |
+| j1b | A resumed `REFRESH` commits over a later one | Fixed |
+| j1c | Undoing a rollback does not conflict with an open `MERGE` | Fixed |
+| j1d | A product of given digits is rounded if a quotient could have taken a factor's place | Open, `test_values.py`. [A fix was undone](bugs/product-beside-a-quotient-is-rounded.md) |
+| k1c | Flight sends a tiny sum of products as 0 | Open, `test_values.py` |
+| j2j | Flight ignores Arrow's extension types (with k1d) | Fixed |
+| j2m | `*` drops a column that only an unsampled file has | Fixed |
+| k2g | The same under `* EXCLUDE` and `* REPLACE`, and in a view of CSV or Parquet with `DISTINCT *` | Open, `test_open_files.py`. [A fix was undone](bugs/unsampled-column-vanishes-under-exclude.md) |
+| j2o | Two folders' names become one value (with k2m) | Fixed |
+| j3j | A damaged copy is served while the sound one's checksums are late | Fixed |
+| k1b | A dropped member's values return (a regression) | Fixed |
+| k2a | Files were misread or refused after the fixes of h2g, h2h and f2d (regressions, with k2b, k2d to k2f, k2j and k2l) | Fixed |
+| k2c | A pattern with two slashes misses files | Fixed |
+| k2h | An export of many nulls gains a row | Fixed. Such an export can mix line endings, which `COPY FROM` refuses (k7c) |
+| k2i | Lengths inside structs are ignored | Fixed for files. Left: tables |
+| k2k | A Delta table is read as a folder by keys that cannot list its log | Partly fixed, as kn23 |
+| k2n | CSV without a header loses a first row such as `total,2000` | Partly fixed, as kn22 |
+| k3d | A store and a worker that share a wrong clock outvote a right coordinator (a regression of kn25's fix) | Open. The fix stays, since one wrong clock is likelier than two |
+| k3e | While its clock is outvoted, the system views and `now()` disagree (likewise) | Open |
+| j1a | Erasure fails with another search path (a regression) | Fixed |
+| j2c | A new attached table inherits a dropped one's grants | Fixed |
+| j2d | An attached `DROP` outlasts its right, a cancel or a timeout (with j2e) | Fixed |
+| k5b | A rename that ended in doubt undoes a later `REVOKE` (a regression) | K5B |
+| k5e | `REVOKE ... ON ALL TABLES` misses a table that is being renamed | K5E |
+| k1f | A failed job's quoted names stay in the trail | Fixed. A statement that waited for its table still leaves them in the log, `test_logged_names.py` |
+| k4b | A clock that started wrong dates tokens for ever (a regression) | Fixed, but for tokens from before its correction |
+| k4a | Loads and calls are missing from the trail once the coordinator's folder is lost | Fixed |
+| k5d | A table comes back after an acknowledged `DROP` (a regression) | K5D |
+| k5f | Some drops and rebuilds fail needlessly, and a client can preset a column's type (regressions, with k5g to k5i) | K5F |
+| j2h | `DROP TABLE IF EXISTS` succeeds, and the table stays (regressions, with j2i) | Fixed |
+| j3c | `recover` does nothing while clients repeat writes (a regression) | Fixed |
+| j3g | An upgrade from a7173281 on a bucket waits for replaced workers (a regression) | Fixed |
+| j3d | A standby with a wrong list of stores fails late, or deposes the coordinator (with k6b and k6c) | Fixed, but for two names of one store, and stores that cannot be read |
+| j3e | `--require-tls` on one store hangs writes | Fixed |
+| j1e | Long partition values restart a worker | Fixed |
+| j2f | Refused vended keys fail a query at once | Fixed |
+| j2g | `ALTER` fails in an attached Crossdock | Fixed |
+| j2l | Vended settings of encryption are ignored | Fixed |
+| j2n | On S3, an attached write cannot be resumed | Partly fixed. Left: a table that has changed or is being created. `test_open_attached.py` |
+| j1g | A partition column's old name cannot be used again (with k6f) | Fixed, but for attached tables |
+| k4c | Jobs and `ALTER` failed or wrote needlessly (regressions, with k4d, k6d, k6e and k6g) | Fixed |
+| k3f | A `REFRESH` that widens a column breaks temporary views, and those made meanwhile (a regression of kn57's fix) | Open. The fix stays, since the refresh failed before |
+| k3g | Another tool cannot roll back or delete beside a value that passes its column's limit (a regression) | Open. The check stays, since it keeps such values out |
+| j3f | A restore on new machines leaves later checkpoints | Open, `test_bucket_restores.py`. [A fix was undone](bugs/restore-leaves-later-checkpoints.md) |
+| j3k | `/ready` is true though both copies of a file are missing | Open, `test_open_readiness.py` |
+| ci1 | Seen once: a job lost its two finished tasks in the first of two failovers. Its answer was right | Open. `test_promises.py` counts just that as an expected failure |
 
 ## No fix is asked for
 
@@ -287,11 +351,11 @@ Worst first.
 
 ## Open, with no expected failure
 
-What is left of op1, t7e, kn14, kn23, kn30, kn32 and tb4, and parts of kn20 and kn55. h1d, h1i, h2i, h2j, f2d, f2f, kn29, kn70, kn17, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, kn62, kn63, kn67 and kn68.
+What is left of kn17, kn30, kn32, kn68, h2b, f2b, t8b, j3h, j3d, j1g and k4b, and parts of kn20. k3d to k3g, k7c, k7f, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, and kn62.
 
 ## Fixes that no outside test has tried
 
-tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37, ex3, ex5 to ex7, t2a, t2e, up1 to up5, and those of t4a to t7f. h1a, h1b, h1e, h1g, h3a to h3c, h3f, f2a and f2b. op15, op10, op11, op5, t5d, t5e, t7e, t4e and t8c were only read.
+tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those of t4a to t7f. k1b, k1d, k1f, k2k, k4a to k4d, k5b to k5i, and k6a to k6g.
 
 ## Tests that a checker found weaker
 
@@ -301,6 +365,8 @@ tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37
 - `a_tiny_share_changes_nothing` gives `array_agg` lists of one length, `saving_lets_an_output_pass_through_workers_…` waits up to 60 s for its bytes to be freed.
 - The equality case of `test_erasure_leaves_no_bound_partition_or_key_in_any_file` needs `trust_statistics`: without it a key outlasts `OPTIMIZE ... WHERE`, with a warning.
   The test of skipping by `numeric`, and `scan_of` in `datafile`, trust statistics too.
+- `test_values_past_limits.py` no longer covers our own tables. Two tests of tokens have a store confirm the clock's jump. In the check of the promises, a replacement lasts until the old coordinator stands by.
+- Unchecked: the narrowing of the judge's two new excuses, in 03fd40f5.
 - Unchecked: the cases of st1 and st2 lost their controls, and `test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved` has another fault.
 
 ## Untried leads
@@ -308,6 +374,10 @@ tb5, tb11, kn23, kn29, kn34, kn69, op8, op9, op12, lk9, ru3, ru5, st1, st2, kn37
 - t7d has no safe automatic fix, but a command could take the checksums again.
 - The commit simulation does not model a standby that remembers more than a restore gave up.
 - A running `INSERT` job may delay the erasure of its own table.
+- Without `trust_statistics`, the coordinator holds up to eight whole delete files for each manifest, and does not count them.
+- After a real move, the fix of op10 lets the old machines serve if all restart with their folders.
+- A store's failure while gathered rows are written surfaces at `RELEASE` or `SAVEPOINT`.
+- A plain attached `DROP` now renames the table first, which is untried on Glue, Hive and Nessie.
 - JDBC, S3 and full disks under 300 queries. A handover during a result in parts. Adoption on 60 workers.
 - The tests' shared cluster, and those that tests harm, run with reuse off, which is not the default.
 - In docs/security.md: D76.

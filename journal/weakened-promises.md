@@ -9,7 +9,7 @@ The ids are the review's. Those with B or U are the customer's own.
 |---|---|---|
 | U2, U3, D22 | A commit needed no witness while no worker was connected, and a bucket that was put back was served | [Every commit has a witness](bugs/commit-without-a-connected-worker-has-no-witness.md). Left: [some starts on a bucket](bugs/bucket-that-is-put-back-is-served-at-once.md), and a wrong `init` or `recover` |
 | D21, D28 | Another engine's write went with an attached table that we dropped | The fix of kn6. Spark's `MERGE` checks its own conflicts, so kn12 is not ours to fix |
-| D9, B2 | False statistics made a filter miss rows | [They are not trusted](bugs/false-statistics-make-a-filter-miss-rows.md). Left: summaries of partitions |
+| D9, B2 | False statistics made a filter miss rows | [They are not trusted](bugs/false-statistics-make-a-filter-miss-rows.md). Left: a file's false partition |
 | D63 | The coordinator grew with each commit | [True charges](bugs/text-bounds-keep-whole-blocks.md), and [deletions reach the caches](bugs/caches-keep-the-metadata-of-deleted-files.md) |
 | D42 | Some statements gave up on a bucket after 4 s | [They wait](bugs/statements-give-up-on-an-absent-bucket.md) |
 | D73 | A secret in a plain string entered the trail | No literal is kept. Left: [names and bare comments](bugs/comments-and-quoted-names-last.md) |

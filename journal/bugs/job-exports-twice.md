@@ -21,3 +21,5 @@ A multipart copy whose id is in the receipt would tell, since the upload vanishe
 Now the successor writes the mark itself, and the job ends with the commit after the mark.
 
 **Test.** tests/test_jobs_once.py kills the coordinator after each step of each kind of job, on S3 and on one and two of our own stores.
+
+**A fix for single files was undone.** In 3e1360e8 the coordinator delivered the file by a multipart upload, whose absence proved the delivery. If the bucket refused a part, the job hung and could not be cancelled (k7b).
