@@ -278,11 +278,11 @@ Worst first.
 | k3b | An expiry after `BEGIN` took the version that was current at its call | Gone: the change was undone |
 | j1b | A resumed `REFRESH` commits over a later one | Fixed |
 | j1c | Undoing a rollback does not conflict with an open `MERGE` | Fixed |
-| j1d | A product of given digits is rounded if a quotient could have taken a factor's place | Open, `test_values.py`. [A fix was undone](bugs/product-beside-a-quotient-is-rounded.md) |
+| j1d | A product of given digits is rounded if a quotient could have taken a factor's place | Open, `test_open_crossings.py`. [A fix was undone](bugs/product-beside-a-quotient-is-rounded.md) |
 | k1c | Flight sends a tiny sum of products as 0 | Open, `test_values.py` |
 | j2j | Flight ignores Arrow's extension types (with k1d) | Fixed |
 | j2m | `*` drops a column that only an unsampled file has | Fixed |
-| k2g | The same under `* EXCLUDE` and `* REPLACE`, and in a view of CSV or Parquet with `DISTINCT *` | Open, `test_open_files.py`. [A fix was undone](bugs/unsampled-column-vanishes-under-exclude.md) |
+| k2g | The same under `* EXCLUDE` and `* REPLACE`, and in a view of CSV or Parquet with `DISTINCT *` | Open, `test_open_crossings.py`. [A fix was undone](bugs/unsampled-column-vanishes-under-exclude.md) |
 | j2o | Two folders' names become one value (with k2m) | Fixed |
 | j3j | A damaged copy is served while the sound one's checksums are late | Fixed |
 | k1b | A dropped member's values return (a regression) | Fixed |
@@ -351,7 +351,7 @@ Worst first.
 
 ## Open, with no expected failure
 
-What is left of kn17, kn30, kn32, kn68, h2b, f2b, t8b, j3h, j3d, j1g and k4b, and parts of kn20. k3d to k3g, k7c, k7f, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, and kn62.
+What is left of kn17, kn30, kn32, kn68, h2b, f2b, t8b, j3h, j3d, j1g and k4b, and parts of kn20. k7f, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, and kn62.
 
 ## Fixes that no outside test has tried
 

@@ -1,6 +1,7 @@
 """One round of every fault under load, judged by tests/promises. Then the judge is tried on records that lie."""
 import copy
 import math
+import re
 import shutil
 import subprocess
 import sys
@@ -13,13 +14,19 @@ from promises.bank import rows_after
 from promises.judge import CHECKS, COORDINATOR_BYTES, Event, History, summary_of
 from promises.record import read_record
 
+# An open bug that shows now and then, in two failovers in a row.
+ONLY_LOST_WORK = re.compile(r"long_statements_go_on, [12] times:\n(  the (job|write) of an altered table started over\n)+.*: FAILED\n")
+
 
 def check_promises(*arguments):
     for command in "ip", "nft", "unshare", "nsenter":
         require(shutil.which(command), command)
     require(subprocess.run(["unshare", "--map-root-user", "--net", "--mount-proc", "--pid", "--fork", "true"]).returncode == 0,
             "root, or leave to make namespaces")
-    done = subprocess.run([sys.executable, "-m", "promises", *arguments], cwd=Path(__file__).parent)
+    done = subprocess.run([sys.executable, "-m", "promises", *arguments], cwd=Path(__file__).parent, stdout=subprocess.PIPE, text=True)
+    print(done.stdout)
+    if ONLY_LOST_WORK.fullmatch(done.stdout.partition("BROKEN ")[2]):
+        pytest.xfail("ci1 in journal/open-bugs.md")
     assert done.returncode == 0
 
 

@@ -9,6 +9,6 @@ Wrong answer (j1d). Open.
 **A fix was undone.** 52534fdc marked such values. It refused ordinary statements, such as a table of `qty * coalesce(fx, 1 / inverse)`, and stopped the refresh of views that a3f88f76 had made (k7d).
 A fix must first give such a column the places that its exact products need.
 
-**Test.** An expected failure in `tests/known_issues/test_values.py`.
+**Test.** An expected failure in `tests/known_issues/test_open_crossings.py`.
 
 **Found by** the outside test of the core at dbe78dcf.

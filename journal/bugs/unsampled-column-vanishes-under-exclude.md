@@ -8,6 +8,6 @@ Wrong answer (k2g). Open.
 
 **A fix was undone.** 82c5ea49 had the binder say what a star leaves out. A view with `DISTINCT *` over JSON then lost a key in silence (k7a), and named columns over `* REPLACE` failed (k7e).
 
-**Test.** An expected failure in `tests/known_issues/test_open_files.py`.
+**Test.** An expected failure in `tests/known_issues/test_open_crossings.py`.
 
 **Found by** the outside test of 83278c60.

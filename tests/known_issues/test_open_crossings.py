@@ -1,0 +1,88 @@
+"""Open bugs that show where two features meet. Each test asserts what should hold."""
+from contextlib import suppress
+from decimal import Decimal
+
+import psycopg
+import pytest
+from lake.files import REFUSED, answer, lake  # noqa: F401
+from test_beyond_the_sample import with_unsampled
+from test_clocks import with_shifted_clock
+from test_old_views import catalog_of
+
+
+def is_open(bug):
+    return pytest.mark.xfail(strict=True, reason=f"{bug} in journal/open-bugs.md")
+
+
+@is_open("j1d")
+def test_a_product_of_given_digits_is_whole_or_refused(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (balance numeric, rate numeric); INSERT INTO t VALUES (0.1234567890123456, 1.05)")
+    with suppress(psycopg.errors.NumericValueOutOfRange):
+        cluster.query("UPDATE t SET balance = balance * coalesce(rate, 1 / 3.0)")
+        assert cluster.value("SELECT balance FROM t") == Decimal("0.12962962846296288")
+
+
+@is_open("k2g")
+def test_an_unsampled_column_does_not_vanish_under_exclude(lake, tmp_path):  # noqa: F811
+    folder = with_unsampled(tmp_path, "parquet", {"n": [1], "m": [1]}, {"n": [1], "m": [1], "extra": [7]})
+    rows = answer(lake, f"SELECT * EXCLUDE (m) FROM '{folder}'")
+    assert rows == REFUSED or any(7 in row for row in rows)
+
+
+@is_open("k7c")
+def test_copy_from_reads_an_export_that_begins_with_many_nulls(lake, tmp_path):  # noqa: F811
+    rows = 'SELECT CASE WHEN n > 300000 THEN n END AS "2024" FROM generate_series(1, 300003) AS s(n) ORDER BY n'
+    lake.query(f"COPY ({rows}) TO '{tmp_path}/out.csv'")
+    lake.query("CREATE TABLE leading_nulls (v int)")
+    with lake.connect() as connection, connection.cursor().copy("COPY leading_nulls FROM STDIN (FORMAT csv, HEADER)") as copy:
+        copy.write((tmp_path / "out.csv").read_bytes())
+    assert lake.query("SELECT count(*), count(v) FROM leading_nulls") == [(300_003, 3)]
+
+
+@is_open("k3d")
+def test_a_right_coordinator_dates_versions_rightly_beside_one_wrong_machine(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "store worker")
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    then = cluster.value("SELECT now()")
+    clock.move_to(-24 * 60)
+    cluster.coordinator.restart()
+    cluster.restore().query("INSERT INTO t VALUES (2)")
+    clock.move_to(0)
+    cluster.coordinator.restart()
+    assert cluster.restore().value("SELECT count(*) FROM t FOR TIMESTAMP AS OF %s", [then]) == 1
+
+
+@is_open("k3e")
+def test_a_statement_that_has_just_begun_is_not_a_day_old(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator")
+    clock.move_to(24 * 60)
+    cluster.coordinator.restart()
+    age = cluster.restore().value("SELECT now() - query_start FROM pg_stat_activity WHERE pid = pg_backend_pid()")
+    assert abs(age.total_seconds()) < 60
+
+
+@is_open("k3f")
+def test_a_refresh_breaks_no_temporary_view(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (w numeric(12,2)); CREATE MATERIALIZED VIEW m AS TABLE t")
+    cluster.query("CREATE OR REPLACE TABLE t AS SELECT 1.125::numeric(12,3) AS w")
+    with cluster.connect() as reader:
+        reader.execute("CREATE TEMP VIEW v AS TABLE m")
+        with suppress(psycopg.errors.NumericValueOutOfRange):
+            cluster.query("REFRESH MATERIALIZED VIEW m")
+        assert reader.execute("TABLE v").fetchall() == cluster.query("TABLE m")
+
+
+@is_open("k3g")
+def test_another_tool_can_roll_back_to_a_version_whose_rows_all_fit(start_cluster, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = start_cluster(workers=1)
+    for sql in ("CREATE TABLE t (k int, v varchar(9))",
+                "INSERT INTO t SELECT n, CASE WHEN n = 1 THEN 'abcdefg' ELSE 'a' END FROM generate_series(1, 100) s(n)",
+                "DELETE FROM t WHERE k = 1", "ALTER TABLE t ALTER v TYPE varchar(2)", "INSERT INTO t VALUES (0, 'z')"):
+        cluster.query(sql)
+    good = catalog_of(cluster).load_table("public.t").current_snapshot().snapshot_id
+    cluster.query("TRUNCATE t")
+    catalog_of(cluster).load_table("public.t").manage_snapshots().rollback_to_snapshot(good).commit()
+    assert cluster.value("SELECT count(*) FROM t") == 100
