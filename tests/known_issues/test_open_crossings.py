@@ -5,7 +5,7 @@ from decimal import Decimal
 import psycopg
 import pytest
 from lake.files import REFUSED, answer, lake  # noqa: F401
-from test_beyond_the_sample import with_unsampled
+from test_beyond_the_sample import folder_with_an_unsampled_file
 from test_clocks import with_shifted_clock
 from test_old_views import catalog_of
 
@@ -25,7 +25,7 @@ def test_a_product_of_given_digits_is_whole_or_refused(start_cluster):
 
 @is_open("k2g")
 def test_an_unsampled_column_does_not_vanish_under_exclude(lake, tmp_path):  # noqa: F811
-    folder = with_unsampled(tmp_path, "parquet", {"n": [1], "m": [1]}, {"n": [1], "m": [1], "extra": [7]})
+    folder = folder_with_an_unsampled_file(tmp_path, "parquet", {"n": [1], "m": [1]}, {"n": [1], "m": [1], "extra": [7]})
     rows = answer(lake, f"SELECT * EXCLUDE (m) FROM '{folder}'")
     assert rows == REFUSED or any(7 in row for row in rows)
 
