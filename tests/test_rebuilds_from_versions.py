@@ -69,3 +69,25 @@ def test_a_read_through_a_second_attachment_counts(start_cluster, ending):
         with pytest.raises(psycopg.errors.SerializationFailure):
             connection.execute(ending)
     assert home.value("SELECT count(*) FROM t") == 2
+
+
+@pytest.mark.parametrize("emptying", ["TRUNCATE {}", "DELETE FROM {}", "INSERT OVERWRITE {} VALUES (3)"])
+def test_a_rebuild_that_empties_the_table_first_notices_a_write(table, emptying):
+    rebuild = f"{emptying.format(table.name)}; INSERT INTO {table.name} SELECT * FROM {table.name} FOR TIMESTAMP AS OF now(); COMMIT"
+    with closing(table.cluster.connect()) as connection:
+        connection.execute("BEGIN")
+        let_time_pass(table.cluster)
+        table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
+        with pytest.raises(psycopg.Error) as failure:
+            connection.execute(rebuild)
+    assert failure.value.sqlstate == ("40001" if table.name == "t" else "25001")
+    if table.name != "t":
+        version = failure.value.diag.message_hint.split(" FOR ")[1].rstrip(".")
+        table.cluster.query(REBUILDS["overwrite"].format(t=table.name, version=version))
+    assert table.numbers() == [1, 2]
+    let_time_pass(table.cluster)
+    with closing(table.cluster.connect()) as connection:
+        connection.execute("BEGIN")
+        let_time_pass(table.cluster)
+        connection.execute(rebuild)
+    assert table.numbers()[:2] == [1, 2]

@@ -7,10 +7,12 @@
 use std::time::SystemTime;
 
 use crossdock_plan::TableRef;
+use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::clock;
 use iceberg::spec::{Operation, SnapshotLog, TableMetadata};
 
 use crate::history::milliseconds_of;
+use crate::names::changed_meanwhile;
 use crate::version::Version;
 use crate::{Table, Transaction};
 
@@ -50,9 +52,15 @@ pub(crate) fn later_writes(metadata: &TableMetadata, version: &Version) -> Vec<L
 }
 
 impl Transaction {
+    /// Call it when the rows of `table` are discarded, whatever they are. It may go on to be filled from one of its versions.
+    pub fn note_emptying(&self, table: &Table) {
+        self.reads.lock().emptied.insert(table.uuid(), table.version.snapshot_id);
+    }
+
     /// Call it after [`Self::note_read`]. Returns whether `table` lacks a write that another has made since the transaction
-    /// `began`. The transaction then conflicts as if that write had come after the read.
-    pub fn note_version_read(&self, name: &TableRef, table: &Table, began: SystemTime) -> bool {
+    /// `began`. The transaction then conflicts as if that write had come after the read. Fails if it has already
+    /// discarded that write's rows.
+    pub fn note_version_read(&self, name: &TableRef, table: &Table, began: SystemTime) -> Result<bool> {
         // A date that has not come yet is from a wrong clock, and must not block a repair until it does.
         let meanwhile =
             milliseconds_of(began) + 1..=milliseconds_of(clock::latest_shown() + clock::TOLERANCE);
@@ -61,14 +69,39 @@ impl Transaction {
             meanwhile.contains(&write.date_ms)
                 && !reads.own_writes.contains(&(table.uuid(), write.snapshot_id))
         };
-        if !table.version.later_writes.iter().any(is_concurrent) {
-            return false;
-        }
-        if let Some(read) = reads.attached.get_mut(&TableRef { version: None, ..name.clone() }) {
+        let writes = &table.version.later_writes;
+        let Some(first_concurrent) = writes.iter().position(is_concurrent) else { return Ok(false) };
+        let emptied = reads.emptied.get(&table.uuid()).copied();
+        let current = TableRef { version: None, ..name.clone() };
+        if let Some(read) = reads.attached.get_mut(&current) {
             read.note_main(table.version.snapshot_id);
+            if let Some(last_full) = emptied.flatten()
+                && writes[first_concurrent..]
+                    .iter()
+                    .filter_map(|write| write.snapshot_id)
+                    .skip_while(|&snapshot| snapshot != last_full)
+                    .skip(1)
+                    .any(|snapshot| reads.own_writes.contains(&(table.uuid(), Some(snapshot))))
+            {
+                return Err(already_emptied(&current, last_full));
+            }
         } else if let Some(folder) = self.folder_of(name) {
+            if emptied.is_some() && self.changes.drafts.contains_key(&folder) {
+                return Err(changed_meanwhile(&current));
+            }
             reads.versions.insert(folder, SUPERSEDED.to_owned());
         }
-        true
+        Ok(true)
     }
+}
+
+/// This is no `Conflict`, because a client that ran the transaction again would copy the empty table.
+fn already_emptied(name: &TableRef, last_full: i64) -> Error {
+    ErrorKind::ActiveTransaction
+        .with(format!(
+            "this version of {name} lacks a concurrent write whose rows the transaction has discarded"
+        ))
+        .with_hint(format!(
+            "That change has committed. Read the rows that it discarded FOR VERSION AS OF {last_full}."
+        ))
 }

@@ -58,6 +58,8 @@ pub(crate) struct Reads {
     pub attached: HashMap<TableRef, BranchesRead>,
     /// Its own commits to attached tables, by the table's UUID and the new snapshot. `None` stands for any change of columns.
     pub own_writes: BTreeSet<(uuid::Uuid, Option<i64>)>,
+    /// The tables whose rows it has discarded, by their UUIDs, with the snapshot that each had just before.
+    pub emptied: BTreeMap<uuid::Uuid, Option<i64>>,
     /// What each committed name meant. A table is known by its folder alone, so that no files are held.
     meanings: BTreeMap<(String, String), Entry>,
 }

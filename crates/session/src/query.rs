@@ -330,7 +330,7 @@ impl Session {
             self.catalog.note_read(name);
         }
         for (name, table) in pinned.iter().filter(|(name, _)| name.version.is_some()) {
-            if self.catalog.note_version_read(name, table, self.times().0.into()) {
+            if self.catalog.note_version_read(name, table, self.times().0.into())? {
                 *self.has_missed_a_write.lock() = true;
             }
         }

@@ -105,6 +105,9 @@ impl Session {
             Ok(applied) => applied,
             Err(error) => return Err(scratch.explain_by_loss(error, &written).await),
         };
+        if matches!(statement.syntax(), Some(ast::Statement::Delete(ast::Delete { selection: None, .. }))) {
+            self.catalog.note_emptying(&change.table);
+        }
         if let Some(append) = append {
             self.catalog.replace(append, removed, rewrite)?;
         } else if !removed.is_empty() {

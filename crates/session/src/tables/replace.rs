@@ -45,8 +45,10 @@ impl Session {
         for target in table_names {
             let name = self.resolve(&target.name);
             if !if_exists || !self.is_missing(&name) {
-                let files = self.writable_table(&name).await?.data_files(None).await?;
+                let table = self.writable_table(&name).await?;
+                let files = table.data_files(None).await?;
                 self.catalog.check_unchanged_since_read(&name)?;
+                self.catalog.note_emptying(&table);
                 self.catalog.remove(&name, urls_of(&files), Rewrite::Exclusive).await?;
             }
         }
@@ -63,6 +65,7 @@ impl Session {
         append: Append,
     ) -> Result<u64> {
         self.catalog.check_unchanged_since_read(name)?;
+        self.catalog.note_emptying(table);
         let mut old = table.data_files(None).await?;
         if table.partitioning().iter().all(|key| key.transform == Transform::Void) {
             return self.catalog.replace(append, urls_of(&old), Rewrite::Exclusive);
