@@ -2,7 +2,7 @@
 import os
 import socket
 import threading
-from contextlib import closing
+from contextlib import closing, suppress
 
 import psycopg
 import pytest
@@ -134,3 +134,30 @@ def test_a_table_that_a_late_request_has_set_aside_can_be_dropped(lake):
     assert held[0].forward()[0] < 300
     lake.cluster.query("DROP TABLE IF EXISTS lake.sales.t")
     assert names(lake) == []
+
+
+def may_read(lake, user, table):
+    with closing(lake.cluster.connect(*user)) as connection, suppress(psycopg.errors.InsufficientPrivilege):
+        return bool(connection.execute(f"TABLE lake.sales.{table}").fetchall())
+    return False
+
+
+def test_a_rename_that_is_settled_late_undoes_no_change_of_rights(lake):
+    lake.make([1])
+    kept, revoked, granted = users = [new_user(lake.cluster, "none") for _ in range(3)]
+    lake.cluster.query(f"GRANT SELECT ON lake.sales.t TO {kept[0]}, {revoked[0]}")
+    is_back = threading.Event()
+
+    def go_away(request):
+        request.forward()
+        # The cleaner begins by asking for the temporary name, so it gets nowhere until the rule is gone.
+        lake.catalog.always(lambda later: not is_back.is_set() or "crossdock_renaming" in later.path, lambda _: (504, {}, b"{}"))
+        return 504, {}, b"{}"
+
+    lake.catalog.once(is_last_step, go_away)
+    assert error_of(lake.cluster, RENAME)
+    is_back.set()
+    lake.cluster.query(f"REVOKE ALL ON lake.sales.u FROM {revoked[0]}; GRANT SELECT ON lake.sales.u TO {granted[0]}")
+    lake.catalog.rules.clear()
+    wait_until(lambda: may_read(lake, kept, "u"), "the rights to follow")
+    assert [may_read(lake, user, "u") for user in users] == [True, False, True]

@@ -158,7 +158,9 @@ impl Session {
             }
             (ObjectKind::Schema | ObjectKind::AllRelationsInSchema, _) => return Err(missing("schema")),
             (ObjectKind::Relation, _) if self.catalog.outside().catalog_of(&self.resolve(name)).is_ok() => {
-                vec![Object::relation(&self.resolve(name))]
+                let name = self.resolve(name);
+                self.catalog.outside().catalog_of(&name)?.settle_renames_to(&name).await?;
+                vec![Object::relation(&name)]
             }
             (ObjectKind::Relation, _) => match self.resolve_own(name)? {
                 name if self.has_lasting_schema(&name.schema) && self.catalog.contains(&name) => {

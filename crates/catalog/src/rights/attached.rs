@@ -106,6 +106,7 @@ impl Transaction {
         self.require_renaming(&old, &new)?;
         self.check_rights_can_follow(from)?;
         let catalog = self.catalog.catalog_of(from)?;
+        catalog.settle_renames_to(from).await?;
         let uuid = catalog.uuid_of(from).await?.ok_or_else(|| missing(from))?;
         if self.contains(to) || catalog.uuid_of(to).await?.is_some() {
             return Err(already_exists(to));

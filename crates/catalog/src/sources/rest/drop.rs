@@ -17,9 +17,9 @@ use uuid::Uuid;
 
 use super::create::unconfirmed;
 use super::{AttachedCatalog, BranchesRead, Loaded, in_doubt, is_missing};
-use crate::Catalog;
 use crate::names::{changed_meanwhile, missing, quoted};
 use crate::sources::staging::{Leftovers, Staging};
+use crate::{Catalog, Object};
 
 /// These begin the name of a table that has been set aside. Listings show it, since its own name may have been taken.
 const DROPPING_PREFIX: &str = "crossdock_dropping_";
@@ -114,38 +114,71 @@ impl AttachedCatalog {
             if found.is_some() || records.is_empty() {
                 return Ok(found);
             }
-            for (id, record) in records {
-                self.shared.stagings.until_ended(id).await;
-                Box::pin(self.settle(id, &record)).await?;
-            }
+            self.settle_all(records).await?;
         }
     }
 
+    /// Call it before changing the rights on `name`. A rename to it that was settled later would replace them.
+    pub async fn settle_renames_to(&self, name: &TableRef) -> Result<()> {
+        for (id, record) in self.records(|record| self.is_same_table(record.new_name.as_ref(), name)) {
+            self.shared.stagings.until_ended(id).await;
+            Box::pin(self.let_rights_follow(id, &record)).await?;
+        }
+        Ok(())
+    }
+
+    async fn settle_all(&self, records: Vec<(Uuid, Leftovers)>) -> Result<()> {
+        for (id, record) in records {
+            self.shared.stagings.until_ended(id).await;
+            if !self.shared.stagings.is_complete(id) {
+                Box::pin(self.settle(id, &record)).await?;
+            }
+        }
+        Ok(())
+    }
+
     fn unsettled_records_of(&self, name: &TableRef) -> Vec<(Uuid, Leftovers)> {
+        let mut records = self.records(|record| self.is_same_table(record.true_name.as_ref(), name));
+        records.retain(|(id, _)| !self.shared.stagings.is_complete(*id));
+        records
+    }
+
+    fn records(&self, is_wanted: impl Fn(&Leftovers) -> bool) -> Vec<(Uuid, Leftovers)> {
+        let root = self.shared.ledger.root();
+        let records = root.leftovers.iter().filter(|(_, record)| is_wanted(record));
+        records.map(|(id, record)| (*id, record.clone())).collect()
+    }
+
+    fn is_same_table(&self, recorded: Option<&TableRef>, name: &TableRef) -> bool {
+        recorded.is_some_and(|recorded| recorded.name == name.name && self.is_in(recorded, &name.schema))
+    }
+
+    fn is_in(&self, table: &TableRef, namespace: &str) -> bool {
         // A catalog may be attached twice.
         let is_here = |catalog: &str| {
             self.shared.attached(catalog).is_ok_and(|other| other.client.url == self.client.url)
         };
-        let is_same = |other: &TableRef| {
-            other.name == name.name
-                && other.schema == name.schema
-                && matches!(&other.origin, Origin::Catalog(catalog) if is_here(catalog))
-        };
-        let root = self.shared.ledger.root();
-        let records = root.leftovers.iter().filter(|(id, record)| {
-            record.true_name.as_ref().is_some_and(is_same) && !self.shared.stagings.is_complete(**id)
-        });
-        records.map(|(id, record)| (*id, record.clone())).collect()
+        table.schema == namespace && matches!(&table.origin, Origin::Catalog(catalog) if is_here(catalog))
     }
 
     /// For a drop or a rename that has ended. A table that is still aside gets its name back, and a renamed one its rights.
     pub(crate) async fn settle(&self, id: Uuid, record: &Leftovers) -> Result<()> {
         let Some((aside, name)) = record.table.as_ref().zip(record.true_name.as_ref()) else { return Ok(()) };
         self.give_name_back(aside, name).await?;
-        if let Some(new_name) = record.new_name.as_ref().filter(|_| !self.shared.stagings.is_complete(id))
+        self.let_rights_follow(id, record).await
+    }
+
+    /// Asks the catalog only if there are rights to move, so that a `REVOKE` seldom depends on it.
+    async fn let_rights_follow(&self, id: Uuid, record: &Leftovers) -> Result<()> {
+        let Some((name, new_name)) = record.true_name.as_ref().zip(record.new_name.as_ref()) else {
+            return Ok(());
+        };
+        let rights = Catalog::of(&self.shared).transaction();
+        if !self.shared.stagings.is_complete(id)
+            && rights.acl(&Object::relation(name)).uuid.is_some()
             && let Some(uuid) = self.uuid_under(new_name).await?
         {
-            Catalog::of(&self.shared).transaction().complete_rename(name, new_name, uuid).await?;
+            rights.complete_rename(name, new_name, uuid).await?;
         }
         Ok(())
     }
