@@ -161,3 +161,24 @@ def test_a_rename_that_is_settled_late_undoes_no_change_of_rights(lake):
     lake.catalog.rules.clear()
     wait_until(lambda: may_read(lake, kept, "u"), "the rights to follow")
     assert [may_read(lake, user, "u") for user in users] == [True, False, True]
+
+
+@either_statement
+def test_a_table_that_has_lost_its_name_does_not_follow_its_successor(lake, statement):
+    lake.make([1])
+    is_dead = threading.Event()
+
+    def crash(request):
+        answer = request.forward()
+        kill_coordinator(lake.cluster, is_dead)
+        return answer
+
+    lake.catalog.once(is_rename, crash)
+    assert error_of(lake.cluster, DROP) and is_dead.wait(60)
+    [aside] = names(lake)
+    lake.make([2])
+    lake.cluster.restore()
+    lake.cluster.query(statement)
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        lake.our_numbers()
+    assert aside in names(lake)

@@ -34,6 +34,7 @@ impl Transaction {
     pub async fn drop_attached(&self, name: &TableRef) -> Result<()> {
         let table = Object::relation(name);
         let catalog = self.catalog.catalog_of(name)?;
+        catalog.settle_earlier_holders(name).await?;
         let found = catalog.uuid_of(name).await;
         let uuid = found.clone().ok().flatten();
         let read = self.branches_read(name, uuid.unwrap_or_default());
@@ -106,6 +107,7 @@ impl Transaction {
         self.require_renaming(&old, &new)?;
         self.check_rights_can_follow(from)?;
         let catalog = self.catalog.catalog_of(from)?;
+        catalog.settle_earlier_holders(from).await?;
         catalog.settle_renames_to(from).await?;
         let uuid = catalog.uuid_of(from).await?.ok_or_else(|| missing(from))?;
         if self.contains(to) || catalog.uuid_of(to).await?.is_some() {

@@ -127,6 +127,11 @@ impl AttachedCatalog {
         Ok(())
     }
 
+    /// Call it before freeing `name`. A table that was set aside from it earlier must not take it then.
+    pub(crate) async fn settle_earlier_holders(&self, name: &TableRef) -> Result<()> {
+        self.settle_all(self.unsettled_records_of(name)).await
+    }
+
     async fn settle_all(&self, records: Vec<(Uuid, Leftovers)>) -> Result<()> {
         for (id, record) in records {
             self.shared.stagings.until_ended(id).await;
@@ -164,8 +169,29 @@ impl AttachedCatalog {
     /// For a drop or a rename that has ended. A table that is still aside gets its name back, and a renamed one its rights.
     pub(crate) async fn settle(&self, id: Uuid, record: &Leftovers) -> Result<()> {
         let Some((aside, name)) = record.table.as_ref().zip(record.true_name.as_ref()) else { return Ok(()) };
-        self.give_name_back(aside, name).await?;
+        if self.uuid_under(aside).await?.is_some() {
+            if self.uuid_under(name).await?.is_some() {
+                return self.leave_aside(id, aside).await;
+            }
+            // The name may be free only because a statement has ended the record, and dropped the other table.
+            if self.shared.ledger.root().leftovers.contains_key(&id) {
+                self.give_name_back(aside, name).await?;
+            }
+        }
         self.let_rights_follow(id, record).await
+    }
+
+    /// Ends the record of a table whose name is in use, unless that is because it has just got the name back.
+    async fn leave_aside(&self, id: Uuid, aside: &TableRef) -> Result<()> {
+        if self.uuid_under(aside).await?.is_none() {
+            return Ok(());
+        }
+        tracing::warn!(table = %aside, "a table keeps its temporary name, since another has taken its own");
+        let commit = self.shared.ledger.commit(|root| {
+            root.leftovers.remove(&id);
+            Ok(())
+        });
+        commit.await
     }
 
     /// Asks the catalog only if there are rights to move, so that a `REVOKE` seldom depends on it.
