@@ -2,6 +2,7 @@
 import os
 import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 
 import psycopg
@@ -182,3 +183,22 @@ def test_a_table_that_has_lost_its_name_does_not_follow_its_successor(lake, stat
     with pytest.raises(psycopg.errors.UndefinedTable):
         lake.our_numbers()
     assert aside in names(lake)
+
+
+def refusal(status):
+    return status, {}, b'{"error": {"message": "cannot rename", "type": "RuntimeException"}}'
+
+
+def test_a_table_that_goes_away_during_its_rename_counts_as_missing(lake):
+    lake.make([1])
+    lake.catalog.once(is_rename, lambda _: lake.theirs.drop_table("sales.t") or refusal(409))
+    lake.cluster.query("DROP TABLE IF EXISTS lake.sales.t")
+    assert not lake.catalog.rules and names(lake) == []
+
+
+def test_several_sessions_can_drop_a_table_if_it_exists(lake):
+    with ThreadPoolExecutor(4) as threads:
+        for _ in range(20):
+            lake.cluster.query("CREATE TABLE lake.sales.t (n int)")
+            errors = threads.map(lambda _: error_of(lake.cluster, "DROP TABLE IF EXISTS lake.sales.t"), range(4))
+            assert (list(errors), names(lake)) == ([None] * 4, [])

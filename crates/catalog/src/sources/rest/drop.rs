@@ -46,12 +46,21 @@ impl AttachedCatalog {
             new_name: new_name.cloned(),
             ..Leftovers::default()
         };
-        staging.record(&record).await?;
-        match self.set_aside(name, &aside, uuid).await {
+        // Catalogs differ in what they make of two renames of one table at once, so only one is sent.
+        let refuse_rival = |other: &Leftovers| match self.is_same_table(other.true_name.as_ref(), name) {
+            true => Err(missing(name)),
+            false => Ok(()),
+        };
+        let set_aside = async {
+            staging.record_unless(&record, refuse_rival).await?;
+            self.set_aside(name, &aside, uuid).await
+        };
+        match set_aside.await {
             Ok(Ok(())) => {}
             // Another statement may have set it aside first.
             Err(error) if is_missing(&error) => {
                 drop(staging);
+                self.settle_earlier_holders(name).await?;
                 let has_come_back = self.uuid_of(name).await?.is_some();
                 return Err(if has_come_back { changed_meanwhile(name) } else { missing(name) });
             }
@@ -85,10 +94,13 @@ impl AttachedCatalog {
     /// The inner error means that the catalog does not rename this table.
     async fn set_aside(&self, name: &TableRef, aside: &TableRef, uuid: Uuid) -> Result<Result<()>> {
         self.permit_change().await?;
-        match self.rename(name, aside, uuid).await.map_err(|error| may_stay_aside(error, aside))? {
-            Err(refusal) if refusal.kind == ErrorKind::Overloaded => Err(refusal),
-            Err(refusal) if refusal.kind == ErrorKind::AlreadyExists => Err(changed_meanwhile(name)),
-            outcome => Ok(outcome),
+        match self.rename(name, aside, uuid).await {
+            // The table went away during the request.
+            Err(error) if error.kind == ErrorKind::Conflict => Err(missing(name)),
+            Err(error) => Err(may_stay_aside(error, aside)),
+            Ok(Err(refusal)) if refusal.kind == ErrorKind::Overloaded => Err(refusal),
+            Ok(Err(refusal)) if refusal.kind == ErrorKind::AlreadyExists => Err(changed_meanwhile(name)),
+            outcome => outcome,
         }
     }
 
