@@ -202,3 +202,23 @@ def test_several_sessions_can_drop_a_table_if_it_exists(lake):
             lake.cluster.query("CREATE TABLE lake.sales.t (n int)")
             errors = threads.map(lambda _: error_of(lake.cluster, "DROP TABLE IF EXISTS lake.sales.t"), range(4))
             assert (list(errors), names(lake)) == ([None] * 4, [])
+
+
+@pytest.mark.parametrize("status", [409, 500])
+def test_a_table_whose_rename_always_fails_is_dropped_unless_it_was_read(lake, status):
+    lake.make([1])
+    lake.catalog.always(is_rename, lambda _: refusal(status))
+    assert error_of(lake.cluster, f"BEGIN; TABLE lake.sales.t; {DROP}")
+    assert names(lake) == ["t"]
+    lake.cluster.query(DROP)
+    assert names(lake) == []
+
+
+@pytest.mark.parametrize("status", [409, 500])
+def test_one_failed_rename_does_not_make_a_drop_go_by_name(lake, status):
+    lake.make([1])
+    paths = []
+    lake.catalog.once(is_rename, lambda _: refusal(status))
+    lake.catalog.once(is_drop, lambda request: paths.append(request.path))
+    lake.cluster.query(DROP)
+    assert not lake.catalog.rules and "crossdock_dropping" in paths[0]

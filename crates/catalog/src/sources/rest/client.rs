@@ -343,6 +343,11 @@ impl Client {
         self.error(kind, format!("it answered {status}: {said}").trim_end_matches([':', ' ']))
     }
 
+    /// Whether the catalog answered 500. Unlike a gateway's error or a timeout, that may be its answer every time.
+    pub fn is_internal_error(&self, error: &Error) -> bool {
+        error.message.starts_with(&self.error(error.kind, "it answered 500").message)
+    }
+
     fn error(&self, kind: ErrorKind, what: &str) -> Error {
         kind.with(format!("catalog \"{}\": {what}", self.name))
     }

@@ -8,6 +8,7 @@
 //! gives the name back, and never drops it.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -24,6 +25,8 @@ use crate::{Catalog, Object};
 /// These begin the name of a table that has been set aside. Listings show it, since its own name may have been taken.
 const DROPPING_PREFIX: &str = "crossdock_dropping_";
 const RENAMING_PREFIX: &str = "crossdock_renaming_";
+/// A rename that is answered with 409 or 500 is sent again after each of these. Then the answer counts as a refusal.
+const RENAME_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];
 
 impl AttachedCatalog {
     /// Gives a table the `new_name`, or else drops it. Fails with `Conflict` if it has changed since it was `read`, and
@@ -67,7 +70,11 @@ impl AttachedCatalog {
             Err(error) => return Err(error),
             // Where tables cannot be renamed, there is no other way to drop one.
             Ok(Err(_)) if read.is_none() => {
-                return self.last_step(name, uuid, new_name).await.map(|()| staging);
+                self.last_step(name, uuid, new_name).await?;
+                // The name is also free if a rename that seemed to fail has landed since.
+                if self.uuid_under(&aside).await != Ok(Some(uuid)) {
+                    return Ok(staging);
+                }
             }
             Ok(Err(refusal)) => {
                 return Err(refusal.with_hint(
@@ -93,14 +100,26 @@ impl AttachedCatalog {
 
     /// The inner error means that the catalog does not rename this table.
     async fn set_aside(&self, name: &TableRef, aside: &TableRef, uuid: Uuid) -> Result<Result<()>> {
-        self.permit_change().await?;
-        match self.rename(name, aside, uuid).await {
-            // The table went away during the request.
-            Err(error) if error.kind == ErrorKind::Conflict => Err(missing(name)),
-            Err(error) => Err(may_stay_aside(error, aside)),
-            Ok(Err(refusal)) if refusal.kind == ErrorKind::Overloaded => Err(refusal),
-            Ok(Err(refusal)) if refusal.kind == ErrorKind::AlreadyExists => Err(changed_meanwhile(name)),
-            outcome => outcome,
+        let mut pauses = RENAME_PAUSES.into_iter();
+        loop {
+            self.permit_change().await?;
+            let failure = match self.rename(name, aside, uuid).await {
+                // The table went away during the request.
+                Err(error) if error.kind == ErrorKind::Conflict => return Err(missing(name)),
+                Err(error) if self.client.is_internal_error(&error) => error,
+                Err(error) => return Err(may_stay_aside(error, aside)),
+                Ok(Err(refusal)) if refusal.kind == ErrorKind::Overloaded => return Err(refusal),
+                Ok(Err(refusal)) if refusal.kind == ErrorKind::AlreadyExists => changed_meanwhile(name),
+                outcome => return outcome,
+            };
+            let pause = pauses.next();
+            tokio::time::sleep(pause.unwrap_or_default()).await;
+            if self.uuid_under(name).await.map_err(|error| may_stay_aside(error, aside))? != Some(uuid) {
+                return Err(missing(name));
+            }
+            if pause.is_none() {
+                return Ok(Err(failure));
+            }
         }
     }
 
