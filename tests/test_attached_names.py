@@ -222,3 +222,27 @@ def test_one_failed_rename_does_not_make_a_drop_go_by_name(lake, status):
     lake.catalog.once(is_drop, lambda request: paths.append(request.path))
     lake.cluster.query(DROP)
     assert not lake.catalog.rules and "crossdock_dropping" in paths[0]
+
+
+def test_a_revoke_on_all_tables_reaches_one_that_is_being_renamed(lake):
+    lake.make([1])
+    user, has_listed, revokes = new_user(lake.cluster, "none"), threading.Event(), []
+    lake.cluster.query(f"GRANT SELECT ON lake.sales.t TO {user[0]}")
+
+    def list_tables(request):
+        answer = request.forward()
+        has_listed.set()
+        return answer
+
+    def revoke(request):
+        answer = request.forward()
+        lake.catalog.once(lambda later: later.path.split("?")[0].endswith("/tables"), list_tables)
+        revokes.append(threads.submit(error_of, lake.cluster, f"REVOKE SELECT ON ALL TABLES IN SCHEMA lake.sales FROM {user[0]}"))
+        has_listed.wait(25)
+        return answer
+
+    with ThreadPoolExecutor(1) as threads:
+        lake.catalog.once(is_rename, revoke)
+        lake.cluster.query(RENAME)
+        assert has_listed.is_set() and revokes[0].result() is None
+    assert not may_read(lake, user, "u")

@@ -140,7 +140,7 @@ impl Session {
             }
             (ObjectKind::AllRelationsInSchema, [catalog, schema]) if is_attached(catalog) => {
                 let attached = self.catalog.outside().attached(catalog)?;
-                let tables = Box::pin(attached.all_tables_of(schema)).await?;
+                let tables = Box::pin(attached.settled_tables_of(schema)).await?;
                 let origin = Origin::Catalog(catalog.clone());
                 let tables = tables
                     .into_iter()

@@ -158,6 +158,33 @@ impl AttachedCatalog {
         Ok(())
     }
 
+    /// Lists a namespace's tables under the names that hold their rights. It waits for those that are being renamed.
+    pub async fn settled_tables_of(&self, namespace: &str) -> Result<Vec<String>> {
+        let records = || {
+            self.records(|record| record.true_name.as_ref().is_some_and(|name| self.is_in(name, namespace)))
+        };
+        let mut renames_seen = HashSet::new();
+        let mut seen_aside = HashSet::new();
+        loop {
+            let tables = self.all_tables_of(namespace).await?;
+            let mut is_current = true;
+            for (id, record) in records() {
+                let is_aside = record.table.as_ref().is_some_and(|aside| tables.contains(&aside.name));
+                if is_aside && seen_aside.insert(id) {
+                    self.settle_all(vec![(id, record)]).await?;
+                    is_current = false;
+                } else if record.new_name.is_some() && renames_seen.insert(id) {
+                    self.shared.stagings.until_ended(id).await;
+                    self.let_rights_follow(id, &record).await?;
+                    is_current = false;
+                }
+            }
+            if is_current {
+                return Ok(tables);
+            }
+        }
+    }
+
     /// Call it before freeing `name`. A table that was set aside from it earlier must not take it then.
     pub(crate) async fn settle_earlier_holders(&self, name: &TableRef) -> Result<()> {
         self.settle_all(self.unsettled_records_of(name)).await
