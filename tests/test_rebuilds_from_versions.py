@@ -1,5 +1,5 @@
 """A table that is rebuilt from one of its versions gives up no write that came after its transaction began."""
-from contextlib import closing
+from contextlib import closing, nullcontext
 from types import SimpleNamespace
 
 import psycopg
@@ -91,3 +91,17 @@ def test_a_rebuild_that_empties_the_table_first_notices_a_write(table, emptying)
         let_time_pass(table.cluster)
         connection.execute(rebuild)
     assert table.numbers()[:2] == [1, 2]
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_a_compaction_does_not_move_the_date_of_a_change_of_columns(table, is_concurrent):
+    table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
+    with closing(table.cluster.connect()) as connection:
+        steps = [lambda: table.cluster.query(f"ALTER TABLE {table.name} ADD m int"), lambda: connection.execute("BEGIN")]
+        for step in reversed(steps) if is_concurrent else steps:
+            step()
+            let_time_pass(table.cluster)
+        table.cluster.query(f"OPTIMIZE {table.name}")
+        with pytest.raises(psycopg.errors.SerializationFailure) if is_concurrent else nullcontext():
+            connection.execute(f"INSERT OVERWRITE {table.name} (n) SELECT n FROM {table.name} FOR VERSION AS OF 1; COMMIT")
+    assert table.numbers() == ([1, 2] if is_concurrent else [1])

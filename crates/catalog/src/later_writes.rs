@@ -13,6 +13,7 @@ use iceberg::spec::{Operation, SnapshotLog, TableMetadata};
 
 use crate::history::milliseconds_of;
 use crate::names::changed_meanwhile;
+use crate::past_types::DatedColumns;
 use crate::version::Version;
 use crate::{Table, Transaction};
 
@@ -47,8 +48,25 @@ pub(crate) fn later_writes(metadata: &TableMetadata, version: &Version) -> Vec<L
         LaterWrite { snapshot_id: Some(log[position].snapshot_id), date_ms: log[position].timestamp_ms }
     });
     let of_columns = (version.schema_id != metadata.current_schema_id())
-        .then(|| LaterWrite { snapshot_id: None, date_ms: metadata.last_updated_ms() });
+        .then(|| LaterWrite { snapshot_id: None, date_ms: date_of_columns(metadata) });
     of_rows.chain(of_columns).collect()
+}
+
+/// The latest date at which the table may have got its present columns. Other catalogs do not record it. There it is
+/// that of the last commit before the snapshots which have those columns.
+fn date_of_columns(metadata: &TableMetadata) -> i64 {
+    if let Some(date_ms) = DatedColumns::date_of_current(metadata) {
+        return date_ms;
+    }
+    let has_them = |entry: &&SnapshotLog| {
+        let snapshot = metadata.snapshot_by_id(entry.snapshot_id);
+        snapshot.is_some_and(|snapshot| snapshot.schema_id() == Some(metadata.current_schema_id()))
+    };
+    let Some(first) = metadata.history().iter().rev().take_while(has_them).last() else {
+        return metadata.last_updated_ms();
+    };
+    let commits = metadata.metadata_log().iter().map(|entry| entry.timestamp_ms);
+    commits.filter(|&date_ms| date_ms < first.timestamp_ms).max().unwrap_or(first.timestamp_ms)
 }
 
 impl Transaction {
