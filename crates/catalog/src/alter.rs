@@ -102,6 +102,8 @@ impl TableChange {
             Self::AddColumn(column) => {
                 crate::layout::check_column_count(fields.len() + 1)?;
                 let mut last_id = metadata.last_column_id() + 1;
+                // Another program may have set some ahead of the column.
+                removed.extend(column_types::property_names(last_id));
                 properties.extend(column_types::encode(last_id, &column.sql_type));
                 fields.push(column.to_field(last_id, &mut last_id)?);
             }

@@ -67,14 +67,15 @@ pub(crate) fn decode(column: &TableColumn, metadata: &TableMetadata) -> SqlType 
     let properties = metadata.properties();
     let property = |prefix: &str| properties.get(&format!("{prefix}{}", column.field_id)).map(String::as_str);
     let length = |prefix| property(prefix)?.parse::<u64>().ok();
+    let char_length = length(CHAR_LENGTH).filter(|length| (1..=SqlType::MAX_LENGTH).contains(length));
     let second_digits = property(SECOND_DIGITS).and_then(|text| text.parse().ok()).map(SecondDigits);
     let plain = &column.sql_type.data_type;
     let mut sql_type = column.sql_type.clone();
     match innermost(plain) {
         DataType::Utf8View => {
-            let most = length(CHAR_LENGTH).or(length(LIMIT));
+            let most = char_length.or(length(LIMIT));
             let named = property(TYPE).and_then(Extension::labelled);
-            let kind = match length(CHAR_LENGTH) {
+            let kind = match char_length {
                 Some(length) => Some(Char(Some(length))),
                 None if most.is_some() || named == Some(Varchar) => Some(Varchar),
                 None => named.filter(|named| {

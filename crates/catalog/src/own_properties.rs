@@ -19,6 +19,8 @@ pub(crate) fn check_own_properties(
         let mut parts = name.split('.');
         let kind = parts.next().unwrap_or_default();
         let field_id = parts.next().and_then(|id| id.parse().ok());
+        // A property must not lie in wait for a column that is added later.
+        let field_id = field_id.filter(|&id| id <= after.last_column_id());
         let is_removed = !after.properties().contains_key(key);
         let is_of_new_column = field_id.is_some_and(|id| id > before.last_column_id());
         let is_of_dropped_column =

@@ -64,6 +64,9 @@ impl From<DataType> for SqlType {
 }
 
 impl SqlType {
+    /// The largest length of a `char(n)`, as in PostgreSQL.
+    pub const MAX_LENGTH: u64 = 10 << 20;
+
     /// The type of a file's column. Its digits count as inferred, unless they are a plain `numeric`'s.
     pub fn of_stored(data_type: DataType) -> Self {
         let has_scale = has_part(&data_type, &DataType::is_decimal) && !has_plain_numeric(&data_type);

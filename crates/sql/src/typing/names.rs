@@ -11,8 +11,7 @@ use super::{
 };
 use crate::references::{identifier, name_parts};
 
-/// Of a `char(n)`, as in PostgreSQL.
-const MAX_LENGTH: u64 = 10 << 20;
+const MAX_LENGTH: u64 = SqlType::MAX_LENGTH;
 
 fn length(length: &ast::CharacterLength) -> Option<u64> {
     if let ast::CharacterLength::IntegerLength { length, .. } = length { Some(*length) } else { None }
