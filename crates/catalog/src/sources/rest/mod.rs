@@ -12,6 +12,7 @@ mod listing;
 mod passed_names;
 pub(super) mod receipt;
 mod rewind;
+mod settle;
 mod updates;
 mod vending;
 mod write;
