@@ -266,7 +266,7 @@ Worst first.
 |---|---|---|
 | j1f | A row that cannot be stored fails a later statement, and takes the transaction's other rows with it | Fixed |
 | j2a | A table that is rebuilt from its own version loses a later row | Fixed |
-| k5c | The same if `TRUNCATE` comes first | K5C |
+| k5c | The same if `TRUNCATE` comes first | Fixed |
 | j2b | A late `DROP` in an attached catalog drops the next table of that name | Partly fixed. Left: a table that its catalog cannot rename or load. `test_open_attached.py` |
 | j3a | A drill that names one live store destroys live tables (with k6a) | Partly fixed. Left: stores that only a3f88f76 has served. `test_old_drills.py` |
 | j3b | `--restore-revision` that is left in place gives up later writes (a regression) | Fixed |
@@ -297,13 +297,13 @@ Worst first.
 | j1a | Erasure fails with another search path (a regression) | Fixed |
 | j2c | A new attached table inherits a dropped one's grants | Fixed |
 | j2d | An attached `DROP` outlasts its right, a cancel or a timeout (with j2e) | Fixed |
-| k5b | A rename that ended in doubt undoes a later `REVOKE` (a regression) | K5B |
-| k5e | `REVOKE ... ON ALL TABLES` misses a table that is being renamed | K5E |
+| k5b | A rename that ended in doubt undoes a later `REVOKE` (a regression) | Fixed |
+| k5e | `REVOKE ... ON ALL TABLES` misses a table that is being renamed | Fixed |
 | k1f | A failed job's quoted names stay in the trail | Fixed. A statement that waited for its table still leaves them in the log, `test_logged_names.py` |
 | k4b | A clock that started wrong dates tokens for ever (a regression) | Fixed, but for tokens from before its correction |
 | k4a | Loads and calls are missing from the trail once the coordinator's folder is lost | Fixed |
-| k5d | A table comes back after an acknowledged `DROP` (a regression) | K5D |
-| k5f | Some drops and rebuilds fail needlessly, and a client can preset a column's type (regressions, with k5g to k5i) | K5F |
+| k5d | A table comes back after an acknowledged `DROP` (a regression) | Fixed |
+| k5f | Some drops and rebuilds fail needlessly, and a client can preset a column's type (regressions, with k5g to k5i) | Fixed |
 | j2h | `DROP TABLE IF EXISTS` succeeds, and the table stays (regressions, with j2i) | Fixed |
 | j3c | `recover` does nothing while clients repeat writes (a regression) | Fixed |
 | j3g | An upgrade from a7173281 on a bucket waits for replaced workers (a regression) | Fixed |

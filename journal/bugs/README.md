@@ -21,6 +21,9 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [`ALTER` and `DROP` lose values beside other writers](alter-beside-other-writers.md)
 - [Any right on a table showed its count of rows, and a foreign key needed none](any-right-shows-a-tables-size.md)
 - [Arrays of arrays of unequal lengths are accepted](arrays-of-unequal-lengths-are-accepted.md)
+- [An attached Crossdock refuses `ALTER TABLE` and `COMMENT`](attached-crossdock-refuses-alter.md)
+- [Drops and renames in an attached catalog hit the wrong table, or skip checks](attached-drops-and-renames-by-name.md)
+- [On a bucket, a write to another catalog cannot be resumed](attached-write-is-not-resumed-on-a-bucket.md)
 - [The audit trail's cleaner deletes another program's files](audit-cleaner-deletes-another-programs-files.md)
 - [A drill or a restore runs a job again that has already written outside](backup-runs-a-job-again.md)
 - [A bucket that was put back is served before a late worker is heard](bucket-that-is-put-back-is-served-at-once.md)
@@ -30,15 +33,20 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A read whose cancel was acknowledged just before a crash can be resumed](cancelled-read-can-be-resumed.md)
 - [A query gives up on a catalog that throttles by 503](catalog-that-throttles-by-503.md)
 - [Changing a `char(n)` to `varchar` brings another tool's padding back](change-of-type-brings-padding-back.md)
+- [`ALTER COLUMN .. TYPE oid` or `name` converts nothing](change-of-type-to-oid-or-name-converts-nothing.md)
 - [The fixes of ac84a7aa lost values, and were undone](checks-of-other-tools-values-were-undone.md)
+- [A clock that was wrong at the start dates tokens for ever](clock-that-started-wrong-dates-tokens.md)
 - [`clock_timestamp()` stands still](clock-timestamp-stands-still.md)
 - [A coordinator that is closing deletes what its statements need to be resumed](closing-coordinator-cleans-up-after-resumable-statements.md)
+- [A partition column cannot take its own field's new name](column-cannot-take-its-own-fields-name.md)
 - [Comments, and strings in double quotes, stayed in the trail and the log](comments-and-quoted-names-last.md)
 - [Changes commit though a query of their transaction would have failed](commit-beside-an-unfinished-query.md)
 - [A commit names files that its bucket has lost](commit-names-files-that-the-bucket-lost.md)
 - [A commit is acknowledged that no worker remembers](commit-without-a-connected-worker-has-no-witness.md)
+- [A compaction stops a version with other columns from being put back (k5i)](compaction-redates-a-change-of-columns.md)
 - [Comparing two decimals of different scales overflows](comparing-decimals-overflows.md)
 - [The comparison of the grammar with PostgreSQL did not run in CI](comparison-with-postgresql-never-ran.md)
+- [Concurrent `DROP TABLE IF EXISTS` fails with 40001 (k5f)](concurrent-drops-if-exists-conflict.md)
 - [A coordinator that starts with a wrong clock misdates versions](coordinator-starts-with-a-wrong-clock.md)
 - [`COPY FROM` drops a carriage return that ends a row's last value](copy-drops-a-last-carriage-return.md)
 - [`COPY FROM` took a last CSV row for its end marker](copy-misreads-its-end-marker.md)
@@ -46,16 +54,23 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A job that crashed as it committed leaves a manifest that no erasure removes](crashed-commit-leaves-a-manifest.md)
 - [CSV with two readings is read by a guess](csv-with-two-readings.md)
 - [One damaged byte in a worker's checkpoint stops the coordinator](damaged-checkpoint-file-stops-the-coordinator.md)
+- [A damaged copy without checksums is served beside one with late checksums](damaged-copy-is-served-before-it-has-checksums.md)
 - [An attached table whose data path is in another bucket cannot be changed](data-path-in-another-bucket-cannot-be-written.md)
 - [One store's dead disk stops the coordinator](dead-disk-stops-the-coordinator.md)
+- [A file's column that is declared `interval(p)` cannot be read](declared-interval-precision-cannot-be-read.md)
+- [A declared column of JSON depends on how its file is cut](declared-json-depends-on-the-cut.md)
 - [A length or a precision that is declared for files is ignored](declared-length-of-a-files-column-is-ignored.md)
 - [A deposed coordinator closes its clients' connections without an error](deposed-coordinator-leaves-without-a-word.md)
 - [A disk that is out of inodes keeps the cluster down](disk-without-inodes-keeps-the-cluster-down.md)
+- [A doubled slash drops files and shows hidden ones](doubled-slash-drops-files.md)
 - [A drill's coordinator stops the live one](drill-challenges-the-live-coordinator.md)
+- [A drill that names one live store takes over the live cluster](drill-names-a-live-store.md)
+- [A drill of a3f88f76's backup that names one live store deletes live files](drill-of-an-old-backup-names-a-live-store.md)
 - [A worker that served a drill stops the live coordinator](drill-worker-stops-the-live-coordinator.md)
 - [Dropping an attached table takes another engine's write with it](drop-takes-another-engines-write.md)
 - [The files that 5eb2023 loaded stay misread](earlier-loads-stay-misread.md)
 - [An earlier refresh committed over a later one](earlier-refresh-undid-a-later-one.md)
+- [An earlier table comes back after a `DROP` (k5d)](earlier-table-returns-after-a-drop.md)
 - [An earlier version reads null for a column that was dropped later](earlier-version-loses-a-dropped-column.md)
 - [A job's submission does more, or less, than was asked](effects-beside-a-submitted-job.md)
 - [Erased rows stay in the cache of a worker that was away](erased-rows-stay-in-the-cache-of-a-returning-worker.md)
@@ -63,6 +78,7 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [Erasure failed in a read-write block of a read-only session](erasure-in-a-read-write-block.md)
 - [Erasure waits for an hour behind another tool's expiry](erasure-waits-for-another-tools-expiry.md)
 - [`EXISTS` and `IN` do not end a recursion that counts its depth round a cycle](exists-does-not-end-a-recursion.md)
+- [One failed listing makes an expiry delete a live write](expiry-deletes-a-live-write.md)
 - [An expiry destroyed a version that it was asked to keep](expiry-pushed-out-a-version.md)
 - [An export hides that the coordinator must restart](export-hides-that-the-coordinator-must-restart.md)
 - [On S3, an export in flight makes a takeover last 30 s longer](export-holds-up-a-takeover.md)
@@ -75,22 +91,34 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A first row that is spelled like a header is lost](first-row-that-is-spelled-like-a-header.md)
 - [Flight took the stored values of Arrow's extension types](flight-ignores-extension-types.md)
 - [Flight refuses a product that stands beside a quotient](flight-refuses-a-product-beside-a-quotient.md)
+- [Flight sends a tiny sum of products as zero](flight-rounds-a-tiny-sum-of-products-to-zero.md)
 - [A folder `k=007` gives 7 if another file holds `k` as numbers](folders-code-becomes-a-number.md)
 - [On a full store, the audit trail cannot be read](full-store-closes-the-audit-trail.md)
 - [A given number is rounded because a quotient stands beside it](given-number-beside-a-quotient-is-rounded.md)
 - [`system.table_versions` counts the deletes of a file that is gone](history-counts-deletes-of-a-file-that-is-gone.md)
+- [A house number decides between two delimiters](house-number-decides-the-delimiter.md)
 - [An imported file gives a dropped column's values, or overrides its partition](imported-file-is-read-by-a-false-name.md)
+- [An `INSERT` of a value that does not fit succeeds, and a later statement fails](insert-reports-a-misfit-at-a-later-statement.md)
 - [A job's export is done twice if the coordinator dies as it ends](job-exports-twice.md)
+- [A restart fails a job whose table once had a branch](job-fails-for-a-branch-that-expired-earlier.md)
+- [A restart fails a job whose table of format 1 was empty](job-fails-for-a-table-that-was-empty.md)
 - [A job ignores `result_cache = off`](job-ignores-result-cache.md)
+- [A job's `REFRESH` is its own rival](job-is-its-own-rival.md)
+- [A restored job overwrites a later export if the clock is ahead](job-judges-its-destination-by-the-clock.md)
 - [A job that creates a table succeeds, and leaves none](job-makes-a-temporary-table.md)
 - [Jobs that a new password has stopped run again after a crash](job-outlasts-a-new-password.md)
+- [A job cannot replace a file that is dated before 1970](job-to-a-file-from-before-1970.md)
+- [A column of `json` or `jsonb` cannot become a `name`](json-column-cannot-become-a-name.md)
 - [A JSON key in another case is taken for a column that the file has too](json-key-in-another-case-is-taken-for-a-column.md)
 - [An external table of JSON can be read only whole (up0)](json-under-a-star-can-be-read-only-whole.md)
 - [The check of the promises excused too much, and CI left out its handovers](judge-excused-too-much.md)
 - [Setting `keep_versions` turns on the compaction of another tool's table](keep-versions-turns-on-compaction.md)
 - [Kept plans, results and lists of files go round the check of locations (ru1, ru2)](kept-work-outlasts-a-location.md)
 - [A key with two slashes fails every query that lists it](key-with-two-slashes-fails-a-listing.md)
+- [The last change is missing from the trail when the coordinator's folder is lost](last-change-is-missing-from-the-trail.md)
+- [A rename that is settled late undoes a `REVOKE` (k5b)](late-rename-undoes-a-revoke.md)
 - [The test of a bucket that was put back failed by chance](late-renewal-lands-in-a-bucket-that-was-put-back.md)
+- [A length inside a struct or a map is ignored](length-inside-a-struct-is-ignored.md)
 - [A `LIKE` pattern that ends in its escape character matches](like-pattern-that-ends-in-its-escape-matches.md)
 - [Catalog rows, Flight's values, listed differences and dates of versions](limits-that-the-manual-puts-down-to-the-design.md)
 - [Secrets and erased values stay in the trail, the log and jobs' records](literals-that-last.md)
@@ -98,12 +126,18 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A local export shows a file before it is final](local-export-shows-a-file-before-it-is-final.md)
 - [Parquet files with and without a time zone can be queried together, but not loaded](local-times-beside-instants.md)
 - [A location inside a Delta table gives deleted rows](location-inside-a-delta-table.md)
+- [A lone percent sign merges two folders](lone-percent-sign-merges-two-folders.md)
+- [A long export without values gains its header as a row](long-export-without-values-gains-a-row.md)
+- [Long partition values restart a worker](long-partition-values-restart-a-worker.md)
 - [A longer, damaged copy replaces the sound one](longer-damaged-copy-replaces-the-sound-one.md)
 - [Maintenance had an administrator's limits](maintenance-had-an-administrators-limits.md)
 - [An attached catalog refuses `ALL TABLES IN SCHEMA`, a `void` field and a renamed column's name](needless-refusals-in-attached-catalogs.md)
 - [Another tool's `jsonb` inside an array does not equal the same document](nested-jsonb-of-other-tools-is-not-normalized.md)
 - [A correlated recursion reads its own round in place of the enclosing one](nested-recursion-reads-the-wrong-round.md)
+- [A UUID inside a Flight parameter was a `bytea`](nested-uuid-parameter-is-bytea.md)
+- [a3f88f76's materialized view of a file's `char(n)` is not refreshed](old-materialized-view-of-char-is-not-refreshed.md)
 - [An earlier build's view of CSV fails if two delimiters fit](old-view-loses-its-delimiter.md)
+- [One folder's name fails every query](one-folders-name-fails-every-query.md)
 - [One `UPDATE` is offered for resuming under two ids, and both commit](one-update-is-resumed-twice.md)
 - [An old disk is served if its only witness joined later](only-witness-joined-after-the-old-disk.md)
 - [Another tool's append passes the limit of a `smallint` or a `varchar(n)`](other-tools-pass-the-limits-of-columns.md)
@@ -111,20 +145,30 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [`INSERT OVERWRITE` keeps a partition that another tool has padded](overwrite-keeps-a-padded-partition.md)
 - [`INSERT OVERWRITE` keeps the old rows of the partition NaN](overwrite-keeps-the-partition-of-nan.md)
 - [Partial aggregates take unchecked statistics as proof](partial-aggregates-trust-unchecked-bounds.md)
+- [A renamed partition column's old name cannot be used again](partition-field-blocks-a-column-name.md)
 - [A partition between groups of workers holds a query up for a round for each output, or fails it with 53000](partition-finds-unreadable-outputs-one-at-a-time.md)
 - [By default, rows and passwords cross the network in the clear](plain-by-default.md)
 - [Powers, `width_bucket` and newer literals differ from PostgreSQL 17's](powers-buckets-and-literals-differ-from-postgresql-17.md)
 - [A prepared `RESUME QUERY` keeps its versions as long as its connection lasts](prepared-resumption-keeps-its-versions.md)
+- [A product is rounded if a quotient could have been its factor](product-beside-a-quotient-is-rounded.md)
 - [A product is rounded without a word when it is stored](product-is-rounded-without-a-word.md)
+- [A client sets the type of a column that does not exist yet (k5h)](property-sets-the-type-of-a-later-column.md)
 - [A read-only location lends its keys to writes in an attached catalog](read-only-location-lends-its-keys-to-writes.md)
 - [A third store whose disk is read-only holds up writes](read-only-third-store-holds-up-writes.md)
+- [`/ready` says 200 though both copies of a file are missing](ready-though-both-copies-are-missing.md)
 - [A table that is rebuilt from one of its versions loses a concurrent write](rebuild-from-a-version-loses-a-concurrent-write.md)
+- [A rebuild that empties its table first loses a concurrent write (k5c)](rebuild-that-truncates-first-loses-a-write.md)
+- [`crossdock recover` does nothing while clients retry writes](recover-lapses-while-clients-write.md)
 - [`recover` does not end the stop of reads while the second store is away](recover-needs-the-second-store.md)
+- [A drill that is refused leaves the live cluster unable to start](refused-drill-writes-the-live-lease.md)
+- [A query fails at once when its vended keys are refused](refused-vended-keys-fail-the-query.md)
+- [The tests' relay can cut itself again after it is healed](relay-cuts-again-after-it-is-healed.md)
 - [A rename and the undoing of a creation lack the guard that drops have](rename-and-staging-lack-the-guard-of-drops.md)
 - [An attached table refuses a renamed column's old name](renamed-columns-name-stays-taken.md)
 - [A query loses its vended keys if its table is renamed](renamed-table-loses-its-vended-keys.md)
 - [`REPEATABLE READ` misses a change that leaves no date](repeatable-read-misses-an-undated-change.md)
 - [Writes wait for a replaced coordinator that has found out and exited](replaced-coordinator-exits-before-it-is-asked.md)
+- [A restore on new machines leaves later epochs' checkpoints](restore-leaves-later-checkpoints.md)
 - [After a restore into a bucket, erased rows stay in later files](restore-leaves-rows-that-cannot-be-erased.md)
 - [`--restore-revision` gives up writes that listed workers remember](restore-revision-does-not-ask-the-workers.md)
 - [Results in parts that share an ADBC connection stall for 30 s, and some are cancelled](results-in-parts-starve-each-other.md)
@@ -133,44 +177,59 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [A job or a resumed query mixes a swapped-in table with old versions of the others](resuming-after-a-swap-by-renaming.md)
 - [A job or a resumed query reads old versions beside what it had not pinned](resuming-reaches-a-table-that-was-not-pinned.md)
 - [Reuse takes a query over its scan limit](reuse-takes-a-query-over-its-scan-limit.md)
+- [`REVOKE ON ALL TABLES` misses a table that is being renamed (k5e)](revoke-on-all-tables-misses-a-renamed-one.md)
 - [A rewrite respells another tool's text](rewrite-respells-another-tool-s-text.md)
 - [A rollback is refused after a harmless change of a column's type](rollback-refused-after-a-harmless-change-of-type.md)
 - [Starting the second coordinator stops a restored cluster](second-coordinator-stops-a-restored-cluster.md)
 - [A copy that was cut short fails `system.audit`](short-copy-fails-the-audit-trail.md)
 - [A query failed if the spool was slow on every store](slow-spool-is-computed-again-and-again.md)
 - [Small entries of the catalog's caches were charged too little](small-cache-entries-are-charged-too-little.md)
+- [A dropped member's values return, or members swap, once a schema is removed](sound-files-members-are-read-by-name.md)
 - [A duration in a file that PyArrow made from Spark's is read as a number](sparks-schema-outlasts-its-columns.md)
 - [Another tool's new table has rows before it was committed](staged-table-has-rows-before-its-commit.md)
 - [`CREATE TABLE AS` does not outlast its first vended keys](staged-table-outlasts-its-vended-keys.md)
 - [A standby deletes a dropped table's files as they are restored](standby-deletes-files-as-a-bucket-is-restored.md)
+- [A standby that names a spare store stops the serving coordinator](standby-names-a-spare-store.md)
+- [A standby with a wrong list of stores exits at the failover](standby-with-a-wrong-list-of-stores.md)
 - [Some statements gave up on another party's bucket after 4 s](statements-give-up-on-an-absent-bucket.md)
 - [Some statements commit by themselves inside a transaction](statements-in-a-block-commit-by-themselves.md)
 - [Partial aggregates for every value of a column are charged to nobody](states-for-every-value-are-charged-to-nobody.md)
 - [A store serves damaged bytes](store-serves-damaged-bytes.md)
 - [A store that restarts without some files is called ready](store-that-lacks-files-is-called-ready.md)
+- [A store that has lost its identity file names no remedy](store-without-its-identity-names-no-remedy.md)
 - [A store's server returns while its work on the disk goes on](store-writes-after-it-has-stopped.md)
+- [`SUBMIT JOB` runs out of time while its destination is silent](submission-times-out-on-a-silent-destination.md)
+- [A job's submission, and Unicode escapes, kept quoted text in the trail](submissions-and-escapes-keep-quoted-names.md)
 - [A subquery in the select list fails for a row that `ORDER BY .. LIMIT` drops](subquery-fails-for-a-row-past-the-limit.md)
 - [A successor writes `_SUCCESS` into a folder that no longer has the data](successor-marks-an-emptied-folder.md)
 - [The sweeper deletes files whose URL it cannot map](sweeper-deletes-files-whose-url-it-cannot-map.md)
+- [A table whose rename always fails cannot be dropped (k5g)](table-whose-rename-fails-cannot-be-dropped.md)
 - [Each tag on an old version makes one of the newest expire](tags-push-out-the-newest-versions.md)
 - [Old tags push out the newest versions in Iceberg's format version 1](tags-push-out-versions-in-format-version-1.md)
 - [A coordinator of 5eb2023 answers without its successor's write](takeover-ignores-an-earlier-builds-lease.md)
 - [A task that outlasts its vended keys never finishes](task-outlasts-its-vended-keys.md)
 - [The test of a cut upload says that its fault hit nothing](test-of-a-cut-upload-misses-its-fault.md)
 - [A test of `REPEATABLE READ` writes its files within a tick of the snapshot](test-writes-files-within-a-tick-of-its-snapshot.md)
+- [Four tests of vended keys were overwritten (k5a)](tests-of-vended-keys-were-overwritten.md)
 - [Caches of metadata hold many times what they are charged (kn34, kn69)](text-bounds-keep-whole-blocks.md)
 - [A bucket that fails a few of its requests now and then counts as lost](three-failed-probes-lose-a-store.md)
 - [Throttled reads fail statements with 58030 after 2 minutes, where 10 are promised](throttled-epoch-check-fails-after-two-minutes.md)
 - [`to_number` pads its result to the places of the format](to-number-pads-its-result.md)
 - [A query that ran beside a failed check of the epoch showed its state and counts](unconfirmed-queries-show-their-counts.md)
+- [Undoing a rollback does not conflict with an open `MERGE`](undone-rollback-does-not-conflict-with-a-merge.md)
 - [A file that the disk cannot read counts as an outage](unreadable-file-counts-as-an-outage.md)
+- [An unsampled column vanishes under `* EXCLUDE`](unsampled-column-vanishes-under-exclude.md)
 - [Columns and members of unsampled files vanish under `*`](unsampled-columns-vanish-under-a-star.md)
 - [`up` creates a new cluster though its workers remember one, and cannot restore](up-creates-a-cluster-beside-its-workers.md)
+- [`crossdock up` cannot start with a certificate in its environment](up-inherits-tls-variables.md)
 - [`up` opens the machine's files again after a start without its store (op12)](up-reopens-local-files.md)
 - [An upgrade from a7173281 leaves the cluster waiting](upgrade-from-format-2-leaves-the-cluster-waiting.md)
+- [The upgrade judges a3f88f76's CSV by a sample](upgrade-judges-csv-by-a-sample.md)
 - [After an upgrade from 5eb2023, the columns of files change places or types (up1, up4)](upgrade-moves-the-columns-of-files.md)
+- [The upgrade from a7173281 on a bucket waits for replaced workers](upgrade-on-a-bucket-waits-for-replaced-workers.md)
 - [The upgrade leaves views of wide tables unreadable for good (up2)](upgrade-overfills-the-views.md)
 - [Some values in files and folders change their meaning](values-in-files-and-folders-change-their-meaning.md)
+- [A catalog's `s3.sse.type` is ignored](vended-encryption-is-ignored.md)
 - [Rows with very many nulls restart the worker](very-many-nulls-restart-the-worker.md)
 - [With many views, statements fail just after the upgrade (up5)](views-fail-just-after-the-upgrade.md)
 - [What a query does not need fails it](what-a-query-does-not-need-fails-it.md)
@@ -179,6 +238,7 @@ The table above does not count these. [The list of open bugs](../open-bugs.md) h
 - [After a replaced coordinator has woken, the next failover keeps dead queries' spools for another 45 s](woken-coordinator-prolongs-dead-spools.md)
 - [A calm query could lose hours of work with its workers](work-at-risk-had-no-bound.md)
 - [A write to very many partitions restarts the worker](write-to-very-many-partitions-restarts-the-worker.md)
+- [Writes hang beside an `http://` store that requires TLS](writes-hang-beside-a-store-that-requires-tls.md)
 - [A wrong clock expires tokens, and fails Flight statements in a handover](wrong-clock-expires-tokens.md)
 
 ## Open, or only partly fixed
