@@ -266,7 +266,7 @@ Worst first.
 |---|---|---|
 | j1f | A row that cannot be stored fails a later statement, and takes the transaction's other rows with it | Fixed |
 | j2a | A table that is rebuilt from its own version loses a later row | Fixed |
-| k5c | The same if `TRUNCATE` comes first | Fixed |
+| k5c | The same if `TRUNCATE` comes first | Partly fixed. The read fails, but an attached table's `TRUNCATE` has committed by then |
 | j2b | A late `DROP` in an attached catalog drops the next table of that name | Partly fixed. Left: a table that its catalog cannot rename or load. `test_open_attached.py` |
 | j3a | A drill that names one live store destroys live tables (with k6a) | Partly fixed. Left: stores that only a3f88f76 has served. `test_old_drills.py` |
 | j3b | `--restore-revision` that is left in place gives up later writes (a regression) | Fixed |
@@ -340,6 +340,8 @@ Worst first.
 ## Unexplained sightings
 
 - kn35, kn42 and kn43 above.
+- An hour of `benchmarks/soak.py` at 52534fdc, with 60 clients, 13,000 small writes and 723 kills, failed: the coordinator went from 452 MiB in the middle third to 520 in the last.
+  Every answer was exact, and threads, descriptors, disk and the other nodes stayed level.
 - The mix's p99 was 1.27 s in one round. A check of repeated pages saw 20 under load, where 15 are allowed.
 - Workers that are all silent are given up after 12 s, where the promise says 5.
 - Seen once under load: in `test_a_standby_serves_reads_after_…[2-a worker returns]` the standby took no write for 60 s. 64 more runs passed. Two clusters may have drawn the same addresses, which the harness now prevents.
@@ -378,6 +380,7 @@ tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those
 - After a real move, the fix of op10 lets the old machines serve if all restart with their folders.
 - A store's failure while gathered rows are written surfaces at `RELEASE` or `SAVEPOINT`.
 - A plain attached `DROP` now renames the table first, which is untried on Glue, Hive and Nessie.
+- A failed rename's record may race a second such rename, and wipe the rights that were moved.
 - JDBC, S3 and full disks under 300 queries. A handover during a result in parts. Adoption on 60 workers.
 - The tests' shared cluster, and those that tests harm, run with reuse off, which is not the default.
 - In docs/security.md: D76.
