@@ -267,6 +267,8 @@ Worst first.
 | j1f | A row that cannot be stored fails a later statement, and takes the transaction's other rows with it | Fixed |
 | j2a | A table that is rebuilt from its own version loses a later row | Fixed |
 | k5c | The same if `TRUNCATE` comes first | Partly fixed. The read fails, but an attached table's `TRUNCATE` has committed by then |
+| k8a | The same if `DELETE ... WHERE true` comes first | Open. The fix of k5c goes by syntax |
+| k8b | That refusal leaves an attached table empty, and names the version that has its rows (a regression of k5c's fix) | Open. The fix stays, since the row was lost in silence before |
 | j2b | A late `DROP` in an attached catalog drops the next table of that name | Partly fixed. Left: a table that its catalog cannot rename or load. `test_open_attached.py` |
 | j3a | A drill that names one live store destroys live tables (with k6a) | Partly fixed. Left: stores that only a3f88f76 has served. `test_old_drills.py` |
 | j3b | `--restore-revision` that is left in place gives up later writes (a regression) | Fixed |
@@ -318,6 +320,8 @@ Worst first.
 | k4c | Jobs and `ALTER` failed or wrote needlessly (regressions, with k4d, k6d, k6e and k6g) | Fixed |
 | k3f | A `REFRESH` that widens a column breaks temporary views, and those made meanwhile (a regression of kn57's fix) | Open. The fix stays, since the refresh failed before |
 | k3g | Another tool cannot roll back or delete beside a value that passes its column's limit (a regression) | Open. The check stays, since it keeps such values out |
+| k8c | `GRANT` on all attached tables waits while others keep renaming them (a regression of k5e's fix) | Open |
+| k8d | `COMMIT` fails after such a `GRANT` and a `DROP` there, and the drop stays | Open |
 | j3f | A restore on new machines leaves later checkpoints | Open, `test_bucket_restores.py`. [A fix was undone](bugs/restore-leaves-later-checkpoints.md) |
 | j3k | `/ready` is true though both copies of a file are missing | Open, `test_open_readiness.py` |
 | ci1 | Seen once: a job lost its two finished tasks in the first of two failovers. Its answer was right | Open. `test_promises.py` counts just that as an expected failure |
@@ -345,6 +349,7 @@ Worst first.
 - The mix's p99 was 1.27 s in one round. A check of repeated pages saw 20 under load, where 15 are allowed.
 - Workers that are all silent are given up after 12 s, where the promise says 5.
 - Seen once under load: in `test_a_standby_serves_reads_after_…[2-a worker returns]` the standby took no write for 60 s. 64 more runs passed. Two clusters may have drawn the same addresses, which the harness now prevents.
+- Seen once: a `TRUNCATE` that `ROLLBACK TO` had undone still caused 40001.
 - Seen once, in a check of promises on S3 (seed 1090104): a cancel took 9 s to pass a draining coordinator, which breaks D56.
 - Seen once each: a dbt snapshot with a quotient gains a false row, and a false warning of equality deletes.
 - Seen once: `test_exports.py::test_the_patterns_of_one_query_agree_about_a_file_that_another_program_changes[moved]` failed. Its output was not kept, and 40 more runs passed.
@@ -353,11 +358,11 @@ Worst first.
 
 ## Open, with no expected failure
 
-What is left of kn17, kn30, kn32, kn68, h2b, f2b, t8b, j3h, j3d, j1g and k4b, and parts of kn20. k7f, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, and kn62.
+What is left of kn17, kn30, kn32, kn68, h2b, f2b, t8b, j3h, j3d, j1g and k4b, and parts of kn20. k7f, k8a to k8d, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, and kn62.
 
 ## Fixes that no outside test has tried
 
-tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those of t4a to t7f. k1b, k1d, k1f, k2k, k4a to k4d, k5b to k5i, and k6a to k6g.
+tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those of t4a to t7f. k1b, k1d, k1f, k2k, k4a to k4d, k5b, k5d, k5g to k5i, k6a to k6c, and k6e.
 
 ## Tests that a checker found weaker
 
@@ -368,7 +373,7 @@ tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those
 - The equality case of `test_erasure_leaves_no_bound_partition_or_key_in_any_file` needs `trust_statistics`: without it a key outlasts `OPTIMIZE ... WHERE`, with a warning.
   The test of skipping by `numeric`, and `scan_of` in `datafile`, trust statistics too.
 - `test_values_past_limits.py` no longer covers our own tables. Two tests of tokens have a store confirm the clock's jump. In the check of the promises, a replacement lasts until the old coordinator stands by.
-- Unchecked: the narrowing of the judge's two new excuses, in 03fd40f5.
+- The judge has two narrow excuses that dbe78dcf lacked, which a checker found justified. The expected failure of ci1 would also hide a job that always starts over in two failovers.
 - Unchecked: the cases of st1 and st2 lost their controls, and `test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved` has another fault.
 
 ## Untried leads

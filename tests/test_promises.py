@@ -15,7 +15,7 @@ from promises.judge import CHECKS, COORDINATOR_BYTES, Event, History, summary_of
 from promises.record import read_record
 
 # An open bug that shows now and then, in two failovers in a row.
-ONLY_LOST_WORK = re.compile(r"long_statements_go_on, [12] times:\n(  the (job|write) of an altered table started over\n)+.*: FAILED\n")
+ONLY_LOST_WORK = re.compile(r"long_statements_go_on, 1 times:\n  the job of an altered table started over\n.*: FAILED\n")
 
 
 def check_promises(*arguments):
