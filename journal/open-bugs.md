@@ -358,7 +358,7 @@ Worst first.
 
 ## Open, with no expected failure
 
-What is left of kn17, kn30, kn32, kn68, h2b, f2b, t8b, j3h, j3d, j1g and k4b, and parts of kn20. k7f, k8a to k8d, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, and kn62.
+What is left of kn17, kn30, kn32, kn68, h2b, f2b, t8b, j3h, j3d, j1g and k4b, and parts of kn20. k7f, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, and kn62.
 
 ## Fixes that no outside test has tried
 
