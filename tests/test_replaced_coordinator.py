@@ -47,11 +47,15 @@ int connect(int socket, const struct sockaddr *to, socklen_t length) {
 """
 
 
-def start_behind_a_firewall(cluster, nodes):
-    """Starts a successor whose connections to `nodes` are refused, though they run."""
+def firewall(cluster, nodes):
+    """An environment in which connections to `nodes` are refused, though they run."""
     is_rejected = " || ".join(f'host == inet_addr("{node.host}")' for node in nodes)
     (folder := cluster.dir / "firewall").mkdir()
-    return start_successor(cluster, **preloading(folder, FIREWALL % is_rejected))
+    return preloading(folder, FIREWALL % is_rejected)
+
+
+def start_behind_a_firewall(cluster, nodes):
+    return start_successor(cluster, **firewall(cluster, nodes))
 
 
 def swept_before_a_footer_is_read(cluster, tap, seaweedfs, write):
@@ -394,9 +398,10 @@ def test_a_successor_takes_no_write_on_refused_connections_alone(start_cluster, 
     cluster.query("DROP VIEW v")
 
 
-@pytest.mark.parametrize("takeovers", [1, 2])
-def test_one_that_is_cut_off_from_the_store_is_told_by_its_successor(start_cluster, takeovers):
-    """Its worker shares its way to the store, and knows no other coordinator. The silent successor would tell a worker."""
+@pytest.mark.parametrize("takeovers, reaches_worker", [(1, True), (1, False), (2, False)])
+def test_one_that_is_cut_off_from_the_store_is_told_by_its_successor(start_cluster, takeovers, reaches_worker):
+    """Its worker shares its way to the store, and knows no other coordinator. The silent successor would tell a worker.
+    A worker that the successor reaches passes the news on, and may be first."""
     cluster = start_cluster(workers=2 - takeovers, start=False)
     old, relay, direct = cluster.coordinator, Relay(cluster.stores[0].host, cluster.store_port), list(cluster.coordinator.options)
     old.options[1] = f"http://{relay.address}"
@@ -410,8 +415,13 @@ def test_one_that_is_cut_off_from_the_store_is_told_by_its_successor(start_clust
         between = cluster.add_silent_successor(direct).start()
         run_at(between, cluster, "CREATE SCHEMA between_them")
         between.kill()
-    run_at(cluster.add_node("coordinator", direct).start(), cluster, "DROP USER eve")
-    wait_until(lambda: "says that it has replaced" in old.log(), "the old one to be told")
+    successor = cluster.add_node("coordinator", direct)
+    if cluster.workers and not reaches_worker:
+        successor.environment |= firewall(cluster, cluster.workers)
+        cluster.add_worker(f"{successor.host}:{cluster.worker_port}").start()  # A commit needs a witness.
+    run_at(successor.start(), cluster, "DROP USER eve")
+    news = ["says that it has replaced"] + ["refusal=this coordinator (epoch 1) has been replaced by epoch 2"] * reaches_worker
+    wait_until(lambda: any(line in old.log() for line in news), "the old one to be told")
     answers = answers_given({
         "a login": lambda: cluster.connect("eve", PASSWORD), "a session": asking(session, "SELECT * FROM system.queries"),
         "a token": lambda: http(f"{cluster.http_url}/api/queries", headers={"Authorization": f"Bearer {token}"})})
