@@ -1,16 +1,18 @@
 """A table that is rebuilt from one of its versions gives up no write that came after its transaction began."""
-from contextlib import closing, nullcontext
+from contextlib import closing, contextmanager, nullcontext
 from types import SimpleNamespace
 
 import psycopg
 import pytest
 from harness import wait_until
+from lake.proxy import is_commit
 
 REBUILDS = {
     "overwrite": "INSERT OVERWRITE {t} SELECT * FROM {t} FOR {version}",
     "drop": "CREATE TABLE copied AS SELECT * FROM {t} FOR {version}; DROP TABLE {t}",
     "truncate": "SELECT count(*) FROM {t}; CREATE TABLE copied AS SELECT * FROM {t} FOR {version}; TRUNCATE {t}",
 }
+DELETIONS = ["TRUNCATE {}", "DELETE FROM {}", "DELETE FROM {} WHERE true", "DELETE FROM {0} WHERE n = 1; DELETE FROM {0} WHERE n % 2 = 0"]
 
 
 @pytest.fixture(params=["t", "lake.sales.t"])
@@ -71,7 +73,7 @@ def test_a_read_through_a_second_attachment_counts(start_cluster, ending):
     assert home.value("SELECT count(*) FROM t") == 2
 
 
-@pytest.mark.parametrize("emptying", ["TRUNCATE {}", "DELETE FROM {}", "INSERT OVERWRITE {} VALUES (3)"])
+@pytest.mark.parametrize("emptying", [*DELETIONS, "INSERT OVERWRITE {} VALUES (3)", "MERGE INTO {} USING (SELECT 1) s ON true WHEN MATCHED THEN DELETE"])
 def test_a_rebuild_that_empties_the_table_first_notices_a_write(table, emptying):
     rebuild = f"{emptying.format(table.name)}; INSERT INTO {table.name} SELECT * FROM {table.name} FOR TIMESTAMP AS OF now(); COMMIT"
     with closing(table.cluster.connect()) as connection:
@@ -105,3 +107,90 @@ def test_a_compaction_does_not_move_the_date_of_a_change_of_columns(table, is_co
         with pytest.raises(psycopg.errors.SerializationFailure) if is_concurrent else nullcontext():
             connection.execute(f"INSERT OVERWRITE {table.name} (n) SELECT n FROM {table.name} FOR VERSION AS OF 1; COMMIT")
     assert table.numbers() == ([1, 2] if is_concurrent else [1])
+
+
+@contextmanager
+def transaction_before(table, write):
+    with closing(table.cluster.connect()) as connection:
+        let_time_pass(table.cluster)
+        connection.execute("BEGIN")
+        let_time_pass(table.cluster)
+        table.cluster.query(write.format(table.name))
+        yield lambda sql: connection.execute(sql.format(table.name))
+
+
+def refill(condition="true"):
+    return "INSERT INTO {0} SELECT * FROM {0} FOR TIMESTAMP AS OF now() WHERE " + condition
+
+
+def refused():
+    return pytest.raises((psycopg.errors.SerializationFailure, psycopg.errors.ActiveSqlTransaction))
+
+
+@pytest.mark.parametrize("deletion", [*DELETIONS, "DELETE FROM {} WHERE n > 1"])
+def test_a_refill_that_is_refused_leaves_all_the_rows(table, deletion):
+    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
+        run(deletion)
+        with refused():
+            run(refill())
+    assert table.numbers() == [1, 2]
+    with transaction_before(table, "SELECT 1") as run:
+        run("TRUNCATE {0}; " + refill() + "; COMMIT")
+    assert table.numbers() == [1, 2]
+
+
+@pytest.mark.parametrize("table", ["lake.sales.t"], indirect=True)
+@pytest.mark.parametrize("writer", ["itself", "another", "another at the last moment"])
+def test_undoing_a_deletion_takes_no_later_write_with_it(lake, table, writer):
+    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
+        run("TRUNCATE {}")
+        insert = "INSERT INTO lake.sales.t VALUES (3)"
+        if writer == "another at the last moment":
+            lake.catalog.once(is_commit, lambda request: (lake.cluster.query(insert), request.forward())[1])
+        else:
+            (run if writer == "itself" else lake.cluster.query)(insert)
+        with refused() as failure:
+            run(refill())
+    assert not lake.catalog.rules and table.numbers() == [3]
+    version = failure.value.diag.message_hint.split(" FOR ")[1].rstrip(".")
+    assert lake.our_numbers(f"lake.sales.t FOR {version}") == [1, 2]
+
+
+def test_a_refill_brings_back_no_row_that_was_deleted_meanwhile(table):
+    table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
+    with transaction_before(table, "DELETE FROM {} WHERE n = 2") as run, refused():
+        run("DELETE FROM {0} WHERE n > 0; " + refill())
+    assert table.numbers() == [1]
+
+
+@pytest.mark.parametrize("rebuild", ["CREATE TEMP TABLE copied AS SELECT * FROM {0} FOR TIMESTAMP AS OF now(); DELETE FROM {0}",
+                                     "MERGE INTO {0} a USING {0} FOR TIMESTAMP AS OF now() b ON a.n = b.n WHEN NOT MATCHED BY SOURCE THEN DELETE",
+                                     "DELETE FROM {0} WHERE n NOT IN (SELECT n FROM {0} FOR TIMESTAMP AS OF now())"])
+def test_a_deletion_after_the_read_spares_a_write_that_the_version_lacks(table, rebuild):
+    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run, pytest.raises(psycopg.errors.SerializationFailure):
+        run(rebuild)
+    assert table.numbers() == [1, 2]
+
+
+@pytest.mark.parametrize("move", ["UPDATE {} SET n = n", "OPTIMIZE {}"])
+def test_a_concurrent_row_is_known_after_the_transaction_has_moved_it(table, move):
+    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
+        run(move)
+        with refused():
+            run("DELETE FROM {0} WHERE n > 1; " + refill("n > 1"))
+
+
+def test_older_rows_of_a_busy_table_can_be_repaired(table):
+    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
+        for later in 3, 4:
+            run("DELETE FROM {0} WHERE n = 1; " + refill("n = 1"))
+            table.cluster.query(f"INSERT INTO {table.name} VALUES ({later})")
+        run("COMMIT")
+    assert table.numbers() == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize("table", ["t"], indirect=True)
+def test_a_truncation_that_was_rolled_back_causes_no_conflict(table):
+    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
+        run("INSERT INTO t VALUES (3); SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; " + refill() + "; COMMIT")
+    assert table.numbers() == [1, 1, 2, 3]

@@ -12,3 +12,5 @@
 Failing the `TRUNCATE` itself would have refused ordinary transactions that read no version.
 
 **Test.** `tests/test_rebuilds_from_versions.py::test_a_rebuild_that_empties_the_table_first_notices_a_write`.
+
+This rule went by syntax, and [has been replaced](rebuild-that-deletes-first-loses-a-write.md).

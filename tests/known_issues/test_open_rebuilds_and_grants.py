@@ -9,29 +9,6 @@ import pytest
 from harness.clients import new_user
 
 
-def rebuild_beside_a_write(cluster, table, rebuild):
-    cluster.query(f"CREATE TABLE {table} AS SELECT 1 AS n")
-    time.sleep(0.05)
-    with closing(cluster.connect()) as connection, suppress(psycopg.Error):
-        connection.execute("BEGIN")
-        time.sleep(0.05)
-        cluster.query(f"INSERT INTO {table} VALUES (2)")
-        connection.execute(f"{rebuild.format(table)} SELECT * FROM {table} FOR TIMESTAMP AS OF now(); COMMIT")
-    return cluster.query(f"SELECT n FROM {table} ORDER BY n")
-
-
-@pytest.mark.xfail(strict=True, reason="k8a in journal/open-bugs.md")
-@pytest.mark.parametrize("condition", ["WHERE true"])
-def test_k8a_a_rebuild_that_deletes_every_row_first_loses_none(start_cluster, condition):
-    assert rebuild_beside_a_write(start_cluster(workers=1), "t", f"DELETE FROM t {condition}; INSERT INTO t") == [(1,), (2,)]
-
-
-@pytest.mark.xfail(strict=True, reason="k8b in journal/open-bugs.md")
-@pytest.mark.parametrize("rebuild", ["TRUNCATE {0}; INSERT INTO {0}"])
-def test_k8b_a_rebuild_leaves_no_attached_table_empty(lake, rebuild):
-    assert (1,) in rebuild_beside_a_write(lake.cluster, "lake.sales.t", rebuild)
-
-
 @pytest.mark.xfail(strict=False, reason="k8c in journal/open-bugs.md")
 @pytest.mark.parametrize("renamers", [3])
 def test_k8c_a_revoke_on_all_tables_ends_while_tables_are_renamed(lake, renamers):

@@ -3,28 +3,58 @@
 //! A user who rebuilds a table from one of its versions may mean to give up the writes that followed that version. But
 //! they chose it without knowing of those that came after their transaction began. So a version that lacks such a write
 //! counts as a read that is out of date, however it was named.
+//!
+//! Nor may a transaction both read that version and discard the rows of such a write, in either order. Rows are known
+//! only by their files, and a file may hold rows of any write up to its sequence number. So the transaction notes the
+//! greatest number among the files that it deletes from. Older rows of a busy table can still be repaired.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use crossdock_plan::TableRef;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_plan::{Origin, TableRef};
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::clock;
 use iceberg::spec::{Operation, SnapshotLog, TableMetadata};
+use uuid::Uuid;
 
 use crate::history::milliseconds_of;
 use crate::names::changed_meanwhile;
 use crate::past_types::DatedColumns;
+use crate::sources::rest::Undo;
+use crate::transaction::Reads;
 use crate::version::Version;
-use crate::{Table, Transaction};
+use crate::{DataFile, Table, Transaction};
 
 /// Stands for the metadata path of a version that is out of date. No table has it, so every check fails.
 const SUPERSEDED: &str = "superseded";
 
 /// A change that the table's main branch has, and one of its versions lacks.
+#[derive(PartialEq)]
 pub(crate) struct LaterWrite {
     /// `None` for a change of columns.
     snapshot_id: Option<i64>,
+    /// No file with a lower sequence number has rows of it. It is 0 unless the write added a snapshot that is still kept.
+    sequence: i64,
+    /// The snapshot that the branch had before.
+    previous: Option<i64>,
     date_ms: i64,
+}
+
+/// The sequence numbers of the latest writes whose rows a transaction's changes to one table may have affected.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AffectedWrites {
+    /// Rows of these may be in the transaction's own files.
+    pub copied: i64,
+    pub discarded: Option<i64>,
+}
+
+/// A snapshot that the transaction itself has added to an attached table.
+#[derive(Clone, Copy)]
+pub(crate) struct OwnCommit {
+    pub affected: AffectedWrites,
+    /// Whether it did nothing but delete rows.
+    pub only_deletes: bool,
+    pub schema_id: i32,
 }
 
 pub(crate) fn later_writes(metadata: &TableMetadata, version: &Version) -> Vec<LaterWrite> {
@@ -37,18 +67,26 @@ pub(crate) fn later_writes(metadata: &TableMetadata, version: &Version) -> Vec<L
     let log: Vec<_> = metadata.history().iter().chain(&current).collect();
     let first =
         log.iter().rposition(|entry| Some(entry.snapshot_id) == version.snapshot_id).map_or(0, |own| own + 1);
-    // A rollback to a compaction's snapshot does change rows, and does not follow that snapshot's parent.
-    let is_compaction = |position: usize| {
-        metadata.snapshot_by_id(log[position].snapshot_id).is_some_and(|snapshot| {
-            snapshot.summary().operation == Operation::Replace
-                && snapshot.parent_snapshot_id() == log[..position].last().map(|entry| entry.snapshot_id)
+    let of_rows = (first..log.len()).filter_map(|position| {
+        let entry = log[position];
+        let previous = log[..position].last().map(|entry| entry.snapshot_id);
+        let snapshot = metadata.snapshot_by_id(entry.snapshot_id);
+        // A rollback does not follow its snapshot's parent. It may bring back any rows, even if that was a compaction.
+        let added = snapshot.filter(|snapshot| snapshot.parent_snapshot_id() == previous);
+        let is_compaction = added.is_some_and(|added| added.summary().operation == Operation::Replace);
+        (!is_compaction).then(|| LaterWrite {
+            snapshot_id: Some(entry.snapshot_id),
+            sequence: added.map_or(0, |added| added.sequence_number()),
+            previous,
+            date_ms: entry.timestamp_ms,
         })
-    };
-    let of_rows = (first..log.len()).filter(|&position| !is_compaction(position)).map(|position| {
-        LaterWrite { snapshot_id: Some(log[position].snapshot_id), date_ms: log[position].timestamp_ms }
     });
-    let of_columns = (version.schema_id != metadata.current_schema_id())
-        .then(|| LaterWrite { snapshot_id: None, date_ms: date_of_columns(metadata) });
+    let of_columns = (version.schema_id != metadata.current_schema_id()).then(|| LaterWrite {
+        snapshot_id: None,
+        sequence: 0,
+        previous: None,
+        date_ms: date_of_columns(metadata),
+    });
     of_rows.chain(of_columns).collect()
 }
 
@@ -70,56 +108,167 @@ fn date_of_columns(metadata: &TableMetadata) -> i64 {
 }
 
 impl Transaction {
-    /// Call it when the rows of `table` are discarded, whatever they are. It may go on to be filled from one of its versions.
-    pub fn note_emptying(&self, table: &Table) {
-        self.reads.lock().emptied.insert(table.uuid(), table.version.snapshot_id);
+    /// Call it after the rows of `table` have been discarded, whatever they were.
+    pub async fn note_emptying(&mut self, name: &TableRef, table: &Table) -> Result<()> {
+        self.note_affected(name, table, AffectedWrites { copied: 0, discarded: Some(i64::MAX) }).await
+    }
+
+    /// Call it after rows in these `files` of `table` have been changed, of which at most `deleted_rows` were deleted.
+    pub async fn note_changed_files(
+        &mut self,
+        name: &TableRef,
+        table: &Table,
+        files: &[DataFile],
+        deleted_rows: u64,
+    ) -> Result<()> {
+        let (draft, base) = self.draft_of(name).await?;
+        let latest_write_in =
+            |file: &DataFile| match self.reads.lock().own_commits.get(&(table.uuid(), file.added_by)) {
+                Some(own) => own.affected.copied,
+                // The file is not committed yet.
+                None if file.sequence > base.last_sequence_number() => draft.removals.affected.copied,
+                None => file.sequence,
+            };
+        let Some(copied) = files.iter().map(latest_write_in).max() else { return Ok(()) };
+        let discarded = match deleted_rows {
+            0 => None,
+            // That also discards the result of a write which only deleted, and so has no file.
+            _ if deleted_rows >= table.fewest_rows().await? => Some(i64::MAX),
+            _ => Some(copied),
+        };
+        self.note_affected(name, table, AffectedWrites { copied, discarded }).await
+    }
+
+    /// The note is part of the table's draft, so a rollback to a savepoint undoes it.
+    async fn note_affected(&mut self, name: &TableRef, table: &Table, new: AffectedWrites) -> Result<()> {
+        let (mut draft, base) = self.draft_of(name).await?;
+        let discarded = new.discarded.min(Some(base.last_sequence_number()));
+        self.reads.lock().check_missed_writes_are_kept(name, table.uuid(), discarded)?;
+        let affected = &mut Arc::make_mut(&mut draft.removals).affected;
+        affected.copied = affected.copied.max(new.copied);
+        affected.discarded = affected.discarded.max(discarded);
+        self.keep(draft)
     }
 
     /// Call it after [`Self::note_read`]. Returns whether `table` lacks a write that another has made since the transaction
-    /// `began`. The transaction then conflicts as if that write had come after the read. Fails if it has already
-    /// discarded that write's rows.
-    pub fn note_version_read(&self, name: &TableRef, table: &Table, began: SystemTime) -> Result<bool> {
-        // A date that has not come yet is from a wrong clock, and must not block a repair until it does.
-        let meanwhile =
-            milliseconds_of(began) + 1..=milliseconds_of(clock::latest_shown() + clock::TOLERANCE);
-        let mut reads = self.reads.lock();
-        let is_concurrent = |write: &LaterWrite| {
-            meanwhile.contains(&write.date_ms)
-                && !reads.own_writes.contains(&(table.uuid(), write.snapshot_id))
-        };
-        let writes = &table.version.later_writes;
-        let Some(first_concurrent) = writes.iter().position(is_concurrent) else { return Ok(false) };
-        let emptied = reads.emptied.get(&table.uuid()).copied();
+    /// `began`. The transaction then conflicts as if that write had come after the read.
+    ///
+    /// Fails if it has already discarded that write's rows. If the statement `stores_rows`, it may have been meant to fill
+    /// an attached table again, so the deletions that have committed there are undone where possible.
+    pub async fn note_version_read(
+        &self,
+        name: &TableRef,
+        table: &Table,
+        began: SystemTime,
+        stores_rows: bool,
+    ) -> Result<bool> {
         let current = TableRef { version: None, ..name.clone() };
-        if let Some(read) = reads.attached.get_mut(&current) {
+        let is_attached = name.origin != Origin::Cluster;
+        let mut missed = self.reads.lock().concurrent_writes(table, began);
+        if missed.is_empty() {
+            return Ok(false);
+        }
+        // Another catalog's date of a change of columns is only an upper bound.
+        missed.retain(|write| !is_attached || write.snapshot_id.is_some());
+        self.note_missed_writes(&current, table, &missed)?;
+        let Some(loss) = self.reads.lock().committed_loss(table, &missed) else { return Ok(true) };
+        let mut hint = format!(
+            "That change has committed. Read the rows that it discarded FOR VERSION AS OF {}.",
+            loss.last_full
+        );
+        if let Some(undo) = loss.undo.filter(|_| stores_rows) {
+            let version = format!("FOR VERSION AS OF {}", undo.to);
+            match Box::pin(self.catalog.catalog_of(&current)?.undo(&current, &undo)).await {
+                Ok(true) => {
+                    hint = format!("The deletion has been undone. The table again has its rows {version}.")
+                }
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(%error, table = %current, "cannot undo a deletion");
+                    hint = format!("The deletion may have been undone. If not, read the rows {version}.");
+                }
+            }
+        }
+        // This is no `Conflict`, because a client that ran the transaction again could copy a table that it has emptied.
+        let message = format!(
+            "this version of {current} lacks a concurrent write whose rows the transaction has discarded"
+        );
+        Err(ErrorKind::ActiveTransaction.with(message).with_hint(hint))
+    }
+
+    fn note_missed_writes(&self, name: &TableRef, table: &Table, missed: &[&LaterWrite]) -> Result<()> {
+        let mut reads = self.reads.lock();
+        if let Some(sequence) = missed.iter().map(|write| write.sequence).min() {
+            let earliest = reads.missed_writes.entry(table.uuid()).or_insert(sequence);
+            *earliest = sequence.min(*earliest);
+        }
+        if let Some(read) = reads.attached.get_mut(name) {
             read.note_main(table.version.snapshot_id);
-            if let Some(last_full) = emptied.flatten()
-                && writes[first_concurrent..]
-                    .iter()
-                    .filter_map(|write| write.snapshot_id)
-                    .skip_while(|&snapshot| snapshot != last_full)
-                    .skip(1)
-                    .any(|snapshot| reads.own_writes.contains(&(table.uuid(), Some(snapshot))))
-            {
-                return Err(already_emptied(&current, last_full));
-            }
         } else if let Some(folder) = self.folder_of(name) {
-            if emptied.is_some() && self.changes.drafts.contains_key(&folder) {
-                return Err(changed_meanwhile(&current));
-            }
+            let discarded =
+                self.changes.drafts.get(&folder).and_then(|draft| draft.removals.affected.discarded);
+            reads.check_missed_writes_are_kept(name, table.uuid(), discarded)?;
             reads.versions.insert(folder, SUPERSEDED.to_owned());
         }
-        Ok(true)
+        Ok(())
     }
 }
 
-/// This is no `Conflict`, because a client that ran the transaction again would copy the empty table.
-fn already_emptied(name: &TableRef, last_full: i64) -> Error {
-    ErrorKind::ActiveTransaction
-        .with(format!(
-            "this version of {name} lacks a concurrent write whose rows the transaction has discarded"
-        ))
-        .with_hint(format!(
-            "That change has committed. Read the rows that it discarded FOR VERSION AS OF {last_full}."
-        ))
+/// A concurrent write's rows have been discarded by one of the transaction's commits to an attached table.
+struct CommittedLoss {
+    /// The snapshot before that commit.
+    last_full: i64,
+    undo: Option<Undo>,
+}
+
+impl Reads {
+    fn concurrent_writes<'a>(&self, table: &'a Table, began: SystemTime) -> Vec<&'a LaterWrite> {
+        // A date that has not come yet is from a wrong clock, and must not block a repair until it does.
+        let meanwhile =
+            milliseconds_of(began) + 1..=milliseconds_of(clock::latest_shown() + clock::TOLERANCE);
+        let is_own = |write: &LaterWrite| match write.snapshot_id {
+            Some(_) => self.own_commit(table, write).is_some(),
+            // Any commit moves the only date that a change of columns has.
+            None => self.written_attached.contains(&table.uuid()),
+        };
+        let writes = table.version.later_writes.iter();
+        writes.filter(|write| meanwhile.contains(&write.date_ms) && !is_own(write)).collect()
+    }
+
+    fn own_commit(&self, table: &Table, write: &LaterWrite) -> Option<&OwnCommit> {
+        self.own_commits.get(&(table.uuid(), write.snapshot_id?))
+    }
+
+    fn check_missed_writes_are_kept(
+        &self,
+        name: &TableRef,
+        uuid: Uuid,
+        discarded: Option<i64>,
+    ) -> Result<()> {
+        let are_kept = self.missed_writes.get(&uuid).is_none_or(|&missed| Some(missed) > discarded);
+        if are_kept { Ok(()) } else { Err(changed_meanwhile(name)) }
+    }
+
+    fn committed_loss(&self, table: &Table, missed: &[&LaterWrite]) -> Option<CommittedLoss> {
+        let writes = &table.version.later_writes;
+        let culprit = (0..writes.len()).find(|&position| {
+            let Some(own) = self.own_commit(table, &writes[position]) else { return false };
+            let mut discarded = missed.iter().filter(|write| Some(write.sequence) <= own.affected.discarded);
+            discarded.any(|write| writes[..position].contains(write))
+        })?;
+        // Nothing that has added rows is ever undone, whoever wrote it.
+        let must_stay = |write| self.own_commit(table, write).is_none_or(|own| !own.only_deletes);
+        let first_undone = writes.iter().rposition(must_stay).map_or(0, |last| last + 1);
+        let undo = || {
+            let first = writes.get(first_undone).filter(|_| first_undone <= culprit)?;
+            let schema_id = self.own_commit(table, first)?.schema_id;
+            Some(Undo {
+                uuid: table.uuid(),
+                schema_id,
+                from: writes.last()?.snapshot_id?,
+                to: first.previous?,
+            })
+        };
+        Some(CommittedLoss { last_full: writes[culprit].previous?, undo: undo() })
+    }
 }

@@ -402,7 +402,7 @@ impl<'a> Entry<'a> {
         self.file().version.is_none().then_some(self.file().rows)
     }
 
-    fn added_by(&self) -> i64 {
+    pub fn added_by(&self) -> i64 {
         self.file().added_by.unwrap_or(self.listed.added_by)
     }
 

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use crate::attached_views::{key_of, name_at};
 use crate::draft::Draft;
 use crate::foreign::FOREIGN_GRACE;
+use crate::later_writes::OwnCommit;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::pins::Pins;
@@ -56,10 +57,12 @@ pub(crate) struct Reads {
     pub versions: BTreeMap<String, String>,
     /// Of attached tables, by their names without a version.
     pub attached: HashMap<TableRef, BranchesRead>,
-    /// Its own commits to attached tables, by the table's UUID and the new snapshot. `None` stands for any change of columns.
-    pub own_writes: BTreeSet<(uuid::Uuid, Option<i64>)>,
-    /// The tables whose rows it has discarded, by their UUIDs, with the snapshot that each had just before.
-    pub emptied: BTreeMap<uuid::Uuid, Option<i64>>,
+    /// The UUIDs of the attached tables that it has committed to.
+    pub written_attached: BTreeSet<uuid::Uuid>,
+    /// By the table's UUID and the new snapshot.
+    pub own_commits: BTreeMap<(uuid::Uuid, i64), OwnCommit>,
+    /// By the table's UUID, the sequence number of the earliest concurrent write that a version which it read lacks.
+    pub missed_writes: BTreeMap<uuid::Uuid, i64>,
     /// What each committed name meant. A table is known by its folder alone, so that no files are held.
     meanings: BTreeMap<(String, String), Entry>,
 }

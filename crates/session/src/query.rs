@@ -330,7 +330,8 @@ impl Session {
             self.catalog.note_read(name);
         }
         for (name, table) in pinned.iter().filter(|(name, _)| name.version.is_some()) {
-            if self.catalog.note_version_read(name, table, self.times().0.into())? {
+            let began = self.times().0.into();
+            if Box::pin(self.catalog.note_version_read(name, table, began, self.stores_rows)).await? {
                 *self.has_missed_a_write.lock() = true;
             }
         }

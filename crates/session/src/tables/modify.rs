@@ -88,7 +88,8 @@ impl Session {
                 false => Mode::of(statement, &change.table)?,
             };
             let touched = changes.old_rows.keys().chain(emptied.keys()).cloned().collect();
-            let mut files = change.table.files_to_change(&touched).await?;
+            let touched = change.table.files_to_change(&touched).await?;
+            let mut files = touched.clone();
             let uncommitted = self.catalog.uncommitted_files(&change.name);
             files.retain(|file| {
                 uncommitted.contains(&*file.url)
@@ -99,21 +100,22 @@ impl Session {
                 0 => None,
                 _ => Some(self.write_new_files(statement, &change, changes, &removed).await?),
             };
-            Ok((count, append, removed, rewrite))
+            Ok((count, old_rows, touched, append, removed, rewrite))
         };
-        let (count, append, removed, rewrite) = match apply.await {
+        let (count, old_rows, touched, append, removed, rewrite) = match apply.await {
             Ok(applied) => applied,
             Err(error) => return Err(scratch.explain_by_loss(error, &written).await),
         };
-        if matches!(statement.syntax(), Some(ast::Statement::Delete(ast::Delete { selection: None, .. }))) {
-            self.catalog.note_emptying(&change.table);
-        }
         if let Some(append) = append {
             self.catalog.replace(append, removed, rewrite)?;
         } else if !removed.is_empty() {
             self.catalog.replace(scratch, removed, rewrite)?;
         }
-        Ok(count + emptied.values().sum::<u64>())
+        let unread_rows: u64 = emptied.values().sum();
+        let deleted_rows = if change.deletes_rows { old_rows + unread_rows } else { 0 };
+        Box::pin(self.catalog.note_changed_files(&change.name, &change.table, &touched, deleted_rows))
+            .await?;
+        Ok(count + unread_rows)
     }
 
     async fn check_no_row_changes_twice(&self, statement: &Statement, changes: &Changes) -> Result<()> {

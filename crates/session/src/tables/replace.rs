@@ -48,8 +48,8 @@ impl Session {
                 let table = self.writable_table(&name).await?;
                 let files = table.data_files(None).await?;
                 self.catalog.check_unchanged_since_read(&name)?;
-                self.catalog.note_emptying(&table);
                 self.catalog.remove(&name, urls_of(&files), Rewrite::Exclusive).await?;
+                self.catalog.note_emptying(&name, &table).await?;
             }
         }
         Ok(())
@@ -65,10 +65,10 @@ impl Session {
         append: Append,
     ) -> Result<u64> {
         self.catalog.check_unchanged_since_read(name)?;
-        self.catalog.note_emptying(table);
         let mut old = table.data_files(None).await?;
         if table.partitioning().iter().all(|key| key.transform == Transform::Void) {
-            return self.catalog.replace(append, urls_of(&old), Rewrite::Exclusive);
+            let rows = self.catalog.replace(append, urls_of(&old), Rewrite::Exclusive)?;
+            return self.catalog.note_emptying(name, table).await.map(|()| rows);
         }
         if append.file_count() == 0 {
             return Ok(0);
@@ -88,7 +88,7 @@ impl Session {
             all.iter().filter(|file| !old_urls.contains(&file.url)).map(partition_of).collect();
         old.retain(|file| partitions.contains(&partition_of(file)));
         self.catalog.remove(name, urls_of(&old), Rewrite::Exclusive).await?;
-        Ok(rows)
+        self.catalog.note_emptying(name, table).await.map(|()| rows)
     }
 
     /// Another tool's spelling of a value may fall into another bucket or prefix than ours, among rows that must stay.
