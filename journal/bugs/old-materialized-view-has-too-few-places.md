@@ -1,6 +1,6 @@
 # A materialized view of an earlier version cannot be refreshed
 
-Broken promise. Partly fixed.
+Broken promise. Fixed.
 
 **How it showed.** After the upgrade, `REFRESH` gave 42804 for `price::numeric` and for products of wide decimals.
 
@@ -11,8 +11,8 @@ If one does not fit, the refresh gives each such column the query's type, and ru
 
 **Cost.** That one refresh computes its result twice. Iceberg cannot change a scale, so the column gets a new field id, and the view cannot be rolled back past that.
 
-**What is left.** It still fails with 22003 if another view reads the column, since views find their columns by id.
+Other views [follow the column to its new id](refresh-that-widens-breaks-views.md).
 
-**Test.** `tests/test_stored_sql.py::test_a_refresh_keeps_a_product_that_has_more_places_than_its_column`, `tests/known_issues/test_views.py::test_a_refresh_gives_more_places_to_a_column_that_a_view_reads`
+**Test.** `tests/test_stored_sql.py::test_a_refresh_keeps_a_product_that_has_more_places_than_its_column`
 
 **Found by** a comparison with a7173281.

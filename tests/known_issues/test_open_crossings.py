@@ -62,18 +62,6 @@ def test_a_statement_that_has_just_begun_is_not_a_day_old(start_cluster, tmp_pat
     assert abs(age.total_seconds()) < 60
 
 
-@is_open("k3f")
-def test_a_refresh_breaks_no_temporary_view(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t (w numeric(12,2)); CREATE MATERIALIZED VIEW m AS TABLE t")
-    cluster.query("CREATE OR REPLACE TABLE t AS SELECT 1.125::numeric(12,3) AS w")
-    with cluster.connect() as reader:
-        reader.execute("CREATE TEMP VIEW v AS TABLE m")
-        with suppress(psycopg.errors.NumericValueOutOfRange):
-            cluster.query("REFRESH MATERIALIZED VIEW m")
-        assert reader.execute("TABLE v").fetchall() == cluster.query("TABLE m")
-
-
 @is_open("k3g")
 def test_another_tool_can_roll_back_to_a_version_whose_rows_all_fit(start_cluster, monkeypatch):
     monkeypatch.setenv("no_proxy", "*")

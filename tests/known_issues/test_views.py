@@ -1,5 +1,4 @@
 """Views that do not yet do what they should when their sources change."""
-import psycopg
 import pytest
 from test_old_views import store_as_an_earlier_version_did
 from test_stored_sql import run  # noqa: F401
@@ -9,14 +8,6 @@ from test_stored_sql import run  # noqa: F401
 def test_cascade_drops_the_views_that_read_a_table(run):
     run("CREATE TABLE t (n int)", "CREATE VIEW v AS SELECT * FROM t", "DROP TABLE t CASCADE")
     assert run("SELECT table_name FROM information_schema.tables WHERE table_schema = current_schema()") == []
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.NumericValueOutOfRange, reason="a refresh gives no more places to a column that a view reads")
-def test_a_refresh_gives_more_places_to_a_column_that_a_view_reads(run):
-    """The replacement stands in for the upgrade, after which the same product has more places."""
-    run("CREATE TABLE t (w numeric(12,9))", "CREATE MATERIALIZED VIEW m AS SELECT w * w AS square FROM t", "CREATE VIEW v AS TABLE m",
-        "CREATE OR REPLACE TABLE t AS SELECT 1.0000000001::numeric(38,18) AS w", "REFRESH MATERIALIZED VIEW m")
-    assert run("SELECT square > 1 FROM m") == [(True,)]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="5eb2023 did not record the zone of a view's author")

@@ -21,6 +21,8 @@ const FORMER_TABLES_KEY: &str = "columns of former tables";
 /// So many histories are kept although no view needs them, for the views that other sessions have not committed.
 const RECENT_HISTORIES: usize = 64;
 const CONCURRENT_PINS: usize = 16;
+/// Begins the name of a property, which ends with a field id.
+pub(crate) const FIRST_FIELD_ID: &str = "crossdock.first-field-id.";
 
 /// How one column came by its name.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub(crate) struct NameHistory {
     table: String,
     uuid: Uuid,
     field_id: i32,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    earlier_field_ids: BTreeSet<i32>,
     name: String,
     earlier_names: BTreeSet<String>,
     /// Another column of the table had the name before, or this one was added by an untrusted user.
@@ -52,6 +56,7 @@ impl NameHistory {
             table: key_of(name),
             uuid: table.uuid(),
             field_id: column.field_id,
+            earlier_field_ids: earlier_field_ids(table, column),
             name: column.name.clone(),
             earlier_names: other_names(column.field_id).map(|(_, name)| name.to_owned()).collect(),
             is_usurped: is_untrusted || holders.count() > 1,
@@ -64,7 +69,9 @@ impl NameHistory {
             return false;
         }
         if source.uuid == Some(self.uuid) {
-            return wanted.field_id != Some(self.field_id);
+            return wanted
+                .field_id
+                .is_none_or(|id| id != self.field_id && !self.earlier_field_ids.contains(&id));
         }
         self.is_usurped || source.columns.iter().any(|other| self.earlier_names.contains(&other.name))
     }
@@ -91,6 +98,23 @@ impl NameHistory {
 /// earlier table of that name never takes it for a column that it lacks, since its nulls could show hidden rows.
 pub(crate) fn untrusted_column_property(field_id: i32) -> String {
     format!("crossdock.untrusted-column.{field_id}")
+}
+
+/// The field id with which the column that has or had `field_id` was created. Only a refresh makes the two differ.
+pub(crate) fn first_field_id(table: &Table, field_id: i32) -> i32 {
+    let noted = table.properties().get(&format!("{FIRST_FIELD_ID}{field_id}"));
+    noted.and_then(|id| id.parse().ok()).unwrap_or(field_id)
+}
+
+/// The field ids that a materialized view's `column` had before refreshes gave it more places.
+fn earlier_field_ids(view: &Table, column: &TableColumn) -> BTreeSet<i32> {
+    let first = first_field_id(view, column.field_id);
+    if first == column.field_id {
+        return BTreeSet::new();
+    }
+    let copies = view.properties().iter().filter(|(_, value)| value.parse() == Ok(first));
+    let ids = copies.filter_map(|(key, _)| key.strip_prefix(FIRST_FIELD_ID)?.parse().ok());
+    ids.chain([first]).filter(|&id| id < column.field_id).collect()
 }
 
 /// The histories that were kept of the tables which had `name` before.

@@ -14,7 +14,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{Context, ResolvedColumn, compares_like};
 use serde_json::json;
 
-use crate::column_names::{NameHistory, former_columns};
+use crate::column_names::{NameHistory, first_field_id, former_columns};
 use crate::tables::declarations::quoted;
 use crate::tables::full_name;
 use crate::upgrade::{Notes, failed_view_below};
@@ -230,12 +230,15 @@ fn find_in<'a>(
     let found = if source.uuid == Some(table.uuid()) {
         let has_moved =
             |(path, id): (String, i32)| column.member_ids.get(&path).is_some_and(|&then| then != id);
-        let found = present.find(|present| Some(present.field_id) == column.field_id);
+        let found = present.clone().find(|present| Some(present.field_id) == column.field_id).or_else(|| {
+            // A refresh may have given the column of a materialized view more places, and so another id.
+            let first = first_field_id(table, column.field_id.filter(|_| name.origin == Origin::Cluster)?);
+            present.find(|present| first_field_id(table, present.field_id) == first)
+        });
         // If another column has taken the name, a copy of the table would silently switch the view to that one.
-        let is_name_taken = table
-            .columns()
-            .iter()
-            .any(|other| other.name == column.name && Some(other.field_id) != column.field_id);
+        let found_id = found?.field_id;
+        let is_name_taken =
+            table.columns().iter().any(|other| other.name == column.name && other.field_id != found_id);
         found.filter(|found| !is_name_taken && !member_ids(found).into_iter().any(has_moved))
     } else {
         let found = present.find(|present| present.name == column.name);

@@ -8,18 +8,14 @@ use std::collections::HashMap;
 use crossdock_catalog::{ColumnChange, NewColumn, RESCALED_COPY, Table, TableChange};
 use crossdock_plan::{NUMERIC, Origin, SqlType, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::ast::Ident;
 
 use super::declarations::{quoted, with_field_ids};
-use super::drop::reads_a_column;
+use crate::column_names::{FIRST_FIELD_ID, first_field_id};
 use crate::{Session, Statement};
 
 pub(super) fn needs_rescaling(column: &TableColumn, new_type: &SqlType) -> bool {
     *new_type == SqlType::from(NUMERIC) && column.data_type.is_decimal() && column.data_type != NUMERIC
 }
-
-/// Begins the name of a property, which ends with a field id.
-const FIRST_FIELD_ID: &str = "crossdock.first-field-id.";
 
 impl Session {
     pub(super) async fn rescale(
@@ -53,39 +49,29 @@ impl Session {
         self.catalog.alter_table(name, changes).await
     }
 
-    /// Puts empty columns of the `new` types in the place of those with these field ids, for a refresh to fill. Returns
-    /// false if another view reads one, since that knows it by its id.
+    /// Puts empty columns of the `new` types in the place of those with these field ids, for a refresh to fill.
     pub(super) async fn replace_columns_of_view(
         &mut self,
         name: &TableRef,
         new: Vec<(i32, SqlType)>,
-    ) -> Result<bool> {
-        let (table, views) = (self.table(name).await?, self.catalog.views_of_all_users().await?);
+    ) -> Result<()> {
+        let table = self.table(name).await?;
         for (field_id, sql_type) in new {
             let Some(old) = table.columns().iter().find(|old| old.field_id == field_id) else { continue };
-            if views.iter().any(|view| reads_a_column(view, &table, &[Ident::with_quote('"', &old.name)])) {
-                return Ok(false);
-            }
             let copy = NewColumn { name: RESCALED_COPY.to_owned(), sql_type, not_null: false };
             self.catalog.alter_table(name, vec![TableChange::AddColumn(copy)]).await?;
             let with_copy = self.table(name).await?;
             let mut changes = moved_declarations(&with_copy, field_id);
             changes.extend(with_copy.columns().last().map(|copy| TableChange::Property {
                 key: format!("{FIRST_FIELD_ID}{}", copy.field_id),
-                value: Some(first_field_id(&table, old).to_string()),
+                value: Some(first_field_id(&table, field_id).to_string()),
             }));
             changes
                 .push(TableChange::Column { name: old.name.clone(), change: ColumnChange::ReplaceWithLast });
             self.catalog.alter_table(name, changes).await?;
         }
-        Ok(true)
+        Ok(())
     }
-}
-
-/// The field id that a materialized view's `column` was created with.
-pub(super) fn first_field_id(view: &Table, column: &TableColumn) -> i32 {
-    let noted = view.properties().get(&format!("{FIRST_FIELD_ID}{}", column.field_id));
-    noted.and_then(|id| id.parse().ok()).unwrap_or(column.field_id)
 }
 
 /// Gives the table's last column the default and the keys of the column `old_id`.

@@ -19,10 +19,10 @@ use super::declarations::quoted;
 use super::incremental::{Inputs, Refresh};
 use super::kinds::wrong_kind;
 use super::replace::urls_of;
-use super::rescale::first_field_id;
 use super::unsupported;
 use super::write::positions_of;
 use crate::canceller::unless;
+use crate::column_names::first_field_id;
 use crate::pg_catalog::Facts;
 use crate::query::OUTAGE_PATIENCE;
 use crate::statement::parse_query;
@@ -131,9 +131,7 @@ impl Session {
             Err(error) if error.kind == ErrorKind::OutOfRange && !finer.is_empty() => {
                 self.catalog.roll_back_to(&start);
                 self.take_snapshot()?;
-                if !self.replace_columns_of_view(name, finer).await? {
-                    return Err(error);
-                }
+                self.replace_columns_of_view(name, finer).await?;
                 Box::pin(self.fill_view(statement, name, false, &mut Vec::new())).await
             }
             outcome => outcome,
@@ -253,7 +251,7 @@ fn check_result_fits(name: &TableRef, table: &Table, result: &TableDefinition) -
         && result.iter().zip(table.columns()).all(|(new, kept)| {
             // An earlier version gave no length to a `char(n)` of files.
             let unbounded = SqlType::from(new.sql_type.data_type.clone()).for_column().lowered();
-            new.field_id == first_field_id(table, kept)
+            new.field_id == first_field_id(table, kept.field_id)
                 && (is_kept_exactly(&new.input_type(), &kept.input_type())
                     || new.sql_type.string_kind().is_some() && unbounded == kept.input_type())
         });
