@@ -11,7 +11,7 @@ An error at read time was the other option. It would have made an acknowledged r
 
 **Wrong guesses.** The first fix read all of a file's columns at once in 128 MiB, and so refused 20 columns of valid strings (f3b). It also let trailing spaces pass a `varchar(n)`, as our writer does, which however cuts them (f3d).
 
-**Cost.** Those columns pass through the coordinator, four at a time and in 128 MiB each, so a large commit takes longer. One that needs more is read alone, in at most 2 GiB. A misfit counts even if a delete file hides it. Tables without limits pay one cached read of their metadata.
+**Cost.** Those columns pass through the coordinator, four at a time and in 128 MiB each, so a large commit takes longer. One that needs more is read alone, in at most 2 GiB. At first a misfit counted [even if it was deleted, or not new](limit-check-refuses-rollbacks-and-deletes.md). Tables without limits pay one cached read of their metadata.
 
 **What is left.** Another party's catalog does not ask us about other engines' commits.
 

@@ -7,7 +7,6 @@ import pytest
 from lake.files import REFUSED, answer, lake  # noqa: F401
 from test_beyond_the_sample import folder_with_an_unsampled_file
 from test_clocks import with_shifted_clock
-from test_old_views import catalog_of
 
 
 def is_open(bug):
@@ -60,17 +59,3 @@ def test_a_statement_that_has_just_begun_is_not_a_day_old(start_cluster, tmp_pat
     cluster.coordinator.restart()
     age = cluster.restore().value("SELECT now() - query_start FROM pg_stat_activity WHERE pid = pg_backend_pid()")
     assert abs(age.total_seconds()) < 60
-
-
-@is_open("k3g")
-def test_another_tool_can_roll_back_to_a_version_whose_rows_all_fit(start_cluster, monkeypatch):
-    monkeypatch.setenv("no_proxy", "*")
-    cluster = start_cluster(workers=1)
-    for sql in ("CREATE TABLE t (k int, v varchar(9))",
-                "INSERT INTO t SELECT n, CASE WHEN n = 1 THEN 'abcdefg' ELSE 'a' END FROM generate_series(1, 100) s(n)",
-                "DELETE FROM t WHERE k = 1", "ALTER TABLE t ALTER v TYPE varchar(2)", "INSERT INTO t VALUES (0, 'z')"):
-        cluster.query(sql)
-    good = catalog_of(cluster).load_table("public.t").current_snapshot().snapshot_id
-    cluster.query("TRUNCATE t")
-    catalog_of(cluster).load_table("public.t").manage_snapshots().rollback_to_snapshot(good).commit()
-    assert cluster.value("SELECT count(*) FROM t") == 100

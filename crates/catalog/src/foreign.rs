@@ -22,7 +22,7 @@ use crate::append::new_table_folder;
 use crate::archive::Archive;
 use crate::commit_dates::{CommitDate, TableKey};
 use crate::files::{Files, LARGEST_METADATA_BYTES, loose_metadata_path};
-use crate::foreign_limits::{FilesWithinLimits, limited_columns};
+use crate::foreign_limits::{LimitChecks, limited_columns};
 use crate::history::{Update, milliseconds_of};
 use crate::interruption::note_sent;
 use crate::layout::{built, changing, creating, with_structs_marked, with_updates};
@@ -270,14 +270,14 @@ impl Catalog {
         if names.iter().collect::<HashSet<_>>().len() < names.len() {
             return Err(ErrorKind::InvalidArgument.with("a transaction must name each table once"));
         }
-        let passed = FilesWithinLimits::default();
+        let checks = LimitChecks::default();
         for (name, commit) in &commits {
             // The table may yet change, so only the checks within the turn decide.
-            self.check_limits_ahead(name, commit.clone(), &passed).await.ok();
+            self.check_limits_ahead(name, commit.clone(), &checks).await.ok();
         }
         let (turn, pointers) = self.turn_at(&names).await?;
         let folders = pointers.iter().map(|pointer| TableKey::Folder(pointer.folder.clone())).collect();
-        let attempt = |date| self.commit_foreign_at(date, &turn, commits.clone(), &pointers, &passed);
+        let attempt = |date| self.commit_foreign_at(date, &turn, commits.clone(), &pointers, &checks);
         self.shared.commit_dates.commit(folders, attempt).await
     }
 
@@ -285,7 +285,7 @@ impl Catalog {
         &self,
         name: &TableRef,
         commit: ForeignCommit,
-        passed: &FilesWithinLimits,
+        checks: &LimitChecks,
     ) -> Result<()> {
         let pointer = self.pointer(name)?;
         let current = self.shared.files.using_recent().current_metadata(&pointer.metadata).await?;
@@ -295,7 +295,7 @@ impl Catalog {
         let update = self.begin_update(name, &pointer).await?;
         let after = self.apply_foreign(&update, commit, crate::history::now_ms())?;
         self.check_new_snapshots(&pointer.folder, Some(&update.before), &after).await?;
-        self.check_limits(name, &pointer.folder, &update.before, &after, passed).await
+        self.check_limits(name, &pointer.folder, &update.before, &after, checks).await
     }
 
     async fn commit_foreign_at(
@@ -304,7 +304,7 @@ impl Catalog {
         turn: &TableTurn<'_>,
         commits: Vec<(TableRef, ForeignCommit)>,
         pointers: &[Arc<Pointer>],
-        passed: &FilesWithinLimits,
+        checks: &LimitChecks,
     ) -> Result<Vec<ForeignTable>> {
         let mut checked = Vec::new();
         let mut paths = Vec::new();
@@ -314,7 +314,7 @@ impl Catalog {
             let after = self.apply_foreign(&update, commit, date.milliseconds)?;
             paths.extend(self.check_new_snapshots(&pointer.folder, Some(&update.before), &after).await?);
             self.check_no_replaced_column_returns(&update.before, &after).await?;
-            self.check_limits(&name, &pointer.folder, &update.before, &after, passed).await?;
+            self.check_limits(&name, &pointer.folder, &update.before, &after, checks).await?;
             if is_changed_view(&update.before, &after) {
                 changed_views.push(Object::relation(&name));
             }

@@ -10,7 +10,7 @@ use crossdock_protocol::{ErrorKind, FileId, Result};
 use crossdock_storage::canonical_url;
 use crossdock_storage::may_be_reused;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
+use iceberg::spec::{ManifestFile, Snapshot, SnapshotRef, TableMetadata};
 
 use crate::Catalog;
 use crate::expiry::{Expired, unless_gone};
@@ -20,6 +20,25 @@ use crate::metadata::references;
 use crate::reused_names::check_not_being_deleted;
 use crate::sweep::{Chore, committed_files};
 use crate::version::CONCURRENT_READS;
+
+pub(crate) struct MovedBranch<'a> {
+    /// For a new branch, this is where the main one was.
+    pub from: Option<&'a SnapshotRef>,
+    pub to: &'a SnapshotRef,
+}
+
+pub(crate) fn moved_branches<'a>(
+    before: &'a TableMetadata,
+    after: &'a TableMetadata,
+) -> Result<Vec<MovedBranch<'a>>> {
+    let branches = references(after)?.into_iter().filter(|(_, found)| found.is_branch());
+    let moved = branches.filter_map(|(branch, _)| {
+        let from = before.snapshot_for_ref(&branch).or(before.current_snapshot());
+        let to = after.snapshot_for_ref(&branch).filter(|&to| Some(to) != from)?;
+        Some(MovedBranch { from, to })
+    });
+    Ok(moved.collect())
+}
 
 impl Catalog {
     /// For the table in `table_folder`, whose turn the caller holds if it exists already. Returns the paths of the
@@ -97,33 +116,27 @@ impl Catalog {
         Ok(urls)
     }
 
-    /// The Parquet data files that a commit gives to any branch, each with the id of the snapshot that added it.
-    pub(crate) async fn files_gained_by_branches(
+    /// The Parquet data files that a branch gains, each with the id of the snapshot that added it.
+    pub(crate) async fn files_gained(
         &self,
-        before: &TableMetadata,
-        after: &TableMetadata,
+        table: &TableMetadata,
+        moved: &MovedBranch<'_>,
     ) -> Result<Vec<(FileId, i64)>> {
         let files = &self.shared.files;
         let mut gained = Vec::new();
-        for (branch, _) in references(after)?.iter().filter(|(_, found)| found.is_branch()) {
-            let known = before.snapshot_for_ref(branch).or(before.current_snapshot());
-            let Some(head) = after.snapshot_for_ref(branch).filter(|&head| Some(head) != known) else {
+        let added = self.files_added_by(moved.to, moved.from.map(AsRef::as_ref)).await?;
+        for listed in files.manifest_list(moved.to).await? {
+            if !added.contains(listed.manifest_path.as_str()) {
                 continue;
-            };
-            let added = self.files_added_by(head, known.map(AsRef::as_ref)).await?;
-            for listed in files.manifest_list(head).await? {
-                if !added.contains(listed.manifest_path.as_str()) {
-                    continue;
-                }
-                for file in &files.manifest(&listed).await?.files {
-                    if matches!(file.content, Content::Data)
-                        && file.foreign_format.is_none()
-                        && added.contains(&file.url)
-                    {
-                        let added_by = file.added_by.unwrap_or(listed.added_snapshot_id);
-                        let version = files.version_of(&file.url, after.uuid(), added_by);
-                        gained.push((FileId { url: file.url.clone(), bytes: file.bytes, version }, added_by));
-                    }
+            }
+            for file in &files.manifest(&listed).await?.files {
+                if matches!(file.content, Content::Data)
+                    && file.foreign_format.is_none()
+                    && added.contains(&file.url)
+                {
+                    let added_by = file.added_by.unwrap_or(listed.added_snapshot_id);
+                    let version = files.version_of(&file.url, table.uuid(), added_by);
+                    gained.push((FileId { url: file.url.clone(), bytes: file.bytes, version }, added_by));
                 }
             }
         }

@@ -13,6 +13,7 @@ use iceberg::spec::{MAIN_BRANCH, TableMetadata};
 use itertools::Itertools;
 
 use crate::Catalog;
+use crate::foreign_snapshots::moved_branches;
 use crate::layout::{key_columns, name_mapping};
 use crate::metadata::references;
 use crate::version::CONCURRENT_READS;
@@ -76,7 +77,10 @@ impl Catalog {
             return Ok(());
         }
         let files = &self.shared.files;
-        let gained = self.files_gained_by_branches(before, after).await?;
+        let mut gained = Vec::new();
+        for moved in moved_branches(before, after)? {
+            gained.extend(self.files_gained(after, &moved).await?);
+        }
         let columns = key_columns(after, after.current_schema(), name_mapping(after)?)?;
         let reads: Vec<_> = gained.iter().map(|(file, _)| files.reader.footer(file)).collect();
         let mut footers = stream::iter(reads).buffer_unordered(CONCURRENT_READS);

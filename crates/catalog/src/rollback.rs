@@ -46,7 +46,7 @@ impl Transaction {
 
 /// The table keeps its present columns. Old rows may not meet a new limit, and have no values for a column that has
 /// taken the place of another.
-fn check_rows_still_fit(metadata: &TableMetadata, snapshot: &Snapshot) -> Result<()> {
+pub(crate) fn check_rows_still_fit(metadata: &TableMetadata, snapshot: &Snapshot) -> Result<()> {
     let then = snapshot.schema(metadata).map_err(refused)?;
     let mut fields = metadata.current_schema().as_struct().fields().iter();
     let has_replaced_column =
