@@ -206,6 +206,8 @@ struct Shared {
     sightings: sources::sightings::Sightings,
     stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
+    /// By attached namespace. Drops and renames share the lock, and a listing that they keep outdating takes it alone.
+    renames: locks::TableLocks,
     commit_dates: commit_dates::CommitDates,
 }
 
@@ -256,6 +258,7 @@ impl Catalog {
             sightings: Default::default(),
             stagings: Default::default(),
             rewrites: locks::TableLocks::default(),
+            renames: locks::TableLocks::default(),
             commit_dates: Default::default(),
         });
         // Every check of the epoch needs this task, so it starts first.

@@ -34,6 +34,7 @@ impl Transaction {
     pub async fn drop_attached(&self, name: &TableRef) -> Result<()> {
         let table = Object::relation(name);
         let catalog = self.catalog.catalog_of(name)?;
+        let _freeing = catalog.begin_freeing(name).await;
         catalog.settle_earlier_holders(name).await?;
         let found = catalog.uuid_of(name).await;
         let uuid = found.clone().ok().flatten();
@@ -107,6 +108,7 @@ impl Transaction {
         self.require_renaming(&old, &new)?;
         self.check_rights_can_follow(from)?;
         let catalog = self.catalog.catalog_of(from)?;
+        let _freeing = catalog.begin_freeing(from).await;
         catalog.settle_earlier_holders(from).await?;
         catalog.settle_renames_to(from).await?;
         let uuid = catalog.uuid_of(from).await?.ok_or_else(|| missing(from))?;

@@ -6,6 +6,7 @@ use std::collections::HashSet;
 
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::Result;
+use tokio::sync::OwnedRwLockReadGuard;
 use uuid::Uuid;
 
 use super::{AttachedCatalog, Loaded};
@@ -42,12 +43,14 @@ impl AttachedCatalog {
     }
 
     /// Lists a namespace's tables under the names that hold their rights. It waits for those that are being renamed.
+    /// If it must list again, it holds further drops and renames back meanwhile.
     pub async fn settled_tables_of(&self, namespace: &str) -> Result<Vec<String>> {
         let records = || {
             self.records(|record| record.true_name.as_ref().is_some_and(|name| self.is_in(name, namespace)))
         };
         let mut renames_seen = HashSet::new();
         let mut seen_aside = HashSet::new();
+        let mut lock = None;
         loop {
             let tables = self.all_tables_of(namespace).await?;
             let mut is_current = true;
@@ -65,7 +68,19 @@ impl AttachedCatalog {
             if is_current {
                 return Ok(tables);
             }
+            if lock.is_none() {
+                lock = Some(self.shared.renames.lock(&self.lock_key(namespace)).await);
+            }
         }
+    }
+
+    /// Hold the result for the whole of a drop or a rename. See [`Self::settled_tables_of`].
+    pub(crate) async fn begin_freeing(&self, name: &TableRef) -> OwnedRwLockReadGuard<()> {
+        self.shared.renames.lock_shared(&self.lock_key(&name.schema)).await
+    }
+
+    fn lock_key(&self, namespace: &str) -> String {
+        format!("{} {namespace}", self.client.url)
     }
 
     /// Call it before freeing `name`. A table that was set aside from it earlier must not take it then.

@@ -1,0 +1,45 @@
+"""Grants on attached tables, while those are renamed and dropped."""
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+
+import pytest
+from harness import wait_until
+from harness.clients import new_user
+from test_attached_names import may_read
+
+
+def test_a_revoke_on_all_tables_ends_while_tables_are_renamed(lake):
+    user, is_over, renamed, listings = new_user(lake.cluster, "none")[0], threading.Event(), threading.Condition(), []
+    renamers = set()
+
+    def rename(number):
+        with closing(lake.cluster.connect()) as connection:
+            while not is_over.is_set():
+                for old, new in "ab", "ba":
+                    connection.execute(f"ALTER TABLE lake.sales.{old}{number} RENAME TO {new}{number}")
+                    with renamed:
+                        renamers.add(number)
+                        renamed.notify_all()
+
+    def outdate(request):
+        """Lets a rename end during each listing, unless they are held back."""
+        listings.append(request)
+        if len(listings) > 3:
+            is_over.set()
+        with renamed:
+            for _ in range(4):
+                renamed.wait(0.5)
+
+    for number in range(3):
+        lake.cluster.query(f"CREATE TABLE lake.sales.a{number} (n int)")
+    lake.catalog.always(lambda request: request.path.split("?")[0].endswith("/tables"), outdate)
+    with ThreadPoolExecutor(3) as threads:
+        results = threads.map(rename, range(3))
+        try:
+            wait_until(lambda: len(renamers) == 3, "each table to be renamed")
+            lake.cluster.query(f"REVOKE SELECT ON ALL TABLES IN SCHEMA lake.sales FROM {user}; ROLLBACK")
+        finally:
+            is_over.set()
+        list(results)
+    assert 2 <= len(listings) <= 3
