@@ -43,3 +43,16 @@ def test_a_revoke_on_all_tables_ends_while_tables_are_renamed(lake):
             is_over.set()
         list(results)
     assert 2 <= len(listings) <= 3
+
+
+@pytest.mark.parametrize("kind", ["TABLE", "VIEW"])
+def test_a_grant_goes_with_what_its_transaction_drops(lake, kind):
+    owner, reader = new_user(lake.cluster, "none"), new_user(lake.cluster, "none")
+    lake.cluster.query(f"GRANT CREATE ON SCHEMA lake.sales TO {owner[0]}")
+    create = f"CREATE {kind} lake.sales.old AS SELECT 1 AS n"
+    with closing(lake.cluster.connect(*owner)) as connection:
+        for statement in ("CREATE TABLE lake.sales.t AS SELECT 1 AS n", create, "BEGIN",
+                          f"GRANT SELECT ON ALL TABLES IN SCHEMA lake.sales TO {reader[0]}",
+                          f"DROP {kind} lake.sales.old", create, "COMMIT"):
+            connection.execute(statement)
+    assert may_read(lake, reader, "t") and may_read(lake, owner, "old") and not may_read(lake, reader, "old")

@@ -62,6 +62,12 @@ impl Transaction {
         self.catalog.reliances.0.lock().retain(|reliance| !is_spent(reliance));
     }
 
+    /// For an attached relation on whose ownership no change of this transaction rests any more.
+    pub(crate) fn forget_ownership_of(&self, object: &Object) {
+        let is_spent = |reliance: &Reliance| reliance.object == *object && reliance.right == Right::Ownership;
+        self.catalog.reliances.0.lock().retain(|reliance| !is_spent(reliance));
+    }
+
     /// Repeats every check so far, for a change that lands where no commit of ours can ask again.
     pub fn check_rights_again(&self) -> Result<()> {
         self.catalog.check_requester(&self.catalog.shared.ledger.root())

@@ -161,6 +161,15 @@ impl Transaction {
         self.changes = savepoint.changes.clone();
     }
 
+    /// Call it once the drop of an attached table or view has committed by itself. Changes to its rights go with it.
+    pub fn discard_pending_rights(&mut self, relation: &Object) {
+        if self.changes.acls.contains_key(relation) {
+            Arc::make_mut(&mut self.changes).acls.remove(relation);
+        }
+        self.forget_reliances_on(relation);
+        self.forget_ownership_of(relation);
+    }
+
     /// The temporary schema is not among them.
     pub fn schemas(&self) -> Vec<String> {
         let root = self.root();

@@ -142,6 +142,7 @@ impl Session {
                     }
                     outcome => outcome?,
                 }
+                self.catalog.discard_pending_rights(&table);
                 "DROP TABLE".into()
             }
             Some(

@@ -72,8 +72,12 @@ impl Session {
         let mut session = self.session_apart()?;
         session.catalog = self.catalog.apart();
         session.canceller = self.canceller();
+        let is_drop = matches!(statement.syntax(), Some(Drop { .. })) && session.catalog.contains(name);
         let outcome = session.change(statement, Vec::new()).await?;
         self.warnings.append(&mut session.warnings);
+        if is_drop {
+            self.catalog.discard_pending_rights(&Object::relation(name));
+        }
         self.catalog.catch_up_on_attached_views();
         if let Outcome::Done(tag) = outcome { self.changed(tag) } else { Ok(outcome) }
     }
