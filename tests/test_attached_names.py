@@ -246,3 +246,21 @@ def test_a_revoke_on_all_tables_reaches_one_that_is_being_renamed(lake):
         lake.cluster.query(RENAME)
         assert has_listed.is_set() and revokes[0].result() is None
     assert not may_read(lake, user, "u")
+
+
+def test_a_drop_by_name_that_is_in_doubt_keeps_our_rows_away_from_the_name(lake):
+    held = []
+    lake.catalog.always(is_rename, lambda _: (501, {}, b"{}"))
+    for sql in "CREATE TABLE lake.sales.t (n bigint)", DROP, "CREATE TABLE lake.sales.t (n bigint)", "CREATE TABLE lake.sales.u (n bigint)":
+        lake.cluster.query(sql)
+    lake.catalog.once(is_drop, lambda request: held.append(request) or (504, {}, b"{}"))
+    assert "may have been saved" in str(error_of(lake.cluster, DROP)) and held
+    lake.cluster.query(DROP)
+    lake.cluster.coordinator.restart()
+    lake.cluster.restore()
+    for sql in "CREATE TABLE lake.sales.t (n bigint)", "ALTER TABLE lake.sales.u RENAME TO t":
+        assert "may still reach the catalog" in str(error_of(lake.cluster, sql))
+    lake.make([5])
+    assert "may still reach the catalog" in str(error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (6)"))
+    lake.cluster.query("INSERT INTO lake.sales.u TABLE lake.sales.t")
+    assert lake.our_numbers("lake.sales.u") == [5]

@@ -47,7 +47,7 @@ impl Transaction {
                 Some(catalog.drop_or_rename(name, uuid, read.as_ref(), None).await?)
             }
             // A table that the catalog cannot load may still be dropped.
-            Err(_) if read.is_none() => catalog.drop_table(name).await.map(|()| None)?,
+            Err(_) if read.is_none() => catalog.drop_by_name(name, None).await.map(|()| None)?,
             Err(error) => return Err(error),
         };
         self.forget_attached(name, uuid).await?;
@@ -115,6 +115,7 @@ impl Transaction {
         if self.contains(to) || catalog.uuid_of(to).await?.is_some() {
             return Err(already_exists(to));
         }
+        catalog.check_no_drop_is_in_doubt(to, Some(uuid)).await?;
         self.forget_rights_if_replaced(from, uuid).await?;
         self.note_placer(&new).await?;
         self.tie_rights(&old, uuid, Some(&new)).await?;

@@ -70,6 +70,9 @@ pub(crate) struct Leftovers {
     /// The name that it was to get. If it has, its rights are to follow.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub new_name: Option<TableRef>,
+    /// A table that is dropped under its own name, and its UUID if that is known. The request may still be on its way.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dropped_by_name: Option<(TableRef, Option<Uuid>)>,
     /// Set once the writer has gone. Any change of the record that it sent has then landed, or never will.
     pub has_ended: bool,
     /// The record may be from a backup, and its export may have been completed since. See [`settle_restored`].

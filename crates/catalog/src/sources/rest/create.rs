@@ -53,6 +53,7 @@ impl AttachedCatalog {
         if self.uuid_of(name).await?.is_some() {
             return Err(already_exists(name));
         }
+        self.check_no_drop_is_in_doubt(name, None).await?;
         crate::sources::job_traces::permit_outside_write()?;
         let staged = match self.stage(name, &layout).await? {
             Staged::Pending(staged) => Some(staged),

@@ -68,7 +68,10 @@ impl AttachedCatalog {
             Err(error) => return Err(error),
             // Where tables cannot be renamed, there is no other way to drop one.
             Ok(Err(_)) if read.is_none() => {
-                self.last_step(name, uuid, new_name).await?;
+                match new_name {
+                    Some(new_name) => self.rename_table(name, new_name, uuid).await?,
+                    None => self.drop_by_name(name, Some(uuid)).await?,
+                }
                 // The name is also free if a rename that seemed to fail has landed since.
                 if self.uuid_under(&aside).await != Ok(Some(uuid)) {
                     return Ok(staging);
@@ -156,8 +159,23 @@ impl AttachedCatalog {
         Self { requester: None, ..self.clone() }.rename_table(aside, name, uuid).await.map(|()| true)
     }
 
+    /// For a table that cannot be set aside. If the outcome stays unknown, so does a record, which keeps the name vacant.
+    pub(crate) async fn drop_by_name(&self, name: &TableRef, uuid: Option<Uuid>) -> Result<()> {
+        let staging = Staging::new(&self.shared)?;
+        staging
+            .record(&Leftovers { dropped_by_name: Some((name.clone(), uuid)), ..Leftovers::default() })
+            .await?;
+        let outcome = self.drop_table(name).await;
+        if !outcome.as_ref().is_err_and(crate::may_have_landed)
+            && let Err(error) = staging.record(&Leftovers::default()).await
+        {
+            tracing::warn!(%error, table = %name, "cannot note that a drop has ended");
+        }
+        outcome
+    }
+
     /// Whether its files are deleted too is up to the catalog. We never ask for that.
-    pub(crate) async fn drop_table(&self, name: &TableRef) -> Result<()> {
+    async fn drop_table(&self, name: &TableRef) -> Result<()> {
         if self.drop_if_exists(name).await? { Ok(()) } else { Err(missing(name)) }
     }
 

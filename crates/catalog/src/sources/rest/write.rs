@@ -120,6 +120,7 @@ impl AttachedCatalog {
     }
 
     pub(super) async fn begin_write(&self, name: &TableRef, loaded: Loaded) -> Result<AttachedWrite> {
+        self.check_no_drop_is_in_doubt(name, Some(loaded.uuid())).await?;
         let staging = Staging::inherited_or_new(&self.shared)?;
         AttachedWrite::begin(self, name.clone(), loaded, Creation::None, HashMap::new(), staging).await
     }
