@@ -1,29 +1,21 @@
 //! Commits a statement's changes to a table in another party's catalog.
 //!
-//! A commit requires that the table's branch is still where we saw it. If another writer came first, the changes
-//! are put on top of that writer's snapshot, unless they conflict with it, and the commit is sent again.
-//!
-//! No failure proves that a commit did not land: its answer may be lost, or be that of a second copy of the
-//! request. Nor does the absence of our snapshot, which may have expired since. So after each failure we read
-//! the table, and send the commit again or give its files up only if the table's history rules it out.
+//! The write is recorded in the root before it makes any file, so that its waste is deleted however it ends.
+//! [`tries`] sends the commit until its outcome is known.
+
+mod tries;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use crossdock_datafile::WrittenFile;
 use crossdock_plan::{TableRef, WriteTarget};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use iceberg::spec::{DataFile, FormatVersion, MAIN_BRANCH, ManifestFile, Snapshot, TableMetadata};
-use iceberg::{TableRequirement, TableUpdate};
+use iceberg::spec::{DataFile, ManifestFile, Snapshot, TableMetadata};
 use parking_lot::Mutex;
-use reqwest::Method;
-use serde_json::{Value, json};
-use tokio::time::Instant;
+use tries::Try;
 
-use super::create::unconfirmed;
 use super::rewind::is_unchanged_since;
-use super::updates::{alteration, creation_of, marker_of, marking, requirements_of};
 use super::vending::{Purpose, Renewal, StageRequest};
 use super::{AttachedCatalog, Loaded, OpenTable, in_doubt};
 use crate::continuity::{CommitReceipt, Milestone, Receipt, StatementScope};
@@ -31,20 +23,14 @@ use crate::draft::{Batch, Draft};
 use crate::file_changes::NewFiles;
 use crate::layout::{built, changing, columns_of};
 use crate::manifest_writer::added_entries;
-use crate::names::{already_exists, missing, quoted};
+use crate::names::{missing, quoted};
 use crate::snapshot::new_snapshot_id;
 use crate::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
 use crate::sources::job_traces;
 use crate::sources::pins::Moment;
-use crate::sources::staging::{Leftovers, Staging, delete_all, file_name};
+use crate::sources::staging::{Leftovers, Staging};
 use crate::version::Version;
 use crate::{Table, fit, metadata};
-
-/// How long a commit is tried again while other writers come first, or the catalog does not answer.
-const COMMIT_PATIENCE: Duration = Duration::from_secs(60);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
-/// How long a commit that has landed waits for its waste to be deleted.
-const TIDYING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// If it is dropped before it has tried to commit, its files are deleted.
 pub struct AttachedWrite {
@@ -81,36 +67,6 @@ pub(super) enum Creation {
     Staged,
     /// The table has a temporary name, and is given this one after the commit.
     Renamed(TableRef),
-}
-
-/// One request to commit.
-struct Try {
-    parent: Option<i64>,
-    sequence_number: i64,
-    /// The snapshots that the table had before.
-    earlier: HashSet<i64>,
-    /// `None` unless the catalog itself has refused it. Until then it may still be on its way.
-    refusal: Option<ErrorKind>,
-}
-
-/// Why a try has not ended the commit.
-enum Setback {
-    /// No further try may be made, as when the change conflicts with another writer's.
-    Final(Error),
-    Failed(Error),
-}
-
-impl From<Error> for Setback {
-    fn from(error: Error) -> Self {
-        Self::Failed(error)
-    }
-}
-
-/// What reading the table has shown.
-enum Found {
-    Committed,
-    /// No try has landed so far. The next can be made on this.
-    Base(Box<TableMetadata>),
 }
 
 impl AttachedCatalog {
@@ -357,39 +313,6 @@ impl AttachedWrite {
         is_unchanged_since(&self.table.base, moment_ms) && self.follows(self.table.base.current_snapshot_id())
     }
 
-    async fn commit_until_settled(&mut self) -> Result<()> {
-        let may_pass = |error: &Error| {
-            matches!(error.kind, ErrorKind::Conflict | ErrorKind::StoreUnavailable | ErrorKind::Overloaded)
-        };
-        let began = Instant::now();
-        let mut pause = Duration::from_millis(20);
-        loop {
-            let failure = match self.try_commit().await {
-                Ok(()) => return Ok(()),
-                Err(Setback::Final(failure)) => return Err(failure),
-                Err(Setback::Failed(failure)) => failure,
-            };
-            let mut tries_again = may_pass(&failure);
-            if let Some(claimed) = self.undecided.last().map(|sent| sent.sequence_number) {
-                // Look at once, while the snapshots that can tell are still there.
-                match self.look().await {
-                    Ok(Found::Committed) => return Ok(()),
-                    // A commit to another branch meets every requirement, and takes our sequence number.
-                    Ok(Found::Base(table)) => {
-                        tries_again |= claimed > 0 && table.last_sequence_number() >= claimed
-                    }
-                    Err(error) if may_pass(&error) => tries_again = true,
-                    Err(error) => return Err(error),
-                }
-            }
-            if !tries_again || began.elapsed() > COMMIT_PATIENCE {
-                return Err(failure);
-            }
-            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
-            pause = (pause * 2).min(LONGEST_PAUSE);
-        }
-    }
-
     /// An insert may land on a table whose columns have changed, so its files are described as they were made.
     async fn write_manifests(&mut self, draft: &Draft) -> Result<()> {
         let table = &self.table.base;
@@ -405,161 +328,6 @@ impl AttachedWrite {
                 .push(self.table.files.write_manifest(url, format, self.snapshot_id, entries).await?);
         }
         Ok(())
-    }
-
-    /// Reads the table, and forgets the tries that can never land. Fails if it cannot rule out that one has.
-    async fn look(&mut self) -> Result<Found> {
-        let gone = || {
-            ErrorKind::UndefinedTable
-                .with(format!("table {} was dropped or renamed meanwhile", quoted(&self.table.name)))
-        };
-        let is_staged = self.creation == Creation::Staged;
-        let Some(table) = self.catalog.current_metadata(&self.table.name).await? else {
-            // A second copy of a creation that has landed is refused as a conflict, and in no other way.
-            let may_have_landed = |sent: &Try| {
-                matches!(sent.refusal, None | Some(ErrorKind::Conflict | ErrorKind::AlreadyExists))
-            };
-            if is_staged && !self.undecided.iter().any(may_have_landed) {
-                self.undecided.clear();
-                return Ok(Found::Base(Box::new(self.table.base.clone())));
-            }
-            return Err(if is_staged { missing(&self.table.name) } else { gone() });
-        };
-        if let Some(snapshot) = table.snapshot_by_id(self.snapshot_id) {
-            self.delete_tries_other_than(snapshot.manifest_list()).await;
-            return Ok(Found::Committed);
-        }
-        if table.properties().contains_key(&marker_of(self.snapshot_id)) {
-            return Ok(Found::Committed);
-        }
-        if is_staged && table.uuid() == self.table.base.uuid() {
-            return Ok(Found::Committed);
-        }
-        if table.uuid() != self.table.base.uuid() {
-            return Err(if is_staged { already_exists(&self.table.name) } else { gone() });
-        }
-        // Our manifests outlast our snapshot, until someone rewrites them.
-        if let Some(current) = table.current_snapshot().filter(|_| !self.undecided.is_empty()) {
-            let listed = self.table.files.manifest_list(current).await?;
-            if listed.iter().any(|manifest| manifest.added_snapshot_id == self.snapshot_id) {
-                return Ok(Found::Committed);
-            }
-        }
-        if !self.adds_snapshot() || self.undecided.iter().all(|sent| sent.is_absent_from(&table)) {
-            self.undecided
-                .retain(|sent| sent.refusal.is_none() && sent.parent == table.current_snapshot_id());
-            return Ok(Found::Base(Box::new(table)));
-        }
-        let message = format!(
-            "the versions of {} that would show whether the commit landed have expired",
-            quoted(&self.table.name)
-        );
-        Err(ErrorKind::UndefinedObject.with(message))
-    }
-
-    /// Writes what a commit on `base` needs, unless the two conflict. Returns the try, with its requirements and updates.
-    async fn prepare(
-        &mut self,
-        base: &TableMetadata,
-    ) -> Result<(Try, Vec<TableRequirement>, Vec<TableUpdate>)> {
-        let draft = self.table.draft();
-        if draft.only_appends() {
-            self.table.check_still_fits(&draft, base)?;
-        } else {
-            self.table.validate(&draft, base, self.needs_same_rows)?;
-        }
-        let layout = draft.layout_on(base.clone())?;
-        let (mut requirements, mut updates) = match self.creation {
-            Creation::None => alteration(base, &layout)?,
-            Creation::Staged => (vec![TableRequirement::NotExist], creation_of(base)),
-            Creation::Renamed(_) => (
-                requirements_of(base),
-                vec![TableUpdate::SetProperties { updates: self.table.base.properties().clone() }],
-            ),
-        };
-        for unmoved in super::passed_names::check(&self.table.files, base, &layout).await? {
-            if matches!(self.creation, Creation::None) && !requirements.contains(&unmoved) {
-                requirements.push(unmoved);
-            }
-        }
-        let snapshot = self.write_snapshot(&draft, &layout).await?;
-        if !draft.only_appends() && self.parents.is_empty() {
-            self.protect_files().await?;
-        }
-        let sent = Try {
-            parent: base.current_snapshot_id(),
-            sequence_number: snapshot.as_ref().map_or(0, Snapshot::sequence_number),
-            earlier: base.snapshots().map(|snapshot| snapshot.snapshot_id()).collect(),
-            refusal: None,
-        };
-        match snapshot {
-            Some(snapshot) => {
-                let reference = metadata::main_branch(base, self.snapshot_id)?;
-                updates.push(TableUpdate::AddSnapshot { snapshot });
-                updates.push(TableUpdate::SetSnapshotRef { ref_name: MAIN_BRANCH.into(), reference });
-            }
-            None => updates.extend(marking(base, self.snapshot_id)),
-        }
-        Ok((sent, requirements, updates))
-    }
-
-    async fn try_commit(&mut self) -> Result<(), Setback> {
-        let Found::Base(base) = self.look().await? else { return Ok(()) };
-        // A commit without a snapshot may still meet its requirements after it has landed. If it were sent again, the
-        // first try could land later too, and undo a change that came between. Only a new column uses up a field id for good.
-        if !self.adds_snapshot() && !self.table.draft().adds_columns() && !self.undecided.is_empty() {
-            let message = format!("the catalog did not confirm the change of {}", quoted(&self.table.name));
-            return Err(Setback::Final(ErrorKind::StoreUnavailable.with(message)));
-        }
-        let (sent, requirements, updates) = match self.prepare(&base).await {
-            Err(conflict) if conflict.kind == ErrorKind::Conflict => {
-                return Err(Setback::Final(conflict));
-            }
-            prepared => prepared?,
-        };
-        let identifier = self.catalog.identifier(&self.table.name).await?;
-        let request = json!({"identifier": identifier, "requirements": requirements, "updates": updates});
-        let route = self.catalog.route_of(&self.table.name).await?;
-        self.catalog.confirm_epoch().await?;
-
-        let number = self.undecided.len();
-        self.catalog.client.own_commits.note(self.snapshot_id);
-        self.parents.insert(sent.parent);
-        self.undecided.push(sent);
-        match self.catalog.client.change::<Value>(Method::POST, &route, Some(&request)).await {
-            Ok(answer) if answer["metadata"]["current-snapshot-id"] == self.snapshot_id => {
-                let mut snapshots = answer["metadata"]["snapshots"].as_array().into_iter().flatten();
-                let ours = snapshots.find(|snapshot| snapshot["snapshot-id"] == self.snapshot_id);
-                if let Some(list) = ours.and_then(|snapshot| snapshot["manifest-list"].as_str()) {
-                    self.delete_tries_other_than(list).await;
-                }
-                Ok(())
-            }
-            Ok(answer) if answer["metadata"]["properties"][marker_of(self.snapshot_id)].is_string() => Ok(()),
-            // Something in between may have answered in the catalog's place.
-            Ok(_) => Err(unconfirmed(&quoted(&self.table.name)).into()),
-            Err(failure) => {
-                self.undecided[number].refusal =
-                    Some(failure.kind).filter(|&kind| kind != ErrorKind::StoreUnavailable);
-                Err(failure.into())
-            }
-        }
-    }
-
-    /// Each try has a manifest list of its own. `landed` is the one that the table has.
-    async fn delete_tries_other_than(&mut self, landed: &str) {
-        let has_landed = |urls: &Vec<String>| urls.iter().any(|url| file_name(url) == file_name(landed));
-        let (kept, lost): (Vec<_>, Vec<_>) = self.files_of_tries.iter().cloned().partition(has_landed);
-        let waste = lost.concat();
-        if kept.is_empty() || waste.is_empty() {
-            return;
-        }
-        let deletion =
-            tokio::time::timeout(TIDYING_TIMEOUT, delete_all(&self.table.files.storage, &waste)).await;
-        if !matches!(deletion, Ok(Ok(()))) {
-            tracing::warn!(?deletion, "cannot delete the manifests of commits that lost a race");
-            self.lost_files = waste;
-        }
     }
 
     /// Writes the manifests and the list with which the draft follows the current snapshot of `base`.
@@ -591,29 +359,5 @@ impl AttachedWrite {
         self.files_of_tries.push(urls);
         new.write_list(base.format_version()).await?;
         Ok(Some(new.snapshot))
-    }
-}
-
-impl Try {
-    /// Whether the history of `table`, which lacks our snapshot, proves that it never had this one.
-    fn is_absent_from(&self, table: &TableMetadata) -> bool {
-        if self.sequence_number > 0 && table.format_version() != FormatVersion::V1 {
-            // Each number is given once, so ours is either still free or another snapshot's.
-            let is_taken =
-                table.snapshots().any(|snapshot| snapshot.sequence_number() == self.sequence_number);
-            return is_taken || table.last_sequence_number() < self.sequence_number;
-        }
-        // Version 1 has no sequence numbers. The branch must lead back to our parent through others' snapshots.
-        let mut next = table.current_snapshot_id();
-        for steps in 0..=table.snapshots().len() {
-            if next == self.parent {
-                // Some catalogs erase the parent of a snapshot when it expires, so having none proves little.
-                return next.is_some() || steps == 0 || self.refusal.is_some();
-            }
-            let later = next.filter(|id| !self.earlier.contains(id)).and_then(|id| table.snapshot_by_id(id));
-            let Some(later) = later else { break };
-            next = later.parent_snapshot_id();
-        }
-        false
     }
 }
