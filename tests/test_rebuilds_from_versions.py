@@ -1,10 +1,13 @@
 """A table that is rebuilt from one of its versions gives up no write that came after its transaction began."""
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, nullcontext
 from types import SimpleNamespace
 
 import psycopg
 import pytest
 from harness import wait_until
+from harness.tap import cluster_behind_a_tap
 from lake.proxy import is_commit
 
 REBUILDS = {
@@ -194,3 +197,28 @@ def test_a_truncation_that_was_rolled_back_causes_no_conflict(table):
     with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
         run("INSERT INTO t VALUES (3); SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; " + refill() + "; COMMIT")
     assert table.numbers() == [1, 1, 2, 3]
+
+
+@pytest.mark.parametrize("write", ["INSERT INTO t VALUES (2)", "UPDATE t SET n = 3"])
+def test_a_write_that_is_dated_before_the_transaction_and_lands_in_it_is_kept(start_cluster, seaweedfs, write):
+    cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    has_date, is_released = threading.Event(), threading.Event()
+
+    def hold(request):
+        if request.method == "PUT" and request.path.endswith("metadata.json"):
+            has_date.set()
+            is_released.wait(60)
+
+    with closing(cluster.connect()) as connection, ThreadPoolExecutor(1) as threads:
+        tap.rule = hold
+        written = threads.submit(cluster.query, write)
+        assert has_date.wait(60)
+        let_time_pass(cluster)
+        connection.execute("BEGIN")
+        assert connection.execute("SELECT max(version) FROM system.table_versions WHERE table_name = 't'").fetchall() == [(1,)]
+        is_released.set()
+        written.result()
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("INSERT OVERWRITE t SELECT * FROM t FOR VERSION AS OF 1; COMMIT")
+    assert cluster.value("SELECT sum(n) FROM t") == 3

@@ -17,6 +17,7 @@ use crossdock_storage::clock;
 use iceberg::spec::{Operation, SnapshotLog, TableMetadata};
 use uuid::Uuid;
 
+use crate::commit_dates::TableKey;
 use crate::history::milliseconds_of;
 use crate::names::changed_meanwhile;
 use crate::past_types::DatedColumns;
@@ -107,6 +108,15 @@ fn date_of_columns(metadata: &TableMetadata) -> i64 {
     commits.filter(|&date_ms| date_ms < first.timestamp_ms).max().unwrap_or(first.timestamp_ms)
 }
 
+/// The statement that reads a version.
+#[derive(Clone, Copy)]
+pub struct VersionReader {
+    /// When its transaction began.
+    pub began: SystemTime,
+    pub is_first_statement: bool,
+    pub stores_rows: bool,
+}
+
 impl Transaction {
     /// Call it after the rows of `table` have been discarded, whatever they were.
     pub async fn note_emptying(&mut self, name: &TableRef, table: &Table) -> Result<()> {
@@ -151,20 +161,20 @@ impl Transaction {
     }
 
     /// Call it after [`Self::note_read`]. Returns whether `table` lacks a write that another has made since the transaction
-    /// `began`. The transaction then conflicts as if that write had come after the read.
+    /// began. The transaction then conflicts as if that write had come after the read.
     ///
-    /// Fails if it has already discarded that write's rows. If the statement `stores_rows`, it may have been meant to fill
+    /// Fails if it has already discarded that write's rows. If the statement stores rows, it may have been meant to fill
     /// an attached table again, so the deletions that have committed there are undone where possible.
     pub async fn note_version_read(
         &self,
         name: &TableRef,
         table: &Table,
-        began: SystemTime,
-        stores_rows: bool,
+        reader: VersionReader,
     ) -> Result<bool> {
         let current = TableRef { version: None, ..name.clone() };
         let is_attached = name.origin != Origin::Cluster;
-        let mut missed = self.reads.lock().concurrent_writes(table, began);
+        let earliest_ms = self.earliest_concurrent_date_ms(name, reader);
+        let mut missed = self.reads.lock().concurrent_writes(table, earliest_ms);
         if missed.is_empty() {
             return Ok(false);
         }
@@ -176,7 +186,7 @@ impl Transaction {
             "That change has committed. Read the rows that it discarded FOR VERSION AS OF {}.",
             loss.last_full
         );
-        if let Some(undo) = loss.undo.filter(|_| stores_rows) {
+        if let Some(undo) = loss.undo.filter(|_| reader.stores_rows) {
             let version = format!("FOR VERSION AS OF {}", undo.to);
             match Box::pin(self.catalog.catalog_of(&current)?.undo(&current, &undo)).await {
                 Ok(true) => {
@@ -194,6 +204,15 @@ impl Transaction {
             "this version of {current} lacks a concurrent write whose rows the transaction has discarded"
         );
         Err(ErrorKind::ActiveTransaction.with(message).with_hint(hint))
+    }
+
+    /// A commit takes its date before it lands, so an earlier statement may have missed one that is dated before the
+    /// transaction. The first statement waits for such commits, and counts as beginning after them.
+    fn earliest_concurrent_date_ms(&self, name: &TableRef, reader: VersionReader) -> i64 {
+        let folder = self.folder_of(name).filter(|_| !reader.is_first_statement).map(TableKey::Folder);
+        let pending_ms =
+            folder.and_then(|folder| self.reads.lock().pending_at_start.earliest_date_ms(&folder));
+        pending_ms.unwrap_or(i64::MAX).min(milliseconds_of(reader.began) + 1)
     }
 
     fn note_missed_writes(&self, name: &TableRef, table: &Table, missed: &[&LaterWrite]) -> Result<()> {
@@ -222,10 +241,9 @@ struct CommittedLoss {
 }
 
 impl Reads {
-    fn concurrent_writes<'a>(&self, table: &'a Table, began: SystemTime) -> Vec<&'a LaterWrite> {
+    fn concurrent_writes<'a>(&self, table: &'a Table, earliest_ms: i64) -> Vec<&'a LaterWrite> {
         // A date that has not come yet is from a wrong clock, and must not block a repair until it does.
-        let meanwhile =
-            milliseconds_of(began) + 1..=milliseconds_of(clock::latest_shown() + clock::TOLERANCE);
+        let meanwhile = earliest_ms..=milliseconds_of(clock::latest_shown() + clock::TOLERANCE);
         let is_own = |write: &LaterWrite| match write.snapshot_id {
             Some(_) => self.own_commit(table, write).is_some(),
             // Any commit moves the only date that a change of columns has.

@@ -137,6 +137,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join};
 pub use history::PastVersion;
 pub use interruption::commit_unless;
+pub use later_writes::VersionReader;
 pub use layout::{NewColumn, TableDefinition};
 pub use leadership::Leadership;
 use ledger::Ledger;

@@ -17,6 +17,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::attached_views::{key_of, name_at};
+use crate::commit_dates::PendingCommits;
 use crate::draft::Draft;
 use crate::foreign::FOREIGN_GRACE;
 use crate::later_writes::OwnCommit;
@@ -63,6 +64,8 @@ pub(crate) struct Reads {
     pub own_commits: BTreeMap<(uuid::Uuid, i64), OwnCommit>,
     /// By the table's UUID, the sequence number of the earliest concurrent write that a version which it read lacks.
     pub missed_writes: BTreeMap<uuid::Uuid, i64>,
+    /// The commits that were under way when the transaction began.
+    pub pending_at_start: PendingCommits,
     /// What each committed name meant. A table is known by its folder alone, so that no files are held.
     meanings: BTreeMap<(String, String), Entry>,
 }
@@ -342,7 +345,8 @@ impl Transaction {
 
     /// Call it when a transaction begins.
     pub fn forget_reads(&mut self) {
-        self.reads = Arc::default();
+        let pending_at_start = self.catalog.shared.commit_dates.pending();
+        self.reads = Arc::new(Mutex::new(Reads { pending_at_start, ..Reads::default() }));
     }
 
     /// For a temporary table.

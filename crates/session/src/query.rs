@@ -330,8 +330,7 @@ impl Session {
             self.catalog.note_read(name);
         }
         for (name, table) in pinned.iter().filter(|(name, _)| name.version.is_some()) {
-            let began = self.times().0.into();
-            if Box::pin(self.catalog.note_version_read(name, table, began, self.stores_rows)).await? {
+            if Box::pin(self.catalog.note_version_read(name, table, self.version_reader())).await? {
                 *self.has_missed_a_write.lock() = true;
             }
         }

@@ -10,7 +10,7 @@ mod row_locks;
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
-use crossdock_catalog::{Claim, Transaction};
+use crossdock_catalog::{Claim, Transaction, VersionReader};
 use crossdock_coordinator::Charge;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -119,6 +119,14 @@ impl Session {
         }
         let statement = self.statement_began.unwrap_or_else(|| crossdock_storage::clock::now().into());
         (self.block.as_ref().and_then(|block| block.began).unwrap_or(statement), statement)
+    }
+
+    pub(crate) fn version_reader(&self) -> VersionReader {
+        VersionReader {
+            began: self.times().0.into(),
+            is_first_statement: self.block.as_ref().is_none_or(|block| block.began.is_none()),
+            stores_rows: self.stores_rows,
+        }
     }
 
     /// The time of a block's first statement stays, as the time of the transaction.
