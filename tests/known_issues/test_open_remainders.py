@@ -1,0 +1,89 @@
+"""What is left of bugs that were partly fixed. Each test asserts what should hold."""
+from contextlib import suppress
+
+import psycopg
+import pytest
+from harness import wait_until
+from harness.clock import ShiftedClock
+from lake.files import catalog_of
+from lake.proxy import is_commit, s3_error
+from test_exports import place  # noqa: F401
+from test_jobs_in_backups import run_jobs_and_roll_back, with_waiting_jobs
+from test_old_clusters import unpack  # noqa: F401
+from test_rebuilds_from_versions import let_time_pass, refill, table, transaction_before  # noqa: F401
+
+
+def is_open(bug, raises=AssertionError):
+    return pytest.mark.xfail(strict=True, raises=raises, reason=f"{bug} in journal/open-bugs.md")
+
+
+@is_open("k8b")
+@pytest.mark.parametrize("table", ["lake.sales.t"], indirect=True)
+def test_a_refused_refill_leaves_the_rows_though_another_has_written_since_the_truncation(table):  # noqa: F811
+    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run, suppress(psycopg.Error):
+        run("TRUNCATE {}")
+        table.cluster.query("INSERT INTO lake.sales.t VALUES (3)")
+        run(refill())
+    assert table.numbers()[:2] == [1, 2]
+
+
+@is_open("m1c")
+def test_a_rebuild_keeps_an_attached_commit_that_was_under_way_as_it_began(lake):
+    def begin(_):
+        let_time_pass(lake.cluster)
+        connection.execute("BEGIN")
+
+    lake.make([1])
+    with lake.cluster.connect() as connection, suppress(psycopg.errors.SerializationFailure):
+        lake.catalog.once(is_commit, begin)
+        lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+        connection.execute("INSERT OVERWRITE lake.sales.t SELECT * FROM lake.sales.t FOR VERSION AS OF 1")
+    assert lake.our_numbers() == [1, 2]
+
+
+@is_open("kn17")
+def test_an_earlier_load_with_another_tables_ids_keeps_its_values_once_a_member_is_renamed(unpack):  # noqa: F811
+    cluster = unpack("5eb2023-encodings-1")[0].restore()
+    catalog_of(cluster).load_table("public.swapped").update_schema().rename_column(("s", "a"), "c").commit()
+    assert cluster.query("SELECT s.c, s.b FROM swapped") == [(10, 20)]
+
+
+@is_open("kn17")
+def test_another_engine_reads_an_earlier_load_rightly_without_maintenance(unpack):  # noqa: F811
+    cluster = unpack("5eb2023-encodings-1")[0].restore()
+    assert catalog_of(cluster).load_table("public.swapped").scan().to_arrow()["s"].to_pylist() == [{"a": 10, "b": 20}]
+
+
+@is_open("j1g", psycopg.errors.FeatureNotSupported)
+def test_an_attached_tables_partition_column_frees_its_name(lake):
+    lake.cluster.query("CREATE TABLE lake.sales.t (n int, region text) PARTITION BY (region)")
+    lake.cluster.query("ALTER TABLE lake.sales.t RENAME region TO old_region")
+    lake.cluster.query("ALTER TABLE lake.sales.t ADD region text")
+
+
+@is_open("j3h")
+def test_a_restored_job_spares_a_later_export_though_its_destination_was_away_at_first(place, tmp_path):  # noqa: F811
+    cluster, clock, is_away = place.cluster, ShiftedClock(tmp_path), True
+    clock.move_to(minutes=10)
+    for node in cluster.nodes:
+        node.kill()
+        node.environment = node.environment | clock.environment
+    with_waiting_jobs(cluster.restore(), folder := tmp_path / "exports")
+    place.proxy.always(lambda _: is_away, lambda _: s3_error(503, "ServiceUnavailable"))
+    cluster.query(f"SUBMIT JOB 'away' AS COPY (SELECT 'monday' AS day) TO '{place.url}/day.csv'")
+    is_away = False
+    run_jobs_and_roll_back(cluster, folder, lambda: place.put("day.csv", b"day\ntuesday\n"))
+    with suppress(psycopg.errors.IoError):
+        cluster.restore().query("WAIT FOR JOB 'away'")
+    assert b"tuesday" in place.get("day.csv")
+
+
+@is_open("j3d")
+def test_a_standby_that_has_two_names_for_one_store_exits(start_cluster):
+    cluster = start_cluster(workers=0, stores=3, coordinator_options=["--standby"])
+    first, second, _ = cluster.store_urls
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
+    standby.options[1] = ",".join([first, second, ":0".join(second.rsplit(":", 1))])
+    standby.start().should_run = False
+    wait_until(lambda: not standby.is_running() or "cannot check its list of stores yet" in standby.log(), "the standby's verdict")
+    assert not standby.is_running()
