@@ -57,7 +57,7 @@ pub(crate) struct Files {
     recent: Arc<Cache<String, Bytes>>,
     /// By path. Every append to a busy table begins from the same metadata as many others.
     parsed: Arc<Cache<String, Arc<ParsedMetadata>>>,
-    /// The files that have been deleted, and may still be in a cache.
+    /// The files that have been deleted or discarded, and may still be in a cache.
     stale: Arc<Mutex<HashSet<FileTag>>>,
     /// Only a view for a table's current files uses `recent`. The others must find out which files are gone.
     uses_recent: bool,
@@ -70,7 +70,6 @@ struct ParsedMetadata {
 }
 
 /// The writes of one commit, or those by which a transaction reads its own changes.
-#[derive(Default)]
 struct WriteBuffer {
     /// By path, what has not been sent to the store.
     unsent: HashMap<String, Bytes>,
@@ -79,6 +78,16 @@ struct WriteBuffer {
     paths: Vec<String>,
     /// Present if writes outside the cluster stay in memory too. They are kept by URL.
     outside: Option<HashMap<String, Bytes>>,
+    /// See [`Files::stale`].
+    stale: Arc<Mutex<HashSet<FileTag>>>,
+}
+
+impl Drop for WriteBuffer {
+    /// Files that never reached a store are never deleted from one, so nothing else would take them out of the caches.
+    fn drop(&mut self) {
+        let unsent = self.unsent.keys().chain(self.outside.iter().flat_map(HashMap::keys));
+        self.stale.lock().extend(unsent.map(|path| FileTag::of(path)));
+    }
 }
 
 impl Files {
@@ -168,10 +177,9 @@ impl Files {
     }
 
     fn buffering(&self, free_bytes: usize, outside: Option<HashMap<String, Bytes>>) -> Self {
-        Self {
-            buffer: Some(Arc::new(Mutex::new(WriteBuffer { free_bytes, outside, ..WriteBuffer::default() }))),
-            ..self.clone()
-        }
+        let stale = self.stale.clone();
+        let buffer = WriteBuffer { unsent: HashMap::new(), free_bytes, paths: Vec::new(), outside, stale };
+        Self { buffer: Some(Arc::new(Mutex::new(buffer))), ..self.clone() }
     }
 
     pub async fn flush(&self) -> Result<()> {

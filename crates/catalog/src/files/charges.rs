@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use crossdock_plan::TableRef;
 
 use super::*;
-use crate::{Catalog, TABLES_FOLDER};
+use crate::{Append, Catalog, TABLES_FOLDER};
 
 /// Counts for each thread, so that tests beside this one do not disturb it.
 struct CountingFrees;
@@ -42,6 +42,10 @@ fn empty<K: Clone + Eq + Hash, V: Clone>(cache: &Cache<K, V>) -> (usize, usize) 
 }
 
 async fn append_texts(catalog: &Catalog, table: &TableRef, columns: usize, letters: usize) {
+    load_texts(catalog, table, columns, letters).await.commit().await.unwrap();
+}
+
+async fn load_texts(catalog: &Catalog, table: &TableRef, columns: usize, letters: usize) -> Append {
     let texts: ArrayRef = Arc::new(StringViewArray::from(vec!["a".repeat(letters), "z".repeat(letters)]));
     let rows =
         RecordBatch::try_from_iter((0..columns).map(|column| (format!("c{column}"), texts.clone()))).unwrap();
@@ -53,7 +57,7 @@ async fn append_texts(catalog: &Catalog, table: &TableRef, columns: usize, lette
     let path = format!("{}/0.parquet", append.folder());
     catalog.shared.files.storage.put(&path, bytes.clone()).await.unwrap();
     append.add_loaded_file(&path, bytes.len() as u64).await.unwrap();
-    append.commit().await.unwrap();
+    append
 }
 
 #[tokio::test]
@@ -112,4 +116,23 @@ async fn no_cache_keeps_anything_of_a_dropped_table() {
         }
     };
     assert!(tokio::time::timeout(Duration::from_secs(60), emptied).await.is_ok(), "{:?}", charges());
+}
+
+#[tokio::test]
+async fn no_manifest_of_uncommitted_changes_outlasts_its_readers() {
+    let (storage, table) = (Storage::in_memory(), TableRef::current("public", "t"));
+    crate::bootstrap(&storage).await.unwrap();
+    let catalog = Catalog::open(storage, None).await.unwrap();
+    let mut transaction = catalog.transaction();
+    transaction.add(load_texts(&catalog, &table, 20, 32).await).unwrap();
+    let preview = transaction.pin(&table).await.unwrap();
+    let manifests = &catalog.shared.files.manifests;
+    assert_ne!(manifests.charged_bytes(), 0);
+    drop((transaction, preview));
+    let emptied = async {
+        while manifests.charged_bytes() > 0 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    assert!(tokio::time::timeout(Duration::from_secs(60), emptied).await.is_ok());
 }
