@@ -1,4 +1,6 @@
 """One call on one text of hundreds of megabytes can be stopped without a restart of its worker."""
+import hashlib
+
 import psycopg
 import pytest
 
@@ -34,6 +36,12 @@ def test_a_long_text_is_changed_as_its_parts_are(cluster):
         assert cluster.query(sql) == [(True,)] * 3, call
     assert cluster.value("SELECT replace(repeat('a', 3000001), 'aaa', '')") == "a"
     assert cluster.value("SELECT reverse('a' || repeat('é', 2000000) || 'b') = 'b' || repeat('é', 2000000) || 'a'")
+
+
+@pytest.mark.parametrize("part, inner, outer", [("é😀a", 1, 300_001), ("a", 1, 1 << 21), ("éa", 400_001, 3), ("éa", 400_001, -1), ("", 1, 1 << 30)])
+def test_a_long_repetition_has_every_letter(cluster, part, inner, outer):
+    sql = f"SELECT md5(repeat(repeat(part, {inner}), n)) FROM (VALUES ('{part}', {outer})) AS t(part, n)"
+    assert cluster.value(sql) == hashlib.md5((part * inner * outer).encode()).hexdigest()
 
 
 def test_a_cancel_during_an_ilike_on_a_huge_text_restarts_no_worker(start_cluster):

@@ -20,3 +20,8 @@ The same entry named lists whose huge values lie together. That did not repeat, 
 **Test.** `tests/test_huge_texts.py`.
 
 **Found by** our own list of known issues, and reproduced by timing 26 calls on huge values.
+
+## Passes that were left (ci3)
+
+On a machine with a load of 80 to 200, the case of `replace` restarted its worker in two runs. The first guess was `repeat`, which the library built and then copied, and the validation of the result.
+Both now see a stop, but the test still failed. The cause was the bound on the result's size, which counted 400 million matches in one pass. On an idle machine that took just under the watchdog's limit. The count now ends at a stop.

@@ -12,6 +12,7 @@ use crate::cast::{cast_bytes, try_cast};
 use crate::json;
 use crate::kernels::temporal::{TIMESTAMP, interval_length};
 use crate::kernels::text::variable_bytes;
+use crate::stop;
 use crate::value::Value;
 
 /// What each element of a list takes, at most, beyond its variable bytes.
@@ -50,7 +51,7 @@ pub(super) fn result_bytes(
         }
         ("replace", [text, from, to]) => total(&|row| match length(to, row) - length(from, row) {
             growth @ 1.. => {
-                length(text, row) + growth * string(text, row).matches(string(from, row)).count() as i128
+                length(text, row) + growth * count_until_stopped(string(text, row).matches(string(from, row)))
             }
             _ => length(text, row),
         }),
@@ -79,7 +80,7 @@ pub(super) fn result_bytes(
             all_arguments() + total(&|row| length(separator, row) * rest.len() as i128)
         }
         ("format", [template, ..]) => total(&|row| {
-            let specifiers = string(template, row).matches('%').count() as i128;
+            let specifiers = count_until_stopped(string(template, row).matches('%'));
             let longest = arguments.iter().map(|argument| length(argument, row)).max().unwrap_or(0);
             length(template, row)
                 + specifiers * (2 * longest).max(128)
@@ -128,7 +129,13 @@ pub(super) fn result_bytes(
         }
         _ => 0,
     };
+    stop::check()?;
     Ok(usize::try_from(bytes).unwrap_or(usize::MAX))
+}
+
+/// The count is too low if the work is stopped, so the caller must check that again.
+fn count_until_stopped(matches: impl Iterator) -> i128 {
+    matches.enumerate().take_while(|(index, _)| index % 4096 != 4095 || stop::check().is_ok()).count() as i128
 }
 
 /// For results that are counted once they are made, because their size is hard to foresee and has a small bound.

@@ -1,11 +1,13 @@
 //! Applies a function to one huge text in pieces, so that a stop is seen in between.
 
+use std::borrow::Cow;
+use std::iter::repeat_n;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, StringViewArray, StringViewBuilder};
+use arrow::array::{AsArray, StringViewArray, make_view};
 use arrow::buffer::Buffer;
 use arrow::compute::cast;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Int64Type};
 use crossdock_protocol::{ErrorKind, Result};
 
 use crate::stop;
@@ -20,19 +22,32 @@ pub(crate) fn apply(
     rows: usize,
     kernel: impl Fn(Vec<Value>) -> Result<Value>,
 ) -> Result<Value> {
-    if rows != 1 || !matches!(function, "upper" | "lower" | "translate" | "reverse" | "replace") {
+    if rows != 1 || !matches!(function, "upper" | "lower" | "translate" | "reverse" | "replace" | "repeat") {
         return kernel(arguments);
     }
     let text = only_text(&arguments[0]).unwrap_or_default();
-    if text.len() <= PIECE_BYTES {
+    let times = if function == "repeat" { only_count(&arguments[1]) } else { 1 };
+    let bytes = text.len().saturating_mul(times);
+    if bytes <= PIECE_BYTES {
         return kernel(arguments);
+    }
+    let mut result = String::with_capacity(checked_length(function, bytes)?);
+    if function == "repeat" {
+        let few = (PIECE_BYTES / text.len()).max(1);
+        let block = if few == 1 { Cow::Borrowed(text) } else { Cow::Owned(text.repeat(few)) };
+        for piece in
+            repeat_n(&*block, times / few).chain([&block[..times % few * text.len()]]).flat_map(pieces)
+        {
+            stop::check()?;
+            result.push_str(piece);
+        }
+        return as_value(function, result, &arguments);
     }
     let pieces: Box<dyn Iterator<Item = &str>> = match function {
         "reverse" => Box::new(pieces(text).collect::<Vec<_>>().into_iter().rev()),
         "replace" => Box::new(pieces_ending_in(text, only_text(&arguments[1]).unwrap_or_default())),
         _ => Box::new(pieces(text)),
     };
-    let mut result = Vec::with_capacity(text.len());
     for piece in pieces {
         stop::check()?;
         let mut arguments = arguments.clone();
@@ -41,15 +56,32 @@ pub(crate) fn apply(
         let part = kernel(arguments)?.map(|array| Ok(cast(array, &DataType::Utf8View)?))?;
         // If another argument is null, so is every piece's result.
         let Some(text) = only_text(&part) else { return Ok(part) };
-        result.extend_from_slice(text.as_bytes());
+        result.push_str(text);
     }
-    result.shrink_to_fit();
-    let length = u32::try_from(result.len())
-        .map_err(|_| ErrorKind::TooComplex.with(format!("the result of {function} is too long")))?;
-    let mut builder = StringViewBuilder::with_capacity(1);
-    let block = builder.append_block(Buffer::from_vec(result));
-    builder.try_append_view(block, 0, length)?;
-    Ok(Value { array: Arc::new(builder.finish()), constant: arguments.iter().all(|value| value.constant) })
+    as_value(function, result, &arguments)
+}
+
+fn checked_length(function: &str, bytes: usize) -> Result<usize> {
+    match i32::try_from(bytes) {
+        Ok(_) => Ok(bytes),
+        Err(_) => Err(ErrorKind::TooComplex.with(format!("the result of {function} is too long"))),
+    }
+}
+
+/// Neither copies nor validates `text`, since either would be one more pass that sees no stop.
+fn as_value(function: &str, mut text: String, arguments: &[Value]) -> Result<Value> {
+    checked_length(function, text.len())?;
+    text.shrink_to_fit();
+    let views = vec![make_view(text.as_bytes(), 0, 0)];
+    let buffers = Arc::from([Buffer::from_vec(text.into_bytes())]);
+    // SAFETY: the only view spans the whole of the only buffer, which was a `String`.
+    let array = unsafe { StringViewArray::new_unchecked(views.into(), buffers, None) };
+    Ok(Value { array: Arc::new(array), constant: arguments.iter().all(|value| value.constant) })
+}
+
+fn only_count(value: &Value) -> usize {
+    let count = value.array.as_primitive::<Int64Type>().iter().next().flatten();
+    count.and_then(|count| count.try_into().ok()).unwrap_or(0)
 }
 
 fn only_text(value: &Value) -> Option<&str> {
