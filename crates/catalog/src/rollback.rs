@@ -10,7 +10,7 @@ use crate::commit_dates::{CommitDate, TableKey};
 use crate::files::refused;
 use crate::layout::{built, changing_at, columns_of};
 use crate::metadata::main_branch;
-use crate::names::changed_meanwhile;
+use crate::names::{changed_meanwhile, quoted};
 use crate::past_types::DatedColumns;
 use crate::version::find_snapshot;
 use crate::{Transaction, past_types};
@@ -35,12 +35,29 @@ impl Transaction {
             let after = built(builder.set_ref(MAIN_BRANCH, main_branch(before, snapshot.snapshot_id())?))?;
             update.write(catalog, after).await?;
             let commit = turn.commit(std::slice::from_ref(&update.path), |root| {
+                self.changes.check_watched(root)?;
                 let fixed = date.fix()?;
                 update.apply(catalog, root, Duration::ZERO).map(|()| fixed)
             });
             commit.await.map(drop)
         };
         catalog.shared.commit_dates.commit([TableKey::Folder(pointer.folder.clone())].into(), attempt).await
+    }
+
+    /// For a transaction that keeps its snapshot after it has rolled the table back. That snapshot lacks its own change.
+    pub fn note_outdated_by_rollback(&mut self, name: &TableRef) {
+        let folder = self.folder_of(name);
+        self.rolled_back.extend(folder);
+    }
+
+    pub(crate) fn check_not_outdated_by_rollback(&self, name: &TableRef, folder: &str) -> Result<()> {
+        if name.version.is_none() && self.rolled_back.contains(folder) {
+            let message =
+                format!("this transaction's snapshot is older than its rollback of {}", quoted(name));
+            let hint = "The rollback has committed. Call it before BEGIN, or under READ COMMITTED.";
+            return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
+        }
+        Ok(())
     }
 }
 

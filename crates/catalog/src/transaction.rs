@@ -43,6 +43,8 @@ pub struct Transaction {
     pub(crate) snapshot: Option<Arc<Root>>,
     /// What that snapshot has read outside the cluster.
     pub(crate) pins: Option<Arc<Pins>>,
+    /// The folders of the tables that this transaction has rolled back since that snapshot.
+    pub(crate) rolled_back: BTreeSet<String>,
     pub(crate) changes: Arc<Changes>,
     /// Clones share it, since a rollback to a savepoint does not make the client forget what it saw.
     pub(crate) reads: Arc<Mutex<Reads>>,
@@ -117,6 +119,7 @@ impl Catalog {
             catalog: Self { reliances: Default::default(), ..self.clone() },
             snapshot: None,
             pins: None,
+            rolled_back: BTreeSet::new(),
             changes: Arc::default(),
             reads: Arc::default(),
             actor: None,
@@ -131,11 +134,13 @@ impl Transaction {
     pub fn take_snapshot(&mut self) {
         self.snapshot = Some(self.catalog.shared.ledger.root());
         self.pins = Some(Arc::new(Pins::new(self.root())));
+        self.rolled_back.clear();
     }
 
     pub fn release_snapshot(&mut self) {
         self.snapshot = None;
         self.pins = None;
+        self.rolled_back.clear();
     }
 
     /// For a statement that has pinned all that it reads, but for its `target`. The snapshot shows what it did, but keeps
@@ -258,6 +263,7 @@ impl Transaction {
     pub fn pin<'a>(&'a self, name: &'a TableRef) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
         Box::pin(async move {
             let Some(Entry::Table(named)) = self.entry(name) else { return Ok(None) };
+            self.check_not_outdated_by_rollback(name, &named.folder)?;
             let base = self.committed_pointer(name, &named);
             base.iter().for_each(|pointer| self.track_table(name, pointer));
             let table = match (self.changes.drafts.get(&named.folder), base) {

@@ -92,10 +92,17 @@ fn moment_of(moment: &ast::Expr, context: &Context) -> Result<Option<ScalarValue
             ControlFlow::Break(())
         });
     }
+    // A time that is written out in a view names one version, whoever reads it. Functions follow the reader's zone.
+    let calls = ast::visit_expressions(moment, |part| match part {
+        ast::Expr::Function(_) => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    });
+    let zone_of_literals = typing::zone::of_literals();
     let context = Context {
         tables: Default::default(),
         result_types: None,
-        zone_of_literals: typing::zone::of_literals(),
+        time_zone: zone_of_literals.clone().filter(|_| calls.is_continue()).or(context.time_zone.clone()),
+        zone_of_literals,
         ..context.clone()
     };
     let bound = crate::bind(&statement, &context).map_err(|error| Error { position: None, ..error })?;

@@ -3,13 +3,13 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::ops::ControlFlow::Continue;
+use std::ops::ControlFlow::{self, Continue};
 
 use arrow::datatypes::DataType;
 use chrono::{NaiveDate, TimeDelta};
 use crossdock_plan::has_part;
 use crossdock_protocol::Result;
-use crossdock_sql::ast::{self, CastKind, Expr};
+use crossdock_sql::ast::{self, CastKind, Expr, Visit, Visitor};
 use datafusion_common::ScalarValue;
 
 use super::declarations::{literal, quoted};
@@ -21,25 +21,18 @@ impl Session {
     pub(super) fn with_literals_settled(&self, query: &str) -> Result<String> {
         let now = self.now_as_text()?;
         let mut settled = BTreeMap::new();
-        let Continue(()) = ast::visit_expressions(&parse_query(query)?, |value| {
-            let (literals, data_type) = match value {
-                Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
-                    (literals_in(expr), data_type)
-                }
-                Expr::TypedString(typed) => (vec![&typed.value], &typed.data_type),
-                _ => return Continue(()),
+        let mut settle = TypedLiterals(|written: &ast::ValueWithSpan, data_type: &ast::DataType| {
+            let ast::ValueWithSpan { value: ast::Value::SingleQuotedString(text), span } = written else {
+                return;
             };
-            for ast::ValueWithSpan { value, span } in literals {
-                let ast::Value::SingleQuotedString(text) = value else { continue };
-                let text = match data_type {
-                    ast::DataType::Regclass => self.name_with_schema(text),
-                    _ if is_for_times(data_type) => moment_named(text, &now),
-                    _ => None,
-                };
-                settled.extend(text.map(|text| (span.start.column, (span.end.column, literal(&text)))));
-            }
-            Continue::<Infallible>(())
+            let text = match data_type {
+                ast::DataType::Regclass => self.name_with_schema(text),
+                _ if is_for_times(data_type) => moment_named(text, &now),
+                _ => None,
+            };
+            settled.extend(text.map(|text| (span.start.column, (span.end.column, literal(&text)))));
         });
+        let Continue(()) = parse_query(query)?.visit(&mut settle);
         Ok(spliced(query, settled))
     }
 
@@ -88,6 +81,33 @@ pub(crate) fn spliced(query: &str, mut replacements: BTreeMap<u64, (u64, String)
         }
     }
     result
+}
+
+/// Shows its function each literal whose type the syntax gives.
+struct TypedLiterals<F>(F);
+
+impl<F: FnMut(&ast::ValueWithSpan, &ast::DataType)> Visitor for TypedLiterals<F> {
+    type Break = Infallible;
+
+    fn pre_visit_expr(&mut self, value: &Expr) -> ControlFlow<Infallible> {
+        match value {
+            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, .. } => {
+                literals_in(expr).into_iter().for_each(|written| self.0(written, data_type))
+            }
+            Expr::TypedString(typed) => self.0(&typed.value, &typed.data_type),
+            _ => {}
+        }
+        Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &ast::TableFactor) -> ControlFlow<Infallible> {
+        if let ast::TableFactor::Table { version: Some(ast::TableVersion::TimestampAsOf(moment)), .. } = table
+        {
+            let data_type = ast::DataType::Timestamp(None, ast::TimezoneInfo::Tz);
+            literals_in(moment).into_iter().for_each(|written| self.0(written, &data_type));
+        }
+        Continue(())
+    }
 }
 
 /// Those that a cast of `value` gives their type.

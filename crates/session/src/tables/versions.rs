@@ -102,6 +102,9 @@ impl Session {
             ErrorKind::InvalidArgument.with("a version is a number, or a tag or a branch in single quotes")
         };
         self.catalog.roll_back_table(name, &version.ok_or_else(invalid)?).await?;
+        if self.is_in_repeatable_block() && self.catalog.has_snapshot() {
+            self.catalog.note_outdated_by_rollback(name);
+        }
         self.changed("CALL")
     }
 

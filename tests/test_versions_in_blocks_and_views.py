@@ -1,0 +1,52 @@
+"""Rollbacks to a version inside a transaction, and views of a version."""
+import psycopg
+import pytest
+
+
+@pytest.fixture
+def table(cluster, request):
+    """It has two versions: 1, and then 1 and 2."""
+    name = f"versioned_{abs(hash(request.node.name))}"
+    cluster.query(f"CREATE TABLE {name} AS SELECT 1 AS n")
+    cluster.query(f"INSERT INTO {name} VALUES (2)")
+    return name
+
+
+@pytest.mark.parametrize("procedure", ["rollback_to_version", "expire_versions"])
+def test_for_update_protects_a_call(cluster, table, procedure):
+    with cluster.connect() as session:
+        session.execute(f"BEGIN; SELECT * FROM {table} FOR UPDATE")
+        cluster.query(f"INSERT INTO {table} VALUES (3)")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            session.execute(f"CALL {procedure}({table}, 1)")
+        assert cluster.query(f"SELECT n FROM {table} ORDER BY n") == [(1,), (2,), (3,)]
+        assert cluster.query(f"SELECT n FROM {table} FOR VERSION AS OF 1") == [(1,)]
+        session.execute(f"ROLLBACK; BEGIN; SELECT * FROM {table} FOR UPDATE; CALL {procedure}({table}, 1); COMMIT")
+
+
+@pytest.mark.parametrize("use", ["TABLE {}", "DELETE FROM {} WHERE n = 1", "CREATE TEMP TABLE copied AS TABLE {}"])
+def test_a_snapshot_that_lacks_its_own_rollback_is_not_read(cluster, table, use):
+    with cluster.connect() as session:
+        session.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; CALL rollback_to_version({table}, 1)")
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="older than its rollback"):
+            session.execute(use.format(table))
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="had already committed"):
+            session.execute("ROLLBACK")
+        assert session.execute(f"TABLE {table}").fetchall() == [(1,)]
+
+
+def test_read_committed_sees_its_own_rollback(cluster, table):
+    with cluster.connect() as session:
+        session.execute(f"BEGIN; CALL rollback_to_version({table}, 1)")
+        assert session.execute(f"TABLE {table}").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("moment", ["timestamp '{}'", "'{}'::timestamp + interval '0 s'", "'{}'", "'now'", "('now')"])
+def test_a_view_of_a_written_time_shows_everyone_the_same_version(cluster, table, moment):
+    moment = moment.format(cluster.value("SELECT localtimestamp"))
+    cluster.query(f"CREATE VIEW {table}_then AS SELECT sum(n) FROM {table} FOR TIMESTAMP AS OF {moment}")
+    assert cluster.value(f"TABLE {table}_then") == 3
+    cluster.query(f"INSERT INTO {table} VALUES (3)")
+    for zone in "UTC", "America/New_York", "Asia/Tokyo":
+        with cluster.connect(options=f"-c TimeZone={zone}") as reader:
+            assert reader.execute(f"TABLE {table}_then").fetchall() == [(3,)]
