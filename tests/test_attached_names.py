@@ -264,3 +264,20 @@ def test_a_drop_by_name_that_is_in_doubt_keeps_our_rows_away_from_the_name(lake)
     assert "may still reach the catalog" in str(error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (6)"))
     lake.cluster.query("INSERT INTO lake.sales.u TABLE lake.sales.t")
     assert lake.our_numbers("lake.sales.u") == [5]
+
+
+@either_statement
+@pytest.mark.parametrize("following, left", [("DROP TABLE IF EXISTS lake.sales.t", []),
+                                             ("CREATE TABLE IF NOT EXISTS lake.sales.t (n int)", ["t"])], ids=["then drop", "then create"])
+def test_a_late_copy_of_a_successful_statements_request_is_settled(lake, statement, following, left):
+    lake.make([1])
+    held, answers = [], []
+    lake.catalog.once(is_rename, lambda request: held.append(request) or (500, {}, b"{}"))
+    lake.cluster.query(statement)
+    lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 5 AS n")
+    # It lands at the last moment, so that the cleaner has no time to give the name back.
+    lake.catalog.once(lambda request: request.path.endswith("/tables/t"), lambda _: answers.append(held[0].forward()))
+    lake.cluster.query(following)
+    assert answers[0][0] < 300
+    assert [name for name in names(lake) if name != "u"] == left
+    assert not left or lake.our_numbers() == [5]

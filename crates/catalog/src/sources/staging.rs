@@ -121,6 +121,8 @@ pub(crate) struct Stagings {
     storages: Mutex<HashMap<Uuid, Storage>>,
     /// The drops and renames that have left nothing to do, though their records are still watched.
     complete: Mutex<HashSet<Uuid>>,
+    /// The drops and renames of which a request to set the table aside may still land, even if they are complete.
+    repeated: Mutex<HashSet<Uuid>>,
     /// Wakes the cleaner.
     ended: Notify,
     /// Wakes the statements that wait for another's end.
@@ -130,6 +132,14 @@ pub(crate) struct Stagings {
 impl Stagings {
     pub fn is_complete(&self, id: Uuid) -> bool {
         self.complete.lock().contains(&id)
+    }
+
+    pub fn may_have_table_aside(&self, id: Uuid) -> bool {
+        !self.is_complete(id) || self.repeated.lock().contains(&id)
+    }
+
+    pub fn note_repeated_request(&self, id: Uuid) {
+        self.repeated.lock().insert(id);
     }
 
     pub async fn until_ended(&self, id: Uuid) {
@@ -404,6 +414,7 @@ impl Cleaner {
             return Ok(());
         }
         self.shared.stagings.storages.lock().retain(|id, _| retired.iter().all(|(gone, _)| *gone != id));
+        self.shared.stagings.repeated.lock().retain(|id| retired.iter().all(|(gone, _)| *gone != id));
         self.shared.stagings.complete.lock().retain(|id| retired.iter().all(|(gone, _)| *gone != id));
         let commit = self.shared.ledger.commit(|root| {
             retired.iter().for_each(|(id, _)| _ = root.leftovers.remove(id));

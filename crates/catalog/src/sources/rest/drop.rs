@@ -54,7 +54,7 @@ impl AttachedCatalog {
         };
         let set_aside = async {
             staging.record_unless(&record, refuse_rival).await?;
-            self.set_aside(name, &aside, uuid).await
+            self.set_aside(&staging, name, &aside, uuid).await
         };
         match set_aside.await {
             Ok(Ok(())) => {}
@@ -100,7 +100,13 @@ impl AttachedCatalog {
     }
 
     /// The inner error means that the catalog does not rename this table.
-    async fn set_aside(&self, name: &TableRef, aside: &TableRef, uuid: Uuid) -> Result<Result<()>> {
+    async fn set_aside(
+        &self,
+        staging: &Staging,
+        name: &TableRef,
+        aside: &TableRef,
+        uuid: Uuid,
+    ) -> Result<Result<()>> {
         let mut pauses = RENAME_PAUSES.into_iter();
         loop {
             self.permit_change().await?;
@@ -113,6 +119,8 @@ impl AttachedCatalog {
                 Ok(Err(refusal)) if refusal.kind == ErrorKind::AlreadyExists => changed_meanwhile(name),
                 outcome => return outcome,
             };
+            // A gateway may have given that answer, and still deliver the request.
+            self.shared.stagings.note_repeated_request(staging.id);
             let pause = pauses.next();
             tokio::time::sleep(pause.unwrap_or_default()).await;
             if self.uuid_under(name).await.map_err(|error| may_stay_aside(error, aside))? != Some(uuid) {

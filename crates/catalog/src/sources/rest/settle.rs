@@ -118,7 +118,7 @@ impl AttachedCatalog {
     async fn settle_all(&self, records: Vec<(Uuid, Leftovers)>) -> Result<()> {
         for (id, record) in records {
             self.shared.stagings.until_ended(id).await;
-            if !self.shared.stagings.is_complete(id) {
+            if self.shared.stagings.may_have_table_aside(id) {
                 Box::pin(self.settle(id, &record)).await?;
             }
         }
@@ -127,7 +127,7 @@ impl AttachedCatalog {
 
     fn unsettled_records_of(&self, name: &TableRef) -> Vec<(Uuid, Leftovers)> {
         let mut records = self.records(|record| self.is_same_table(record.true_name.as_ref(), name));
-        records.retain(|(id, _)| !self.shared.stagings.is_complete(*id));
+        records.retain(|(id, _)| self.shared.stagings.may_have_table_aside(*id));
         records
     }
 
