@@ -57,3 +57,29 @@ def test_what_only_an_unsampled_file_has_does_not_vanish(lake, tmp_path, ending,
 @pytest.mark.parametrize("ending, usual, wider", [("csv", "n\n1\n", "n,\n1,\n"), ("parquet", {"n": [1]}, {"n": [1], "extra": pa.array([None], pa.int64())})])
 def test_an_unsampled_column_without_values_is_not_missed(lake, tmp_path, ending, usual, wider):  # noqa: F811
     assert lake.query(f"SELECT * FROM '{folder_with_an_unsampled_file(tmp_path, ending, usual, wider)}'") == [(1,)] * 300
+
+
+@pytest.mark.parametrize("ending, usual, wider", [
+    ("csv", "n,m\n1,1\n", "n,m,extra\n1,1,2\n"), ("parquet", {"n": [1], "m": [1]}, {"n": [1], "m": [1], "extra": [2]}),
+    ("json", '{"n":1,"m":1}', '{"n":1,"m":1,"extra":2}'),
+])
+@pytest.mark.parametrize("star", ["*", "* EXCLUDE (m)", "* REPLACE (0 AS m)"])
+def test_every_kind_of_star_misses_an_unsampled_column_if_it_is_used_whole(lake, table, tmp_path, ending, usual, wider, star):  # noqa: F811
+    folder = folder_with_an_unsampled_file(tmp_path, ending, usual, wider)
+    rows = f"SELECT {star} FROM '{folder}'"
+    lake.query(f"CREATE VIEW {table}_view AS SELECT DISTINCT {star} FROM '{folder}'")
+    whole_uses = [
+        rows, f"SELECT count(*) FROM {table}_view", f"WITH w AS (SELECT * FROM '{folder}') SELECT {star} FROM w",
+        f"SELECT * FROM ({rows}) t JOIN (VALUES (1)) v(n) USING (n)", f"{rows} UNION ALL {rows} ORDER BY 1",
+        f"SELECT count(*) FROM ({rows} UNION {rows}) t", f"SELECT count(*) FROM ({rows} INTERSECT {rows}) t",
+        f"SELECT t::text FROM ({rows}) t", f"CREATE TABLE {table} AS {rows}"]
+    for query in whole_uses:
+        with pytest.raises(psycopg.Error, match='"extra"'):
+            lake.query(query)
+    # JSON refuses a new key under any `*`.
+    if ending != "json":
+        assert lake.value(f"SELECT sum(n) FROM ({rows}) t") == 300
+    write(folder / f"001.{ending}", usual)
+    for query in whole_uses:
+        lake.query(query)
+    lake.query(f"DROP VIEW {table}_view")

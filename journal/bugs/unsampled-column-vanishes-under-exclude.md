@@ -1,13 +1,18 @@
 # An unsampled column vanishes under `* EXCLUDE`
 
-Wrong answer (k2g). Open.
+Wrong answer (k2g). Fixed.
 
-**How it showed.** A column that only an unsampled file has is an error under `*`, but is left out under `* EXCLUDE` and `* REPLACE`.
+**How it showed.** A column that only an unsampled file has was an error under `*`, but was left out under `* EXCLUDE` and `* REPLACE`.
 
-**Cause.** A scan looks for new columns only if it reads all that are known.
+**Cause.** A scan looked for new columns only if it read all that are known.
 
-**A fix was undone.** 82c5ea49 had the binder say what a star leaves out. A view with `DISTINCT *` over JSON then lost a key in silence (k7a), and named columns over `* REPLACE` failed (k7e).
+**Fix.** The binder follows each `*` through subqueries, views and unions. If it reaches the result, `DISTINCT`, a grouping, a set operation or a whole row, the columns that it omits count as read.
+The rule only adds to the old one.
 
-**Test.** An expected failure in `tests/known_issues/test_open_crossings.py`.
+**Cost.** Such a folder needs `union_by_name`, or named columns.
+
+**A first fix was undone.** 82c5ea49 counted omitted columns wherever the `*` stood, so named columns over `* REPLACE` failed (k7e). It also ignored a view's own `*`, so one with `DISTINCT *` lost a key in silence (k7a).
+
+**Test.** `test_every_kind_of_star_misses_an_unsampled_column_if_it_is_used_whole` in `tests/test_beyond_the_sample.py`, which has both regressions.
 
 **Found by** the outside test of 83278c60.

@@ -4,8 +4,7 @@ from decimal import Decimal
 
 import psycopg
 import pytest
-from lake.files import REFUSED, answer, lake  # noqa: F401
-from test_beyond_the_sample import folder_with_an_unsampled_file
+from lake.files import lake  # noqa: F401
 from test_clocks import with_shifted_clock
 
 
@@ -20,13 +19,6 @@ def test_a_product_of_given_digits_is_whole_or_refused(start_cluster):
     with suppress(psycopg.errors.NumericValueOutOfRange):
         cluster.query("UPDATE t SET balance = balance * coalesce(rate, 1 / 3.0)")
         assert cluster.value("SELECT balance FROM t") == Decimal("0.12962962846296288")
-
-
-@is_open("k2g")
-def test_an_unsampled_column_does_not_vanish_under_exclude(lake, tmp_path):  # noqa: F811
-    folder = folder_with_an_unsampled_file(tmp_path, "parquet", {"n": [1], "m": [1]}, {"n": [1], "m": [1], "extra": [7]})
-    rows = answer(lake, f"SELECT * EXCLUDE (m) FROM '{folder}'")
-    assert rows == REFUSED or any(7 in row for row in rows)
 
 
 @is_open("k7c")

@@ -160,6 +160,7 @@ impl Table {
             format,
             trusts_statistics: self.trusts_statistics(),
             starred_names: None,
+            omitted_from_star: 0,
         }
     }
 

@@ -387,11 +387,14 @@ pub struct TableFiles {
     /// Given if the query has a `*` over files whose columns were inferred, so that any other column is an error. The
     /// scan may read fewer than these.
     pub starred_names: Option<Vec<String>>,
+    /// How many of those the `*` leaves out, by `EXCLUDE` or `REPLACE`.
+    #[serde(default)]
+    pub omitted_from_star: usize,
 }
 
 impl TableFiles {
     pub fn new(access: Access, format: FileFormat) -> Self {
-        Self { access, format, trusts_statistics: false, starred_names: None }
+        Self { access, format, trusts_statistics: false, starred_names: None, omitted_from_star: 0 }
     }
 }
 
@@ -409,9 +412,12 @@ pub struct Scan {
 }
 
 impl Scan {
-    /// Whether it reads all of a [`*`](TableFiles::starred_names), whose user would miss any other column.
-    pub fn reads_whole_star(&self) -> bool {
-        self.files.starred_names.as_ref().is_some_and(|names| self.columns.len() >= names.len())
+    /// The [sampled names](TableFiles::starred_names), if it reads all of a `*`, whose user would miss any other column.
+    pub fn whole_star(&self) -> Option<&[String]> {
+        self.files
+            .starred_names
+            .as_deref()
+            .filter(|names| self.columns.len() + self.files.omitted_from_star >= names.len())
     }
 }
 

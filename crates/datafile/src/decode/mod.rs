@@ -37,7 +37,7 @@ use parquet::file::metadata::ColumnChunkMetaData;
 pub(crate) use self::evolution::{FILLED_LEAF_BYTES, all_leaves, defaults, evolved, field_id, fits, leaves};
 pub use self::evolution::{may_be_exported_uuid, may_convert, widens};
 pub use self::recording::{CacheFiller, CachedColumns};
-pub(crate) use self::unsampled::unsampled_column;
+pub(crate) use self::unsampled::{is_omitted, unsampled_column};
 pub use self::validation::merged_folder;
 pub(crate) use self::validation::{check_against_folder, check_declared_limit};
 use crate::calendar::LegacyCalendar;

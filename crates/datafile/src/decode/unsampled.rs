@@ -8,10 +8,10 @@ use super::evolution::place_of;
 use crate::Footer;
 
 impl Footer {
-    /// Looks at the structs that `columns` read whole, and with `is_whole_star` at the file's own columns too.
-    pub(crate) fn refuse_unsampled(&self, columns: &[TableColumn], is_whole_star: bool) -> Result<()> {
+    /// Looks at the structs that `columns` read whole, and at the file's own columns if all of a `star` is read.
+    pub(crate) fn refuse_unsampled(&self, columns: &[TableColumn], star: Option<&[String]>) -> Result<()> {
         let refusal = |name| Err(unsampled_column(name).context(format_args!("cannot read {}", self.file)));
-        let mut is_missed = vec![is_whole_star; self.fields().len()];
+        let mut is_missed = vec![true; self.fields().len()];
         for column in columns.iter().filter(|column| column.scan.is_inferred) {
             let Some(field) = self.locate(column) else { continue };
             is_missed[field] = false;
@@ -19,7 +19,12 @@ impl Footer {
                 return refusal(name);
             }
         }
-        let missed = (0..is_missed.len()).find(|&field| is_missed[field] && !self.has_only_nulls(field));
+        let Some(star) = star else { return Ok(()) };
+        let missed = (0..is_missed.len()).find(|&field| {
+            is_missed[field]
+                && !is_omitted(self.fields()[field].name(), star, columns)
+                && !self.has_only_nulls(field)
+        });
         missed.map_or(Ok(()), |field| refusal(self.fields()[field].name()))
     }
 }
@@ -39,6 +44,12 @@ fn unsampled_member<'a>(stored: &'a DataType, column: &TableColumn) -> Option<&'
         (_, DataType::Map(..), [_, child]) => unsampled_member(map_parts(stored)?[1], child),
         _ => None,
     }
+}
+
+/// Whether `name`, which no column has taken, is one of those of the `star` that `columns` omit.
+pub(crate) fn is_omitted(name: &str, star: &[String], columns: &[TableColumn]) -> bool {
+    let mut alike = star.iter().filter(|sampled| sampled.eq_ignore_ascii_case(name));
+    alike.any(|sampled| columns.iter().all(|column| column.name != *sampled))
 }
 
 pub(crate) fn unsampled_column(name: &str) -> Error {

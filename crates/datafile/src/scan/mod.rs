@@ -39,7 +39,7 @@ struct Job {
     output: Vec<usize>,
     schema: SchemaRef,
     trusts_statistics: bool,
-    is_whole_star: bool,
+    whole_star: Option<Vec<String>>,
 }
 
 pub(crate) struct Scanner {
@@ -81,7 +81,7 @@ impl Scanner {
             output,
             schema,
             trusts_statistics,
-            is_whole_star: scan.reads_whole_star(),
+            whole_star: scan.whole_star().map(Vec::from),
         };
         Ok(Self { job, deletes, prefetcher: Prefetcher::new(splits), current: None, remnants })
     }

@@ -167,7 +167,7 @@ impl Prefetcher {
         };
         footer.check_rows(&split)?;
         footer.identify_columns(&mut split, &job.columns)?;
-        footer.refuse_unsampled(&job.columns, job.is_whole_star)?;
+        footer.refuse_unsampled(&job.columns, job.whole_star.as_deref())?;
         self.footer_bytes = footer.memory_bytes();
         self.selected = job.select(&footer, &held, &split);
         let is_needed_again = self.footers.front().is_some_and(|(next, _)| next.file == split.file);

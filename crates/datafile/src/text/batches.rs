@@ -13,7 +13,7 @@ use super::keys::Keys;
 use super::leaves::Leaves;
 use super::rows::Source;
 use super::{BATCH_BYTES, Conversion, Fault, Layout, Position, Rows};
-use crate::decode::{check_against_folder, check_declared_limit, defaults, unsampled_column};
+use crate::decode::{check_against_folder, check_declared_limit, defaults, is_omitted, unsampled_column};
 use crate::write::as_stored;
 
 const INFERENCE_HINT: &str =
@@ -58,8 +58,9 @@ impl BatchReader {
         let mut reader = Self::new(rows, columns, &names, false);
         reader.refuses_other_keys = scan.files.starred_names.is_some();
         reader.keys.tolerate(scan.files.starred_names.iter().flatten());
-        if scan.reads_whole_star() {
+        if let Some(star) = scan.whole_star() {
             reader.unsampled_fields = reader.unread_fields(names.len());
+            reader.unsampled_fields.retain(|&place| !is_omitted(&names[place], star, &reader.columns));
         }
         Ok(Self { time_zone: format.time_zone.clone(), ..reader })
     }

@@ -140,7 +140,6 @@ impl Binder<'_> {
             return Err(self.forbidden(&name_parts(name).join(".")));
         }
         let keeps_names = !matches!(origin, Origin::Files(_));
-        let mut inferred_scan = None;
         let result = match self.context.tables.get(&reference).ok_or_else(missing)? {
             Table::Stored { columns, statistics, files } => {
                 let table = StoredTable {
@@ -151,9 +150,8 @@ impl Binder<'_> {
                 };
                 let types: Vec<_> = columns.iter().map(type_as_read).collect();
                 let output = self.tree.columns.read(Source::Table(Arc::new(table)), types);
-                if columns.iter().all(|column| column.scan.is_inferred) {
-                    inferred_scan = output.columns.first().copied();
-                }
+                let is_inferred = columns.iter().all(|column| column.scan.is_inferred);
+                let scan = output.columns.first().copied().filter(|_| is_inferred);
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
                 let values = stored.map(|(stored, column)| {
                     let value = typed_column(stored, column);
@@ -161,7 +159,8 @@ impl Binder<'_> {
                 });
                 let output = self.tree.columns.project(output.node, values);
                 let modifiers = columns.iter().map(|column| column.sql_type.modifier).collect();
-                Named { output, names: columns.iter().map(|column| column.name.clone()).collect(), modifiers }
+                let names = columns.iter().map(|column| column.name.clone()).collect();
+                Named { output, names, modifiers, inferred_scans: Arc::new(scan.into_iter().collect()) }
             }
             Table::Rows(rows) => {
                 let types = rows.columns().iter().map(|column| column.data_type().clone());
@@ -172,9 +171,9 @@ impl Binder<'_> {
             }
             // Its user did not write the `*` in its query, so only a `*` over the table itself counts.
             Table::View(view) if view.is_external_table => {
-                let starred = std::mem::take(&mut self.starred_scans);
+                let starred = std::mem::take(&mut self.stars.expanded);
                 let result = self.view(&reference, view);
-                inferred_scan = std::mem::replace(&mut self.starred_scans, starred).into_iter().next();
+                self.stars.expanded = starred;
                 result?
             }
             Table::View(view) => self.view(&reference, view)?,
@@ -184,7 +183,6 @@ impl Binder<'_> {
         for field in &mut item.fields {
             field.table.clone_from(&label);
             field.schema = schema.clone();
-            field.inferred_scan = inferred_scan;
             field.defined_name = keeps_names.then(|| field.name.clone());
         }
         Ok(item)

@@ -156,6 +156,7 @@ fn merge(
     };
     let sides = [take(left, "left")?, take(right, "right")?];
     let types = sides.each_ref().map(Field::sql_type);
+    let inferred_scans = super::stars::scans_of(&sides);
     let [left, right] = sides.map(|field| field.value);
     let mut merged = typing::unify(vec![left.clone(), right.clone()], "JOIN/USING")?;
     let value = match kind {
@@ -167,7 +168,7 @@ fn merge(
     };
     let modifier = modifiers::shared(&types, &value.data_type);
     Ok((
-        Field { modifier, ..Field::new(name, value) },
+        Field { modifier, inferred_scans, ..Field::new(name, value) },
         operators::binary(left, BinaryOperator::Equal, right)?,
     ))
 }

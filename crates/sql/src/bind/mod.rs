@@ -24,6 +24,7 @@ mod resolved_columns;
 mod scope;
 mod select;
 mod spellings;
+mod stars;
 mod strings;
 mod table_functions;
 mod value;
@@ -107,8 +108,7 @@ struct Binder<'a> {
     named_columns: ColumnSet,
     /// The types of the operands so far of the value that is being bound. See `modifiers`.
     operand_types: Option<Vec<SqlType>>,
-    /// The [scans of files](scope::Field::inferred_scan) over which a `*` has been expanded.
-    starred_scans: ColumnSet,
+    stars: stars::Stars,
     parameters: Vec<Expression>,
     /// See [`Context::parameter_types`].
     declared_types: Vec<DataType>,
@@ -134,11 +134,13 @@ struct Named {
     output: Output,
     names: Vec<String>,
     modifiers: modifiers::Modifiers,
+    /// See [`scope::Field::inferred_scans`].
+    inferred_scans: stars::Scans,
 }
 
 impl Named {
     fn without_modifiers(output: Output, names: Vec<String>) -> Self {
-        Self { modifiers: vec![None; names.len()], output, names }
+        Self { modifiers: vec![None; names.len()], output, names, inferred_scans: stars::Scans::default() }
     }
 }
 
@@ -169,7 +171,7 @@ impl<'a> Binder<'a> {
             starred_names: BTreeSet::new(),
             named_columns: ColumnSet::new(),
             operand_types: None,
-            starred_scans: ColumnSet::new(),
+            stars: stars::Stars::default(),
             declared_types,
             parameters: parameters.iter().map(canonical).collect(),
             untyped: None,
@@ -202,6 +204,7 @@ impl<'a> Binder<'a> {
                 *data_type = crossdock_plan::with_fixed_scales(data_type);
             }
         }
+        self.stars.note_whole_use(&result.inferred_scans);
         let Named { output, names, .. } = result;
         let guessed = wanted.map(|_| guessed_doubles::find(&self.tree, &output)).unwrap_or_default();
         let values = (0..names.len()).map(|position| {
@@ -244,7 +247,7 @@ impl<'a> Binder<'a> {
         } else {
             self.tree.root = self.tree.columns.project(output.node, values);
         }
-        self.refuse_other_columns();
+        self.stars.refuse_other_columns(&mut self.tree);
         Ok((names, sql_types))
     }
 

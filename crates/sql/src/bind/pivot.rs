@@ -7,7 +7,7 @@ use sqlparser::ast::{self, ExprWithAlias};
 
 use super::column_names::column_name;
 use super::scope::{Clause, FromItem, Level};
-use super::{Binder, Named, refuse};
+use super::{Binder, Named, refuse, stars};
 use crate::tree::{ColumnSet, Operator, Output, Scalar, scalar};
 use crate::typing::{self, TEXT, operators};
 use crate::{identifier, limits};
@@ -42,6 +42,8 @@ impl Binder<'_> {
             Operator::Aggregate { keys: Vec::new(), calls: level.aggregates.clone() }.reads();
         key.add_reads(&mut used);
         let kept = level.fields.iter().filter(|field| !field.is_merged && !field.value.reads_some_of(&used));
+        let inferred_scans = stars::scans_of(&level.fields);
+        self.stars.note_whole_use(&inferred_scans);
         let mut modifiers = kept.clone().map(|field| field.modifier).collect_vec();
         let (mut names, keys): (Vec<_>, Vec<_>) =
             kept.map(|field| (field.name.clone(), field.value.clone())).unzip();
@@ -62,7 +64,12 @@ impl Binder<'_> {
         }
         modifiers.resize(names.len(), None);
         let columns = keys.iter().copied().chain(spread.iter().map(|(column, _)| *column)).collect();
-        Ok(Named { output: Output { node: node.aggregate(&keys, spread), columns }, names, modifiers })
+        Ok(Named {
+            output: Output { node: node.aggregate(&keys, spread), columns },
+            names,
+            modifiers,
+            inferred_scans,
+        })
     }
 
     /// Repeats each row once for each of `columns`, with that column's name and value under the two `new_names`.
@@ -85,6 +92,7 @@ impl Binder<'_> {
         let labels = columns.iter().map(|column| scalar::text(label(column))).collect();
         let has_value = (!keeps_nulls).then(|| scalar::is_not_null(self.tree.columns.value(value)));
         let node = table.node.under(Operator::Expand(vec![(name, labels), (value, values)]));
+        let inferred_scans = stars::scans_of(&level.fields);
         let kept =
             level.fields.into_iter().filter(|field| !field.is_merged && !field.value.reads_some_of(&used));
         let modifiers = kept.clone().map(|field| field.modifier).chain([None, None]).collect();
@@ -95,6 +103,7 @@ impl Binder<'_> {
             output: self.tree.columns.project(node.filter(has_value.into_iter().collect()), values),
             names,
             modifiers,
+            inferred_scans,
         })
     }
 }

@@ -7,7 +7,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::scope::{Clause, Level};
-use super::{Binder, Named, given_digits, modifiers, parameters, unsupported};
+use super::{Binder, Named, given_digits, modifiers, parameters, stars, unsupported};
 use crate::sugar::sets;
 use crate::tree::{Node, Output, Source, ascending, scalar};
 use crate::typing;
@@ -70,6 +70,8 @@ impl Binder<'_> {
                 let first = binder.body(left)?;
                 let right = binder.body(right)?;
                 let types = [binder.types_of(&first), binder.types_of(&right)];
+                binder.stars.note_whole_use(&first.inferred_scans);
+                binder.stars.note_whole_use(&right.inferred_scans);
                 let mut sides = binder.align(vec![first.output, right.output], &op.to_string())?;
                 let kind = if *op == SetOperator::Intersect { JoinKind::Semi } else { JoinKind::Anti };
                 let output = sets::intersect_or_except(
@@ -80,7 +82,7 @@ impl Binder<'_> {
                     *set_quantifier == SetQuantifier::All,
                 );
                 let modifiers = modifiers::of_columns(&types, &binder.tree.columns.types_of(&output.columns));
-                Ok(Named { output, names: first.names, modifiers })
+                Ok(Named { output, modifiers, ..first })
             }
 
             _ => Err(unsupported("changing data inside a query")),
@@ -107,15 +109,17 @@ impl Binder<'_> {
     pub(super) fn unite(&mut self, inputs: Vec<Named>, all: bool) -> Result<Named> {
         let names = inputs[0].names.clone();
         let types = inputs.iter().map(|input| self.types_of(input)).collect_vec();
+        let inferred_scans = stars::merged(inputs.iter().map(|input| &input.inferred_scans));
         let inputs = self.align(inputs.into_iter().map(|input| input.output).collect(), "UNION")?;
         let output = if all {
             sets::union_all(&mut self.tree, inputs)
         } else {
+            self.stars.note_whole_use(&inferred_scans);
             let Output { node, columns } = self.tree.columns.union(inputs);
             Output { node: node.distinct(&columns), columns }
         };
         let modifiers = modifiers::of_columns(&types, &self.tree.columns.types_of(&output.columns));
-        Ok(Named { output, names, modifiers })
+        Ok(Named { output, names, modifiers, inferred_scans })
     }
 
     /// `VALUES`. Each column has the type that is `wanted`, or else the one that fits all its values.
@@ -170,7 +174,8 @@ impl Binder<'_> {
             self.tree.columns.union(rows)
         };
         output.node = output.node.sort(output.columns.drain(width..).map(ascending).collect());
-        Ok(Named { output, names: (1..=width).map(|number| format!("column{number}")).collect(), modifiers })
+        let names = (1..=width).map(|number| format!("column{number}")).collect();
+        Ok(Named { output, names, modifiers, inferred_scans: stars::Scans::default() })
     }
 
     fn constant_rows(&mut self, columns: &[Vec<Expression>]) -> Result<Output> {

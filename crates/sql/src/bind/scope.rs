@@ -8,6 +8,7 @@ use itertools::Itertools;
 use sqlparser::ast;
 
 use super::spellings::Spelling;
+use super::stars::Scans;
 use super::windows::PendingWindow;
 use super::{Binder, Named, unsupported};
 use crate::sugar::pending::Pending;
@@ -33,8 +34,8 @@ pub struct Field {
     pub is_whole: bool,
     /// Null only where an outer join found no row of the field's table. See `whole_rows`.
     pub presence: Option<Column>,
-    /// For a field that comes straight from files whose columns were inferred, the first column of that scan.
-    pub inferred_scan: Option<Column>,
+    /// The scans whose unsampled columns would be fields of the same table. See `stars`.
+    pub inferred_scans: Scans,
 }
 
 /// Part or all of a `FROM` clause.
@@ -48,6 +49,8 @@ pub struct FromItem {
 #[derive(Default)]
 pub struct Level {
     pub fields: Vec<Field>,
+    /// Those of the fields over which the select list has a `*`.
+    pub inferred_scans: ColumnSet,
     pub clause: Clause,
     pub pending: Pending,
     /// The keys of `GROUP BY` that hold a subquery, which would be another value each time that it was bound.
@@ -100,7 +103,7 @@ impl Field {
             is_merged: false,
             is_whole: false,
             presence: None,
-            inferred_scan: None,
+            inferred_scans: Scans::default(),
         }
     }
 
@@ -284,14 +287,18 @@ impl Binder<'_> {
     /// Each field gets a column of its own, even if two are equal, because grouping sets tell them apart.
     pub(super) fn as_from_item(
         &mut self,
-        Named { output, names, modifiers }: Named,
+        Named { output, names, modifiers, inferred_scans }: Named,
         table: Option<String>,
     ) -> FromItem {
         let mut node = output.node;
         let columns = self.tree.columns.separate(&mut node, output.columns);
         self.tree.columns.from_items.extend(&columns);
-        let field =
-            |((name, value), modifier)| Field { table: table.clone(), modifier, ..Field::new(name, value) };
+        let field = |((name, value), modifier)| Field {
+            table: table.clone(),
+            modifier,
+            inferred_scans: inferred_scans.clone(),
+            ..Field::new(name, value)
+        };
         FromItem {
             node,
             fields: names

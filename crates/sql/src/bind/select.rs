@@ -11,11 +11,11 @@ use super::column_names::column_name;
 use super::grouping::{GroupBy, may_have_sets};
 use super::parameters::place_of_first;
 use super::scope::{Clause, FromItem, Level};
-use super::{Binder, FirstCasts, Named, refuse, unsupported};
+use super::{Binder, FirstCasts, Named, refuse, stars, unsupported};
 use crate::references::name_parts;
 use crate::sugar::sets;
 use crate::syntax::unbracketed;
-use crate::tree::{Column, Node, Output, Scalar};
+use crate::tree::{Column, ColumnSet, Node, Output, Scalar};
 use crate::{identifier, limits, typing};
 
 /// An expression of the select list, or of a clause that is evaluated with it.
@@ -119,6 +119,7 @@ impl Binder<'_> {
         result: Named,
         order: &[ast::OrderByExpr],
     ) -> Result<(Named, Vec<SortKey>)> {
+        let inferred_scans = ColumnSet::clone(&result.inferred_scans);
         let FromItem { node, fields } = self.as_from_item(result, None);
         let items = fields.iter().map(|field| Item {
             name: field.name.clone(),
@@ -130,7 +131,7 @@ impl Binder<'_> {
         let ((), level) = self.in_level(Level::new(fields, Clause::Plain("ORDER BY")), |binder| {
             binder.order(&mut clauses, order)
         })?;
-        self.stack(node, clauses, level)
+        self.stack(node, clauses, Level { inferred_scans, ..level })
     }
 
     /// `casts` give their types to the parameters that the select list does not.
@@ -250,7 +251,11 @@ impl Binder<'_> {
         let missing = |name: &str, clause| {
             ErrorKind::UndefinedColumn.with(format!("column \"{name}\" in {clause} is not among those of *"))
         };
+        let scans = stars::scans_of(&fields);
+        self.stars.expanded.extend(scans.iter());
+        self.level().inferred_scans.extend(scans.iter());
         if let Some(ast::ExcludeSelectItem::Multiple(excluded)) = &options.opt_exclude {
+            self.stars.note_omissions(&scans, excluded.len());
             for mut table in excluded.iter().map(name_parts) {
                 let name = table.pop().unwrap_or_default();
                 let table = self.full_qualifier(&table);
@@ -261,7 +266,6 @@ impl Binder<'_> {
                 }
             }
         }
-        self.starred_scans.extend(fields.iter().filter_map(|field| field.inferred_scan));
         let mut items = fields
             .into_iter()
             .map(|field| Item {
@@ -272,6 +276,7 @@ impl Binder<'_> {
             })
             .collect_vec();
         for replacement in options.opt_replace.iter().flat_map(|replace| &replace.items) {
+            self.stars.note_omissions(&scans, 1);
             let name = identifier(&replacement.column_name);
             let item =
                 items.iter_mut().find(|item| item.name == name).ok_or_else(|| missing(&name, "REPLACE"))?;
@@ -316,6 +321,10 @@ impl Binder<'_> {
         mut clauses: Clauses,
         mut level: Level,
     ) -> Result<(Named, Vec<SortKey>)> {
+        let inferred_scans = stars::Scans::new(std::mem::take(&mut level.inferred_scans));
+        if clauses.group_by.is_some() || matches!(clauses.distinct, Distinct::Rows) {
+            self.stars.note_whole_use(&inferred_scans);
+        }
         if clauses.group_by.is_some()
             || clauses.having.is_some()
             || !level.aggregates.is_empty()
@@ -367,10 +376,8 @@ impl Binder<'_> {
         };
         names.truncate(clauses.selected);
         columns.truncate(clauses.selected);
-        Ok((
-            Named { output: Output { node: node.sort_unless_sorted(&order), columns }, names, modifiers },
-            [early_keys, order].concat(),
-        ))
+        let output = Output { node: node.sort_unless_sorted(&order), columns };
+        Ok((Named { output, names, modifiers, inferred_scans }, [early_keys, order].concat()))
     }
 
     /// `order` points into `items`.

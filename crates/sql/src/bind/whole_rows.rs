@@ -4,7 +4,6 @@
 //! table that is used in this way gets one more column, which is true.
 
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{Expression, row_member_name};
@@ -13,10 +12,10 @@ use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments
 
 use super::calls::Call;
 use super::scope::FromItem;
-use super::{Binder, unsupported};
+use super::{Binder, stars, unsupported};
 use crate::identifier;
 use crate::references::name_parts;
-use crate::tree::{Operator, Source, scalar};
+use crate::tree::scalar;
 use crate::typing::{self, calls::scalar_call};
 
 impl Binder<'_> {
@@ -70,22 +69,10 @@ impl Binder<'_> {
 
     /// Notes that the statement wants all the columns of `table`.
     fn note_star(&mut self, table: &[String]) -> Result<()> {
-        let scans: Vec<_> = self.row_of(table)?.filter_map(|field| field.inferred_scan).collect();
-        self.starred_scans.extend(scans);
+        let scans = stars::scans_of(self.row_of(table)?);
+        self.stars.expanded.extend(scans.iter());
+        self.stars.note_whole_use(&scans);
         Ok(())
-    }
-
-    /// Makes the scans of files under a `*` fail on a column that the sample lacked, which the `*` would leave out.
-    pub(super) fn refuse_other_columns(&mut self) {
-        self.tree.for_each_operator(&mut |operator| {
-            if let Operator::Read { source: Source::Table(table), columns } = operator
-                && columns.first().is_some_and(|(first, _)| self.starred_scans.contains(first))
-            {
-                let table = Arc::make_mut(table);
-                table.files.starred_names =
-                    Some(table.columns.iter().map(|column| column.name.clone()).collect());
-            }
-        });
     }
 
     pub(super) fn whole_row(&mut self, table: &[String]) -> Result<Expression> {

@@ -12,6 +12,7 @@ use sqlparser::ast::{self, SetExpr, SetOperator};
 use super::from::rename_columns;
 use super::modifiers::{self, Modifiers};
 use super::query::is_unordered;
+use super::stars::Scans;
 use super::{Binder, Named, unsupported};
 use crate::identifier;
 use crate::references::{may_be_read_again, names_read};
@@ -23,6 +24,7 @@ pub struct CommonTable {
     name: String,
     column_names: Vec<String>,
     modifiers: Modifiers,
+    inferred_scans: Scans,
     rows: Rows,
 }
 
@@ -52,7 +54,7 @@ impl Binder<'_> {
         for table in in_order_of_use(with)? {
             let query = &*table.query;
             let reads_itself = with.recursive && names_read(query).contains(&identifier(&table.alias.name));
-            let Named { mut output, mut names, modifiers } = match &*query.body {
+            let Named { mut output, mut names, modifiers, inferred_scans } = match &*query.body {
                 SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier, right }
                     if reads_itself && is_unordered(query) =>
                 {
@@ -105,6 +107,7 @@ impl Binder<'_> {
                 name: identifier(&table.alias.name),
                 column_names: names,
                 modifiers,
+                inferred_scans,
                 rows,
             });
         }
@@ -162,7 +165,12 @@ impl Binder<'_> {
                 Output { node: round.node.sort(order), ..round }
             }
         };
-        Ok(Some(Named { output, names: table.column_names.clone(), modifiers: table.modifiers.clone() }))
+        Ok(Some(Named {
+            output,
+            names: table.column_names.clone(),
+            modifiers: table.modifiers.clone(),
+            inferred_scans: table.inferred_scans.clone(),
+        }))
     }
 
     fn recursion(
@@ -217,7 +225,7 @@ impl Binder<'_> {
             inputs: inputs.map(|input| input.node).into(),
         };
         let output = Output { node: node.sort(vec![ascending(ordinal)]), columns };
-        Ok(Named { output, names: seed.names, modifiers })
+        Ok(Named { output, modifiers, ..seed })
     }
 
     /// The step's rows, and whether it reads the previous round at all.
@@ -233,9 +241,10 @@ impl Binder<'_> {
             name: identifier(&alias.name),
             column_names: seed.names.clone(),
             modifiers: seed.modifiers.clone(),
+            inferred_scans: seed.inferred_scans.clone(),
             rows,
         });
-        let Named { mut output, names, modifiers } = self.body(step)?;
+        let Named { mut output, names, modifiers, inferred_scans } = self.body(step)?;
         // A quoted literal takes the type of its column.
         let values = output.columns.iter().enumerate().map(|(position, &column)| {
             match literal_behind(&output, position).zip(types.get(position)) {
@@ -250,7 +259,7 @@ impl Binder<'_> {
         output.columns = self.tree.columns.compute(&mut output.node, values);
         let rows = self.common_tables.pop().map(|table| table.rows);
         Ok((
-            Named { output, names, modifiers },
+            Named { output, names, modifiers, inferred_scans },
             matches!(rows, Some(Rows::PreviousRound { is_read: true, .. })),
         ))
     }
