@@ -11,8 +11,6 @@ use super::{
 };
 use crate::references::{identifier, name_parts};
 
-const MAX_LENGTH: u64 = SqlType::MAX_LENGTH;
-
 fn length(length: &ast::CharacterLength) -> Option<u64> {
     if let ast::CharacterLength::IntegerLength { length, .. } = length { Some(*length) } else { None }
 }
@@ -97,9 +95,9 @@ pub fn data_type(name: &ast::DataType) -> Result<DataType> {
         Sql::Real | Sql::Float4 | Sql::Float(ExactNumberInfo::Precision(..=24)) => DataType::Float32,
         Sql::Float(_) | Sql::Float8 | Sql::Double(_) | Sql::DoublePrecision => DataType::Float64,
         Sql::Numeric(digits) | Sql::Decimal(digits) | Sql::Dec(digits) => decimal(digits)?,
-        _ if char_length(name).is_some_and(|length| !(1..=MAX_LENGTH).contains(&length)) => {
+        _ if char_length(name).is_some_and(|length| !(1..=SqlType::MAX_LENGTH).contains(&length)) => {
             return Err(ErrorKind::InvalidArgument
-                .with(format!("the length of {name} must be from 1 to {MAX_LENGTH}")));
+                .with(format!("the length of {name} must be from 1 to {}", SqlType::MAX_LENGTH)));
         }
         Sql::Text
         | Sql::String(_)
