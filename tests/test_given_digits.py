@@ -185,3 +185,22 @@ def test_an_export_to_text_writes_whole_what_a_table_would_refuse(lake, table, t
     nested = f"SELECT {{'all': array_agg({value} ORDER BY v), 'spread': var_pop(v)}} AS s, max({value}) AS x FROM {table}"
     lake.query(f"COPY ({nested}) TO '{tmp_path}/out' (FORMAT json)")
     assert [file.read_text() for file in tmp_path.glob("out/*.json*")] == [f'{{"s":{{"all":[{text},null],"spread":0}},"x":{text}}}\n']
+
+
+def test_flight_refuses_a_tiny_sum_of_tiny_products_but_rounds_one_that_cancels(lake, table):
+    lake.query(f"CREATE TABLE {table} (k int, tiny numeric, v numeric, w numeric)")
+    for row in "1, 0.000000001234, 1.000000001, 1.000000001", "1, 0, -1, 1.000000002":
+        lake.query(f"INSERT INTO {table} VALUES ({row})")
+    with flight(lake) as connection, connection.cursor() as cursor:
+        def first(value, rest=""):
+            cursor.execute(f"SELECT {value} FROM (SELECT *, tiny * tiny AS p FROM {table}) t {rest} ORDER BY 1 DESC")
+            return cursor.fetchall()[0][0]
+
+        for value, rest in [("sum(p)", ""), ("sum(p)", "GROUP BY k"), ("sum(p + 0)", "GROUP BY ROLLUP (k)"), ("sum(p) OVER (ORDER BY v)", ""),
+                            ("p + p", ""), ("p + 0", "GROUP BY 1"), ("abs(-sum(p)) * 2", ""), ("coalesce(p, v * w + 1)", ""), ("sum(DISTINCT p)", "")]:
+            with pytest.raises(Exception, match="too small"):
+                first(value, rest)
+        for value, sent in [("sum(v * w)", "0"), ("sum(p) + 1", "1"), ("sum(p + 1)", "2"), ("round(sum(p), 16)", "0"),
+                            ("sum(p) FILTER (WHERE v < 0)", "0"), ("sum(p) * 1000000000", "1.522756e-9"), ("p - p", "0")]:
+            assert first(value) == Decimal(sent), value
+    assert lake.value(f"SELECT sum(tiny * tiny) FROM {table}") == Decimal("1.522756e-18")

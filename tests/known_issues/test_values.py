@@ -17,14 +17,6 @@ def test_flight_sends_every_digit_of_a_quotient(lake):
         assert cursor.fetchall() == lake.query("SELECT 1 / 3.0")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="k1c: a sum's type cannot tell whether its terms cancel")
-def test_flight_refuses_a_tiny_sum_of_positive_products(lake, table):
-    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (0.000000001234)")
-    with flight(lake) as connection, connection.cursor() as cursor, pytest.raises(Exception, match="too small"):
-        cursor.execute(f"SELECT sum(v * v) FROM {table}")
-        cursor.fetchall()
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is the statement's start")
 def test_clock_timestamp_moves_during_a_statement(lake):
     assert lake.value("SELECT max(clock_timestamp()) > statement_timestamp() FROM generate_series(1, 100000)")

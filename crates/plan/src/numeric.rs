@@ -27,7 +27,8 @@ pub enum Exactness {
     /// It is a product of such a value, and may have more places than its type. To store it with fewer is an error,
     /// but an Arrow client gets it rounded.
     Product,
-    /// It is a sum with such a product. Its terms may cancel, so an Arrow client gets it rounded even to zero.
+    /// It is a sum with such a product. Its terms may cancel, so an Arrow client gets it rounded even to zero,
+    /// unless a term is too small by itself.
     SumOfProducts,
     /// It is rounded, unless that would leave too few digits.
     Inexact,

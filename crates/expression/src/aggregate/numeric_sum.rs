@@ -16,6 +16,7 @@ use super::words::{Words, prefetch_states};
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 use crate::cast::cast;
 use crate::kernels::numeric::collect;
+use crate::kernels::tiny_terms;
 
 #[derive(Clone, Copy)]
 pub(super) enum Statistic {
@@ -44,6 +45,8 @@ struct Total {
     scale: u32,
     /// What did not fit 128 bits.
     set_aside: Option<Box<Number>>,
+    /// See [`tiny_terms`].
+    has_tiny_term: bool,
 }
 
 impl Total {
@@ -82,12 +85,31 @@ impl Totals {
     fn set_aside(&mut self, group: usize, term: Number) {
         let total = &mut self.groups[group];
         self.heap_bytes -= total.heap_bytes();
-        *total = Total { set_aside: Some(Box::new(total.number().plus(&term))), ..Total::default() };
+        total.set_aside = Some(Box::new(total.number().plus(&term)));
+        total.units = 0;
+        total.scale = 0;
         self.heap_bytes += total.heap_bytes();
     }
 
     fn add_all(&mut self, terms: Numbers, groups: &[u32], wanted: Option<&BooleanBuffer>) {
         self.add_each(groups, wanted, |row| terms.small(row), |row| terms.get(row));
+    }
+
+    fn note_tiny_terms(
+        &mut self,
+        terms: &ArrayRef,
+        groups: &[u32],
+        wanted: Option<&BooleanBuffer>,
+    ) -> Result<()> {
+        if let Some(tiny) = tiny_terms::of_rows(terms)? {
+            for_each_row(groups, wanted, |row, group| self.groups[group].has_tiny_term |= tiny.value(row));
+        }
+        Ok(())
+    }
+
+    /// `sums` are those of the groups from `first_group` on.
+    fn with_marks(&self, sums: ArrayRef, first_group: usize) -> Result<ArrayRef> {
+        tiny_terms::marked(sums, |row| self.groups[first_group + row].has_tiny_term)
     }
 
     /// Adds each wanted row's term, which is what `small` gives if that can hold it, and in any case what `general` does.
@@ -115,15 +137,15 @@ impl Totals {
         );
     }
 
-    fn states(&self, groups: Range<usize>) -> ArrayRef {
+    fn states(&self, groups: Range<usize>) -> Result<ArrayRef> {
         let mut builder = NumbersBuilder::with_capacity(groups.len());
-        for total in &self.groups[groups] {
+        for total in &self.groups[groups.clone()] {
             match total.set_aside {
                 Some(_) => builder.push(&total.number()),
                 None => builder.push_small(total.small()),
             }
         }
-        builder.finish(Numeric::EXACT, None)
+        self.with_marks(builder.finish(Numeric::EXACT, None), groups.start)
     }
 }
 
@@ -206,6 +228,9 @@ impl Function for NumericSum {
         let terms = Numbers::of(&values)?;
         let wanted = wanted_rows(&inputs[..1], filter);
         self.totals[0].add_all(terms, groups, wanted.as_ref());
+        if matches!(self.statistic, Statistic::Sum) {
+            self.totals[0].note_tiny_terms(&inputs[0], groups, wanted.as_ref())?;
+        }
         if let Some(squares) = self.totals.get_mut(1) {
             let small = |row| terms.small(row).and_then(|term| term.times(term));
             squares.add_each(groups, wanted.as_ref(), small, |row| terms.get(row).times(&terms.get(row)));
@@ -215,20 +240,28 @@ impl Function for NumericSum {
 
     fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         for (totals, state) in self.totals.iter_mut().zip(&states[1..]) {
-            totals.add_all(Numbers::of(state)?, groups, None);
+            let sums = Numbers::of(state)?;
+            totals.add_all(sums, groups, None);
+            for row in (0..groups.len()).filter(|&row| sums.has_tiny_term(row)) {
+                totals.groups[groups[row] as usize].has_tiny_term = true;
+            }
         }
         self.count.merge(words, states, groups)
     }
 
     fn states(&mut self, words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
         let mut states = self.count.states(words, groups.clone())?;
-        states.extend(self.totals.iter().map(|totals| totals.states(groups.clone())));
+        for totals in &self.totals {
+            states.push(totals.states(groups.clone())?);
+        }
         Ok(states)
     }
 
     fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
         // The caller casts these to the call's type. That must not take the digits of an average for given ones.
-        collect(groups.map(|group| self.result(group, *words.first(group))), Numeric::INEXACT)
+        let results =
+            collect(groups.clone().map(|group| self.result(group, *words.first(group))), Numeric::INEXACT)?;
+        self.totals[0].with_marks(results, groups.start)
     }
 
     fn clear(&mut self) {

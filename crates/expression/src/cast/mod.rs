@@ -34,9 +34,9 @@ pub use foreign::{check_map_keys, finer_than_microseconds, refuse_finer_times, r
 pub use growth::{cast_bytes, parsing_bytes};
 pub use infinity::{is_infinite_date, is_infinite_timestamp};
 pub use moment_text::{write_date, write_timestamp};
-pub(crate) use numeric::cast_for_text_file;
 pub(crate) use numeric::nearest_double;
 pub use numeric::parse_numeric;
+pub(crate) use numeric::{cast_for_text_file, is_too_small_for_clients};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use spelling::plain_spelling;
 pub use text::shown;

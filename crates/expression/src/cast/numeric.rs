@@ -171,6 +171,21 @@ pub(super) fn first_cut_number(
     Ok(None)
 }
 
+/// Whether an Arrow client is refused the number in `row`, since rounding would leave it too few digits.
+#[inline(always)]
+pub(crate) fn is_too_small_for_clients(numbers: Numbers, row: usize, numeric: Numeric) -> bool {
+    let scale = numeric.scale as u32;
+    // Spares most rows the division. Each place that is rounded away takes under four bits.
+    let keeps_enough = |small: Small| {
+        small.scale <= scale
+            || small.units.unsigned_abs().unbounded_shr(4 * (small.scale - scale)) >= MIN_ROUNDED_UNITS
+    };
+    !numbers.small(row).is_some_and(keeps_enough)
+        && units_at(numbers, row, scale.into()).is_some_and(|units| {
+            matches!(loss(numbers, row, numeric, Small { units, scale }, true), Some(Loss::NearlyAll))
+        })
+}
+
 enum Loss {
     ExactDigits,
     NearlyAll,
@@ -191,8 +206,9 @@ fn loss(numbers: Numbers, row: usize, numeric: Numeric, kept: Small, rounds_prod
     };
     let allows = |places: GivenPlaces| places.count <= kept.scale || places.is_product && rounds_products;
     let may_round = may_round && numbers.given_places(row).is_none_or(allows);
-    let is_tiny = kept.units.unsigned_abs() < MIN_ROUNDED_UNITS
-        && !matches!(numeric.exactness, Residual | SumOfProducts);
+    let may_have_cancelled =
+        numeric.exactness == Residual || numeric.exactness == SumOfProducts && !numbers.has_tiny_term(row);
+    let is_tiny = kept.units.unsigned_abs() < MIN_ROUNDED_UNITS && !may_have_cancelled;
     let is_enough = may_round && !is_tiny || is_whole();
     (!is_enough).then_some(if may_round { Loss::NearlyAll } else { Loss::ExactDigits })
 }

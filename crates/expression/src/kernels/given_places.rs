@@ -22,7 +22,7 @@ pub fn inherit(result: ArrayRef, sources: &[&ArrayRef]) -> Result<ArrayRef> {
     for source in sources {
         given.extend(of_rows(source)?);
     }
-    marked(result, &given)
+    super::tiny_terms::inherit(marked(result, &given)?, sources)
 }
 
 /// The same for `products` that have been cast to an inexact type. There, all their digits count as given.

@@ -16,6 +16,7 @@ pub mod rectangular;
 mod substrings;
 pub mod temporal;
 pub mod text;
+pub mod tiny_terms;
 
 use std::cell::Cell;
 use std::sync::Arc;

@@ -2,7 +2,8 @@
 //!
 //! A value's bytes are its scale, in two bytes with the high one first, and then its units, signed and with the low
 //! byte first. Units of up to 23 digits take ten bytes, so that the whole value lies inside its view.
-//! The scale needs ten bits. The six above them hold the value's [given places](Numbers::given_places).
+//! The scale needs ten bits. The six above them hold the value's [given places](Numbers::given_places), or say that it
+//! [has a tiny term](Numbers::has_tiny_term).
 //!
 //! A value also has a *key*, whose bytes are equal and sort as the numbers do: a tag for its sign, the place of its point,
 //! and its digits without trailing zeros, two to a byte. No scale begins with such a tag, so a key can be read as a value.
@@ -27,6 +28,8 @@ const MAX_LENGTH: u32 = 2 * MAX_DIGITS;
 const SCALE_BITS: u32 = 10;
 /// Given places are counted from a plain `numeric`'s, and only up to this many, which no column has.
 const MAX_EXTRA_PLACES: u32 = 30;
+/// No count of given places has this mark.
+const TINY_TERM_MARK: u32 = 1;
 
 const RECENT_KEYS: usize = 1024;
 
@@ -104,10 +107,21 @@ impl<'a> Numbers<'a> {
     /// How many places of an inexact value somebody gave, if those are more than a plain `numeric` has.
     #[inline(always)]
     pub fn given_places(self, row: usize) -> Option<GivenPlaces> {
-        let Self::Varying(values) = self else { return None };
-        let mark = u32::from(((values.views()[row] >> 32) as u16).swap_bytes()) >> SCALE_BITS;
+        let mark = self.mark(row);
         let places = GivenPlaces { count: PLAIN_SCALE as u32 + mark / 2, is_product: mark % 2 == 1 };
         (1..=MAX_EXTRA_PLACES).contains(&(mark / 2)).then_some(places)
+    }
+
+    /// Whether a sum of products has a term that is too small for an Arrow client.
+    #[inline(always)]
+    pub fn has_tiny_term(self, row: usize) -> bool {
+        self.mark(row) == TINY_TERM_MARK
+    }
+
+    #[inline(always)]
+    fn mark(self, row: usize) -> u32 {
+        let Self::Varying(values) = self else { return 0 };
+        u32::from(((values.views()[row] >> 32) as u16).swap_bytes()) >> SCALE_BITS
     }
 
     /// Calls `visit` with a value's units, as signed digits, and its scale.
@@ -210,6 +224,11 @@ impl NumbersBuilder {
         let Some(GivenPlaces { count, is_product }) = places else { return self.push(number) };
         let extra_places = (count - PLAIN_SCALE as u32).min(MAX_EXTRA_PLACES);
         self.push_long(number, 2 * extra_places + u32::from(is_product));
+    }
+
+    /// See [`Numbers::has_tiny_term`].
+    pub fn push_with_tiny_term(&mut self, number: &Number) {
+        self.push_long(number, TINY_TERM_MARK);
     }
 
     fn push_long(&mut self, number: &Number, mark: u32) {
