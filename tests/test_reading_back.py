@@ -90,6 +90,12 @@ def test_nulls_are_told_from_values(lake, tmp_path, text, options, rows):  # noq
     ('"#12"\n13\n14\n', "header => false", [("#12",), ("13",), ("14",)]),
     ('"#red"\nblue\n', "header => false", [("#red",), ("blue",)]),
     ('"007"\n12\n13\n', "header => false", [("007",), ("12",), ("13",)]),
+    ('\ufeff"007"\r\n12\r\n', "header => false", [("007",), ("12",)]),
+    ('\ufeff"Ann","Kiel"\r\n', "header => false", [("Ann", "Kiel")]),
+    ('\ufeff"1,5"\n7\n', "header => true", [(7,)]),
+    ("1,188;35;227\n2,17;4;90\n", "delimiter => ','", [(1, "188;35;227"), (2, "17;4;90")]),
+    ("188|35,1\n17|4,2\n", "delimiter => ','", [("188|35", 1), ("17|4", 2)]),
+    ("Shirt sizes\nS|M|L\n38|40|42\n", "skip => 0", [("S|M|L",), ("38|40|42",)]),
 ])
 def test_a_file_with_two_readings_asks_for_the_option_that_decides(lake, table, tmp_path, text, option, rows):  # noqa: F811
     path = write(tmp_path / "a.csv", text)
@@ -181,3 +187,12 @@ def test_an_export_that_begins_with_many_nulls_gains_no_row(lake, tmp_path, null
     path = tmp_path / "a.csv"
     lake.query(f"""COPY (SELECT CASE WHEN n > {nulls} THEN 2000 END AS "2024" FROM generate_series(1, {nulls + values}) n ORDER BY n) TO '{path}'""")
     assert lake.query(f"""SELECT count(*), count("2024") FROM read_csv('{path}', all_varchar => true)""") == [(nulls + values, values)]
+
+
+@pytest.mark.parametrize("text, row", [
+    ("x;y\n1,5;35\n", ("1,5", 35)), ("7;Tee;2,50\n", (7, "Tee", "2,50")), ("1,5\t35\n", ("1,5", 35)),
+    ('\ufeff"Fruit"\r\nApple\r\n', ("Apple",)), ('\ufeff"Sales Rep","Deals Won"\r\nAnn,5\r\n', ("Ann", 5)), ('\ufeff"Name"\r\n"Ann"\r\n', ("Ann",)),
+    ("Depots in Germany\nid;docks;cranes\n1;2;3\n", (1, 2, 3)), ("Depots in Germany\nbays;docks;cranes\n" + "1;2;3\n" * 3, (1, 2, 3)),
+])
+def test_the_ordinary_kin_of_files_with_two_readings_need_no_option(lake, tmp_path, text, row):  # noqa: F811
+    assert set(lake.query(f"SELECT * FROM '{write(tmp_path / 'a.csv', text)}'")) == {row}

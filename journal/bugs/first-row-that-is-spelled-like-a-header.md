@@ -28,7 +28,7 @@ The first is our choice. An error for each pair would end the wrong answers, but
 | `adidas,1999,2000` / `Nike,899,950` (k2n) | A pivot table of two years | Brands with two prices |
 | `Order` / `Refund` (kn22) | A column named `Order` | A list of kinds of documents |
 | `release` / `1.10` / `2.25` (kn22) | A column of `numeric(3, 2)` | A column of versions |
-| `Shirt sizes` / `S\|M\|L` / `38\|40\|42` (fi1) | A table below its title | One column of text |
+| `Shirt labels` / `size\|fit\|length` / `38\|40\|42` (fi1) | A table below its title | One column of text |
 
 A dictionary of words would move the line, but not remove it, since any word can be both a name and a value. t8b is the same fact from the other side:
 `Fruit` above `Apple` is refused because `Pear` above `Apple` must not lose a row.

@@ -10,19 +10,25 @@ from test_exports import parquet_of, place  # noqa: F401
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="fi1 and kn22 in journal/open-bugs.md")
 @pytest.mark.parametrize("text, values", [
-    ("Shirt sizes\nS|M|L\n38|40|42\n", ["S|M|L", "38|40|42"]), ("release\n1.10\n2.25\n", ["1.10", "2.25"]),
+    ("Shirt labels\nsize|fit|length\n38|40|42\n", ["size|fit|length", "38|40|42"]), ("release\n1.10\n2.25\n", ["1.10", "2.25"]),
 ])
 def test_fi1_kn22_text_that_looks_like_a_titled_table_or_like_prices_stays_text(place, text, values):  # noqa: F811
     place.put("a.csv", text.encode())
     assert place.cluster.query(f"SELECT * FROM '{place.url}/a.csv'") == [(value,) for value in values]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t4h and h2a in journal/open-bugs.md")
-@pytest.mark.parametrize("text", [b"adidas\nNike\nPuma\n", b",0\nGalaxy,899\nPixel,799\n"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t4h, h2a and f2b in journal/open-bugs.md")
+@pytest.mark.parametrize("text", [b"adidas\nNike\nPuma\n", b",0\nGalaxy,899\nPixel,799\n", b'\xef\xbb\xbf"007"\n12\n', b'\xef\xbb\xbf"Ann","Kiel"\n'])
 def test_t4h_a_first_row_that_is_spelled_like_a_header_is_kept_or_refused(place, text):  # noqa: F811
     place.put("a.csv", text)
     with suppress(psycopg.errors.BadCopyFileFormat):
         assert place.cluster.value(f"SELECT count(*) FROM '{place.url}/a.csv'") == text.count(b"\n")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.BadCopyFileFormat, reason="t8b in journal/open-bugs.md")
+def test_t8b_an_unusual_name_above_one_column_of_words_needs_no_option(place):  # noqa: F811
+    place.put("a.csv", b"Fruit\nApple\n")
+    assert place.cluster.query(f"SELECT * FROM '{place.url}/a.csv'") == [("Apple",)]
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.BadCopyFileFormat, reason="t8d in journal/open-bugs.md")
@@ -38,9 +44,3 @@ def test_kn23_a_random_prefix_of_delta_lake_is_refused_though_its_keys_cannot_se
     place.proxy.always(lambda request: not re.search("orders(/|%2F)us", request.path), lambda _: s3_error(403, "AccessDenied"))
     with suppress(psycopg.errors.FeatureNotSupported):
         assert place.cluster.query(f"SELECT n FROM '{place.url}/orders/us'") == []
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="k2i in journal/open-bugs.md")
-def test_k2i_a_length_inside_a_tables_struct_is_enforced(place):  # noqa: F811
-    with pytest.raises(psycopg.errors.StringDataRightTruncation):
-        place.cluster.query("CREATE TABLE short_member (s struct(a varchar(2))); INSERT INTO short_member VALUES ({'a': 'abc'})")

@@ -28,6 +28,8 @@ pub(super) struct Line {
     pub follows_blank: bool,
     /// Whether it ends in a carriage return, and only more of those follow: to the file's end, or [`MARKED_LINES`].
     pub ends_in_returns: bool,
+    /// Whether it ends as a spreadsheet's lines do, and an export's never.
+    pub ends_in_crlf: bool,
 }
 
 impl Line {
@@ -52,6 +54,15 @@ impl Line {
 
     fn is_quoted_regardless(&self, dialect: &CsvDialect) -> bool {
         self.unquoted().next().is_none() && self.has_needless_quotes(dialect)
+    }
+
+    /// Whether it has an export's strongest mark of a header: quotes on every field, after a byte order mark.
+    fn is_marked_like_an_export(&self) -> bool {
+        let Position { bytes, lines: lines_above } = self.record.position;
+        bytes == BYTE_ORDER_MARK.len() as u64
+            && lines_above == Some(0)
+            && !self.ends_in_crlf
+            && self.unquoted().next().is_none()
     }
 
     pub fn has_only_words(&self) -> bool {
@@ -195,7 +206,10 @@ pub(super) fn verdict(lines: &[Line], dialect: &CsvDialect) -> Verdict {
         return Verdict::Header;
     }
     match verdict_by_kinds(lines, dialect, declared) {
-        Verdict::Row if !dialect.guesses && is_alone_in_quotes(lines, dialect) => Verdict::Doubtful,
+        Verdict::Row if dialect.guesses => Verdict::Row,
+        Verdict::Row if is_alone_in_quotes(lines, dialect) || may_be_an_export(lines, dialect) => {
+            Verdict::Doubtful
+        }
         verdict => verdict,
     }
 }
@@ -295,6 +309,13 @@ fn is_alone_in_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
         && rows.iter().flat_map(Line::unquoted).any(|field| !field.is_empty() && field != dialect.null)
 }
 
+/// Whether an export could have written `lines` as a header and rows, though every name may need its quotes.
+fn may_be_an_export(lines: &[Line], dialect: &CsvDialect) -> bool {
+    lines.len() > 1
+        && lines[0].is_marked_like_an_export()
+        && !lines[1..].iter().any(|row| row.has_needless_quotes(dialect))
+}
+
 /// Whether the first line alone has quotes, and they cannot be for what it holds. Some programs quote all but plain
 /// words, so it takes such a word above a row without quotes, or else the byte order mark that an export adds.
 /// An export without values has no row to differ from, and ends its lines in carriage returns instead.
@@ -303,11 +324,7 @@ pub(super) fn is_header_by_quotes(lines: &[Line], dialect: &CsvDialect) -> bool 
     if dialect.guesses {
         return false;
     }
-    let Position { bytes, lines: lines_above } = first.record.position;
-    if bytes == BYTE_ORDER_MARK.len() as u64 && lines_above == Some(0) {
-        if first.unquoted().next().is_some() {
-            return false;
-        }
+    if first.is_marked_like_an_export() {
         // No spreadsheet quotes a bar.
         let has_only_bars = |field: &str| {
             field.contains('|')

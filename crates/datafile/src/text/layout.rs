@@ -213,6 +213,8 @@ impl Head {
                             .iter()
                             .take(MARKED_LINES)
                             .all(|&byte| byte == b'\r'),
+                    ends_in_crlf: bytes[..end.bytes as usize].ends_with(b"\r\n")
+                        || bytes[end.bytes as usize - 1..].starts_with(b"\r\n"),
                     follows_blank: std::mem::take(&mut follows_blank),
                 }),
                 Ok(false) => break,
@@ -263,11 +265,22 @@ impl Head {
         let is_punctuation = self.syntax.skips_spaces && fields < most_fields;
         let is_in_value = || likeliest.fits_declaration(dialect) && !self.fits_declaration(dialect);
         is_table
-            && fields > 1
+            && (fields > 1 || self.has_lists_of_numbers(likeliest.syntax.delimiter))
             && self.fault.is_none()
             && !is_named_by_file
             && !is_punctuation
             && !is_in_value()
+    }
+
+    /// Whether `separator` stands only in lists of whole numbers. The comma of `1,188;35;227` then need not be a decimal
+    /// one, as that of `Tee;2,50` is. Nobody joins a list with tabs.
+    fn has_lists_of_numbers(&self, separator: u8) -> bool {
+        let separator = char::from(separator);
+        let fields = self.lines.iter().flat_map(|line| line.record.fields());
+        let mut lists = fields.filter(|field| field.contains(separator)).peekable();
+        separator != '\t'
+            && lists.peek().is_some()
+            && lists.flat_map(|list| list.split(separator)).all(|item| item.trim().parse::<i128>().is_ok())
     }
 
     /// Judges by the last line, which is the least likely to be a header.

@@ -57,7 +57,6 @@ pub(super) fn are_names(columns: &[(&str, Vec<&str>)]) -> bool {
     };
     let has_sign = |(first, below): &&(&str, Vec<&str>)| {
         let own = Spelling::of(first);
-        let has_usual_word = |field: &str| words_of(field).any(is_usual);
         // Values have capitals too, as in `USA` above `Germany`. That takes a second column to mean something.
         let is_identifier = matches!(own, Spelling::Letter | Spelling::Lower)
             || own == Spelling::Joined && first.contains('_');
@@ -77,6 +76,10 @@ pub(super) fn are_names(columns: &[(&str, Vec<&str>)]) -> bool {
 /// Whether `field` has only usual names in it. A row of sums is called `total` too.
 pub(super) fn is_plainly_a_name(field: &str) -> bool {
     words_of(field).all(is_usual) && !matches!(field.to_lowercase().as_str(), "total" | "totals")
+}
+
+pub(super) fn has_usual_word(field: &str) -> bool {
+    words_of(field).any(is_usual)
 }
 
 fn is_rare(fields: &[&str], holds: impl Fn(&str) -> bool) -> bool {

@@ -9,6 +9,10 @@ use crossdock_plan::CsvDialect;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::header::{Line, Verdict, count_names, is_declared, verdict};
+use super::naming::has_usual_word;
+
+/// More values than these are hardly ever one list of words, and then only equally long lists of numbers.
+const MAX_DOUBTFUL_LINES: usize = 3;
 
 /// How many of `lines` lie above the header. Without `has_likeliest_delimiter`, they may be those of a file of one column.
 pub(super) fn title_length(
@@ -45,7 +49,7 @@ pub(super) fn title_length(
             && dialect.declared.len() < 2
             && lines[0].record.field_count() == 1
             && !above.iter().all(is_comment)
-            && (!is_heading(&lines[0]) || table.len() <= place);
+            && (!is_heading(&lines[0]) || table.len() <= place || !is_plainly_a_table(table));
         let is_title = may_be_title && is_set_off && !may_be_one_column && has_distinct_names && is_named;
         let cannot_be_rows = has_likeliest_delimiter && lines[0].record.field_count() < field_count;
         let is_suspect = match verdict(table, dialect) {
@@ -79,6 +83,11 @@ fn is_caption(line: &Line) -> bool {
 /// Whether it has several words, and does not begin in lower case.
 fn is_heading(line: &Line) -> bool {
     line.filled().all(|field| field.contains(' ') && !field.starts_with(char::is_lowercase))
+}
+
+/// A few lines such as `S|M|L` and `38|40|42` could be values, unless the first has a usual name.
+fn is_plainly_a_table(lines: &[Line]) -> bool {
+    lines.len() > MAX_DOUBTFUL_LINES || lines[0].filled().any(has_usual_word)
 }
 
 fn is_comment(line: &Line) -> bool {
