@@ -72,3 +72,15 @@ def test_any_folder_is_refused_if_something_within_reach_shows_a_table(place, si
     place.put(f"orders/{name}", parquet_of(**{column: [1]}))
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         place.cluster.query(query)
+
+
+def test_a_folder_that_may_be_a_random_prefix_of_delta_lake_needs_sparks_marker_or_the_users_word(place):  # noqa: F811
+    place.proxy.always(lambda request: not re.search("orders(/|%2F)(Xq|us|north)", request.path), lambda _: s3_error(403, "AccessDenied"))
+    for folder in "Xq", "us", "north":
+        place.put(f"orders/{folder}/part-00000-a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11-c000.snappy.parquet", parquet_of(n=[1]))
+    place.put("orders/us/_SUCCESS", b"")
+    query = f"SELECT n FROM read_parquet('{place.url}/orders/{{}}'{{}})"
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="plain_folder"):
+        place.cluster.query(query.format("Xq", ""))
+    for folder, option in ("Xq", ", plain_folder => true"), ("us", ""), ("north", ""):
+        assert place.cluster.query(query.format(folder, option)) == [(1,)]

@@ -25,7 +25,8 @@ whose parent cannot be listed would close all locations whose keys are limited b
 |---|---|---|
 | Iceberg, Hudi, Paimon, DuckLake, Hive's transactional tables | Any | The names of the files or their folders |
 | Delta Lake, Spark's streams | `region=north` | The sign in the name |
-| Delta Lake with random prefixes | Two letters or digits, such as `us` or `01` | A deletion vector or a mapped column, if it has one |
+| Delta Lake with random prefixes | Two letters or digits, such as `us` or `01` | Spark's names without `_SUCCESS`, a deletion vector or a mapped column |
 
-Spark names the files of the last kind as it names those of a plain folder `sales/us`, and every other request is denied for both. To refuse one is to refuse the other.
-`tests/known_issues/test_open_files.py` has the case.
+Spark names the files of the last kind as it names those of a plain folder `sales/us`, so this page once said that nothing tells the two apart. But Spark leaves `_SUCCESS` in a plain folder, and Delta Lake does not.
+Such a folder without the marker now needs `plain_folder`. That costs one request, and the option where a job turns the marker off or writes it higher up.
+Files that another writer names in its own way still show nothing. `tests/known_issues/test_open_files.py` has that case.

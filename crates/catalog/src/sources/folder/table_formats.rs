@@ -98,7 +98,15 @@ pub(super) async fn check_listed(
                                 Err(doubt_about(folder))
                             }
                             None if *log_name == DELTA_LOG => {
-                                check(&delta_files_by_name(&storage, &log).await?)
+                                match delta_files_by_name(&storage, &log).await? {
+                                    Some(found) => check(&found),
+                                    None if !is_plain
+                                        && may_have_random_prefix(&storage, folder, file).await? =>
+                                    {
+                                        Err(doubt_about(folder))
+                                    }
+                                    None => Ok(()),
+                                }
                             }
                             None => Ok(()),
                         }
@@ -160,10 +168,26 @@ async fn probe(storage: &Storage, folder: &str) -> Result<Option<Vec<ListedFile>
 }
 
 /// Keys that may not list a log may still read it. It has its first commit, or else a checkpoint.
-async fn delta_files_by_name(storage: &Storage, log: &str) -> Result<Vec<ListedFile>> {
+/// `None` if both requests are denied.
+async fn delta_files_by_name(storage: &Storage, log: &str) -> Result<Option<Vec<ListedFile>>> {
     let find = |name| async move { unless_denied(storage.find_file(&format!("{log}/{name}")).await) };
     let (first, checkpoint) = tokio::try_join!(find("00000000000000000000.json"), find("_last_checkpoint"))?;
-    Ok(first.into_iter().chain(checkpoint).flatten().collect())
+    let is_answered = first.is_some() || checkpoint.is_some();
+    Ok(is_answered.then(|| first.into_iter().chain(checkpoint).flatten().collect()))
+}
+
+/// Delta Lake can spread a table's files over folders of two random characters. Spark gives the files of a plain folder
+/// the same names, but leaves `_SUCCESS` beside those.
+async fn may_have_random_prefix(storage: &Storage, folder: &str, file: &str) -> Result<bool> {
+    static WAY: LazyLock<Regex> = LazyLock::new(|| {
+        regex(r"^/[0-9A-Za-z]{2}/part-\d{5}-[0-9a-f-]{36}[-.]c\d{3}(\.[a-z0-9]+)?\.parquet$")
+    });
+    match file.rsplit_once('/') {
+        Some((prefix, _)) if WAY.is_match(&file[folder.len()..]) => {
+            Ok(unless_denied(storage.find_file(&format!("{prefix}/_SUCCESS")).await)?.flatten().is_none())
+        }
+        _ => Ok(false),
+    }
 }
 
 fn unless_denied<T>(answer: Result<T>) -> Result<Option<T>> {
