@@ -34,3 +34,15 @@ def test_a_merge_applies_a_limit_only_in_the_clauses_that_assign_the_column(lake
             lake.cluster.query(merge.format(*values))
     lake.cluster.query(merge.format(new, new))
     assert lake.cluster.query(f"SELECT v FROM {TABLE} ORDER BY k") == [(old,), (stored,), (stored,)]
+
+
+def test_a_longer_member_from_another_program_outlasts_our_rewrites(lake):
+    lake.cluster.query(f"CREATE TABLE {TABLE} (s struct(b struct(a varchar(3)), c text), k bigint)")
+    insert = f"INSERT INTO {TABLE} VALUES ({{'b': {{'a': '%s'}}, 'c': 'longer'}}, 0)"
+    lake.cluster.query(insert % "a")
+    with pytest.raises(StringDataRightTruncation):
+        lake.cluster.query(insert % "abcd")
+    lake.theirs.load_table("sales.t").append(pa.table({"s": [{"b": {"a": "abcde"}, "c": ""}] * 2, "k": [0, 1]}))
+    for statement in f"DELETE FROM {TABLE} WHERE k = 1", f"UPDATE {TABLE} SET k = 2", f"OPTIMIZE {TABLE}":
+        lake.cluster.query(statement)
+    assert lake.cluster.query(f"SELECT ((s).b).a FROM {TABLE} ORDER BY 1") == [("a",), ("abcde",)]

@@ -105,7 +105,9 @@ impl TableChange {
                 // Another program may have set some ahead of the column.
                 removed.extend(column_types::property_names(last_id));
                 properties.extend(column_types::encode(last_id, &column.sql_type));
-                fields.push(column.to_field(last_id, &mut last_id)?);
+                let field = column.to_field(last_id, &mut last_id)?;
+                properties.extend(column_types::encode_inner(&field, &column.inner_limits));
+                fields.push(field);
             }
             Self::Column { name, change } => {
                 change.apply(name, &mut fields, &metadata)?;

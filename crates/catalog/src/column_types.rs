@@ -9,13 +9,13 @@ use arrow::datatypes::DataType;
 use crossdock_plan::Extension::{self, Char, Json, Jsonb, TimeTz, Varchar};
 use crossdock_plan::TypeModifier::{InferredScale, Length, Scale, SecondDigits, Smallint, UnknownScale};
 use crossdock_plan::{
-    SqlType, TableColumn, has_part, has_plain_numeric, innermost, is_numbered_struct, with_innermost,
-    with_numbered_structs_as_rows,
+    InnerLimit, SqlType, TableColumn, has_part, has_plain_numeric, innermost, is_numbered_struct,
+    with_innermost, with_numbered_structs_as_rows,
 };
 use crossdock_protocol::Result;
-use iceberg::spec::{SchemaRef, TableMetadata};
+use iceberg::spec::{NestedField, SchemaRef, TableMetadata};
 
-use crate::layout::columns_of;
+use crate::layout::{children_of, columns_of};
 use crate::origin::is_created_here;
 use crate::snapshot::is_ours;
 
@@ -60,6 +60,30 @@ pub(crate) fn encode(field_id: i32, sql_type: &SqlType) -> Properties {
         (None, _) => None,
     };
     base.into_iter().chain(modifier).map(|(prefix, value)| (format!("{prefix}{field_id}"), value)).collect()
+}
+
+/// The properties for the `limits` inside `field`. Each goes by the id of its own part, and so outlasts a change of the others.
+pub(crate) fn encode_inner(field: &NestedField, limits: &[InnerLimit]) -> Properties {
+    let encoded = limits.iter().filter_map(|(path, limit)| {
+        let part = path
+            .iter()
+            .try_fold(field, |field, &place| children_of(field).get(place).map(|&part| &**part))?;
+        Some(encode(part.id, &SqlType { data_type: DataType::Null, modifier: Some(*limit) }))
+    });
+    encoded.flatten().collect()
+}
+
+/// Gives the parts of `column` their limits. Their base types stay those of the schema.
+pub(crate) fn decode_inner(column: &mut TableColumn, metadata: &TableMetadata) {
+    for part in &mut column.children {
+        if matches!(
+            innermost(&part.data_type),
+            DataType::Utf8View | DataType::Time64(_) | DataType::Timestamp(..)
+        ) {
+            part.sql_type.modifier = decode(part, metadata).modifier;
+        }
+        decode_inner(part, metadata);
+    }
 }
 
 /// Completes the type that `column` has from the table's schema.

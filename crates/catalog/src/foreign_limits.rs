@@ -13,10 +13,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, UInt64Array};
 use arrow::compute::take;
 use arrow::util::display::array_value_to_string;
-use crossdock_expression::within;
+use crossdock_expression::{within, within_part};
 use crossdock_plan::{
-    Extension, FileFormat, FileSplit, Scan, SourceId, TableColumn, TableFiles, TableRef, TypeModifier,
-    has_part,
+    Extension, FileFormat, FileSplit, InnerLimit, Scan, SourceId, TableColumn, TableFiles, TableRef,
+    TypeModifier, has_part,
 };
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_resources::{Resources, Scratch};
@@ -61,8 +61,13 @@ pub(crate) fn limited_columns(table: &TableMetadata) -> Vec<TableColumn> {
     let mut columns = columns_of(table, table.current_schema()).unwrap_or_default();
     columns.retain(|column| {
         matches!(column.sql_type.modifier, Some(TypeModifier::Length(_) | TypeModifier::Smallint))
+            || inner_lengths(column).next().is_some()
     });
     columns
+}
+
+fn inner_lengths(column: &TableColumn) -> impl Iterator<Item = InnerLimit> {
+    column.inner_limits().into_iter().filter(|(_, limit)| matches!(limit, TypeModifier::Length(_)))
 }
 
 impl Catalog {
@@ -136,12 +141,7 @@ impl<'a> ColumnCheck<'a> {
         let scan = Scan {
             source: SourceId(0),
             table: name.clone(),
-            files: TableFiles {
-                access: files.storage.access().clone(),
-                format: FileFormat::Parquet,
-                trusts_statistics: false,
-                starred_names: Default::default(),
-            },
+            files: TableFiles::new(files.storage.access().clone(), FileFormat::Parquet),
             filter: None,
             output: vec![0],
             columns: vec![column.clone()],
@@ -253,9 +253,12 @@ fn fits(values: &ArrayRef, column: &TableColumn) -> bool {
         .sql_type
         .modifier
         .is_none_or(|limit| within(values, limit).is_ok_and(|cut| is_char || *cut == **values))
+        && inner_lengths(column)
+            .all(|(path, limit)| within_part(values, &path, limit).is_ok_and(|cut| *cut == **values))
 }
 
 fn refusal(url: &str, column: &TableColumn, fault: &str) -> Error {
-    let TableColumn { name, sql_type, .. } = column;
+    let name = &column.name;
+    let sql_type = column.sql_type.declaration(&column.inner_limits());
     ErrorKind::InvalidArgument.with(format!("column \"{name}\" is {sql_type}, and {url} has {fault}"))
 }

@@ -40,19 +40,30 @@ pub struct TableDefinition {
 pub struct NewColumn {
     pub name: String,
     pub sql_type: SqlType,
+    pub inner_limits: Vec<crossdock_plan::InnerLimit>,
     pub not_null: bool,
 }
 
 impl NewColumn {
     pub fn new(name: impl Into<String>, sql_type: impl Into<SqlType>) -> Self {
-        Self { name: name.into(), sql_type: sql_type.into().for_column(), not_null: false }
+        Self {
+            name: name.into(),
+            sql_type: sql_type.into().for_column(),
+            inner_limits: Vec::new(),
+            not_null: false,
+        }
     }
 
     /// For a field of a file, or of a client's rows.
     pub fn of_field(field: &Field) -> Self {
         let data_type =
             if is_marked_as_uuid(field) { Extension::Uuid.data_type() } else { field.data_type().clone() };
-        Self { name: field.name().clone(), sql_type: SqlType::of_stored(data_type), not_null: false }
+        Self {
+            name: field.name().clone(),
+            sql_type: SqlType::of_stored(data_type),
+            inner_limits: Vec::new(),
+            not_null: false,
+        }
     }
 
     /// Fields inside it get ids after `last_id`.
@@ -95,6 +106,17 @@ impl TableDefinition {
         columns_of(&metadata, metadata.current_schema())
     }
 
+    /// `schema` is that of the table that was made from this.
+    pub(crate) fn inner_limit_properties(&self, schema: &Schema) -> HashMap<String, String> {
+        let encoded = self.columns.iter().filter_map(|column| {
+            Some(column_types::encode_inner(
+                schema.as_struct().field_by_name(&column.name)?,
+                &column.inner_limits,
+            ))
+        });
+        encoded.flatten().collect()
+    }
+
     pub(crate) fn to_metadata(&self, location: String) -> Result<TableMetadata> {
         check_column_count(self.columns.len())?;
         let mut last_id = self.columns.len() as i32;
@@ -108,7 +130,12 @@ impl TableDefinition {
         );
         properties.entry(KEEP_VERSIONS.to_owned()).or_insert_with(|| USUAL_VERSIONS_KEPT.to_string());
         let builder = TableMetadataBuilder::new(schema, spec, order, location, FormatVersion::V2, properties);
-        let metadata = with_structs_marked(None, built(Ok(creating(builder)?))?)?;
+        let mut metadata = with_structs_marked(None, built(Ok(creating(builder)?))?)?;
+        // The builder has given the inner fields other ids.
+        let inner_limits = self.inner_limit_properties(metadata.current_schema());
+        if !inner_limits.is_empty() {
+            metadata = built(changing(metadata, None)?.set_properties(inner_limits))?;
+        }
         if self.sort_order.is_empty() {
             Ok(metadata)
         } else {
@@ -272,6 +299,7 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
             .map_err(|error| error.context(format_args!("column \"{}\"", field.name)))
     });
     let mut columns = columns.collect::<Result<Vec<_>>>()?;
+    columns.iter_mut().for_each(|column| column_types::decode_inner(column, metadata));
     let has_members = columns.iter().any(|column| !column.children.is_empty());
     if has_members && crate::origin::is_created_here(metadata) && !has_lost_a_schema(metadata) {
         columns.iter_mut().for_each(|column| mark_lasting_names(column, metadata));

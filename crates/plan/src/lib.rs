@@ -50,7 +50,7 @@ pub use relation::{
     Aggregate, AggregatePhase, Query, Recursion, Relation, SeriesColumns, SharedId, Shortlist, SourceId,
     Window,
 };
-pub use sql_type::{SqlType, TypeModifier, innermost, with_innermost};
+pub use sql_type::{InnerLimit, SqlType, TypeModifier, innermost, with_innermost};
 pub use table::{
     AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Origin, PartitionKey, SampledValues, Scan, ScanOptions,
     TableColumn, TableFiles, TableRef, Transform, WriteTarget,

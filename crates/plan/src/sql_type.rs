@@ -40,6 +40,9 @@ pub enum TypeModifier {
     Smallint,
 }
 
+/// A length or a precision inside a struct or a map, after the places of the children that lead to it.
+pub type InnerLimit = (Vec<usize>, TypeModifier);
+
 impl TypeModifier {
     /// Whether clients are told the digits of the decimals in the base type.
     pub fn shows_scale(self) -> bool {
@@ -151,39 +154,61 @@ impl SqlType {
 /// Writes the type as `CREATE TABLE` would declare it.
 impl fmt::Display for SqlType {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let part = |data_type: &DataType| {
+        formatter.write_str(&self.declaration(&[]))
+    }
+}
+
+impl SqlType {
+    /// The text that declares this type, with the given limits inside it.
+    pub fn declaration(&self, inner_limits: &[InnerLimit]) -> String {
+        let part = |place: usize, data_type: &DataType| {
+            let within = inner_limits
+                .iter()
+                .filter_map(|(path, limit)| Some((path.strip_prefix(&[place])?.to_vec(), *limit)));
+            let within = within.collect_vec();
+            if let Some(&(_, limit)) = within.iter().find(|(path, _)| path.is_empty()) {
+                let is_string = matches!(limit, TypeModifier::Length(_));
+                let data_type = if is_string {
+                    with_innermost(data_type, Varchar.data_type())
+                } else {
+                    data_type.clone()
+                };
+                return Self { data_type, modifier: Some(limit) }.to_string();
+            }
             // The members beside a plain `numeric` have the digits that they were declared with.
             let is_declared = has_plain_numeric(&self.data_type) && !has_plain_numeric(data_type);
             Self {
                 data_type: data_type.clone(),
                 modifier: self.modifier.or(is_declared.then_some(TypeModifier::Scale)),
             }
+            .declaration(&within)
         };
         let name = match (&self.data_type, Extension::of(&self.data_type)) {
-            (DataType::List(element), _) => return write!(formatter, "{}[]", part(element.data_type())),
+            (DataType::List(element), _) => return format!("{}[]", part(0, element.data_type())),
             (DataType::Struct(members), None) => {
                 let members = member_names(&self.data_type).into_iter().zip(members);
-                let members =
-                    members.map(|(name, member)| format!("{} {}", quoted(&name), part(member.data_type())));
+                let members = members.enumerate().map(|(place, (name, member))| {
+                    format!("{} {}", quoted(&name), part(place, member.data_type()))
+                });
                 format!("struct({})", members.format(", "))
             }
             (map, _) if let Some([key, value]) = map_parts(map) => {
-                format!("map({}, {})", part(key), part(value))
+                format!("map({}, {})", part(0, key), part(1, value))
             }
             (_, Some(Varchar)) => "character varying".to_owned(),
-            (_, Some(Char(Some(length)))) => return write!(formatter, "character({length})"),
+            (_, Some(Char(Some(length)))) => return format!("character({length})"),
             (DataType::Decimal128(..), _) if self.has_derived_scale() => "numeric".to_owned(),
             (other, _) => type_name(other),
         };
         match self.modifier {
-            Some(TypeModifier::Length(length)) => write!(formatter, "{name}({length})"),
+            Some(TypeModifier::Length(length)) => format!("{name}({length})"),
             Some(TypeModifier::SecondDigits(digits)) => {
                 let (first_word, zone) = name.split_at(name.find(' ').unwrap_or(name.len()));
-                write!(formatter, "{first_word}({digits}){zone}")
+                format!("{first_word}({digits}){zone}")
             }
-            Some(TypeModifier::Smallint) => formatter.write_str("smallint"),
+            Some(TypeModifier::Smallint) => "smallint".to_owned(),
             Some(TypeModifier::Scale | TypeModifier::InferredScale | TypeModifier::UnknownScale) | None => {
-                formatter.write_str(&name)
+                name
             }
         }
     }

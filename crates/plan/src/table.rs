@@ -68,7 +68,7 @@ pub struct FileSet {
     /// Empty if they are to be inferred.
     pub columns: Vec<(String, SqlType)>,
     /// The lengths and precisions inside their structs and maps. A path has the place of a column, and of each child.
-    pub inner_limits: Vec<(Vec<usize>, crate::TypeModifier)>,
+    pub inner_limits: Vec<crate::InnerLimit>,
 }
 
 /// Picks one version of a table.
@@ -199,6 +199,16 @@ impl TableColumn {
             child.take_uuids_from(part);
         }
         self.sql_type.data_type = self.input_type();
+    }
+
+    pub fn inner_limits(&self) -> Vec<crate::InnerLimit> {
+        let mut limits = Vec::new();
+        for (place, child) in self.children.iter().enumerate() {
+            let own = child.sql_type.modifier.filter(|modifier| !modifier.holds(None));
+            let all = own.map(|limit| (Vec::new(), limit)).into_iter().chain(child.inner_limits());
+            limits.extend(all.map(|(path, limit)| ([&[place], &path[..]].concat(), limit)));
+        }
+        limits
     }
 
     pub fn assignment(&self) -> Assignment {

@@ -7,7 +7,6 @@ use std::convert::Infallible;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
 use crossdock_plan::{Extension, FileSet, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use sqlparser::ast::{
@@ -155,33 +154,10 @@ fn declare_columns(files: &mut FileSet, text: &str) -> Result<()> {
         {
             return Err(ErrorKind::Unsupported.with("an array of bpchar in a file is not supported"));
         }
-        declare_inner_limits(files, &column.data_type, &declared.data_type, vec![files.columns.len()])?;
+        for (path, limit) in crate::inner_limits(&column.data_type)? {
+            files.inner_limits.push(([&[files.columns.len()], &path[..]].concat(), limit));
+        }
         files.columns.push((name, declared));
-    }
-    Ok(())
-}
-
-/// `path` leads to a column or a part whose type is written as `name`.
-fn declare_inner_limits(
-    files: &mut FileSet,
-    name: &ast::DataType,
-    mut data_type: &DataType,
-    mut path: Vec<usize>,
-) -> Result<()> {
-    while let DataType::List(element) = data_type {
-        data_type = element.data_type();
-        path.push(0);
-    }
-    let parts: Vec<&ast::DataType> = match crate::typing::names::element_name(name) {
-        ast::DataType::Struct(members, _) => members.iter().map(|member| &member.field_type).collect(),
-        ast::DataType::Map(key, value, _) => vec![key, value],
-        _ => Vec::new(),
-    };
-    for (place, part) in parts.into_iter().enumerate() {
-        let (declared, path) = (crate::sql_type(part)?, [&path[..], &[place]].concat());
-        let limit = declared.modifier.filter(|modifier| !modifier.holds(None));
-        files.inner_limits.extend(limit.map(|limit| (path.clone(), limit)));
-        declare_inner_limits(files, part, &declared.data_type, path)?;
     }
     Ok(())
 }

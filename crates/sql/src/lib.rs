@@ -45,7 +45,7 @@ pub use syntax::{
 pub use syntax::{default_placeholder, position_of_default, written_text};
 pub use tree::safety::cannot_fail;
 pub use typing::likeness::compares_like;
-pub use typing::names::{data_type, internal_type_name, sql_type};
+pub use typing::names::{data_type, inner_limits, internal_type_name, sql_type};
 pub use typing::zone::in_zone;
 
 #[derive(Clone, Debug)]

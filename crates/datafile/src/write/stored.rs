@@ -9,7 +9,7 @@ use arrow::array::{
 };
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
-use crossdock_expression::{cast, unwrapped, within};
+use crossdock_expression::{cast, unwrapped, within, within_part};
 use crossdock_plan::{Extension, TableColumn, batch_of, has_part, marked_as_uuid};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
@@ -22,6 +22,9 @@ pub fn as_stored(values: &ArrayRef, column: &TableColumn) -> Result<ArrayRef> {
         Some(modifier) => &within(values, modifier).map_err(in_column)?,
         None => values,
     };
+    let values = &(column.inner_limits().into_iter())
+        .try_fold(values.clone(), |values, (path, limit)| within_part(&values, &path, limit))
+        .map_err(in_column)?;
     let stored = match column.extension() {
         Some(Extension::Char(_)) => unwrapped(values)?,
         Some(_) => cast(values, &column.data_type)?,

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray, StructArray, UInt32Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, ListArray, StringViewArray, StructArray, UInt32Array, make_array,
+};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Int64Type};
 use crossdock_plan::TypeModifier;
@@ -38,6 +40,10 @@ pub const CLIENT_CAST: &str = "cast.for_client";
 pub const TEXT_FILE_CAST: &str = "cast.for_text_file";
 /// `(value, column name, length)`: applies [`within`]. Without a length, the limit is that of a `smallint`.
 pub const WITHIN_LIMIT: &str = "cast.within_limit";
+/// `(value, column name, length, path)`: applies [`within_part`]. The path is a text such as `0.2`.
+pub const PART_WITHIN_LENGTH: &str = "cast.part_within_length";
+/// The same, with the digits of a second for the length.
+pub const PART_WITH_SECOND_DIGITS: &str = "cast.part_second_digits";
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -51,6 +57,18 @@ pub(super) fn all() -> Vec<Function> {
         builtin(
             AS_CHAR,
             [overload(&[Any, Integer], SAME, |texts| modify(texts, |texts, most| cut(texts, most, &[' '])))],
+        ),
+        builtin(
+            PART_WITHIN_LENGTH,
+            [overload(&[Any, Text, Integer, Text], SAME, |arguments| {
+                within_inner_limit(arguments, TypeModifier::Length)
+            })],
+        ),
+        builtin(
+            PART_WITH_SECOND_DIGITS,
+            [overload(&[Any, Text, Integer, Text], SAME, |arguments| {
+                within_inner_limit(arguments, |digits| TypeModifier::SecondDigits(digits as u8))
+            })],
         ),
         builtin(AS_NAME, [overload(&[Any], SAME, |texts| for_elements(texts, &names))]),
         builtin(AS_OID, [overload(&[Any], SAME, |numbers| for_elements(numbers, &oids))]),
@@ -143,6 +161,32 @@ pub fn within(values: &ArrayRef, limit: TypeModifier) -> Result<ArrayRef> {
     }
     let cut = texts.iter().map(|text| text.map(|text| cut_to(text, most)).transpose());
     Ok(Arc::new(cut.collect::<Result<StringViewArray>>()?))
+}
+
+/// Applies [`within`] to the part of `values` that `path` leads to, through structs, arrays and maps.
+pub fn within_part(values: &ArrayRef, path: &[usize], limit: TypeModifier) -> Result<ArrayRef> {
+    let Some((&place, rest)) = path.split_first() else { return within(values, limit) };
+    // What lies under a null, or in no row, is no value.
+    let rows = UInt32Array::new((0..values.len() as u32).collect(), values.nulls().cloned());
+    let present = take(values, &rows, None)?;
+    let data = present.to_data();
+    let mut parts = data.child_data().to_vec();
+    // A map's only part is the struct of its entries.
+    let (place, rest) = if present.as_map_opt().is_some() { (0, path) } else { (place, rest) };
+    let part = parts.get_mut(place).ok_or_else(|| ErrorKind::Internal.with("a limit belongs to no part"))?;
+    let fitted = within_part(&make_array(part.clone()), rest, limit)?;
+    if present.as_map_opt().is_some_and(|maps| maps.keys() != fitted.as_struct().column(0)) {
+        return Err(ErrorKind::InvalidArgument
+            .with("a map's key must fit its type as it is, since two keys could become one"));
+    }
+    *part = fitted.to_data();
+    Ok(make_array(data.into_builder().child_data(parts).build()?))
+}
+
+fn within_inner_limit(arguments: &Arguments, limit: fn(u64) -> TypeModifier) -> Result<ArrayRef> {
+    let path: Vec<_> = arguments.text(3)(0).split('.').flat_map(str::parse).collect();
+    within_part(&arguments.first()?, &path, limit(arguments.read::<Int64Type>(2)(0) as u64))
+        .map_err(|error| error.context(format_args!("column \"{}\"", arguments.text(1)(0))))
 }
 
 fn cut_to(text: &str, characters: u64) -> Result<&str> {

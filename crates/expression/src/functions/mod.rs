@@ -41,8 +41,9 @@ use std::sync::{Arc, LazyLock};
 
 pub(crate) use call::Call;
 pub use conversions::{
-    AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, CLIENT_CAST, EXACT_CAST, FROM_STORED_NUMERIC, TEXT_FILE_CAST,
-    WITH_PADDING, WITH_SECOND_DIGITS, WITHIN_LIMIT, within,
+    AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, CLIENT_CAST, EXACT_CAST, FROM_STORED_NUMERIC,
+    PART_WITH_SECOND_DIGITS, PART_WITHIN_LENGTH, TEXT_FILE_CAST, WITH_PADDING, WITH_SECOND_DIGITS,
+    WITHIN_LIMIT, within, within_part,
 };
 pub use date_format::TO_CHAR_IN_FIXED_ZONE;
 pub use draws::seed_draws;

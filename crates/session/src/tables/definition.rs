@@ -5,7 +5,7 @@ use crossdock_catalog::{NewColumn, TableChange, TableDefinition};
 use crossdock_plan::{PartitionKey, TableColumn, Transform, has_part};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
-use crossdock_sql::{Bound, ast, copied_table, identifier, sql_type};
+use crossdock_sql::{Bound, ast, copied_table, identifier, inner_limits, sql_type};
 
 use super::declarations::{Key, KeyKind, REFUSE_ROUNDING, properties_of, quoted_name};
 use super::layout::{changes_of, is_layout_option};
@@ -61,7 +61,11 @@ pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
     if not_null && is_nullable || defaults > 1 {
         return Err(ErrorKind::Syntax.with(format!("conflicting declarations for column {}", column.name)));
     }
-    Ok(NewColumn { not_null, ..NewColumn::new(identifier(&column.name), sql_type(&column.data_type)?) })
+    Ok(NewColumn {
+        not_null,
+        inner_limits: inner_limits(&column.data_type)?,
+        ..NewColumn::new(identifier(&column.name), sql_type(&column.data_type)?)
+    })
 }
 
 /// A key as a statement declares it.
@@ -143,6 +147,7 @@ impl Session {
         let table = self.table(&name).await?;
         let copy = |column: &TableColumn| NewColumn {
             not_null: table.is_not_null(column),
+            inner_limits: column.inner_limits(),
             ..NewColumn::new(&column.name, column.sql_type.clone())
         };
         Ok(table.columns().iter().map(copy).collect())

@@ -14,7 +14,7 @@ use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, Rewrite, RowsToSkip, Table};
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
-use crossdock_expression::{WITH_SECOND_DIGITS, WITHIN_LIMIT};
+use crossdock_expression::{PART_WITH_SECOND_DIGITS, PART_WITHIN_LENGTH, WITH_SECOND_DIGITS, WITHIN_LIMIT};
 use crossdock_plan::{
     BinaryOperator, DeleteFile, Expression, ExpressionKind, Literal, PartitionKey, Query, Relation, Scan,
     SortKey, TableColumn, Transform, TypeModifier, WriteTarget,
@@ -348,17 +348,26 @@ fn with_stored_text(value: Expression, column: &TableColumn) -> Expression {
 /// What the writer of `column` would make of `value`. `None` if it would take it as it is.
 fn fitted(value: &Expression, column: &TableColumn) -> Option<Expression> {
     let name = ScalarValue::Utf8View(Some(column.name.clone()));
-    let (function, constants) = match column.sql_type.modifier? {
-        TypeModifier::Length(most) => (WITHIN_LIMIT, vec![name, (most as i64).into()]),
-        TypeModifier::Smallint => (WITHIN_LIMIT, vec![name]),
-        TypeModifier::SecondDigits(digits) => (WITH_SECOND_DIGITS, vec![i64::from(digits).into()]),
-        TypeModifier::Scale | TypeModifier::InferredScale | TypeModifier::UnknownScale => return None,
-    };
-    Some(Expression {
+    let own = column.sql_type.modifier.and_then(|modifier| match modifier {
+        TypeModifier::Length(most) => Some((WITHIN_LIMIT, vec![name.clone(), (most as i64).into()])),
+        TypeModifier::Smallint => Some((WITHIN_LIMIT, vec![name.clone()])),
+        TypeModifier::SecondDigits(digits) => Some((WITH_SECOND_DIGITS, vec![i64::from(digits).into()])),
+        TypeModifier::Scale | TypeModifier::InferredScale | TypeModifier::UnknownScale => None,
+    });
+    let inner = column.inner_limits().into_iter().filter_map(|(path, limit)| {
+        let (function, size) = match limit {
+            TypeModifier::Length(most) => (PART_WITHIN_LENGTH, most as i64),
+            TypeModifier::SecondDigits(digits) => (PART_WITH_SECOND_DIGITS, digits.into()),
+            _ => return None,
+        };
+        let path = path.iter().map(usize::to_string).collect::<Vec<_>>().join(".");
+        Some((function, vec![name.clone(), size.into(), ScalarValue::Utf8View(Some(path))]))
+    });
+    let mut calls = own.into_iter().chain(inner).peekable();
+    calls.peek()?;
+    Some(calls.fold(value.clone(), |value, (function, constants)| Expression {
         kind: ExpressionKind::Call { function: function.to_owned(), volatile: false },
-        operands: std::iter::once(value.clone())
-            .chain(constants.into_iter().map(Expression::literal))
-            .collect(),
         data_type: value.data_type.clone(),
-    })
+        operands: std::iter::once(value).chain(constants.into_iter().map(Expression::literal)).collect(),
+    }))
 }

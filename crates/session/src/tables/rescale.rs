@@ -36,7 +36,12 @@ impl Session {
                     "Stop the table's writers. Then add a column, fill it by UPDATE, and drop the old one.",
                 ));
         }
-        let copy = NewColumn { name: RESCALED_COPY.to_owned(), sql_type: NUMERIC.into(), not_null: false };
+        let copy = NewColumn {
+            name: RESCALED_COPY.to_owned(),
+            sql_type: NUMERIC.into(),
+            inner_limits: Vec::new(),
+            not_null: false,
+        };
         // A row that is added meanwhile would have no value in the copy.
         self.catalog.note_read(name);
         self.catalog.alter_table(name, vec![TableChange::AddColumn(copy)]).await?;
@@ -58,7 +63,12 @@ impl Session {
         let table = self.table(name).await?;
         for (field_id, sql_type) in new {
             let Some(old) = table.columns().iter().find(|old| old.field_id == field_id) else { continue };
-            let copy = NewColumn { name: RESCALED_COPY.to_owned(), sql_type, not_null: false };
+            let copy = NewColumn {
+                name: RESCALED_COPY.to_owned(),
+                sql_type,
+                inner_limits: Vec::new(),
+                not_null: false,
+            };
             self.catalog.alter_table(name, vec![TableChange::AddColumn(copy)]).await?;
             let with_copy = self.table(name).await?;
             let mut changes = moved_declarations(&with_copy, field_id);

@@ -161,7 +161,12 @@ fn lineage_values(lineage: Lineage, columns: &mut Vec<TableColumn>) -> String {
 /// The same column, whose writer neither checks, rounds nor normalizes a value.
 pub(super) fn taking_any_value(column: &TableColumn) -> TableColumn {
     let column = verbatim(column);
-    TableColumn { sql_type: column.sql_type.data_type.clone().into(), ..column }
+    without_modifiers(column)
+}
+
+fn without_modifiers(column: TableColumn) -> TableColumn {
+    let children = column.children.into_iter().map(without_modifiers).collect();
+    TableColumn { sql_type: column.sql_type.data_type.into(), children, ..column }
 }
 
 fn verbatim(column: &TableColumn) -> TableColumn {

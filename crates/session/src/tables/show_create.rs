@@ -67,7 +67,8 @@ fn external_clauses(query: &str) -> Result<String> {
 
 fn declared_type(column: &TableColumn) -> String {
     let digits = needs_refuse_rounding(column).then_some(TypeModifier::Scale);
-    SqlType { modifier: column.sql_type.modifier.or(digits), ..column.sql_type.clone() }.to_string()
+    SqlType { modifier: column.sql_type.modifier.or(digits), ..column.sql_type.clone() }
+        .declaration(&column.inner_limits())
 }
 
 /// Whether a column is shown with digits that nobody declared: a file's, or those of a computed column whose values a

@@ -2,7 +2,9 @@
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 pub use crossdock_plan::NUMERIC;
-use crossdock_plan::{Extension, SqlType, TypeModifier, has_part, map_of, type_name, with_innermost};
+use crossdock_plan::{
+    Extension, InnerLimit, SqlType, TypeModifier, has_part, map_of, type_name, with_innermost,
+};
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::ast::{self, ArrayElemTypeDef, ExactNumberInfo, TimezoneInfo};
 
@@ -44,6 +46,23 @@ pub fn sql_type(name: &ast::DataType) -> Result<SqlType> {
         element => varchar_length(element).or(char_length(element)).map(TypeModifier::Length),
     };
     Ok(SqlType { data_type, modifier })
+}
+
+/// The lengths and precisions that a name declares inside its structs and maps.
+pub fn inner_limits(name: &ast::DataType) -> Result<Vec<InnerLimit>> {
+    let parts: Vec<&ast::DataType> = match element_name(name) {
+        ast::DataType::Struct(members, _) => members.iter().map(|member| &member.field_type).collect(),
+        ast::DataType::Map(key, value, _) => vec![key, value],
+        _ => return Ok(Vec::new()),
+    };
+    let elements = vec![0; super::arrays::dimensions(&data_type(name)?)];
+    let mut limits = Vec::new();
+    for (place, part) in parts.into_iter().enumerate() {
+        let own = sql_type(part)?.modifier.filter(|modifier| !modifier.holds(None));
+        let all = own.map(|limit| (Vec::new(), limit)).into_iter().chain(inner_limits(part)?);
+        limits.extend(all.map(|(path, limit)| ([&elements[..], &[place], &path[..]].concat(), limit)));
+    }
+    Ok(limits)
 }
 
 /// The name of an array's elements. Any other name is handed back as it is.

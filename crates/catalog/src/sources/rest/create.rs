@@ -104,6 +104,7 @@ impl AttachedCatalog {
                 .zip(ids)
                 .flat_map(|(column, id)| crate::column_types::encode(id, &column.sql_type)),
         );
+        properties.extend(definition.inner_limit_properties(created.current_schema()));
         if !definition.sort_order.is_empty() {
             if created.default_sort_order().is_unsorted() {
                 return Err(ErrorKind::Unsupported
