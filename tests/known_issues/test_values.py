@@ -1,7 +1,11 @@
 """Values that are not yet stored whole."""
 import pytest
 from harness.clients import flight
-from lake.files import REFUSED, answer, lake, table, write  # noqa: F401
+from lake import files
+from lake.files import REFUSED, answer
+
+lake = files.lake
+table = files.table
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an Iceberg column has one scale, so a quotient is stored with 16 places")
@@ -45,3 +49,11 @@ def test_flight_sends_centuries_of_hours_as_hours(lake):
     with flight(lake) as connection, connection.cursor() as cursor:
         cursor.execute("SELECT interval '3000000 hours'")
         assert cursor.fetchone()[0].days == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kn20 in journal/open-bugs.md")
+@pytest.mark.parametrize("query, in_postgresql", [
+    ("""SELECT 'a' < 'B' COLLATE "en-US-x-icu" AS is_earlier""", [(True,)]), ("SELECT max(true)", REFUSED), ("SELECT sum(NULL)", REFUSED),
+    ("SELECT n FROM (SELECT x, count(*) OVER (PARTITION BY x) AS n FROM (VALUES (1.0), (1.00)) v(x)) t WHERE x::text = '1.0'", [(1,)])])
+def test_the_listed_differences_from_postgresql_are_gone(cluster, query, in_postgresql):
+    assert answer(cluster, query) == in_postgresql
