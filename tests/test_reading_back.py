@@ -196,3 +196,8 @@ def test_an_export_that_begins_with_many_nulls_gains_no_row(lake, tmp_path, null
 ])
 def test_the_ordinary_kin_of_files_with_two_readings_need_no_option(lake, tmp_path, text, row):  # noqa: F811
     assert set(lake.query(f"SELECT * FROM '{write(tmp_path / 'a.csv', text)}'")) == {row}
+
+
+@pytest.mark.parametrize("text", ["id,name\n1, Ann\n2, Bob\n", "id, name\n1, Ann\n2,Bob\n"])
+def test_a_delimiter_that_is_given_with_its_space_is_obeyed_though_a_line_lacks_it(lake, tmp_path, text):  # noqa: F811
+    assert lake.query(f"SELECT name FROM read_csv('{write(tmp_path / 'a.csv', text)}', delimiter => ', ')") == [("Ann",), ("Bob",)]

@@ -53,6 +53,13 @@ pub struct CsvDialect {
     pub guesses: bool,
 }
 
+impl CsvDialect {
+    /// Whether the delimiter was given with its space, as in `', '`.
+    pub fn has_given_padding(&self) -> bool {
+        self.detects_padding && !self.detects_delimiter && !self.guesses
+    }
+}
+
 impl Default for CsvDialect {
     fn default() -> Self {
         Self {

@@ -181,7 +181,7 @@ impl Head {
                 Syntax { delimiter, quote: dialect.quote, escape: dialect.escape, ..Syntax::default() };
             let head = Self::read(bytes, start, is_whole, syntax);
             let padded = Syntax { skips_spaces: true, ..syntax };
-            if dialect.detects_padding && head.is_padded() {
+            if dialect.has_given_padding() || dialect.detects_padding && head.is_padded() {
                 Self::read(bytes, start, is_whole, padded)
             } else {
                 head
