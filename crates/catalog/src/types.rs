@@ -33,8 +33,15 @@ pub(crate) fn to_iceberg(data_type: &DataType, last_id: &mut i32) -> Result<Type
             .with(format!("a table cannot hold values of type {}", crossdock_plan::type_name(data_type)))
     };
     // The canonical type of a list or a struct would lose the marks of its UUIDs.
-    let has_parts = matches!(data_type, DataType::List(_) | DataType::Struct(_));
-    let outermost = if has_parts { data_type.clone() } else { canonical_type(data_type) };
+    let outermost = match data_type {
+        DataType::List(element)
+        | DataType::LargeList(element)
+        | DataType::ListView(element)
+        | DataType::LargeListView(element)
+        | DataType::FixedSizeList(element, _) => DataType::List(element.clone()),
+        DataType::Struct(_) => data_type.clone(),
+        _ => canonical_type(data_type),
+    };
     Ok(Type::Primitive(match outermost {
         DataType::Boolean => PrimitiveType::Boolean,
         DataType::Int8 | DataType::Int16 | DataType::Int32 | DataType::UInt8 | DataType::UInt16 => {
