@@ -27,8 +27,8 @@ pub(crate) fn marked_listing(xml: &str) -> String {
         .join("<")
 }
 
-/// A slash at either end of a key is no obstacle.
-fn marked(key: &str) -> String {
+/// The spelling that a listing gives to `key`. A slash at either end is no obstacle.
+pub fn marked(key: &str) -> String {
     let last = key.matches('/').count();
     let names = key.split('/').enumerate().map(|(place, name)| {
         let is_odd = PathPart::parse(name).is_err() || name.is_empty() && (1..last).contains(&place);

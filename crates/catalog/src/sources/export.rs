@@ -52,6 +52,15 @@ fn names_one_file(url: &str, destination: &str) -> bool {
     format_of_name(destination).is_some() && !url.ends_with('/')
 }
 
+/// No request can write under an odd key, or clean up there, so an export to one must leave no record.
+fn check_key(destination: &str) -> Result<()> {
+    match crossdock_storage::split_url(destination).filter(|_| !destination.starts_with("file://")) {
+        Some((_, key)) if crossdock_storage::odd_keys::marked(key) != key => Err(ErrorKind::InvalidArgument
+            .with(format!("the key {key:?} has an empty segment, a segment of dots or a control character"))),
+        _ => Ok(()),
+    }
+}
+
 impl Catalog {
     /// Returns `None` if an export to `url` would write a folder.
     pub async fn state_of_exported_file(
@@ -76,6 +85,7 @@ impl Catalog {
     ) -> Result<Export> {
         let destination = absolute_url(url)?;
         let storage = self.storage_for_export(&destination, is_administrator)?;
+        check_key(&destination)?;
         let access = storage.access().clone();
 
         let given = Given::check(options, OPTIONS)?;
@@ -245,7 +255,7 @@ pub(super) async fn mark_success(storage: &Storage, folder: &str) -> Result<()> 
 fn check_unambiguous(dialect: &CsvDialect) -> Result<()> {
     let refused = |reason: &str| Err(ErrorKind::InvalidArgument.with(reason));
     let Some(quote) = dialect.quote else { return refused("an export needs a quote character") };
-    if dialect.detects_padding && !dialect.detects_delimiter {
+    if dialect.has_given_padding() {
         return refused("the delimiter of an export must be one character");
     }
     if quote == dialect.delimiter {

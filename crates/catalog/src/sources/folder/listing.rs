@@ -46,6 +46,51 @@ fn without_spare_slashes(url: &str) -> String {
     }
 }
 
+/// How many slashes [`absolute_url`] drops just before the wildcards of a bucket's URL.
+pub(super) fn spare_slashes(given: &str) -> usize {
+    let url = canonical_url(given);
+    if !url.contains("://") || url.starts_with("file://") || !url.contains(WILDCARDS) {
+        return 0;
+    }
+    fixed_part(&url).bytes().rev().take_while(|&byte| byte == b'/').count()
+}
+
+/// The files of a pattern as the user gave it. A spare slash before its wildcards may be a slip, or part of the keys.
+/// The pattern is refused if that makes a difference, and there are files for both readings.
+pub(super) async fn files_of_pattern(
+    storage: &Storage,
+    listings: &Listings,
+    given: &str,
+) -> Result<Vec<ListedFile>> {
+    let pattern = absolute_url(given)?;
+    let files = files_at(storage, listings, &pattern, given.ends_with('/')).await?;
+    let spare = spare_slashes(given);
+    if spare == 0 {
+        return Ok(files);
+    }
+    let (base, wanted) = pattern.split_at(fixed_part(&pattern).len());
+    let mut folder = base.to_owned();
+    // Some services refuse a prefix with an empty name, so it is listed only once its parent has shown it.
+    for _ in 0..spare {
+        let listing = listings.list(storage, &folder, Depth::OneLevel).await?;
+        let Some(nameless) = listing.folders.iter().find(|url| unmarked(url).ends_with('/')) else {
+            return Ok(files);
+        };
+        folder.clone_from(nameless);
+    }
+    let spelled = files_at(storage, listings, &format!("{folder}{wanted}"), given.ends_with('/')).await?;
+    if files.is_empty() {
+        return Ok(spelled);
+    }
+    if spelled.is_empty() || spelled.iter().map(|file| &file.id.url).eq(files.iter().map(|file| &file.id.url))
+    {
+        return Ok(files);
+    }
+    Err(ErrorKind::InvalidPattern
+        .with(format!("{given} matches some keys with its doubled slash, and others without it"))
+        .with_hint(format!("For those without it, write {pattern}. For both, write {base}/**{wanted}")))
+}
+
 /// Such as `_SUCCESS`, `_temporary` and `.part-0.crc`, but not the folder of a column called `_day`.
 pub fn is_hidden(name: &str, is_folder: bool) -> bool {
     name.starts_with('.') || name.starts_with('_') && !(is_folder && name.contains('='))

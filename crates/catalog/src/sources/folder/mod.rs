@@ -227,9 +227,7 @@ impl Folder {
         let mut listed = Vec::new();
         let exports = Exports::as_of(&self.catalog, observations.root.clone());
         for (pattern, given) in patterns.iter().zip(&self.set.patterns) {
-            let mut found =
-                listing::files_at(&files.storage, &observations.listings, pattern, given.ends_with('/'))
-                    .await?;
+            let mut found = listing::files_of_pattern(&files.storage, &observations.listings, given).await?;
             exports.check_settled(&found)?;
             found.retain(|file| !exports.is_unfinished(file));
             let past = past.filter(|past| past.listed.is_none());

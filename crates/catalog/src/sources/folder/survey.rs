@@ -15,7 +15,9 @@ use crossdock_storage::Storage;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::hive::{self, PathColumn};
-use super::listing::{WILDCARDS, absolute_url, file_named, files_at, fixed_part, is_hidden, matcher_of};
+use super::listing::{
+    WILDCARDS, absolute_url, file_named, files_at, fixed_part, is_hidden, matcher_of, spare_slashes,
+};
 use super::options::Given;
 use super::{Folder, OPTIONS, exact_bounds, values_in};
 use crate::Table;
@@ -70,6 +72,9 @@ impl Survey {
         let given = Given::check(&folder.set.options, OPTIONS)?;
         let is_suited = given.flag("hive_partitioning", true)? && !folder.set.columns.is_empty();
         let ([named], true) = (&folder.set.patterns[..], is_suited) else { return Ok(None) };
+        if spare_slashes(named) > 0 {
+            return Ok(None);
+        }
         let (pattern, storage) = (absolute_url(named)?, folder.files()?.storage);
         let (base, listings) = (fixed_part(&pattern), &observations.listings);
         let may_be_file = base == pattern && !named.ends_with('/');
