@@ -1,7 +1,6 @@
 """One round of every fault under load, judged by tests/promises. Then the judge is tried on records that lie."""
 import copy
 import math
-import re
 import shutil
 import subprocess
 import sys
@@ -14,9 +13,6 @@ from promises.bank import rows_after
 from promises.judge import CHECKS, COORDINATOR_BYTES, Event, History, summary_of
 from promises.record import read_record
 
-# An open bug that shows now and then, in two failovers in a row.
-ONLY_LOST_WORK = re.compile(r"long_statements_go_on, 1 times:\n  the job of an altered table started over\n.*: FAILED\n")
-
 
 def check_promises(*arguments):
     for command in "ip", "nft", "unshare", "nsenter":
@@ -25,8 +21,6 @@ def check_promises(*arguments):
             "root, or leave to make namespaces")
     done = subprocess.run([sys.executable, "-m", "promises", *arguments], cwd=Path(__file__).parent, stdout=subprocess.PIPE, text=True)
     print(done.stdout)
-    if ONLY_LOST_WORK.fullmatch(done.stdout.partition("BROKEN ")[2]):
-        pytest.xfail("ci1 in journal/open-bugs.md")
     assert done.returncode == 0
 
 

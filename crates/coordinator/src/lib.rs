@@ -273,6 +273,7 @@ impl Coordinator {
             _checkpointing: crossdock_resources::spawn(essential(adoption::saving::run(
                 control.clone(),
                 catalog.clone(),
+                tenure.clone(),
             ))),
             _sampling: crossdock_resources::spawn(essential(load::keep_sampling(
                 control.clone(),

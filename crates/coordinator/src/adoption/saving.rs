@@ -16,6 +16,7 @@ use super::checkpoint::{self, FOLDER, Head, Progress};
 use super::expiry::{epoch_of_record, expire_orphans};
 use super::orphans::{Orphan, advice};
 use crate::control::Control;
+use crate::tenure::Tenure;
 
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
 /// A large checkpoint is saved less often, so that one query's take about this much.
@@ -30,7 +31,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// A write may land after its query has ended, so the sweeps go on for this long.
 const LATE_WRITE_MARGIN: Duration = Duration::from_secs(6);
 
-pub(crate) async fn run(control: Arc<Control>, catalog: Catalog) {
+pub(crate) async fn run(control: Arc<Control>, catalog: Catalog, tenure: Arc<Tenure>) {
     let mut found = Vec::new();
     let outcome = timeout(LOAD_TIMEOUT, read_all(&control, &mut found)).await;
     if !matches!(outcome, Ok(Ok(_))) {
@@ -40,7 +41,11 @@ pub(crate) async fn run(control: Arc<Control>, catalog: Catalog) {
     add_orphans(&control, &catalog, found);
     catalog.begin_cleaning();
     control.orphans.loaded.cancel();
-    tokio::join!(expire_orphans(&control), keep_saving(&control), keep_sweeping(&control, may_have_garbage));
+    tokio::join!(
+        expire_orphans(&control),
+        keep_saving(&control, &tenure),
+        keep_sweeping(&control, may_have_garbage)
+    );
 }
 
 /// Returns how many objects there are, including those that cannot be read.
@@ -85,31 +90,42 @@ fn add_orphans(control: &Control, catalog: &Catalog, mut found: Vec<(Head, Optio
 }
 
 /// Each long query has a task of its own, so that a slow store holds up only the checkpoints that go to it.
-async fn keep_saving(control: &Arc<Control>) {
+async fn keep_saving(control: &Arc<Control>, tenure: &Arc<Tenure>) {
     let mut savers = HashMap::<QueryId, AbortOnDropHandle<()>>::new();
     loop {
         sleep(SAVE_INTERVAL / 2).await;
         let long_runs = control.long_runs();
         savers.retain(|run, _| long_runs.contains(run));
         for run in long_runs {
-            savers.entry(run).or_insert_with(|| spawn(keep_saving_run(control.clone(), run)));
+            savers.entry(run).or_insert_with(|| spawn(keep_saving_run(control.clone(), tenure.clone(), run)));
         }
     }
 }
 
-async fn keep_saving_run(control: Arc<Control>, run: QueryId) {
+/// Workers also leave because we have been replaced. Their output then seems lost to us, but the successor can use it.
+/// So a checkpoint that may lack a worker of the one before it is saved only once our epoch is confirmed.
+async fn keep_saving_run(control: Arc<Control>, tenure: Arc<Tenure>, run: QueryId) {
     let began = Instant::now();
     let mut saved_checksum = None;
+    let mut earlier_workers = HashSet::new();
     while let Some(snapshot) = control.snapshot(run) {
         let record = snapshot.record.clone();
         let query = record.id;
         let tasks = snapshot.winner_count();
+        let workers = snapshot.workers();
         let Ok(chunks) = blocking(move || snapshot.encode())
             .await
             .inspect_err(|error| tracing::warn!(%query, %error, "cannot make a checkpoint"))
         else {
             return;
         };
+        let replaces_inherited = run != query && saved_checksum.is_none();
+        let may_lack_workers = replaces_inherited || !workers.is_superset(&earlier_workers);
+        if may_lack_workers && tenure.confirm_now().await.is_err() {
+            sleep(SAVE_INTERVAL).await;
+            continue;
+        }
+        earlier_workers = workers;
         let bytes: usize = chunks.iter().map(bytes::Bytes::len).sum();
         let checksum = chunks.first().cloned();
         if checksum != saved_checksum {

@@ -42,6 +42,10 @@ impl Snapshot {
         self.progress.stages.values().map(|stage| stage.log.winners().count()).sum()
     }
 
+    pub(crate) fn workers(&self) -> HashSet<WorkerId> {
+        self.progress.workers.keys().copied().collect()
+    }
+
     /// The first chunk is a checksum of the rest.
     pub(crate) fn encode(mut self) -> Result<Vec<Bytes>> {
         for (stage, plan) in self.progress.stages.values_mut().zip(&self.plans) {
@@ -80,7 +84,8 @@ impl Control {
     /// Returns `None` once the run has ended.
     pub(crate) fn snapshot(&self, id: QueryId) -> Option<Snapshot> {
         let State { runs, scheduler, peers, checkpointed, .. } = &mut *self.state.lock();
-        let run = runs.get_mut(&id)?;
+        // A run that has ended stays until its attempts have stopped, but the scheduler gives no stages for it.
+        let run = runs.get_mut(&id).filter(|run| !run.record.has_ended())?;
         let origin = run.origin.clone()?;
         checkpointed.insert(id);
         let mut stages = BTreeMap::new();
