@@ -101,6 +101,12 @@ class Crash:
         return self.has_happened
 
 
+def shows(name, method, path):
+    """Whether the request makes the file `name` appear: as a whole, or as the end of an upload in parts."""
+    key, _, query = path.partition("?")
+    return key.endswith(f"/{name}") and method == ("POST" if "uploadId" in query else "PUT")
+
+
 def is_step(request):
     """Whether it changes the root or another party's data. Nothing can depend on a new file of the cluster's own."""
     return request.method in ("PUT", "POST", "DELETE") and not re.match(r"/store-\w+(?!\w|/c/catalog/)", request.path)
@@ -135,7 +141,8 @@ def crash_at_each_step(place, stores, seaweedfs, kind):
             cluster.restore().query(sql)
         assert cluster.query(f"SELECT n FROM {result} ORDER BY n") == [(1,), (2,), (3,)], f"after a crash at step {step}"
         if kind == "file":
-            assert place.proxy.seen.count(("PUT", f"/{place.bucket}/{name}.parquet", 200)) == 1, f"after a crash at step {step}"
+            statuses = [status for method, path, status in place.proxy.seen if shows(f"{name}.parquet", method, path)]
+            assert statuses.count(200) == 1, f"after a crash at step {step}"
         if not has_crashed:
             break
     lake.stop()

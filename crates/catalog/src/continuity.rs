@@ -274,10 +274,10 @@ impl Catalog {
     }
 
     /// Returns `None` if the write's destination no longer tells.
-    pub async fn has_landed(&self, receipt: &Receipt) -> Result<Option<bool>> {
+    pub async fn has_landed(&self, receipt: &Receipt, job: JobOrigin) -> Result<Option<bool>> {
         match receipt {
             Receipt::Commit(commit) => self.has_commit_landed(commit).await,
-            Receipt::Export(export) => export.has_landed(&self.shared).await,
+            Receipt::Export(export) => export.has_landed(&self.shared, !job.is_from_backup).await,
         }
     }
 

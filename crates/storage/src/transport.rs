@@ -35,6 +35,7 @@ pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 /// Less than our stores allow, so that a connection is not reused just as they close it.
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(10);
 pub(crate) const MAX_IDLE_CONNECTIONS: usize = 32;
+pub(crate) const COPY_SOURCE_HEADER: &str = "x-amz-copy-source";
 const COPY_RESULT: &str = "CopyObjectResult";
 
 #[derive(Clone, Debug)]
@@ -181,7 +182,10 @@ fn expected_result(request: &HttpRequest) -> Option<&'static str> {
     let has = |name: &str| query.split('&').any(|pair| pair.split('=').next() == Some(name));
     match *request.method() {
         Method::GET if has("list-type") => Some("ListBucketResult"),
-        Method::PUT if request.headers().contains_key("x-amz-copy-source") => Some(COPY_RESULT),
+        // The caller reads the result of a copy into a part, and does without it if there is none.
+        Method::PUT if request.headers().contains_key(COPY_SOURCE_HEADER) && !has("uploadId") => {
+            Some(COPY_RESULT)
+        }
         // Some services end this element's name in `Response`.
         Method::POST if has("uploadId") => Some("CompleteMultipartUploadRes"),
         Method::POST if has("delete") => Some("DeleteResult"),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use object_store::MultipartId;
 use object_store::aws::{AmazonS3, AwsAuthorizer};
 use object_store::client::{HttpRequest, HttpRequestBody, HttpService};
 use object_store::path::Path;
@@ -77,15 +78,18 @@ impl Storage {
 
     /// Aborting an upload that has ended meanwhile succeeds.
     pub async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<()> {
-        let shard = &self.shards[upload.store];
-        let location = parse(&upload.path)?;
+        self.abort_upload_at(&self.shards[upload.store], &upload.path, &upload.id).await
+    }
+
+    pub(crate) async fn abort_upload_at(&self, shard: &Shard, path: &str, id: &MultipartId) -> Result<()> {
+        let location = parse(path)?;
         let abort = || async {
-            match shard.objects.abort_multipart(&location, &upload.id).await {
+            match shard.objects.abort_multipart(&location, id).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(()),
                 outcome => outcome,
             }
         };
-        shard.retry(self.write(0), &upload.path, abort).await
+        shard.retry(self.write(0), path, abort).await
     }
 }
 
@@ -112,7 +116,12 @@ impl Bucket {
         path: &Path,
         query: Vec<(&str, &str)>,
     ) -> object_store::Result<Bytes> {
-        let options = SignedUrlOptions::new().with_query(query.clone());
+        let mut options = SignedUrlOptions::new().with_query(query.clone());
+        // S3 refuses its own headers unless they are signed.
+        for (name, value) in request.headers().iter().filter(|(name, _)| name.as_str().starts_with("x-amz-"))
+        {
+            options = options.with_signed_header(name.clone(), value.clone());
+        }
         let method = request.method().clone();
         let mut url = self.client.signed_url_opts(method, path, SIGNATURE_LIFETIME, &options).await?;
         if shard.bulk.is_some() {

@@ -13,7 +13,7 @@ use crossdock_plan::{
 };
 use crossdock_protocol::{Access, ErrorKind, Result};
 use crossdock_resources::AbortOnDropHandle;
-use crossdock_storage::{ListedFile, Storage};
+use crossdock_storage::{ListedFile, PreparedCopy, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
@@ -321,7 +321,8 @@ impl Export {
         });
         let rows = files.iter().map(|file| file.rows).sum();
         let is_job = StatementScope::current().is_some_and(|scope| scope.hook.is_some());
-        let receipt = Receipt::Export(self.receipt(&files, is_job).await?);
+        let copy = if is_job && self.target.is_one_file { self.prepare_copy(&files[0]).await? } else { None };
+        let receipt = Receipt::Export(self.receipt(&files, is_job, copy.clone()).await?);
         self.staging.begin_publishing(Milestone::Publishing { rows, receipt }).await?;
         // In this order, any successor finds that the export has begun.
         if let Some(publication) = &publication {
@@ -333,6 +334,9 @@ impl Export {
         transaction.note_export(&self.destination, names.iter().cloned().chain(marker));
         if self.target.is_one_file {
             note_sent();
+        }
+        if let Some(copy) = copy {
+            return self.complete_copy(&copy).await;
         }
         let copies: Vec<_> = files
             .iter()
@@ -354,8 +358,7 @@ impl Export {
         if self.target.is_one_file {
             return Ok(());
         }
-        let leftovers =
-            Leftovers { folder: Some(self.target.folder.clone()), has_lease: true, ..Leftovers::default() };
+        let leftovers = self.hidden_leftovers();
         let unmarked = Some(self.destination.clone());
         self.staging
             .record(&Leftovers { unmarked, file_count: Some(files.len()), ..leftovers.clone() })
@@ -367,8 +370,40 @@ impl Export {
         Ok(())
     }
 
+    fn hidden_leftovers(&self) -> Leftovers {
+        Leftovers { folder: Some(self.target.folder.clone()), has_lease: true, ..Leftovers::default() }
+    }
+
+    /// It runs while the job can still be cancelled. Returns `None` if the service does not copy into a part, so that a
+    /// plain copy has to do.
+    async fn prepare_copy(&self, file: &WrittenFile) -> Result<Option<PreparedCopy>> {
+        let mut copy = PreparedCopy::begin(&self.storage, &file.url, &self.destination).await;
+        if let Ok(begun) = copy {
+            self.staging.record(&Leftovers { copy: Some(begun.clone()), ..self.hidden_leftovers() }).await?;
+            copy = begun.fill(&self.storage).await;
+        }
+        Ok(copy.inspect_err(|error| tracing::warn!(%error, "placing a job's file by a plain copy")).ok())
+    }
+
+    async fn complete_copy(&self, copy: &PreparedCopy) -> Result<()> {
+        // Our own request may have used it up, and then have been sent again for want of an answer.
+        if !copy.complete(&self.storage).await.map_err(in_doubt)? {
+            return Err(in_doubt(ErrorKind::Io.with(format!("the upload of {} is gone", self.destination))));
+        }
+        self.lease.abort();
+        // If either of these fails, the cleaner and the job's runner make up for it.
+        delete_hidden(&self.storage, &self.target.folder).await.ok();
+        self.staging.record_completion(&self.hidden_leftovers()).await.ok();
+        Ok(())
+    }
+
     /// Only a job keeps its receipt, so no other export looks at the file that it replaces.
-    async fn receipt(&self, files: &[WrittenFile], is_job: bool) -> Result<ExportReceipt> {
+    async fn receipt(
+        &self,
+        files: &[WrittenFile],
+        is_job: bool,
+        copy: Option<PreparedCopy>,
+    ) -> Result<ExportReceipt> {
         let destination = self.destination.clone();
         if !self.target.is_one_file {
             let hidden_folder = self.target.folder.clone();
@@ -380,7 +415,12 @@ impl Export {
             });
         }
         let replaces = if is_job { FileStamp::of(&self.storage, &destination).await? } else { None };
-        Ok(ExportReceipt::File { destination, bytes: files.iter().map(|file| file.bytes).sum(), replaces })
+        Ok(ExportReceipt::File {
+            destination,
+            bytes: files.iter().map(|file| file.bytes).sum(),
+            replaces,
+            copy,
+        })
     }
 
     fn name_of(&self, number: usize, file: &WrittenFile) -> Result<String> {

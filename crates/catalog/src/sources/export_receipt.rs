@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_storage::Storage;
+use crossdock_storage::{PreparedCopy, Storage};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -20,7 +20,7 @@ const SETTLING_TIMEOUT: Duration = Duration::from_secs(120);
 #[serde(rename_all = "snake_case")]
 pub enum ExportReceipt {
     Folder { id: Uuid, hidden_folder: String, destination: String, file_count: usize },
-    File { destination: String, bytes: u64, replaces: Option<FileStamp> },
+    File { destination: String, bytes: u64, replaces: Option<FileStamp>, copy: Option<PreparedCopy> },
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -45,10 +45,23 @@ impl FileStamp {
 
 impl ExportReceipt {
     /// Returns `None` if someone else has changed the destination, so that it no longer tells.
-    pub(crate) async fn has_landed(&self, shared: &Shared) -> Result<Option<bool>> {
+    /// If it `may_write`, it first completes a single file's copy, which cannot land twice.
+    pub(crate) async fn has_landed(&self, shared: &Shared, may_write: bool) -> Result<Option<bool>> {
         match self {
-            Self::File { destination, bytes, replaces } => {
-                let found = FileStamp::of(&location_of(shared, destination, false)?, destination).await?;
+            Self::File { destination, bytes, replaces, copy } => {
+                let storage = &location_of(shared, destination, false)?;
+                let mut found = FileStamp::of(storage, destination).await?;
+                if let Some(copy) = copy.as_ref().filter(|_| may_write && found == *replaces) {
+                    let writable = location_of(shared, destination, true)?;
+                    if copy.complete(&writable).await.map_err(super::in_doubt)? {
+                        return Ok(Some(true));
+                    }
+                    found = FileStamp::of(storage, destination).await?;
+                    // Either the file has been taken away, or someone has aborted the upload.
+                    if found.is_none() {
+                        return Ok(None);
+                    }
+                }
                 if found == *replaces {
                     return Ok(Some(false));
                 }

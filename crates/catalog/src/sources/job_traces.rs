@@ -40,7 +40,7 @@ pub struct JobOrigin {
     /// If it is not known, dates are compared with `submitted`.
     destination: Option<DestinationState>,
     /// Whether the cluster is known to have started from a backup since.
-    is_from_backup: bool,
+    pub(crate) is_from_backup: bool,
     /// Whether nothing rules that out.
     may_be_from_backup: bool,
     /// Whether every node has been down at once since, as in a restore that nobody can notice.

@@ -110,8 +110,9 @@ impl Runner {
         let catalog = database.coordinator().catalog();
         catalog.settle().await?;
         let job = catalog.with_values(|values| Job::find(values, id))?.unless_ended()?;
+        let origin = catalog.origin_of_job(id, job.submitted, job.epoch.unwrap_or(Epoch(0)), job.destination);
         let has_landed = match &job.receipt {
-            Some(receipt) => catalog.has_landed(receipt).await?,
+            Some(receipt) => catalog.has_landed(receipt, origin).await?,
             None => (job.state == JobState::Running).then_some(false),
         };
         if has_landed.ok_or_else(|| unknown_outcome(&job))? {
@@ -139,12 +140,7 @@ impl Runner {
             source: Source::Job(Box::new(JobRun {
                 id: job.id,
                 receipt: job.receipt.clone(),
-                origin: catalog.origin_of_job(
-                    id,
-                    job.submitted,
-                    job.epoch.unwrap_or(Epoch(0)),
-                    job.destination,
-                ),
+                origin,
                 read_set: pins
                     .and_then(|json| serde_json::from_str::<ReadSet>(&json).ok())
                     .unwrap_or_default(),
@@ -155,7 +151,7 @@ impl Runner {
             (Ok(Outcome::Done(tag)), _) => Ok(tag),
             // The earlier commit may have landed late, and taken the new table's name.
             (Err(_), Some(receipt @ Receipt::Commit(_)))
-                if catalog.has_landed(receipt).await? == Some(true) =>
+                if catalog.has_landed(receipt, origin).await? == Some(true) =>
             {
                 Ok(job.tag.unwrap_or_default())
             }
