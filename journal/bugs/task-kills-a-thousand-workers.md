@@ -18,12 +18,24 @@ and the script `suspect_is_not_duplicated`.
 
 **Found by** the outside review of 5eb2023.
 
-## Still open: 33 to 100 restarts
+## It still cost 33 to 100 restarts (kn38)
 
 We tried running a task alone from its third death, with the verdict unchanged. That saves no restart. It also gives a whole worker to
 every innocent task that a rolling restart meets three times, and five of the scheduler's scripts failed, `unlucky_task` and
 `half_die_under_one_task` among them. The change was taken back.
 
 Counting alone cannot go much lower. In `unlucky_task` an innocent task meets 15 deaths in a row while no other worker dies, and must
-finish. The scheduler sees the same events for a guilty one. A fix needs evidence, such as the cgroup's count of kills for memory,
-reported by the worker that starts next. That was not built. `tests/known_issues/test_open_restarts.py` shows the bug.
+finish. The scheduler sees the same events for a guilty one. A fix needs evidence.
+
+**Fix.** A worker keeps the kernel's count of kills for memory (`oom_kill` in `/proc/vmstat`) in its folder, and renews it within a second of a change.
+If the next process finds a higher count in the same boot, it reports that its predecessor was killed. After 2 such reports a task runs alone.
+After 2 more its query fails with 53200, which a job does not retry. They must come from two hosts if there are several, since one host may be short of memory whatever it runs.
+A report is counted at the next death, so that makes 6 deaths. Deaths without a report have the same budget as before.
+
+**Cost.** A worker reads `/proc/vmstat` once a second. A task that shared two such deaths runs alone until it ends.
+
+**Left.** There is no evidence if another program does the killing, such as `systemd-oomd`, or if the worker comes back with another folder.
+`tests/known_issues/test_open_restarts.py` shows that. A stage of many fatal tasks can cost more than 6 deaths, since each task is judged by itself.
+
+**Test.** `tests/test_oom_kills.py`, and `a_task_whose_workers_the_kernel_kills_is_given_up_soon_unless_a_host_can_run_it` in the scheduler's scripts.
+The first kills real workers, but supplies the kernel's counter itself. No test makes the kernel kill one.

@@ -7,7 +7,7 @@
 pub(crate) mod adoption;
 mod workers;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
@@ -62,6 +62,8 @@ struct State {
     peers: BTreeMap<WorkerId, Peer>,
     directory: Directory,
     workers_seen: u64,
+    /// The incarnations and ids of the latest workers to leave, the latest first.
+    departed: VecDeque<(u64, WorkerId)>,
     /// By [`Record::run_id`]. Each is kept until its last attempt has reported.
     runs: HashMap<QueryId, Run>,
     /// The runs of which the store may hold a checkpoint.
@@ -82,6 +84,7 @@ impl Control {
             peers: BTreeMap::new(),
             directory: Directory::new(peers),
             workers_seen: 0,
+            departed: VecDeque::new(),
             runs: HashMap::new(),
             checkpointed: HashSet::new(),
             held_bytes: 0,

@@ -211,6 +211,8 @@ pub struct Registration {
     pub has_copied_folder: bool,
     /// The latest writes of which it has had a [`ToWorker::RememberCancel`], from any coordinator.
     pub cancelled_writes: Vec<Uuid>,
+    /// That of its previous process, if the kernel seems to have killed that for want of memory.
+    pub oom_killed_incarnation: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

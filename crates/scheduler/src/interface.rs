@@ -21,6 +21,8 @@ pub enum Event {
     WorkerJoined(WorkerSpec),
     /// Its connection closed.
     WorkerLeft(WorkerId),
+    /// It has left, and its next process reports that the kernel killed it for want of memory.
+    WorkerWasOomKilled(WorkerId),
     Heartbeat {
         worker: WorkerId,
         health: Health,

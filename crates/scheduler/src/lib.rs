@@ -81,6 +81,7 @@ pub use interface::{
 use locality::Locality;
 pub use log_cursors::{CatchUp, LogCursors};
 use network_partition::NetworkPartition;
+pub use outcomes::REMEMBERED_DEATHS;
 use pool::Pool;
 use query::{Query, heavy_cpu};
 pub use recovery::LOST_STORE_PATIENCE;
@@ -109,6 +110,8 @@ pub struct Scheduler {
     last_answered: Instant,
     /// The last time that a worker died with no quarantined task on it.
     last_unexplained_death: Option<Instant>,
+    /// The latest workers that the kernel has killed for want of memory.
+    oom_killed: BTreeSet<WorkerId>,
     /// The memory of the largest worker that has been active lately, and when it last was.
     largest_worker: (u64, Instant),
     /// The memory of the largest sound worker at the last tick, or 0.
@@ -147,6 +150,7 @@ impl Scheduler {
             last_staffed: now,
             last_answered: now,
             last_unexplained_death: None,
+            oom_killed: BTreeSet::new(),
             largest_worker: (0, now),
             most_sound_bytes: 0,
             last_start: [now; 2],
@@ -175,6 +179,7 @@ impl Scheduler {
             Event::Tick => self.tick(),
             Event::WorkerJoined(spec) => self.join(spec),
             Event::WorkerLeft(worker) => self.lose_worker(worker),
+            Event::WorkerWasOomKilled(worker) => self.note_oom_kill(worker),
             Event::Heartbeat { worker, health } => {
                 let has_changed = self.hear(worker, health);
                 // Most events are heartbeats that change nothing, and must cost next to nothing.

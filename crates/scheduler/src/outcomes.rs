@@ -2,7 +2,8 @@
 //!
 //! Each way of ending has a budget of its own, so that trouble of one kind never uses up the
 //! patience meant for another. Operators and cloud providers kill workers in any order that they
-//! please, so a task is blamed for deaths only if they go on while it runs alone and no other worker dies.
+//! please, so a task is blamed for deaths only if they go on while it runs alone and no other worker dies,
+//! or if the kernel keeps killing the workers that run nothing else.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +27,11 @@ const MAX_CRASHES: u32 = 2;
 const MAX_LONE_DEATHS: u32 = 8;
 const MAX_DEATHS: u32 = 100;
 const QUARANTINE_PAUSE: Duration = Duration::from_secs(1);
+
+/// Of workers that the kernel killed for want of memory under a quarantined task.
+const MAX_LONE_OOM_KILLS: usize = 2;
+/// The cause of a death is of use until this many more workers have died.
+pub const REMEMBERED_DEATHS: usize = 1024;
 
 /// It grows with each failure of an outage, up to the second.
 const STORE_BACKOFF: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(2));
@@ -109,18 +115,34 @@ impl Scheduler {
         self.reconsider_copies(Some(id));
     }
 
+    pub(crate) fn note_oom_kill(&mut self, worker: WorkerId) {
+        self.oom_killed.insert(worker);
+        if self.oom_killed.len() > REMEMBERED_DEATHS {
+            self.oom_killed.pop_first();
+        }
+    }
+
     fn retry_after_death(&mut self, attempt: &Attempt, worker: &WorkerSpec) {
         let id = attempt.id.task;
         let have_others_died =
             self.last_unexplained_death.is_some_and(|death| death + QUARANTINE_PAUSE >= attempt.started);
-        let task = self.task(id).expect("the task is unsettled");
-        task.lone_deaths += u32::from(task.is_quarantined() && !have_others_died);
-        task.deaths += 1;
+        let task = self.queries.get_mut(&id.stage.query).and_then(|query| query.task(id));
+        let task = task.expect("the task is unsettled");
+        task.note_death(worker, have_others_died, &self.oom_killed);
         // It may be the worker that keeps dying. That one is always idle, and so would get the task again.
         if task.is_suspect() {
             task.note_setback(worker);
         }
-        if task.lone_deaths >= MAX_LONE_DEATHS || task.deaths >= MAX_DEATHS {
+        // One host may be short of memory whatever it runs.
+        let homes = &task.lone_oom_kills;
+        let has_tried_elsewhere = homes.iter().any(|home| *home != homes[0])
+            || self.pool.iter().all(|other| homes.contains(&other.spec.home));
+        if homes.len() >= MAX_LONE_OOM_KILLS && has_tried_elsewhere {
+            let message =
+                format!("the kernel keeps killing the workers that run task {id}, for want of memory");
+            let hint = "Lower the workers' --memory, or give their machines more.";
+            self.fail_query(id.stage.query, ErrorKind::OutOfMemory.with(message).with_hint(hint));
+        } else if task.lone_deaths >= MAX_LONE_DEATHS || task.deaths >= MAX_DEATHS {
             let message = format!("{} workers have died while they ran task {id}", task.deaths);
             let hint = "If the kernel killed them, leave it more memory beside the workers' --memory.";
             self.fail_query(id.stage.query, ErrorKind::NotEnoughWorkers.with(message).with_hint(hint));

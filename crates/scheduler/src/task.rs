@@ -1,6 +1,6 @@
 //! A task that has begun and has no winner: its attempts, and the trouble that it has had.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, WorkerId};
@@ -26,6 +26,8 @@ const DEATHS_BEFORE_SUSPICION: u32 = 3;
 
 /// After this many it runs alone, so that further deaths harm no other task and implicate none.
 const DEATHS_BEFORE_QUARANTINE: u32 = 24;
+/// The same, of the workers that are known to have been killed for want of memory.
+const OOM_KILLS_BEFORE_QUARANTINE: u32 = 2;
 
 /// Failures for want of a store that are further apart than this belong to different outages, unless the store is
 /// known to have been down in between. A task may wait far longer than this for its next slot.
@@ -64,6 +66,11 @@ pub(crate) struct Task {
     pub(crate) deaths: u32,
     /// Those of them that ran nothing else, while no other worker died.
     pub(crate) lone_deaths: u32,
+    /// The dead workers of which no cause is known so far. Those on which it ran alone have their [`WorkerSpec::home`].
+    unexplained_deaths: Vec<(WorkerId, Option<u64>)>,
+    /// How many are known to have been killed for want of memory, and the homes of those that ran nothing else.
+    oom_kills: u32,
+    pub(crate) lone_oom_kills: Vec<u64>,
     /// How often it has been retried for reasons that no other budget counts.
     pub(crate) free_retries: u32,
     /// The longest that one of its attempts had run when it was preempted.
@@ -125,7 +132,19 @@ impl Task {
     }
 
     pub(crate) fn is_quarantined(&self) -> bool {
-        self.deaths >= DEATHS_BEFORE_QUARANTINE
+        self.deaths >= DEATHS_BEFORE_QUARANTINE || self.oom_kills >= OOM_KILLS_BEFORE_QUARANTINE
+    }
+
+    /// The cause of a death is learned only when its worker restarts. It is counted here, at a later death, so that the
+    /// task's need does not change while it waits in a queue.
+    pub(crate) fn note_death(&mut self, worker: &WorkerSpec, have_others_died: bool, oom_killed: &BTreeSet<WorkerId>) {
+        self.unexplained_deaths.push((worker.id, self.is_quarantined().then_some(worker.home)));
+        self.lone_deaths += u32::from(self.deaths >= DEATHS_BEFORE_QUARANTINE && !have_others_died);
+        self.deaths += 1;
+        for (_, home) in self.unexplained_deaths.extract_if(.., |(dead, _)| oom_killed.contains(dead)) {
+            self.oom_kills += 1;
+            self.lone_oom_kills.extend(home);
+        }
     }
 
     pub(crate) fn need(&self, lane: Lane) -> Need {

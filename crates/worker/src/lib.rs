@@ -25,6 +25,7 @@ mod crashes;
 mod flushing;
 mod lease;
 mod memory;
+mod oom_kills;
 mod peers;
 mod registration;
 mod retention;
@@ -54,6 +55,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::cancelled_writes::CancelledWrites;
+use crate::oom_kills::OomKills;
 use crate::{attempts::Attempts, memory::Budget, peers::Port, retention::Retention};
 
 #[derive(Clone, Debug)]
@@ -117,6 +119,9 @@ struct Worker {
     /// The latest of those that the disk has taken, or failed to take.
     recorded_checkpoint: watch::Sender<Option<Checkpoint>>,
     cancelled_writes: CancelledWrites,
+    /// See [`crossdock_protocol::messages::Registration::incarnation`].
+    incarnation: u64,
+    oom_kills: OomKills,
     /// Cancelled when the worker should finish what it has and leave.
     drain: CancellationToken,
 }
@@ -150,7 +155,10 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let regions = RegionStore::new(scratch.clone());
     let flush_budget = flushing::FlushBudget::new(budget.flush_bytes, config.cores);
     let attempts = Attempts::new(scratch.clone(), flush_budget, io.clone());
+    let incarnation = rand::random();
     let worker = Worker {
+        incarnation,
+        oom_kills: OomKills::open(&config.folder, incarnation, &io),
         copies: Copies::new(regions.clone(), budget.transfer_bytes, budget.index_bytes),
         retention: Mutex::new(Retention::new(tokio::time::Instant::now())),
         cancelled_writes: CancelledWrites::open(&config.folder, &io),
@@ -172,6 +180,7 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let _watchdog = watchdog::start(&worker)?;
 
     let outcome = control.block_on(registration::serve(&worker));
+    worker.oom_kills.note_orderly_end(&worker.io);
     let must_restart = worker.attempts.any_abandoned() && !drain.is_cancelled();
     outcome.map(|ending| if must_restart { Ending::MustRestart } else { ending })
 }

@@ -49,7 +49,7 @@ async fn serve_coordinators(worker: &Worker, registrar: &Registrar<'_>) -> Resul
         let connected = registered.connection.peer;
         let outcome = tokio::select! {
             outcome = lease::hold(worker, registered, &stores) => outcome,
-            never = post_sentinel(worker, connected, id, registrar.incarnation) => match never {},
+            never = post_sentinel(worker, connected, id, worker.incarnation) => match never {},
             error = witness::until_replaced(worker, checkpoint) => Err(error),
             never = coordinators::look_for_successor(worker, connected, || registrar.registration()) => match never {},
         };
@@ -78,7 +78,6 @@ async fn post_sentinel(
 
 struct Registrar<'a> {
     worker: &'a Worker,
-    incarnation: u64,
     began_in_a_copy: bool,
     has_served: Cell<bool>,
     witness_address: Option<SocketAddr>,
@@ -87,13 +86,7 @@ struct Registrar<'a> {
 impl<'a> Registrar<'a> {
     fn new(worker: &'a Worker, witness_address: Option<SocketAddr>) -> Self {
         let began_in_a_copy = is_copied_folder(&worker.config.folder);
-        Self {
-            worker,
-            incarnation: rand::random(),
-            began_in_a_copy,
-            has_served: false.into(),
-            witness_address,
-        }
+        Self { worker, began_in_a_copy, has_served: false.into(), witness_address }
     }
 
     /// `None` if the coordinator runs another build, and a new one has been installed here too.
@@ -140,7 +133,7 @@ impl<'a> Registrar<'a> {
             machine: config.machine.clone(),
             exchange_address: port.as_ref().map(|port| port.address),
             witness_address: self.witness_address,
-            incarnation: self.incarnation,
+            incarnation: self.worker.incarnation,
             time: std::time::SystemTime::now(),
             cores: config.cores,
             budget_bytes: config.memory_bytes,
@@ -148,6 +141,7 @@ impl<'a> Registrar<'a> {
             checkpoint: *self.worker.checkpoint.borrow(),
             has_copied_folder: self.began_in_a_copy && !self.has_served.get(),
             cancelled_writes: self.worker.cancelled_writes.all(),
+            oom_killed_incarnation: self.worker.oom_kills.victim,
         }
     }
 
@@ -159,7 +153,7 @@ impl<'a> Registrar<'a> {
         match timeout(LEASE, connection.receiver.receive()).await {
             Ok(Ok(ToWorker::Welcome(welcome))) => {
                 witness::adopt(self.worker, shown, welcome.checkpoint)?;
-                Ok(Registered { connection, welcome, incarnation: self.incarnation, asked_at })
+                Ok(Registered { connection, welcome, incarnation: self.worker.incarnation, asked_at })
             }
             Ok(Ok(ToWorker::Refused(error)) | Err(error)) => Err(error),
             Ok(Ok(_)) => Err(ErrorKind::Protocol.with("the coordinator sent work before a welcome")),

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use crossdock_protocol::messages::{Heartbeat, Registration, ToWorker, Vitals, Welcome};
 use crossdock_protocol::{StageId, WinnerSet, WorkerId};
-use crossdock_scheduler::{Event, Health, WorkerSpec};
+use crossdock_scheduler::{Event, Health, REMEMBERED_DEATHS, WorkerSpec};
 use crossdock_storage::Storage;
 use itertools::Itertools;
 use tokio::sync::mpsc;
@@ -51,6 +51,14 @@ impl Control {
         let is_same = |peer: &Peer| peer.registration.incarnation == registration.incarnation;
         if let Some((&earlier, _)) = state.peers.iter().find(|(_, peer)| is_same(peer)) {
             self.remove_worker(state, earlier);
+        }
+        let victim = state
+            .departed
+            .iter()
+            .find(|(incarnation, _)| Some(*incarnation) == registration.oom_killed_incarnation);
+        if let Some(&(_, victim)) = victim {
+            tracing::warn!(worker = %victim, "the kernel seems to have killed a worker for want of memory");
+            self.apply(state, Event::WorkerWasOomKilled(victim), None);
         }
         state.workers_seen += 1;
         let id = WorkerId(state.workers_seen);
@@ -279,7 +287,10 @@ impl State {
     }
 
     pub(super) fn forget_worker(&mut self, worker: WorkerId) {
-        self.peers.remove(&worker);
+        if let Some(peer) = self.peers.remove(&worker) {
+            self.departed.push_front((peer.registration.incarnation, worker));
+            self.departed.truncate(REMEMBERED_DEATHS);
+        }
         self.directory.remove(worker);
     }
 

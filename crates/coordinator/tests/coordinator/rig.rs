@@ -175,6 +175,7 @@ pub fn registration(checkpoint: Option<Checkpoint>) -> Registration {
         checkpoint,
         has_copied_folder: false,
         cancelled_writes: Vec::new(),
+        oom_killed_incarnation: None,
     }
 }
 

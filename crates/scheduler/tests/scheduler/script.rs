@@ -220,6 +220,48 @@ fn a_task_whose_workers_die_without_a_word_is_given_up_soon_unless_others_die_to
     assert_eq!(deaths_until_given_up(true), Some(100));
 }
 
+/// The kernel kills a worker on one of the `fatal` hosts whenever the task starts there, and the worker restarts.
+/// Returns how many died, and whether the query was given up.
+fn oom_kills_on(fatal: u64, hosts: u64) -> (u64, bool) {
+    let mut player = Player::new();
+    let mut host_of = BTreeMap::from([(1, 1)]);
+    let mut lines = vec!["join w1".to_owned(), "query 1".to_owned(), "stage 1.1".to_owned()];
+    for host in 2..=hosts {
+        host_of.insert(host, host);
+        lines.push(format!("join w{host}"));
+    }
+    for deaths in 0..100 {
+        let commands: Vec<_> = lines.iter().flat_map(|line| player.play_line(line)).collect();
+        let started = commands.iter().find_map(|command| match command {
+            Command::Start { worker, .. } => Some((worker.0, host_of[&worker.0])),
+            _ => None,
+        });
+        let Some((victim, host)) = started.filter(|&(_, host)| host <= fatal) else {
+            let has_failed = commands.iter().any(|command| matches!(command, Command::Fail { .. }));
+            assert_eq!(has_failed, started.is_none());
+            return (deaths, has_failed);
+        };
+        let next = hosts + deaths + 1;
+        host_of.insert(next, host);
+        lines = vec![
+            format!("kill w{victim}"),
+            format!("oom_killed w{victim}"),
+            format!("join w{next} machine={host}"),
+            "wait 1100ms".to_owned(),
+        ];
+    }
+    panic!("the task goes on killing workers");
+}
+
+#[test]
+fn a_task_whose_workers_the_kernel_kills_is_given_up_soon_unless_a_host_can_run_it() {
+    for hosts in [1, 2, 10] {
+        assert_eq!(oom_kills_on(hosts, hosts), (6, true));
+    }
+    assert!(!oom_kills_on(1, 2).1);
+    assert!(!oom_kills_on(3, 4).1);
+}
+
 #[derive(Clone, Copy, PartialEq)]
 enum Health {
     Well,
@@ -304,6 +346,7 @@ impl Player {
                 })
             }
             ["kill", name] => Event::WorkerLeft(worker(name)),
+            ["oom_killed", name] => Event::WorkerWasOomKilled(worker(name)),
             ["mute", name] => return self.set_health(worker(name), Health::Mute),
             ["cut", name] => return self.set_health(worker(name), Health::CutOff),
             ["lose_store", name] => return self.set_health(worker(name), Health::MissesAStore),

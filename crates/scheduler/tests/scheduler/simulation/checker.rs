@@ -286,6 +286,7 @@ impl Checker {
             | Event::StagesAdopted(_)
             | Event::Copied { .. }
             | Event::Finished { .. }
+            | Event::WorkerWasOomKilled(_)
             | Event::HorizonMoved { .. } => {}
         }
     }
