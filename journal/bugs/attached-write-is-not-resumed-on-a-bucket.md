@@ -8,7 +8,12 @@ Outage (j2n). Partly fixed.
 
 **Fix.** The write's record has the state of its table. `RESUME QUERY` goes on if the table is still in that state, which is proof enough. It writes to a new folder, since the old one may be another cluster's.
 
-**What is left.** A table that has had any commit since gives 42704, and so does a write that creates its table. Looking for our snapshot would not do: it may have expired, or its table may have been renamed.
+That still refused a table with any other writer. Now the ids of a statement's snapshots begin with a mark, which is in the record too (`sources/write_traces.rs`).
+A table with the same UUID, every sequence number since, and no such snapshot is proof as well. One snapshot id would not do as the mark:
+since the backup, the statement may have been resumed, or have started over after a conflict, and committed under another.
+
+**What is left.** A write gives 42704 if a snapshot since its start has expired, if its table has format version 1 and has changed, or if it creates its table.
+An absent table may have been created and renamed. `tests/known_issues/test_open_attached.py` has that case.
 
 **Cost.** The files are written again.
 

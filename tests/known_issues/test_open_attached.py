@@ -1,10 +1,8 @@
 """Known issues of changes to an attached catalog."""
-import re
-import threading
-
+import psycopg
 import pytest
-from harness import wait_until
-from lake.parties import Lake, error_of
+from lake.parties import error_of
+from test_attached_resumption import interrupt, lake_of_a_bucket  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, reason="a table that its catalog cannot rename is dropped by name")
@@ -20,22 +18,8 @@ def test_j2b_a_late_drop_spares_the_next_table_in_a_catalog_that_cannot_rename(l
     assert lake.our_numbers() == [5]
 
 
-@pytest.mark.xfail(strict=True, reason="on a bucket, only an unchanged table proves that a write has not committed")
-def test_j2n_a_write_is_resumed_on_a_bucket_beside_another_writer(start_cluster, seaweedfs, bucket, request):
-    cluster = start_cluster(workers=1, **bucket.cluster_options)
-    lake, has_stopped = Lake(cluster, seaweedfs), threading.Event()
-    request.addfinalizer(lake.stop)
-    lake.make([1])
-
-    def stop(_):
-        wait_until(lambda: any("checkpoints/" in key for key in bucket.keys()), "a checkpoint")
-        cluster.coordinator.terminate()
-        cluster.coordinator.wait()
-        has_stopped.set()
-
-    lake.files.once(lambda sent: sent.method == "PUT", stop)
-    error = error_of(cluster, "INSERT INTO lake.sales.t SELECT n + 1 FROM lake.sales.t")
-    assert has_stopped.wait(60)
-    lake.append([7])
-    cluster.restore().query(re.search(r"RESUME QUERY '\w+'", str(error))[0])
-    assert lake.our_numbers() == [1, 2, 7]
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.UndefinedObject, reason="a table that is absent may have been created and renamed")
+def test_j2n_a_write_that_creates_its_table_is_resumed_on_a_bucket(lake_of_a_bucket):  # noqa: F811
+    resume = interrupt(lake := lake_of_a_bucket, "CREATE TABLE lake.sales.new AS SELECT n + 1 AS n FROM lake.sales.t")
+    lake.cluster.restore().query(resume)
+    assert lake.their_numbers("sales.new") == [2]

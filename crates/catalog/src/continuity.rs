@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Epoch, Result};
@@ -22,6 +22,7 @@ use crate::root::Root;
 use crate::sources::export_receipt::ExportReceipt;
 use crate::sources::job_traces::JobOrigin;
 use crate::sources::staging::Staging;
+use crate::sources::write_traces::SnapshotMark;
 use crate::sweep::Chore;
 use crate::writer::Writer;
 use crate::{Catalog, Transaction};
@@ -130,6 +131,8 @@ pub struct StatementScope {
     /// An earlier commit of the same statement, which may still land.
     pub(crate) earlier_commit: Option<CommitReceipt>,
     pub(crate) job: Option<JobOrigin>,
+    /// A job has its own instead.
+    pub(crate) snapshot_mark: OnceLock<SnapshotMark>,
     /// The key of the value in which the hook stores what the statement has pinned.
     pub(crate) pins_key: Option<String>,
 }
@@ -161,6 +164,9 @@ impl StatementScope {
         *own = inheritance.write.lock().take_if(|write| is_resumed || write.is_proved_uncommitted());
         if let Some(write) = &*own {
             self.shared_writes.lock().extend(inheritance.first_write.into_iter().chain([write.id()]));
+        }
+        if let Some(Write::Outside(Staging { earlier_start: Some(start), .. })) = &*own {
+            self.snapshot_mark.get_or_init(|| start.mark);
         }
         own.is_some()
     }

@@ -17,11 +17,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::export::{Exports, author_of};
 use super::export_receipt::FileStamp;
 use super::rest::receipt::has_all_snapshots_after;
+use super::write_traces::SnapshotMark;
 use crate::history::milliseconds_of;
 use crate::{Catalog, StatementScope};
-
-/// The bits of a snapshot's id that tell the commits of one job apart.
-const UNMARKED_BITS: u32 = 23;
 
 /// What a job's destination held when the job was submitted. It is stored.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -91,14 +89,9 @@ pub(super) fn new_write_id() -> Uuid {
     current().map_or(id, |job| Uuid::from_u64_pair(job.mark, id.as_u64_pair().1))
 }
 
-/// `id` is random and positive.
-pub(super) fn mark_snapshot_id(id: i64) -> i64 {
-    current().map_or(id, |job| job.snapshot_mark() << UNMARKED_BITS | id & ((1 << UNMARKED_BITS) - 1))
-}
-
 impl JobOrigin {
-    fn snapshot_mark(self) -> i64 {
-        (self.mark >> (UNMARKED_BITS + 1)) as i64
+    pub(super) fn snapshot_mark(self) -> SnapshotMark {
+        SnapshotMark::from_hash(self.mark)
     }
 }
 
@@ -138,9 +131,7 @@ pub(super) async fn check_file(storage: &Storage, url: &str) -> Result<()> {
 
 pub(super) fn check_table(table: &TableMetadata) -> Result<()> {
     let Some(job) = suspect() else { return Ok(()) };
-    let has_landed =
-        table.snapshots().any(|snapshot| snapshot.snapshot_id() >> UNMARKED_BITS == job.snapshot_mark());
-    refuse_if(has_landed, "the table has its commit already")?;
+    refuse_if(job.snapshot_mark().is_in(table), "the table has its commit already")?;
     let has_gap = !has_all_snapshots_since(table, job);
     refuse_if(has_gap, "the table's history no longer shows whether it has committed")
 }

@@ -17,6 +17,7 @@ mod publication;
 pub(crate) mod rest;
 pub(crate) mod sightings;
 pub(crate) mod staging;
+pub(crate) mod write_traces;
 
 use crossdock_protocol::{Error, ErrorKind};
 

@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use uuid::Uuid;
 
 use super::publication::{Progress, Publication, delete_hidden};
+use super::write_traces::WriteStart;
 use super::{export, job_traces, lease};
 use crate::Shared;
 use crate::continuity::{self, Milestone, StatementScope};
@@ -65,6 +66,9 @@ pub(crate) struct Leftovers {
     /// That table's state when the write began. While it lasts, the write has not committed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub table_state: Option<String>,
+    /// It can prove the same once that table has changed. Earlier versions gave none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub start: Option<WriteStart>,
     /// Whether that table is this write's own, under a temporary name, and is to be dropped too.
     pub drops_table: bool,
     /// Set if that table was put aside to be dropped or renamed. It may hold others' writes, and is to get this name back.
@@ -164,9 +168,11 @@ pub(crate) struct Staging {
     pub storage: Option<Storage>,
     /// Whether a successor may learn of this write, and inherit it.
     pub is_shared: Arc<AtomicBool>,
-    /// Set for a write that is inherited from a root which may be a backup. Only this [`Leftovers::table_state`] can
-    /// prove it uncommitted.
+    /// Set for a write that is inherited from a root which may be a backup. Only this [`Leftovers::table_state`], or
+    /// the table's history since `earlier_start`, can prove it uncommitted.
     pub required_state: Option<String>,
+    /// The [`Leftovers::start`] of a write that is inherited.
+    pub earlier_start: Option<WriteStart>,
 }
 
 impl Staging {
@@ -179,7 +185,7 @@ impl Staging {
 
     fn with_id(shared: &Arc<Shared>, id: Uuid) -> Self {
         shared.stagings.live.lock().insert(id);
-        Self { shared: shared.clone(), id, storage: None, is_shared: Arc::default(), required_state: None }
+        Self { shared: shared.clone(), id, storage: None, is_shared: Arc::default(), required_state: None, earlier_start: None }
     }
 
     /// Goes on with the write that the statement has inherited, or else begins one.
@@ -193,6 +199,7 @@ impl Staging {
         // Its files may belong to the cluster that the backup was taken from, which may also have deleted them.
         let mut fresh = Self::new(shared)?;
         fresh.required_state = inherited.required_state.take();
+        fresh.earlier_start = inherited.earlier_start;
         Ok(fresh)
     }
 
@@ -213,6 +220,7 @@ impl Staging {
         let mut staging = is_free.then(|| Self::with_id(shared, id))?;
         staging.is_shared.store(true, SeqCst);
         staging.required_state = record.table_state.clone().filter(|_| record.folder.is_none());
+        staging.earlier_start = record.start;
         Some(staging)
     }
 

@@ -24,11 +24,11 @@ use crate::file_changes::NewFiles;
 use crate::layout::{built, changing, columns_of};
 use crate::manifest_writer::added_entries;
 use crate::names::{missing, quoted};
-use crate::snapshot::new_snapshot_id;
 use crate::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
 use crate::sources::job_traces;
 use crate::sources::pins::Moment;
 use crate::sources::staging::{Leftovers, Staging};
+use crate::sources::write_traces::WriteStart;
 use crate::version::Version;
 use crate::{Table, fit, metadata};
 
@@ -112,7 +112,10 @@ impl AttachedWrite {
     ) -> Result<Self> {
         let mut planned = metadata::parse(&loaded.metadata)?;
         let table_state = (creation == Creation::None).then(|| state_of(&planned));
-        if staging.required_state.is_some() && staging.required_state != table_state {
+        let is_uncommitted = staging.required_state.is_none()
+            || staging.required_state == table_state
+            || staging.earlier_start.is_some_and(|start| start.is_proved_uncommitted_by(&planned));
+        if !is_uncommitted {
             return Err(ErrorKind::UndefinedObject
                 .with(format!(
                     "the query can no longer be resumed, since table {} has changed",
@@ -133,10 +136,12 @@ impl AttachedWrite {
         // A change that adds no snapshot writes nothing there.
         files.admit_for_writing(&folder_for(&planned, "metadata")).ok();
         let drops_table = matches!(creation, Creation::Renamed(_));
+        let start = WriteStart::now(&planned);
         let leftovers = Leftovers {
             folder: Some(folder.clone()),
             table: Some(name.clone()),
             table_state,
+            start: (creation == Creation::None).then_some(start),
             drops_table,
             ..Leftovers::default()
         };
@@ -149,7 +154,7 @@ impl AttachedWrite {
             needs_same_rows: false,
             // With the same id, an earlier commit that lands late is taken for this one, and never added to.
             snapshot_id: earlier_commit().map_or_else(
-                || job_traces::mark_snapshot_id(new_snapshot_id()),
+                || start.mark.new_snapshot_id(),
                 |receipt| receipt.snapshot_id,
             ),
             manifests: Vec::new(),
