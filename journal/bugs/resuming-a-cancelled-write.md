@@ -13,7 +13,7 @@ Broken promise. Fixed.
 Waiting for the root alone would have made a cancel hang while a store is away, which is when people cancel. So after a second the workers are told, and a majority of them will do.
 They keep it on their disks, and name it in every registration. A successor waits up to a lease for them before it resumes a write.
 If all of those are lost together with the coordinator, before the store is back, nothing is left that knows of the cancel. Refusing every write whose workers are gone would close that gap,
-but no write could then be resumed after a cluster's machines were replaced.
+but no write could then be resumed after a cluster's machines were replaced. `tests/known_issues/test_open_scheduling.py` shows the gap.
 
 **Test.** `tests/test_adoption.py::test_a_cancelled_write_cannot_be_resumed`
 
