@@ -10,10 +10,13 @@ Crash. Partly fixed.
 
 `ILIKE` lowered its operands by another way, and now uses those pieces too.
 
+Of nine calls that make or take huge lists, `string_to_array` restarted the worker on a busy machine. It now checks while it splits, and while it builds its list.
+
 **Left.** The other kernels of the library take whole values. None is known to be slow enough.
 
 The same entry named lists whose huge values lie together. That did not repeat, and
 `test_a_table_whose_long_lists_lie_together_can_be_read` in `tests/test_wide_and_uneven.py` passes.
+Nor did it repeat with pyarrow's files of 200 neighbouring lists of 200,000 integers, strings, lists or structs. Each was scanned, loaded, grouped, sorted for a window and rewritten.
 
 **Cost.** Such a text is copied twice more, a piece at a time.
 

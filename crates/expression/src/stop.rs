@@ -15,6 +15,7 @@ use crate::value::Value;
 
 /// The most work that is handed to a library at once. A step takes from under 1 ns to about 20.
 pub(crate) const MAX_UNCHECKED_STEPS: usize = 1 << 25;
+const ITEMS_BETWEEN_CHECKS: usize = 1 << 16;
 
 /// Fails from the moment that the work is stopped.
 pub type StopCheck = Arc<dyn Fn() -> Result<()> + Send + Sync>;
@@ -66,9 +67,20 @@ pub(crate) fn in_slices(
     Ok(Value::column(arrow::compute::concat(&[&part(0, rows / 2)?, &part(rows / 2, rows - rows / 2)?])?))
 }
 
+/// Adds `items` to `target`, and fails soon if the work is stopped meanwhile.
+pub(crate) fn extend<T>(target: &mut impl Extend<T>, items: impl IntoIterator<Item = T>) -> Result<()> {
+    let mut items = items.into_iter().peekable();
+    loop {
+        target.extend(items.by_ref().take(ITEMS_BETWEEN_CHECKS));
+        if items.peek().is_none() {
+            return Ok(());
+        }
+        check()?;
+    }
+}
+
 /// A stable sort. It gives up if the work is stopped, so the caller must check that again.
 pub(crate) fn sort_by<T: Copy>(items: &mut Vec<T>, order: impl Fn(&T, &T) -> Ordering) {
-    const ITEMS_BETWEEN_CHECKS: usize = 1 << 16;
     if items.len() <= ITEMS_BETWEEN_CHECKS {
         return items.sort_by(order);
     }

@@ -137,7 +137,12 @@ impl Task {
 
     /// The cause of a death is learned only when its worker restarts. It is counted here, at a later death, so that the
     /// task's need does not change while it waits in a queue.
-    pub(crate) fn note_death(&mut self, worker: &WorkerSpec, have_others_died: bool, oom_killed: &BTreeSet<WorkerId>) {
+    pub(crate) fn note_death(
+        &mut self,
+        worker: &WorkerSpec,
+        have_others_died: bool,
+        oom_killed: &BTreeSet<WorkerId>,
+    ) {
         self.unexplained_deaths.push((worker.id, self.is_quarantined().then_some(worker.home)));
         self.lone_deaths += u32::from(self.deaths >= DEATHS_BEFORE_QUARANTINE && !have_others_died);
         self.deaths += 1;

@@ -185,7 +185,14 @@ impl Staging {
 
     fn with_id(shared: &Arc<Shared>, id: Uuid) -> Self {
         shared.stagings.live.lock().insert(id);
-        Self { shared: shared.clone(), id, storage: None, is_shared: Arc::default(), required_state: None, earlier_start: None }
+        Self {
+            shared: shared.clone(),
+            id,
+            storage: None,
+            is_shared: Arc::default(),
+            required_state: None,
+            earlier_start: None,
+        }
     }
 
     /// Goes on with the write that the statement has inherited, or else begins one.

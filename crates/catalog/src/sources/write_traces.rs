@@ -48,7 +48,8 @@ pub(crate) struct WriteStart {
 
 impl WriteStart {
     pub fn now(table: &TableMetadata) -> Self {
-        let last_sequence = (table.format_version() != FormatVersion::V1).then(|| table.last_sequence_number());
+        let last_sequence =
+            (table.format_version() != FormatVersion::V1).then(|| table.last_sequence_number());
         Self { table: table.uuid(), last_sequence, mark: SnapshotMark::of_statement() }
     }
 

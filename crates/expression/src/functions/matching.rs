@@ -12,6 +12,7 @@ use super::pattern::{self, Pattern};
 use super::signature::Parameter::{Any, Boolean, Integer, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
+use crate::stop;
 
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const COUNT: Returns = Returns::Always(DataType::Int32);
@@ -211,7 +212,11 @@ fn lists_of_text<'a>(
     arguments: &Arguments,
     add: impl FnMut(usize, &mut Vec<Option<&'a str>>) -> Result<bool>,
 ) -> Result<ArrayRef> {
-    arguments.map_lists(add, |texts| Ok(Arc::new(StringViewArray::from(texts))))
+    arguments.map_lists(add, |texts| {
+        let mut builder = StringViewBuilder::with_capacity(texts.len());
+        stop::extend(&mut builder, texts)?;
+        Ok(Arc::new(builder.finish()))
+    })
 }
 
 fn first_groups(arguments: &Arguments) -> Result<ArrayRef> {
@@ -265,9 +270,9 @@ fn split_plainly(arguments: &Arguments) -> Result<ArrayRef> {
         let unless_null = |part| Some(part).filter(|&part| Some(part) != null.get(row));
         match (text(row), separator.get(row)) {
             ("", _) => {}
-            (text, None) => parts.extend(text.split_inclusive(|_| true).map(unless_null)),
+            (text, None) => stop::extend(parts, text.split_inclusive(|_| true).map(unless_null))?,
             (text, Some("")) => parts.push(unless_null(text)),
-            (text, Some(separator)) => parts.extend(text.split(separator).map(unless_null)),
+            (text, Some(separator)) => stop::extend(parts, text.split(separator).map(unless_null))?,
         }
         Ok(true)
     })

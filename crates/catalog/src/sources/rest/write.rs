@@ -153,10 +153,8 @@ impl AttachedWrite {
             creation,
             needs_same_rows: false,
             // With the same id, an earlier commit that lands late is taken for this one, and never added to.
-            snapshot_id: earlier_commit().map_or_else(
-                || start.mark.new_snapshot_id(),
-                |receipt| receipt.snapshot_id,
-            ),
+            snapshot_id: earlier_commit()
+                .map_or_else(|| start.mark.new_snapshot_id(), |receipt| receipt.snapshot_id),
             manifests: Vec::new(),
             undecided: Vec::new(),
             parents: HashSet::new(),
