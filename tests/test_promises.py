@@ -1,6 +1,6 @@
 """One round of every fault under load, judged by tests/promises. Then the judge is tried on records that lie."""
-import copy
 import math
+import pickle
 import shutil
 import subprocess
 import sys
@@ -44,10 +44,10 @@ def test_two_failovers_in_a_row_break_no_promise(tmp_path):
 def test_no_fault_breaks_a_promise(tmp_path):
     check_promises("local", tmp_path / "record")
 
-    record, caught = read_record(tmp_path / "record"), set()
+    record, caught = pickle.dumps(read_record(tmp_path / "record")), set()
     checks = {check.__name__: check for check in CHECKS}
     for check, lie in LIES:
-        history = History(copy.deepcopy(record))
+        history = History(pickle.loads(record))
         # A lie that adds a fault may make breaches of real failures too, so it returns the statement that must be named.
         name = f"#{statement.number} " if (statement := lie(history)) else ""
         assert any(name in breach for breach in checks[check](history)), f"{check} did not notice {lie.__name__}"
