@@ -224,3 +224,23 @@ def test_a_job_commits_once_to_another_catalog_though_its_coordinator_dies_in_th
         assert lake.their_numbers() == numbers
     finally:
         lake.stop()
+
+
+def test_a_job_waits_for_a_place_in_a_full_queue(start_cluster):
+    def states_of(pattern):
+        return [state for state, in cluster.query(f"SELECT state FROM system.queries WHERE sql LIKE '{pattern}'")]
+
+    cluster = start_cluster(workers=0, coordinator_options=["--max-queries", 4])
+    cluster.query("CREATE TABLE t (n bigint)")
+    for number in range(8):
+        cluster.query(f"SUBMIT JOB 'j{number}' AS INSERT INTO t SELECT max(n) FROM generate_series(0, {number}) AS s(n)")
+        wait_until(lambda number=number: {"queued", "failed"} & set(states_of(f"INSERT%(0, {number})%")), "the job to reach the queue")
+    assert states_of("INSERT%") == ["queued"] * 8
+    with pytest.raises(psycopg.OperationalError, match="the queue is full"):
+        cluster.query("CREATE TABLE refused AS SELECT n FROM generate_series(1, 9) AS s(n)")
+    cluster.query("CANCEL JOB 'j7'")
+    cluster.add_worker()
+    cluster.restore()
+    for number in range(7):
+        cluster.query(f"WAIT FOR JOB 'j{number}'")
+    assert cluster.query("SELECT n FROM t ORDER BY n") == [(n,) for n in range(7)]

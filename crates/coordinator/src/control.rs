@@ -151,7 +151,16 @@ impl Control {
         self.state.lock().scheduler.has_overflowed(query)
     }
 
-    /// Lets a query in, or refuses it.
+    pub(crate) fn is_full_for(&self, record: &Record) -> bool {
+        self.is_full(&self.state.lock(), record)
+    }
+
+    fn is_full(&self, state: &State, record: &Record) -> bool {
+        let mut own = state.runs.values().filter(|run| run.record.user_id == record.user_id);
+        state.runs.len() >= self.max_queries && own.nth(FEW_QUERIES - 1).is_some()
+    }
+
+    /// Lets a query in, or refuses it. One that has waited for a place gets in even if another has just taken that.
     pub(crate) fn admit(&self, run: Run) -> Result<()> {
         let (state, record) = (&mut *self.state.lock(), run.record.clone());
         // A cancel marks the record and then takes this lock, so it cannot slip between.
@@ -160,8 +169,7 @@ impl Control {
         if record.has_ended() {
             return Err(ErrorKind::Cancelled.with("the query has ended"));
         }
-        let own = || state.runs.values().filter(|run| run.record.user_id == record.user_id).count();
-        if state.runs.len() >= self.max_queries && own() >= FEW_QUERIES {
+        if !record.waits_for_queue() && self.is_full(state, &record) {
             let message = format!("the queue is full: {} queries are running or waiting", state.runs.len());
             return Err(ErrorKind::Overloaded.with(message).with_hint("Try again in a moment."));
         }

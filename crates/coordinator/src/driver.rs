@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
@@ -25,6 +26,9 @@ use crate::rows::Backlog;
 use crate::run::Run;
 use crate::stage_plan::EncodedStage;
 use crate::{Charge, Coordinator, QueryHandle, StageStatus, Tuning, explain, planning};
+
+/// How often a query that waits for a place in the queue looks for one.
+const FULL_QUEUE_PAUSE: Duration = Duration::from_secs(1);
 
 /// What to plan for while no worker is connected. Assuming too much memory does little harm, since large partitions
 /// are subdivided later. Assuming too little would give a large join tens of thousands of needless ones.
@@ -49,6 +53,11 @@ pub(crate) struct Driver {
 impl Driver {
     /// Lets a query in, or refuses it.
     pub(crate) async fn admit(handle: &QueryHandle, mut run: Run) -> Result<Self> {
+        // This comes before the claim, since a checkpoint that has been claimed is not kept for long.
+        while handle.record.waits_for_queue() && handle.coordinator.0.control.is_full_for(&handle.record) {
+            handle.record.set_queued(true);
+            tokio::time::sleep(FULL_QUEUE_PAUSE).await;
+        }
         run.origin.clone_from(&handle.origin);
         let replay = claim_checkpoint(handle, &mut run).await;
         let (coordinator, record) = (handle.coordinator.clone(), handle.record.clone());

@@ -16,6 +16,8 @@ pub struct Limits {
     /// One for each group that limits its queries at once. Everyone lists them in the same order.
     pub gates: Vec<Arc<Semaphore>>,
     pub seat: Seat,
+    /// A full queue makes it wait, and does not refuse it. A job has no client that could try again.
+    pub waits_for_queue: bool,
 }
 
 /// A group that takes its turns as if it were one user, and is owed a part of the cluster whenever it has work.

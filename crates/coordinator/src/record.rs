@@ -194,6 +194,10 @@ impl Record {
         self.limits.get()?.floor
     }
 
+    pub(crate) fn waits_for_queue(&self) -> bool {
+        self.limits.get().is_some_and(|limits| limits.waits_for_queue)
+    }
+
     pub(crate) fn check_scanned(&self) -> Result<()> {
         self.limits.get().map_or(Ok(()), |limits| limits.check_scanned(|| self.status().usage))
     }

@@ -153,6 +153,7 @@ impl Users {
         };
         let least = |kind| of_kind(kind).min().map(|(value, _)| u64::from(value));
         Limits {
+            waits_for_queue: false,
             time_left: least(Limit::MaxSeconds).map(Duration::from_secs),
             max_scanned_bytes: least(Limit::MaxScannedMib).map(|mib| mib << 20),
             floor: of_kind(Limit::FloorPercent)

@@ -228,7 +228,7 @@ impl Session {
         self.details.queries.lock().push(handle.id());
         let limits = self.limits();
         let time_left = self.time_left(limits.time_left);
-        handle.limit(crossdock_coordinator::Limits { time_left, ..limits });
+        handle.limit(crossdock_coordinator::Limits { time_left, waits_for_queue: self.runs_a_job, ..limits });
         let deadline = time_left.map(|time_left| {
             let control = handle.control();
             spawn(async move {

@@ -64,6 +64,7 @@ pub struct Session {
     allowance: Allowance,
     /// Was begun while the statement waited for the catalog, and becomes its first query.
     pub(crate) early_query: Mutex<Option<(QueryHandle, Deadline)>>,
+    pub(crate) runs_a_job: bool,
     /// See [`Self::note_arrivals`].
     pub(crate) arrivals: Option<u64>,
     /// What `arrivals` was when a description last confirmed the epoch.
@@ -110,6 +111,7 @@ impl Session {
             floor: None,
             allowance: database.allowance(&user),
             early_query: Mutex::default(),
+            runs_a_job: false,
             arrivals: None,
             confirmed_arrivals: Mutex::default(),
             deferral: Mutex::default(),

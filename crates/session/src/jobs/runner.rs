@@ -129,6 +129,7 @@ impl Runner {
             user.ok_or_else(|| ErrorKind::Forbidden.with(format!("user \"{}\" has been dropped", job.user)))?;
         user.check_login_mark(job.login)?;
         let mut session = database.session(user);
+        session.runs_a_job = true;
         if let Some(task) = self.tasks.lock().get_mut(id) {
             task.session = Some(session.backend().clone());
         }
