@@ -3,9 +3,10 @@ import struct
 from pathlib import Path
 
 import pyarrow as pa
+import pyarrow.parquet
 import pytest
 from pyiceberg.catalog.sql import SqlCatalog
-from pyiceberg.manifest import DataFileContent, ManifestContent, read_manifest_list, write_manifest_list
+from pyiceberg.manifest import DataFileContent, FileFormat, ManifestContent, read_manifest_list, write_manifest_list
 from pyiceberg.typedef import Record
 from test_iceberg import commit_deletes, write_parquet
 
@@ -64,3 +65,41 @@ def test_a_false_range_of_paths_brings_no_deleted_row_back(start_cluster, tmp_pa
     for change in "SELECT", "UPDATE t SET n = n WHERE n = 2", "UPDATE t SET n = n WHERE n = 4", "OPTIMIZE t":
         cluster.query(change)
         assert cluster.query("SELECT n FROM t ORDER BY n") == [(2,), (4,)], change
+
+
+@pytest.mark.parametrize("rows, dictionaries", [(4_000_000, ["file_path"]), (200_000, False)], ids=["positions", "paths"])
+def test_the_coordinator_does_not_hold_large_delete_files(start_cluster, tmp_path, table, rows, dictionaries):
+    """They name no file of the table. Their stated range is false and covers all, so only measuring spares the workers."""
+    fields = [pa.field(name, kind, metadata={"PARQUET:field_id": str(number)})
+              for name, kind, number in [("file_path", pa.dictionary(pa.int8(), pa.string()), PATH_ID), ("pos", pa.int64(), POSITION_ID)]]
+    paths = pa.DictionaryArray.from_arrays(pa.repeat(pa.scalar(0, pa.int8()), rows), ["gone" * 40])
+    original = tmp_path / "deletes.parquet"
+    pyarrow.parquet.write_table(pa.table([paths, pa.array(range(rows))], pa.schema(fields)), original, compression="none",
+                                use_dictionary=dictionaries, store_schema=False, row_group_size=rows // 4)
+    file_bytes, copies = original.stat().st_size, 30
+    for number in range(copies):
+        (copy := tmp_path / f"deletes{number}.parquet").hardlink_to(original)
+        commit_deletes(table.refresh(), content=DataFileContent.POSITION_DELETES, file_path=f"file://{copy}", file_format=FileFormat.PARQUET,
+                       partition=Record(1), record_count=rows, file_size_in_bytes=file_bytes,
+                       lower_bounds={PATH_ID: b"a"}, upper_bounds={PATH_ID: b"z"})
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    before = cluster.coordinator.peak_memory()
+    cluster.query(f"CALL register_table(t, '{table.refresh().metadata_location}')")
+    cluster.query("EXPLAIN SELECT sum(n) FROM t")
+    assert cluster.coordinator.peak_memory() - before < copies * file_bytes / 3
+    for file in tmp_path.glob("deletes*.parquet"):
+        file.unlink()
+    assert cluster.value("SELECT sum(n) FROM t") == 10
+
+
+def test_a_range_of_paths_is_measured_over_all_row_groups(start_cluster, tmp_path, table):
+    paths = sorted(task.file.file_path for task in table.scan().plan_files())
+    named = [paths[0] + "gone"] * 100_000
+    named[70_001], named[-1] = paths
+    file = write_parquet(table, "places", {("file_path", PATH_ID): pa.array(named), ("pos", POSITION_ID): pa.array([0] * len(named))})
+    path = Path(file["file_path"].removeprefix("file://"))
+    pyarrow.parquet.write_table(pyarrow.parquet.read_table(path), path, compression="none", use_dictionary=["file_path"], row_group_size=5000)
+    commit_deletes(table, content=DataFileContent.POSITION_DELETES, lower_bounds={PATH_ID: b"a"}, upper_bounds={PATH_ID: b"b"},
+                   **file | {"partition": Record(1), "file_size_in_bytes": path.stat().st_size})
+    assert registered(start_cluster, tmp_path, table).query("SELECT n FROM t ORDER BY n") == [(2,), (4,)]

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use crossdock_protocol::{ErrorKind, FileId, Result};
+use crossdock_protocol::{FileId, Result};
 use futures::{StreamExt, stream};
 use uuid::Uuid;
 
@@ -12,7 +12,6 @@ use crate::files::Files;
 use crate::manifest::{Content, File, Manifest};
 use crate::provenance::Provenance;
 
-/// Each is held whole.
 const FILES_AT_ONCE: usize = 8;
 
 pub(crate) fn has_unchecked_range(file: &File) -> bool {
@@ -32,10 +31,7 @@ pub(crate) async fn measure(files: &Files, manifest: &mut Manifest, added_by: i6
 }
 
 async fn range_of(files: &Files, file: &File, added_by: i64) -> Result<Option<(Arc<str>, Arc<str>)>> {
-    let whole = files.read(&file.url).await?;
     files.admit(&file.url)?;
     let version = files.version_of(&file.url, Uuid::nil(), file.added_by.unwrap_or(added_by));
-    let footer = files.reader.footer(&FileId { url: file.url.clone(), bytes: file.bytes, version }).await?;
-    let range = tokio::task::spawn_blocking(move || footer.range_of_named_files(whole)).await;
-    range.map_err(|error| ErrorKind::Corrupt.with(error.to_string()))?
+    files.reader.range_of_named_files(&FileId { url: file.url.clone(), bytes: file.bytes, version }).await
 }
