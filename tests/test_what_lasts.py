@@ -1,5 +1,6 @@
 """No value outlasts its statement, and no statement its user's password."""
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import psycopg
@@ -137,3 +138,49 @@ def test_the_trail_keeps_a_jobs_quoted_name_only_if_it_is_a_column(start_cluster
         cluster.query("WAIT FOR JOB 'P'")
     trail = str(cluster.query("TABLE system.audit"))
     assert 'a = "Known"' in trail and "Private9" not in trail
+
+
+def test_the_log_keeps_no_quoted_name_of_a_statement_that_waited_and_failed(start_cluster):
+    def wait_for_query(condition):
+        wait_until(lambda: cluster.query(f"SELECT 1 FROM system.queries WHERE {condition}"), "the query to be listed")
+
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 'x' AS a")
+    with ThreadPoolExecutor() as pool, cluster.connect() as first:
+        try:
+            pool.submit(first.execute, "UPDATE t SET a = (SELECT max(md5(n::text)) FROM generate_series(1, 100000000000) n)")
+            wait_for_query("sql LIKE 'UPDATE%'")
+            second = pool.submit(cluster.query, 'DELETE FROM t WHERE a = "Private9"')
+            wait_for_query("sql LIKE 'DELETE%'")
+            assert not second.done(), "it did not wait"
+        finally:
+            first.cancel()
+        with pytest.raises(psycopg.errors.UndefinedColumn):
+            second.result()
+    assert "Private9" not in cluster.coordinator.log()
+
+
+FAILING_EARLY = [
+    'SELECT a FROM "Absent" WHERE a = "Private9"',
+    'INSERT INTO public."Absent" VALUES ("Private9")',
+    'UPDATE "Absent" SET a = "Private9"',
+    'SELECT absent(1), "Private9" FROM t',
+    """SUBMIT JOB 'j' AS DELETE FROM "Absent" WHERE a = "Private9" """,
+    "WAIT FOR JOB 'j'",
+]
+
+
+def test_a_statement_that_fails_before_it_is_bound_keeps_its_tables_and_no_other_quoted_name(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (a text); CREATE USER ana PASSWORD 'a-long-phrase' ROLE none")
+    for sql in FAILING_EARLY:
+        with suppress(psycopg.Error):
+            cluster.query(sql)
+    with cluster.connect("ana", "a-long-phrase") as reader:
+        for sql, parameters in ('SELECT a FROM "t" WHERE a IN ("Private9", %s)', ["x"]), ('GRANT SELECT ON t TO "ana"', None):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                reader.execute(sql, parameters)
+    trail = str(cluster.query("TABLE system.audit"))
+    assert "private9" not in f"{trail} {cluster.query('TABLE system.jobs')} {cluster.coordinator.log()}".lower()
+    for kept in 'SELECT a FROM "Absent"', 'INTO public."Absent"', 'UPDATE "Absent"', 'FROM "t"', 'TO "ana"':
+        assert kept in trail

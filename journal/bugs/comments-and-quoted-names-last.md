@@ -11,7 +11,7 @@ Hole (kn28). Partly fixed.
 **Left.** We dropped every comment, and took that back. Programs find their statements in the log by tags such as `/* op 7 */`, as the outside check of the promises does,
 and no rule tells a tag from a secret. `tests/known_issues/test_open_sharing.py` shows it.
 
-Other names stay. The trail is there to say which objects were used, and the catalog keeps their names anyway. So a string in double quotes also stays if its statement fails earlier for another reason.
+Other names stay. The trail is there to say which objects were used, and the catalog keeps their names anyway. A statement that fails earlier for another reason [now loses its quoted words too](quoted-strings-of-unbound-statements-are-kept.md).
 
 **Cost.** The trail no longer says which quoted column was mistyped.
 

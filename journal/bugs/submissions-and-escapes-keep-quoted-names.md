@@ -9,8 +9,7 @@ The lexer also took the blanks after `U&"..."` or `U&'...'` into the token, so t
 
 **Fix.** A submission keeps no quoted names. A name is known by its token's kind, and a token ends before the blanks.
 
-**What is left.** The test of jobs found another hole, which is open. A statement that waits for another change of its table, in a job or not, logs that wait as a finished query before it is bound, and that line has the quoted name.
-`tests/known_issues/test_logged_names.py` shows it.
+**What is left.** The test of jobs found [another hole](quoted-strings-of-unbound-statements-are-kept.md), which has been fixed since.
 
 **Cost.** A sound job's quoted names are only in the row of its run, and in its record.
 

@@ -158,8 +158,9 @@ impl QueryHandle {
         self.record.is_confidential.load(Relaxed)
     }
 
-    /// Keeps the charge for its plan until the statement ends.
+    /// Notes that the statement has been bound, and keeps the charge for its plan until it ends.
     pub fn hold(&self, plan_charge: Charge) {
+        self.record.is_bound.store(true, Relaxed);
         self.plan_charge.get_or_init(|| plan_charge);
     }
 

@@ -2,8 +2,25 @@
 
 use crossdock_protocol::{Error, ErrorKind};
 
-/// Takes a statement's text, the length beyond which it will be cut, and its error if it has failed.
-pub type Redactor = fn(&str, usize, Option<&Error>) -> LastingText;
+/// Takes a statement's text, the length beyond which it will be cut, and what is known of its names.
+pub type Redactor = fn(&str, usize, QuotedNames) -> LastingText;
+
+/// Other dialects write strings in double quotes. Only binding a statement shows that its quoted words are names.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum QuotedNames {
+    AreNames,
+    MayBeStrings,
+}
+
+impl QuotedNames {
+    /// A statement can be bound in several steps, so an unknown column outweighs `is_bound`.
+    pub fn of(is_bound: bool, error: Option<&Error>) -> Self {
+        match is_bound && error.is_none_or(|error| error.kind != ErrorKind::UndefinedColumn) {
+            true => Self::AreNames,
+            false => Self::MayBeStrings,
+        }
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct LastingText {

@@ -83,7 +83,7 @@ use futures::future::BoxFuture;
 pub use handle::{CannotFail, QueryControl, QueryHandle, Results};
 pub use identity::{check_store_list, init, recover};
 use janitor::Janitor;
-pub use lasting::{LastingText, Redactor};
+pub use lasting::{LastingText, QuotedNames, Redactor};
 pub use limits::{Floor, Limits, Permits, Seat};
 pub use load::Load;
 pub use meter::Meter;

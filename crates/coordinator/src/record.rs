@@ -13,11 +13,11 @@ use crossdock_scheduler::{AttemptCause, AttemptState};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::Redactor;
 use crate::stage_run::spooled_bytes;
 use crate::{
     AttemptStatus, CannotFail, Floor, Limits, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus,
 };
+use crate::{QuotedNames, Redactor};
 
 /// Later attempts are counted in their stage's totals, but not listed.
 const MAX_LISTED_ATTEMPTS: u32 = 50_000;
@@ -49,6 +49,7 @@ pub(crate) struct Record {
     pub(crate) limits: OnceLock<Limits>,
     pub(crate) probation: OnceLock<crate::Probation>,
     pub(crate) is_confidential: AtomicBool,
+    pub(crate) is_bound: AtomicBool,
     pub(crate) withholds_error: AtomicBool,
     pub(crate) may_quote_hidden_rows: AtomicBool,
     pub(crate) is_kept: AtomicBool,
@@ -98,6 +99,7 @@ impl Record {
             resumable_write: Mutex::default(),
             has_checkpoint: false.into(),
             is_confidential: AtomicBool::new(false),
+            is_bound: AtomicBool::new(false),
             withholds_error: AtomicBool::new(false),
             may_quote_hidden_rows: AtomicBool::new(false),
             is_kept: AtomicBool::new(true),
@@ -156,7 +158,8 @@ impl Record {
     /// The history ends with this process, and this line does not.
     fn log(&self) {
         let status = self.status();
-        let mut lasting = (self.redactor)(&status.sql, MAX_LOGGED_BYTES, status.error.as_ref());
+        let names = QuotedNames::of(status.is_bound, status.error.as_ref());
+        let mut lasting = (self.redactor)(&status.sql, MAX_LOGGED_BYTES, names);
         lasting.hides_values |= status.tasks > 0;
         tracing::info!(
             query = %status.id,
@@ -365,6 +368,7 @@ impl Record {
             result_rows: progress.result_rows,
             reuse: progress.reuse,
             is_confidential: self.is_confidential.load(Relaxed),
+            is_bound: self.is_bound.load(Relaxed),
             error: error
                 .map(|error| if self.withholds_error.load(Relaxed) { error.withheld() } else { error }),
         }

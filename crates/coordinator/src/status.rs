@@ -83,6 +83,8 @@ pub struct QueryStatus {
     pub error: Option<Error>,
     /// Whether it reads what its user may not, so that its plan and its counts would give that away.
     pub is_confidential: bool,
+    /// Whether its names have been resolved.
+    pub is_bound: bool,
 }
 
 impl QueryStatus {

@@ -22,7 +22,7 @@ use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Object, Table, Transaction};
-use crossdock_coordinator::{Coordinator, LastingText, QueryDetail, StageStatus};
+use crossdock_coordinator::{Coordinator, LastingText, QueryDetail, QuotedNames, StageStatus};
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 use futures::{StreamExt, stream};
@@ -115,6 +115,8 @@ struct Draft {
     touched: Touched,
     /// Whether the statement has values that its recorded text lacks: its parameters or literals.
     has_hidden_values: bool,
+    /// See [`Statement::begins_with_a_query`].
+    needs_binding: bool,
 }
 
 #[derive(Clone, Default)]
@@ -153,6 +155,7 @@ impl Audit {
             details: Details::default(),
             touched: Arc::default(),
             has_hidden_values: false,
+            needs_binding: false,
         }));
         let number = self.open.next_number.fetch_add(1, Relaxed);
         self.open.drafts.lock().insert(number, draft.clone());
@@ -209,6 +212,7 @@ impl Entry {
     pub(crate) fn of_statement(self, statement: &Statement) -> Self {
         self.set_sql(&statement.text_while_waiting());
         self.draft.lock().has_hidden_values |= statement.parameter_count() > 0;
+        self.draft.lock().needs_binding = statement.begins_with_a_query();
         self.draft.lock().event.may_change = statement.may_change_the_catalog();
         self.note_start();
         self
@@ -216,7 +220,7 @@ impl Entry {
 
     fn set_sql(&self, text: &str) {
         let LastingText { text, hides_values } =
-            &self.audit.coordinator.redactor()(text, MAX_TEXT_BYTES, None);
+            &self.audit.coordinator.redactor()(text, MAX_TEXT_BYTES, QuotedNames::AreNames);
         self.draft.lock().has_hidden_values |= hides_values;
         // Comments must not push what the statement does out of the part that is kept.
         let squeezed =
@@ -300,9 +304,11 @@ impl Draft {
         event.elapsed = event.started.elapsed().unwrap_or_default();
         event.objects.extend(names_of(&self.touched));
         let mut hides_values = self.has_hidden_values;
+        let mut is_bound = !self.needs_binding;
         // A statement that changes a table may run several queries. The last one stands for it.
         for status in self.details.queries.lock().iter().filter_map(|&id| coordinator.query_status(id)) {
             hides_values |= status.tasks > 0;
+            is_bound |= status.is_bound;
             event.query = Some(status.id);
             event.cpu = Some(event.cpu.unwrap_or_default() + status.usage.cpu);
             event.input_bytes += status.usage.input_bytes;
@@ -318,7 +324,9 @@ impl Draft {
             }
         }
         let sql = LastingText { text: event.sql.clone().unwrap_or_default(), hides_values };
-        let sql = crate::redactors::after(event.error.as_ref(), sql);
+        // One that has not failed may yet take effect, and must not be able to hide what it does.
+        let names = QuotedNames::of(is_bound || event.error.is_none(), event.error.as_ref());
+        let sql = crate::redactors::with_names(names, sql);
         event.error = event.error.map(|error| sql.error(&error));
         event.sql = event.sql.and(Some(sql.text));
         event

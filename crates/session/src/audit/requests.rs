@@ -87,6 +87,7 @@ impl Entry {
     /// Returns whether the statement's text was left out.
     pub(crate) fn note_failure_of(&mut self, statement: &Statement, error: &Error) -> bool {
         let text = statement.text_without_secrets();
+        self.draft.lock().needs_binding = statement.begins_with_a_query();
         let is_withheld = match error.kind {
             _ if statement.is_understood() => false,
             ErrorKind::Forbidden => false,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use crossdock_catalog::{DestinationState, ReadSet, Receipt};
+use crossdock_coordinator::QuotedNames;
 use crossdock_protocol::{Epoch, Error, ErrorKind, Result, UserId};
 use serde::{Deserialize, Serialize};
 
@@ -194,7 +195,8 @@ impl Job {
     pub(super) fn end(mut self, outcome: Result<String>) -> Self {
         let shorten = |text: &str| text[..text.floor_char_boundary(ENDED_TEXT_BYTES)].to_owned();
         // The record outlasts the erasure of rows.
-        let lasting = crate::without_literals(&self.sql, usize::MAX, outcome.as_ref().err());
+        let names = QuotedNames::of(outcome.is_ok(), None);
+        let lasting = crate::without_literals(&self.sql, usize::MAX, names);
         let outcome = outcome.map_err(|error| lasting.error(&error));
         self.state = match &outcome {
             Ok(_) => JobState::Succeeded,
