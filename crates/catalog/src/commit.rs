@@ -194,6 +194,7 @@ impl Catalog {
             self.shared.abandon_orphans_in(root);
             changes.check_reads(root, reads)?;
             changes.apply_to(root, &tables)?;
+            changes.check_revocations(root)?;
             root.apply_acls(&changes.acls)?;
             root.apply_vacancies(&changes.vacancies);
             permission.map(|()| fixed)
@@ -349,6 +350,7 @@ impl Changes {
                 Some(_) => return Err(changed_meanwhile(&name)),
             }
         }
+        self.check_revocations(latest)?;
         let mut lists = self.acls.iter().filter(|(object, _)| !created.contains(object));
         lists.try_for_each(|(object, change)| {
             if object.is_attached() { latest } else { root }.check_acl(object, change)

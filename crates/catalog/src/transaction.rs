@@ -82,6 +82,8 @@ pub(crate) struct Changes {
     pub drafts: BTreeMap<String, Arc<Draft>>,
     pub values: Vec<(String, ValueChange)>,
     pub acls: BTreeMap<Object, Change<Acl>>,
+    /// Those of `acls` that are in an attached catalog, and on which a right was revoked.
+    pub revoked_on: BTreeSet<Object>,
     pub vacancies: BTreeMap<Object, VacancyChange>,
     /// By their folders, tables that must still be as they were read.
     pub watched: BTreeMap<String, Watch>,

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::{ErrorKind, Result, UserId};
+use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 
 use super::acl::{Acl, Object, Privilege};
 use crate::Transaction;
 use crate::requester::Right;
 use crate::root::Root;
 use crate::succession::Placer;
-use crate::transaction::Change;
+use crate::transaction::{Change, Changes};
 
 impl Transaction {
     /// Gives `privileges` on `object` to `grantee`, or takes them away.
@@ -25,6 +25,9 @@ impl Transaction {
         let mut acl = self.acl(object);
         acl.grants.retain(|(holder, privilege)| *holder != grantee || !privileges.contains(privilege));
         acl.grants.extend(privileges.iter().filter(|_| are_granted).map(|&privilege| (grantee, privilege)));
+        if !are_granted && object.is_attached() {
+            self.changes_mut()?.revoked_on.insert(object.clone());
+        }
         self.change_acl(object, acl)
     }
 
@@ -113,6 +116,21 @@ impl Transaction {
     }
 }
 
+impl Changes {
+    /// An attached table is known only by its name. So a list that has already lost the revoked rights is a conflict
+    /// too, since they may have followed the table to another name.
+    pub(crate) fn check_revocations(&self, root: &Root) -> Result<()> {
+        let has_changed = |object: &&Object| {
+            self.acls.get(object).is_some_and(|change| change.before != root.acls.get(object))
+        };
+        self.revoked_on.iter().find(has_changed).map_or(Ok(()), |object| Err(rights_changed(object)))
+    }
+}
+
+fn rights_changed(object: &Object) -> Error {
+    ErrorKind::Conflict.with(format!("the rights on {object} were changed meanwhile"))
+}
+
 impl Root {
     /// Whether it is the cluster's own catalog, or in it.
     pub(crate) fn has(&self, object: &Object) -> bool {
@@ -137,7 +155,7 @@ impl Root {
             && change.after == Acl { placed_by: change.after.placed_by.clone(), ..current.clone() }
             && !object.is_attached();
         if current != change.before && current != change.after && !is_same_creation {
-            return Err(ErrorKind::Conflict.with(format!("the rights on {object} were changed meanwhile")));
+            return Err(rights_changed(object));
         }
         Ok(())
     }
