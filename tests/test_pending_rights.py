@@ -19,3 +19,28 @@ def test_a_revocation_does_not_commit_once_its_table_has_been_renamed(lake, targ
             connection.execute("COMMIT")
         connection.execute(f"REVOKE SELECT ON lake.sales.u FROM {user[0]}")
     assert not may_read(lake, user, "u")
+
+
+VIEW = "CREATE VIEW lake.sales.v AS SELECT 1 AS n"
+SCHEMA = "CREATE SCHEMA s; CREATE VIEW s.v AS SELECT 1 AS n"
+
+
+@pytest.mark.parametrize("create, target, remove, relation", [
+    (VIEW, "lake.sales.v", "DROP VIEW lake.sales.v", "lake.sales.v"),
+    (VIEW, "lake.sales.v", "ALTER VIEW lake.sales.v RENAME TO w", "lake.sales.v"),
+    (SCHEMA, "SCHEMA s", "DROP SCHEMA s CASCADE", "s.v"),
+], ids=["dropped view", "renamed view", "schema"])
+def test_a_grant_does_not_reach_the_next_holder_of_a_name(lake, create, target, remove, relation):
+    user = new_user(lake.cluster, "none")
+    lake.cluster.query(create)
+    grant = f"BEGIN; GRANT SELECT ON {target} TO {user[0]}"
+    with closing(lake.cluster.connect()) as connection, closing(lake.cluster.connect(*user)) as reader:
+        connection.execute(grant)
+        lake.cluster.query(remove)
+        lake.cluster.query(create)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("COMMIT")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            reader.execute(f"TABLE {relation}")
+        connection.execute(f"{grant}; CREATE OR REPLACE VIEW {relation} AS SELECT 2 AS n; COMMIT")
+        assert reader.execute(f"TABLE {relation}").fetchall() == [(2,)]

@@ -192,7 +192,7 @@ impl Transaction {
         let is_view =
             is_materialized_view || object.as_relation().is_some_and(|name| self.view(&name).is_some());
         let table_in = (!is_view).then(|| self.acl(&object.parent()).latest_placement());
-        Predecessor { owner, placed_by, table_in, uuid }
+        Predecessor { owner, placed_by, table_in, uuid: uuid.filter(|_| !is_view) }
     }
 
     /// What last had the name `object`. A snapshot may be old, so this goes by the latest root.
@@ -220,7 +220,10 @@ impl Transaction {
     pub(crate) fn occupy(&mut self, object: &Object, acl: Acl) -> Result<()> {
         let last = self.vacancy(object);
         let relied_on = last.clone().zip(self.placer().map(|(_, placer)| placer));
-        let acl = last.unwrap_or_default().succeeded_by(acl, self.placer());
+        let mut acl = last.unwrap_or_default().succeeded_by(acl, self.placer());
+        if object.as_own_relation().is_none() {
+            acl.uuid = Some(Uuid::new_v4());
+        }
         if !object.is_temporary() {
             let first = VacancyChange { relied_on, after: None };
             self.changes_mut()?.vacancies.entry(object.clone()).or_insert(first).after = None;

@@ -128,6 +128,7 @@ pub struct Acl {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_materialized_view: bool,
     /// For an attached table or schema that was created here. The list does not hold for another that takes its name.
+    /// Our own schemas and attached views get a random one, so that a pending grant conflicts with a successor's list.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uuid: Option<Uuid>,
 }

@@ -184,7 +184,11 @@ impl Transaction {
     }
 
     fn known_uuid(&self, object: &Object) -> Option<Uuid> {
-        self.acl(object).uuid.or_else(|| self.vacancy(object)?.uuid)
+        // The other catalog knows nothing of a view's.
+        let is_view = [self.root(), self.catalog.shared.ledger.root()]
+            .iter()
+            .any(|root| root.has_attached_view(object));
+        self.acl(object).uuid.filter(|_| !is_view).or_else(|| self.vacancy(object)?.uuid)
     }
 
     async fn forget_rights_unless_found(
