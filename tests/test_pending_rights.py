@@ -3,8 +3,10 @@ from contextlib import closing
 
 import psycopg
 import pytest
+from harness import wait_until
 from harness.clients import new_user
-from test_attached_names import RENAME, may_read
+from lake.parties import error_of
+from test_attached_names import RENAME, is_last_step, may_read, refusal
 
 
 @pytest.mark.parametrize("target", ["lake.sales.t", "ALL TABLES IN SCHEMA lake.sales"])
@@ -44,3 +46,21 @@ def test_a_grant_does_not_reach_the_next_holder_of_a_name(lake, create, target, 
             reader.execute(f"TABLE {relation}")
         connection.execute(f"{grant}; CREATE OR REPLACE VIEW {relation} AS SELECT 2 AS n; COMMIT")
         assert reader.execute(f"TABLE {relation}").fetchall() == [(2,)]
+
+
+def test_rights_follow_a_rename_that_is_repeated_after_a_failure(lake):
+    def answer_once_the_rights_have_moved(request):
+        answer = request.forward()
+        wait_until(lambda: "lake.sales.u" in str(watcher.execute("TABLE system.grants").fetchall()), "the cleaner to move the rights")
+        moved.append(True)
+        return answer
+
+    lake.make([1])
+    user, moved = new_user(lake.cluster, "none"), []
+    lake.cluster.query(f"GRANT SELECT ON lake.sales.t TO {user[0]}")
+    with closing(lake.cluster.connect()) as watcher:
+        lake.catalog.once(is_last_step, lambda _: refusal(403))
+        assert error_of(lake.cluster, RENAME)
+        lake.catalog.once(is_last_step, answer_once_the_rights_have_moved)
+        lake.cluster.query(RENAME)
+    assert moved and may_read(lake, user, "u")

@@ -77,16 +77,20 @@ impl Transaction {
 
     /// Call it before a table gives up its name. Its rights then hold for no other table, even if we get no further.
     /// The UUID also tells [`Self::complete_rename`] that they have yet to replace those on the `new` name.
-    async fn tie_rights(&self, table: &Object, uuid: Uuid, new: Option<&Object>) -> Result<()> {
+    /// Returns whether either name has any.
+    async fn tie_rights(&self, table: &Object, uuid: Uuid, new: Option<&Object>) -> Result<bool> {
+        let mut are_tied = false;
         self.commit_apart(|apart| {
             let has_rights = |name: &Object| apart.acl(name) != apart.acl(name).without_rights();
             if !has_rights(table) && !new.is_some_and(has_rights) {
                 return Ok(());
             }
             let acl = apart.acl(table);
+            are_tied = true;
             apart.set_acl(table, Acl { uuid: acl.uuid.or(Some(uuid)), ..acl })
         })
-        .await
+        .await?;
+        Ok(are_tied)
     }
 
     /// Only committed rights follow an attached table or view to its new name, so a pending `REVOKE` would miss them.
@@ -118,19 +122,22 @@ impl Transaction {
         catalog.check_no_drop_is_in_doubt(to, Some(uuid)).await?;
         self.forget_rights_if_replaced(from, uuid).await?;
         self.note_placer(&new).await?;
-        self.tie_rights(&old, uuid, Some(&new)).await?;
+        let are_tied = self.tie_rights(&old, uuid, Some(&new)).await?;
         let read = self.branches_read(from, uuid);
         let staging = catalog.drop_or_rename(from, uuid, read.as_ref(), Some(to)).await?;
         self.move_pin(from, to);
         self.forget_reliances_on(&old);
-        self.commit_consequence(|apart| apart.move_attached_rights(&old, &new, uuid)).await.map_err(
-            |error| {
-                ErrorKind::Io.with(format!(
-                    "{from} has been renamed, but its rights may not have followed: {}",
-                    error.message
-                ))
-            },
-        )?;
+        // The record of an earlier try may have let `complete_rename` move them already.
+        let follow = |apart: &mut Self| match are_tied && apart.acl(&old).uuid != Some(uuid) {
+            true => Ok(()),
+            false => apart.move_attached_rights(&old, &new, uuid),
+        };
+        self.commit_consequence(follow).await.map_err(|error| {
+            ErrorKind::Io.with(format!(
+                "{from} has been renamed, but its rights may not have followed: {}",
+                error.message
+            ))
+        })?;
         staging.complete();
         Ok(())
     }
