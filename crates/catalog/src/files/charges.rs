@@ -122,15 +122,24 @@ async fn no_cache_keeps_anything_of_a_dropped_table() {
 async fn no_manifest_of_uncommitted_changes_outlasts_its_readers() {
     let (storage, table) = (Storage::in_memory(), TableRef::current("public", "t"));
     crate::bootstrap(&storage).await.unwrap();
-    let catalog = Catalog::open(storage, None).await.unwrap();
+    let catalog = Catalog::open(storage.clone(), None).await.unwrap();
+    append_texts(&catalog, &table, 20, 32).await;
     let mut transaction = catalog.transaction();
     transaction.add(load_texts(&catalog, &table, 20, 32).await).unwrap();
-    let preview = transaction.pin(&table).await.unwrap();
-    let manifests = &catalog.shared.files.manifests;
-    assert_ne!(manifests.charged_bytes(), 0);
+    let preview = transaction.pin(&table).await.unwrap().unwrap();
+    let stored = storage.list(TABLES_FOLDER).await.unwrap();
+    let has_unstored_manifest = || {
+        let is_found = Cell::new(false);
+        catalog.shared.files.manifests.remove_where(|(_, url, _)| {
+            is_found.set(is_found.get() || !stored.iter().any(|object| url.ends_with(&object.path)));
+            false
+        });
+        is_found.get()
+    };
+    assert!(has_unstored_manifest());
     drop((transaction, preview));
     let emptied = async {
-        while manifests.charged_bytes() > 0 {
+        while has_unstored_manifest() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
