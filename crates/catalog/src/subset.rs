@@ -32,11 +32,11 @@ pub struct DataFile {
     pub partition: Option<Box<[u8]>>,
     pub deleted: DeletedRows,
     /// So many of its rows are sure not to have been deleted.
-    surviving_rows: u64,
+    pub surviving_rows: u64,
     /// Iceberg's data sequence number.
-    pub(crate) sequence: i64,
+    pub sequence: i64,
     /// The id of the snapshot that added it.
-    pub(crate) added_by: i64,
+    pub added_by: i64,
     /// False if its entry has lost its partition, which a delete file would have to share.
     pub may_get_deletes: bool,
     /// Whether bounds that Crossdock has computed or checked prove that all its rows pass the filter.
