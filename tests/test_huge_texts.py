@@ -12,7 +12,7 @@ HUGE = "repeat(letters, 100000000 + n)"
 
 @pytest.mark.parametrize("call, letters", [
     (f"initcap({HUGE})", "éı"), (f"translate({HUGE}, 'éab', 'xyz')", "abcd"), (f"upper({HUGE})", "éı"),
-    (f"replace({HUGE}, 'a', 'é')", "aaaa"), (f"(string_to_array(repeat(letters, 30000000 + n), ','))[n]", ",,,,")])
+    (f"replace({HUGE}, 'a', 'é')", "aaaa"), ("(string_to_array(repeat(letters, 30000000 + n), ','))[n]", ",,,,")])
 def test_a_cancel_during_one_pass_over_a_huge_text_restarts_no_worker(start_cluster, call, letters):
     cluster = start_cluster(workers=1, cores=1, memory_mib=12288)
     cluster.query(f"CREATE TABLE t AS SELECT '{letters}' AS letters, n::int FROM generate_series(1, 1000) AS s(n)")

@@ -45,7 +45,7 @@ def at_worker(process, folder):
     for descriptor in (process / "fd").iterdir():
         with suppress(OSError):
             open_files.append(os.readlink(descriptor))
-    named = [name for name in files_under(folder, but="cache") if name not in ("cluster-id", ".crossdock")]
+    named = [name for name in files_under(folder, but="cache") if name not in ("cluster-id", ".crossdock", "crossdock-oom-kills")]
     return {"queries": sorted(set(filter(QUERY_ID.fullmatch, names))),
             "spill_files": len(named) + sum(path.startswith(f"{folder}/") and not path.startswith(f"{folder}/cache") for path in open_files)}
 
