@@ -226,6 +226,9 @@ impl Session {
             {
                 self.backend.status.lock().sql.clear();
             }
+            if statement.never_commits() {
+                entry.note_no_change();
+            }
             if statement.changes_tables() || matches!(outcome, Ok(Outcome::CopyIn(..))) {
                 self.note_uncommitted_change();
             }
@@ -263,7 +266,7 @@ impl Session {
         self.catalog.act_as(self.database.users().requester(&self.user));
         *self.has_missed_a_write.get_mut() = false;
         self.statement_began = Some(crossdock_storage::clock::now().into());
-        entry.watching(&self.catalog)
+        entry.watching(&self.catalog).following_changes(self.has_uncommitted_change())
     }
 
     async fn execute_for(

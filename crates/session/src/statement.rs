@@ -320,6 +320,13 @@ impl Statement {
             )
     }
 
+    /// Of those that [`Self::may_change_the_catalog`] counts, the ones that only look, or give up their transaction.
+    pub(crate) fn never_commits(&self) -> bool {
+        use crossdock_sql::JobStatement::{Show, Wait};
+        matches!(self.parsed.kind, StatementKind::Job(Show(_) | Wait(_)))
+            || matches!(self.syntax(), Some(ast::Statement::Rollback { savepoint: None, .. }))
+    }
+
     /// Whether it changes nothing unless a query of its own has succeeded first.
     pub(crate) fn begins_with_a_query(&self) -> bool {
         use StatementKind::{Export, Optimize, Refresh};

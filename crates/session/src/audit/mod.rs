@@ -21,7 +21,7 @@ use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
-use crossdock_catalog::{Object, Table, Transaction};
+use crossdock_catalog::{Object, Table, Transaction, may_have_landed};
 use crossdock_coordinator::{Coordinator, LastingText, QueryDetail, QuotedNames, StageStatus};
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
@@ -67,6 +67,9 @@ pub(crate) struct Event {
     /// Whether it may lead to a commit.
     #[serde(skip)]
     may_change: bool,
+    /// Whether it is known to have neither made a change nor taken one back.
+    #[serde(default)]
+    changed_nothing: bool,
 }
 
 /// A cheap handle; clones share everything.
@@ -115,6 +118,8 @@ struct Draft {
     touched: Touched,
     /// Whether the statement has values that its recorded text lacks: its parameters or literals.
     has_hidden_values: bool,
+    /// Whether its transaction has earlier changes, which the trail shows as done and which it may take back.
+    follows_changes: bool,
     /// See [`Statement::begins_with_a_query`].
     needs_binding: bool,
 }
@@ -149,12 +154,14 @@ impl Audit {
             result_rows: 0,
             profile: None,
             may_change: matches!(action, "load" | "commit"),
+            changed_nothing: false,
         };
         let draft = Arc::new(Mutex::new(Draft {
             event,
             details: Details::default(),
             touched: Arc::default(),
             has_hidden_values: false,
+            follows_changes: action == "commit",
             needs_binding: false,
         }));
         let number = self.open.next_number.fetch_add(1, Relaxed);
@@ -216,6 +223,16 @@ impl Entry {
         self.draft.lock().event.may_change = statement.may_change_the_catalog();
         self.note_start();
         self
+    }
+
+    pub(crate) fn following_changes(self, follows_changes: bool) -> Self {
+        self.draft.lock().follows_changes = follows_changes;
+        self
+    }
+
+    pub(crate) fn note_no_change(&self) {
+        let mut draft = self.draft.lock();
+        draft.event.changed_nothing = !draft.follows_changes;
     }
 
     fn set_sql(&self, text: &str) {
@@ -283,7 +300,14 @@ impl Entry {
     }
 
     pub fn note_error(&mut self, error: &Error) {
-        self.draft.lock().event.note_error(error);
+        self.note_error_as(error, error);
+    }
+
+    fn note_error_as(&mut self, error: &Error, shown: &Error) {
+        self.draft.lock().event.note_error(shown);
+        if !may_have_landed(error) {
+            self.note_no_change();
+        }
     }
 }
 

@@ -98,14 +98,17 @@ impl Entry {
             self.withhold(&first_words(&text), error);
         } else {
             self.set_sql(&text);
-            self.note_error(&if statement.has_masked_secrets() { error.withheld() } else { error.clone() });
+            self.note_error_as(
+                error,
+                &if statement.has_masked_secrets() { error.withheld() } else { error.clone() },
+            );
         }
         is_withheld
     }
 
     fn withhold(&mut self, opening: &str, error: &Error) {
         self.set_sql(&format!("{opening} ..."));
-        self.note_error(&error.withheld());
+        self.note_error_as(error, &error.withheld());
     }
 }
 

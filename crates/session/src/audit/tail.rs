@@ -22,7 +22,8 @@ use super::{Event, Touched, names_of};
 pub(super) const KEY: &str = "audit-tail";
 /// With so many bytes of events that have ended, a batch is due.
 const FULL_BYTES: usize = 128 << 10;
-/// The root takes no more than this, before compression. The latest events come first.
+/// The root takes no more than this, before compression. The latest events come first, but those that changed
+/// nothing get only the room that all others leave.
 const MAX_BYTES: usize = 4 * FULL_BYTES;
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -52,10 +53,15 @@ enum Line {
     Ended {
         json: Vec<u8>,
         batch: u64,
+        changed_nothing: bool,
     },
 }
 
 impl Line {
+    fn changed_nothing(&self) -> bool {
+        matches!(self, Self::Ended { changed_nothing: true, .. })
+    }
+
     fn json(&self) -> Cow<'_, [u8]> {
         match self {
             Self::UnderWay(carried, touched) => {
@@ -91,7 +97,10 @@ impl Tail {
         if let Some(event) = event.filter(|event| event.may_change) {
             let json = encode(&self.carry(event.clone()));
             self.waiting_bytes += json.len();
-            self.lines.insert(entry, Line::Ended { json, batch: self.next_batch });
+            self.lines.insert(
+                entry,
+                Line::Ended { json, batch: self.next_batch, changed_nothing: event.changed_nothing },
+            );
         }
     }
 
@@ -110,9 +119,14 @@ impl Tail {
     }
 
     pub fn value(&self) -> Option<String> {
-        let inherited = self.inherited.iter().map(|carried| encode(carried).into());
+        let lines = |changed_nothing: bool| {
+            let own = self.lines.values().rev().filter(move |line| line.changed_nothing() == changed_nothing);
+            let inherited =
+                self.inherited.iter().filter(move |carried| carried.event.changed_nothing == changed_nothing);
+            own.map(Line::json).chain(inherited.map(|carried| encode(carried).into()))
+        };
         let mut text = Vec::new();
-        for line in self.lines.values().rev().map(Line::json).chain(inherited) {
+        for line in lines(false).chain(lines(true)) {
             if text.len() + line.len() <= MAX_BYTES {
                 text.extend_from_slice(&line);
             }

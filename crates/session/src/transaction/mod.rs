@@ -146,6 +146,11 @@ impl Session {
         }
     }
 
+    /// Whether the audit trail shows changes as done that a failure would now take back.
+    pub(crate) fn has_uncommitted_change(&self) -> bool {
+        self.block.as_ref().is_some_and(|block| block.uncommitted.is_some() && !block.failed)
+    }
+
     /// Makes one transaction of the statements up to [`Self::end_implicit_block`], unless they are in one.
     pub fn begin_implicit_block(&mut self) {
         if self.block.is_none() {
