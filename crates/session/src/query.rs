@@ -331,7 +331,7 @@ impl Session {
         }
         for (name, table) in pinned.iter().filter(|(name, _)| name.version.is_some()) {
             if Box::pin(self.catalog.note_version_read(name, table, self.version_reader())).await? {
-                *self.has_missed_a_write.lock() = true;
+                self.outdated_reads.lock().push(TableRef { version: None, ..name.clone() });
             }
         }
         self.catalog.confirm_read_set().await?;

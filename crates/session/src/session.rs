@@ -48,8 +48,8 @@ pub struct Session {
     pub(crate) voided: Option<Moment>,
     /// Present during a statement or a load.
     pub(crate) statement_began: Option<DateTime<Utc>>,
-    /// Whether the statement has read a version that lacks a write from after `now()`.
-    pub(crate) has_missed_a_write: Mutex<bool>,
+    /// The tables of which the statement has read a version that lacks a concurrent write.
+    pub(crate) outdated_reads: Mutex<Vec<TableRef>>,
     /// See [`Self::after_waiting`].
     pub(crate) waited: Duration,
     /// Present during a statement that may run a query.
@@ -130,7 +130,7 @@ impl Session {
             moment: Moment::default(),
             voided: None,
             statement_began: None,
-            has_missed_a_write: Default::default(),
+            outdated_reads: Default::default(),
             execution: None,
             waited: Duration::ZERO,
             cursors: Cursors::default(),
@@ -264,7 +264,7 @@ impl Session {
             self.catalog.forget_reliances();
         }
         self.catalog.act_as(self.database.users().requester(&self.user));
-        *self.has_missed_a_write.get_mut() = false;
+        self.outdated_reads.get_mut().clear();
         self.statement_began = Some(crossdock_storage::clock::now().into());
         entry.watching(&self.catalog).following_changes(self.has_uncommitted_change())
     }

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::record::{Job, JobState, pins_key_of, unended_ids};
 use super::run::JobRun;
 use crate::resumption::{Resumption, Source, job_of};
+use crate::transaction::autocommit::is_lasting_conflict;
 use crate::{Backend, Database, Outcome};
 
 /// A change may land after its author has been told that it failed, so the catalog is looked at this often anyway.
@@ -176,6 +177,7 @@ fn unknown_outcome(job: &Job) -> Error {
 fn is_transient(error: &Error) -> bool {
     use ErrorKind::{Conflict, NotEnoughWorkers, Overloaded, StoreUnavailable};
     matches!(error.kind, Conflict | NotEnoughWorkers | Overloaded | StoreUnavailable)
+        && !is_lasting_conflict(error)
         || may_have_landed(error)
 }
 

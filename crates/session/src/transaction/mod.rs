@@ -4,7 +4,7 @@
 //! they are committed or undone, and which snapshot each statement reads. As in PostgreSQL, statements
 //! that a client sends together form an implicit block.
 
-mod autocommit;
+pub(crate) mod autocommit;
 mod row_locks;
 
 use std::sync::Arc;
