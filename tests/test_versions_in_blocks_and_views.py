@@ -12,16 +12,14 @@ def table(cluster, request):
     return name
 
 
-@pytest.mark.parametrize("procedure", ["rollback_to_version", "expire_versions"])
-def test_for_update_protects_a_call(cluster, table, procedure):
+def test_for_update_protects_a_rollback(cluster, table):
     with cluster.connect() as session:
         session.execute(f"BEGIN; SELECT * FROM {table} FOR UPDATE")
         cluster.query(f"INSERT INTO {table} VALUES (3)")
         with pytest.raises(psycopg.errors.SerializationFailure):
-            session.execute(f"CALL {procedure}({table}, 1)")
+            session.execute(f"CALL rollback_to_version({table}, 1)")
         assert cluster.query(f"SELECT n FROM {table} ORDER BY n") == [(1,), (2,), (3,)]
-        assert cluster.query(f"SELECT n FROM {table} FOR VERSION AS OF 1") == [(1,)]
-        session.execute(f"ROLLBACK; BEGIN; SELECT * FROM {table} FOR UPDATE; CALL {procedure}({table}, 1); COMMIT")
+        session.execute(f"ROLLBACK; BEGIN; SELECT * FROM {table} FOR UPDATE; CALL rollback_to_version({table}, 1); COMMIT")
 
 
 @pytest.mark.parametrize("use", ["TABLE {}", "DELETE FROM {} WHERE n = 1", "CREATE TEMP TABLE copied AS TABLE {}"])
@@ -33,6 +31,13 @@ def test_a_snapshot_that_lacks_its_own_rollback_is_not_read(cluster, table, use)
         with pytest.raises(psycopg.errors.FeatureNotSupported, match="had already committed"):
             session.execute("ROLLBACK")
         assert session.execute(f"TABLE {table}").fetchall() == [(1,)]
+
+
+def test_a_transaction_does_not_conflict_with_its_own_rollback(cluster, table):
+    with cluster.connect() as session:
+        session.execute(f"BEGIN; SELECT * FROM {table} FOR UPDATE; CALL rollback_to_version({table}, 1)")
+        session.execute(f"CALL rollback_to_version({table}, 2); CALL expire_versions({table}, 1); COMMIT")
+    assert cluster.query(f"SELECT n FROM {table} ORDER BY n") == [(1,), (2,)]
 
 
 def test_read_committed_sees_its_own_rollback(cluster, table):

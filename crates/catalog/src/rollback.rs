@@ -5,6 +5,7 @@ use std::time::Duration;
 use crossdock_plan::{AsOf, Extension, SqlType, TableRef, innermost};
 use crossdock_protocol::{ErrorKind, Result};
 use iceberg::spec::{MAIN_BRANCH, Schema, Snapshot, TableMetadata};
+use parking_lot::Mutex;
 
 use crate::commit_dates::{CommitDate, TableKey};
 use crate::files::refused;
@@ -12,13 +13,15 @@ use crate::layout::{built, changing_at, columns_of};
 use crate::metadata::main_branch;
 use crate::names::{changed_meanwhile, quoted};
 use crate::past_types::DatedColumns;
+use crate::transaction::Watch;
 use crate::version::find_snapshot;
 use crate::{Transaction, past_types};
 
 impl Transaction {
     /// It commits by itself. The later versions stay until they expire, so this can be undone in the same way.
-    pub async fn roll_back_table(&self, name: &TableRef, version: &AsOf) -> Result<()> {
-        let catalog = &self.catalog;
+    pub async fn roll_back_table(&mut self, name: &TableRef, version: &AsOf) -> Result<()> {
+        let (catalog, changes) = (&self.catalog.clone(), &self.changes.clone());
+        let committed = &Mutex::new(None);
         let (turn, pointers) = &catalog.turn_at(&[name]).await?;
         let pointer = &pointers[0];
         if self.folder_of(name).as_ref() != Some(&pointer.folder) {
@@ -35,13 +38,26 @@ impl Transaction {
             let after = built(builder.set_ref(MAIN_BRANCH, main_branch(before, snapshot.snapshot_id())?))?;
             update.write(catalog, after).await?;
             let commit = turn.commit(std::slice::from_ref(&update.path), |root| {
-                self.changes.check_watched(root)?;
+                changes.check_watched(root)?;
                 let fixed = date.fix()?;
-                update.apply(catalog, root, Duration::ZERO).map(|()| fixed)
+                update.apply(catalog, root, Duration::ZERO)?;
+                *committed.lock() = root.pointer_in(&pointer.folder).cloned();
+                Ok(fixed)
             });
             commit.await.map(drop)
         };
-        catalog.shared.commit_dates.commit([TableKey::Folder(pointer.folder.clone())].into(), attempt).await
+        catalog
+            .shared
+            .commit_dates
+            .commit([TableKey::Folder(pointer.folder.clone())].into(), attempt)
+            .await?;
+        // A transaction does not conflict with its own change.
+        if let (Some(watch), Some(after)) = (changes.watched.get(&pointer.folder), committed.lock().take()) {
+            self.changes_mut()?
+                .watched
+                .insert(pointer.folder.clone(), Watch { pointer: after, ..watch.clone() });
+        }
+        Ok(())
     }
 
     /// For a transaction that keeps its snapshot after it has rolled the table back. That snapshot lacks its own change.

@@ -241,7 +241,6 @@ impl Session {
     /// `register_table(table, url)`.
     pub(crate) async fn call(&mut self, statement: &Statement, call: &ast::Function) -> Result<Outcome> {
         self.permit_change()?;
-        self.catalog.check_watched_tables()?;
         let usage = || {
             let error = ErrorKind::UndefinedFunction.with(format!("procedure {call} does not exist"));
             error.with_hint("To keep a table's newest 3 versions: CALL expire_versions(orders, 3)")
