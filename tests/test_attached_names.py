@@ -281,3 +281,15 @@ def test_a_late_copy_of_a_successful_statements_request_is_settled(lake, stateme
     assert answers[0][0] < 300
     assert [name for name in names(lake) if name != "u"] == left
     assert not left or lake.our_numbers() == [5]
+
+
+def test_a_drop_that_was_never_sent_blocks_no_name(start_cluster):
+    home, cluster = start_cluster(workers=1), start_cluster(workers=1)
+    cluster.query(f"CREATE CATALOG far '{home.http_url}/iceberg' WITH (user = 'admin', password = '{home.password}')")
+    home.query("CREATE TABLE t (n int)")
+    cluster.query("TABLE far.public.t")
+    home.coordinator.kill()
+    assert "cannot be reached" in str(error_of(cluster, "DROP TABLE IF EXISTS far.public.t"))
+    home.restore()
+    cluster.query("DROP TABLE far.public.t")
+    cluster.query("CREATE TABLE far.public.t (n int)")

@@ -31,6 +31,8 @@ const THROTTLED_PATIENCE: Duration = Duration::from_secs(70);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const LARGEST_ANSWER_BYTES: usize = 256 << 20;
 const USUAL_TOKEN_LIFETIME_S: u64 = 3600;
+/// Ends the message of a request for which no connection could be made.
+const NOT_SENT: &str = ", so the request was not sent";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 
 pub(crate) struct Client {
@@ -289,9 +291,10 @@ impl Client {
         let broken = |error: reqwest::Error| {
             let causes =
                 std::iter::successors(Some(&error as &dyn std::error::Error), |cause| cause.source());
+            let ending = if error.is_connect() { NOT_SENT } else { "" };
             self.error(
                 ErrorKind::StoreUnavailable,
-                &format!("it cannot be reached: {}", causes.last().unwrap_or(&error)),
+                &format!("it cannot be reached: {}{ending}", causes.last().unwrap_or(&error)),
             )
         };
         let mut response =
@@ -346,6 +349,12 @@ impl Client {
     /// Whether the catalog answered 500. Unlike a gateway's error or a timeout, that may be its answer every time.
     pub fn is_internal_error(&self, error: &Error) -> bool {
         error.message.starts_with(&self.error(error.kind, "it answered 500").message)
+    }
+
+    /// Whether the request never left this machine, and so cannot be carried out later.
+    pub fn was_not_sent(&self, error: &Error) -> bool {
+        error.message.starts_with(&self.error(error.kind, "it cannot be reached").message)
+            && error.message.ends_with(NOT_SENT)
     }
 
     fn error(&self, kind: ErrorKind, what: &str) -> Error {

@@ -202,6 +202,7 @@ impl AttachedCatalog {
             return Ok(true);
         }
         match outcome {
+            Err(error) if self.client.was_not_sent(&error) => Err(error),
             Err(refusal) if refusal.kind != ErrorKind::StoreUnavailable && !is_missing(&refusal) => {
                 Err(refusal)
             }
