@@ -8,7 +8,6 @@ import psycopg
 import pytest
 from harness import wait_until
 from harness.tap import cluster_behind_a_tap
-from lake.proxy import is_commit
 
 REBUILDS = {
     "overwrite": "INSERT OVERWRITE {t} SELECT * FROM {t} FOR {version}",
@@ -130,40 +129,53 @@ def refused():
     return pytest.raises((psycopg.errors.SerializationFailure, psycopg.errors.ActiveSqlTransaction))
 
 
+def source_after(failure, table):
+    """Where the rows are after a refused refill. A deletion from an attached table has committed, so the error names a version."""
+    return "t" if table.name == "t" else f"{table.name} FOR {failure.value.diag.message_hint.split(' FOR ')[1].rstrip('.')}"
+
+
 @pytest.mark.parametrize("deletion", [*DELETIONS, "DELETE FROM {} WHERE n > 1"])
-def test_a_refill_that_is_refused_leaves_all_the_rows(table, deletion):
+def test_a_refill_that_is_refused_loses_no_row(lake, table, deletion):
     with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
         run(deletion)
-        with refused():
+        with refused() as failure:
             run(refill())
-    assert table.numbers() == [1, 2]
+    source = source_after(failure, table)
+    assert lake.our_numbers(source) == [1, 2]
     with transaction_before(table, "SELECT 1") as run:
-        run("TRUNCATE {0}; " + refill() + "; COMMIT")
+        run("TRUNCATE {0}; " + (refill() if source == "t" else "INSERT INTO {0} SELECT * FROM " + source) + "; COMMIT")
     assert table.numbers() == [1, 2]
 
 
 @pytest.mark.parametrize("table", ["lake.sales.t"], indirect=True)
-@pytest.mark.parametrize("writer", ["itself", "another", "another at the last moment"])
-def test_undoing_a_deletion_takes_no_later_write_with_it(lake, table, writer):
+def test_a_refused_read_of_a_version_undoes_no_deletion(table):
+    table.cluster.query("INSERT INTO lake.sales.t VALUES (3)")
+    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
+        run("DELETE FROM {0} WHERE n = 1; DELETE FROM {0} WHERE n = 2; SAVEPOINT s")
+        with refused():
+            run("CREATE TEMP TABLE c AS SELECT * FROM {} FOR VERSION AS OF 1")
+        run("ROLLBACK TO s")
+        assert run("COMMIT").statusmessage == "COMMIT"
+    assert table.numbers() == [3]
+
+
+@pytest.mark.parametrize("table", ["lake.sales.t"], indirect=True)
+@pytest.mark.parametrize("writer", ["itself", "another"])
+def test_a_refill_that_is_refused_takes_no_later_write_with_it(lake, table, writer):
     with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
         run("TRUNCATE {}")
-        insert = "INSERT INTO lake.sales.t VALUES (3)"
-        if writer == "another at the last moment":
-            lake.catalog.once(is_commit, lambda request: (lake.cluster.query(insert), request.forward())[1])
-        else:
-            (run if writer == "itself" else lake.cluster.query)(insert)
+        (run if writer == "itself" else lake.cluster.query)("INSERT INTO lake.sales.t VALUES (3)")
         with refused() as failure:
             run(refill())
-    assert not lake.catalog.rules and table.numbers() == [3]
-    version = failure.value.diag.message_hint.split(" FOR ")[1].rstrip(".")
-    assert lake.our_numbers(f"lake.sales.t FOR {version}") == [1, 2]
+    assert table.numbers() == [3]
+    assert lake.our_numbers(source_after(failure, table)) == [1, 2]
 
 
-def test_a_refill_brings_back_no_row_that_was_deleted_meanwhile(table):
+def test_a_refill_brings_back_no_row_that_was_deleted_meanwhile(lake, table):
     table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
-    with transaction_before(table, "DELETE FROM {} WHERE n = 2") as run, refused():
+    with transaction_before(table, "DELETE FROM {} WHERE n = 2") as run, refused() as failure:
         run("DELETE FROM {0} WHERE n > 0; " + refill())
-    assert table.numbers() == [1]
+    assert 2 not in table.numbers() and lake.our_numbers(source_after(failure, table)) == [1]
 
 
 @pytest.mark.parametrize("rebuild", ["CREATE TEMP TABLE copied AS SELECT * FROM {0} FOR TIMESTAMP AS OF now(); DELETE FROM {0}",

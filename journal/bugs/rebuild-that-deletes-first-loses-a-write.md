@@ -15,4 +15,4 @@ A `MERGE` with a `DELETE` clause counts as deleting all that it changes.
 
 **What is left.** A refill of a part of a table can bring back a row that another has deleted meanwhile, as any `INSERT` from an earlier version can.
 
-**Test.** `tests/test_rebuilds_from_versions.py`, from `test_a_refill_that_is_refused_leaves_all_the_rows` on.
+**Test.** `tests/test_rebuilds_from_versions.py`, from `test_a_refill_that_is_refused_loses_no_row` on.

@@ -6,7 +6,7 @@
 
 **Cause.** Each statement on an attached table commits by itself.
 
-**Fix.** The refused statement moves the main branch back to before the transaction's deletions. The request requires that the last of them is still the head.
+**Attempt, which [was taken out](undone-deletion-in-a-transaction-that-commits.md).** The refused statement moves the main branch back to before the transaction's deletions. The request requires that the last of them is still the head.
 A plain query undoes nothing. The error stays 25001, since the transaction may have emptied other tables too, which a retry would copy.
 
 | Rejected | Why |
@@ -16,6 +16,6 @@ A plain query undoes nothing. The error stays 25001, since the transaction may h
 | Add the removed files again, on top of later writes | Another engine's expiry deletes the files that an ancestor snapshot has removed |
 | Copy the rows back | Two rebuilds at once would double them |
 
-**What is left.** If anything else has changed the table after the deletion, or a `MERGE` made it, the rows stay only in the version that the error names.
+**Still open.** The rows stay only in the version that the error names.
 
-**Test.** `test_a_refill_that_is_refused_leaves_all_the_rows` and `test_undoing_a_deletion_takes_no_later_write_with_it`, in `tests/test_rebuilds_from_versions.py`.
+**Test.** The expected failures for k8b in `tests/known_issues/test_open_remainders.py`.

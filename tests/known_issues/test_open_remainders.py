@@ -7,6 +7,7 @@ from harness import wait_until
 from harness.clock import ShiftedClock
 from lake.files import catalog_of
 from lake.proxy import is_commit, s3_error
+from test_attached_names import DROP, error_of, is_drop
 from test_exports import place  # noqa: F401
 from test_jobs_in_backups import run_jobs_and_roll_back, with_waiting_jobs
 from test_old_clusters import unpack  # noqa: F401
@@ -19,12 +20,46 @@ def is_open(bug, raises=AssertionError):
 
 @is_open("k8b")
 @pytest.mark.parametrize("table", ["lake.sales.t"], indirect=True)
-def test_a_refused_refill_leaves_the_rows_though_another_has_written_since_the_truncation(table):  # noqa: F811
+@pytest.mark.parametrize("meanwhile", ["SELECT 1", "INSERT INTO lake.sales.t VALUES (3)"])
+def test_a_refused_refill_leaves_the_rows(table, meanwhile):  # noqa: F811
     with transaction_before(table, "INSERT INTO {} VALUES (2)") as run, suppress(psycopg.Error):
         run("TRUNCATE {}")
-        table.cluster.query("INSERT INTO lake.sales.t VALUES (3)")
+        table.cluster.query(meanwhile)
         run(refill())
     assert table.numbers()[:2] == [1, 2]
+
+
+@is_open("n1b", raises=psycopg.errors.UndefinedTable)
+def test_a_late_drop_of_a_table_that_could_not_be_loaded_spares_one_that_was_renamed_to_its_name(lake):
+    held = []
+    lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 1 AS n")
+    lake.cluster.query("CREATE TABLE lake.sales.u AS SELECT 2 AS n")
+    lake.catalog.always(lambda request: request.method == "GET" and "/tables/t" in request.path, lambda _: (503, {}, b"{}"))
+    lake.catalog.once(is_drop, lambda request: held.append(request) or (504, {}, b"{}"))
+    assert error_of(lake.cluster, DROP) and held
+    lake.catalog.rules.clear()
+    assert not error_of(lake.cluster, DROP)
+    name = "lake.sales.u" if error_of(lake.cluster, "ALTER TABLE lake.sales.u RENAME TO t") else "lake.sales.t"
+    assert not error_of(lake.cluster, f"INSERT INTO {name} VALUES (3)")
+    held[0].forward()
+    assert lake.our_numbers(name) == [2, 3]
+
+
+@is_open("n1c")
+@pytest.mark.parametrize("repair", [
+    "UPDATE {0} a SET n = o.n FROM {0} FOR TIMESTAMP AS OF now() o",
+    "MERGE INTO {0} a USING {0} FOR TIMESTAMP AS OF now() o ON true WHEN MATCHED THEN UPDATE SET n = o.n"], ids=["update", "merge"])
+def test_a_repair_keeps_a_concurrent_update(table, repair):  # noqa: F811
+    with transaction_before(table, "UPDATE {} SET n = 5") as run, suppress(psycopg.errors.SerializationFailure):
+        run(repair + "; COMMIT")
+    assert table.numbers() == [5]
+
+
+@is_open("n1c")
+def test_a_refill_brings_back_no_row_if_all_were_deleted_meanwhile(table):  # noqa: F811
+    with transaction_before(table, "DELETE FROM {}") as run, suppress(psycopg.Error):
+        run("DELETE FROM {0}; " + refill() + "; COMMIT")
+    assert table.numbers() == []
 
 
 @is_open("m1c")

@@ -21,7 +21,6 @@ use crate::commit_dates::TableKey;
 use crate::history::milliseconds_of;
 use crate::names::changed_meanwhile;
 use crate::past_types::DatedColumns;
-use crate::sources::rest::Undo;
 use crate::transaction::Reads;
 use crate::version::Version;
 use crate::{DataFile, Table, Transaction};
@@ -47,15 +46,6 @@ pub(crate) struct AffectedWrites {
     /// Rows of these may be in the transaction's own files.
     pub copied: i64,
     pub discarded: Option<i64>,
-}
-
-/// A snapshot that the transaction itself has added to an attached table.
-#[derive(Clone, Copy)]
-pub(crate) struct OwnCommit {
-    pub affected: AffectedWrites,
-    /// Whether it did nothing but delete rows.
-    pub only_deletes: bool,
-    pub schema_id: i32,
 }
 
 pub(crate) fn later_writes(metadata: &TableMetadata, version: &Version) -> Vec<LaterWrite> {
@@ -114,7 +104,6 @@ pub struct VersionReader {
     /// When its transaction began.
     pub began: SystemTime,
     pub is_first_statement: bool,
-    pub stores_rows: bool,
 }
 
 impl Transaction {
@@ -134,7 +123,7 @@ impl Transaction {
         let (draft, base) = self.draft_of(name).await?;
         let latest_write_in =
             |file: &DataFile| match self.reads.lock().own_commits.get(&(table.uuid(), file.added_by)) {
-                Some(own) => own.affected.copied,
+                Some(own) => own.copied,
                 // The file is not committed yet.
                 None if file.sequence > base.last_sequence_number() => draft.removals.affected.copied,
                 None => file.sequence,
@@ -163,14 +152,8 @@ impl Transaction {
     /// Call it after [`Self::note_read`]. Returns whether `table` lacks a write that another has made since the transaction
     /// began. The transaction then conflicts as if that write had come after the read.
     ///
-    /// Fails if it has already discarded that write's rows. If the statement stores rows, it may have been meant to fill
-    /// an attached table again, so the deletions that have committed there are undone where possible.
-    pub async fn note_version_read(
-        &self,
-        name: &TableRef,
-        table: &Table,
-        reader: VersionReader,
-    ) -> Result<bool> {
+    /// Fails if it has already discarded that write's rows.
+    pub fn note_version_read(&self, name: &TableRef, table: &Table, reader: VersionReader) -> Result<bool> {
         let current = TableRef { version: None, ..name.clone() };
         let is_attached = name.origin != Origin::Cluster;
         let earliest_ms = self.earliest_concurrent_date_ms(name, reader);
@@ -181,24 +164,10 @@ impl Transaction {
         // Another catalog's date of a change of columns is only an upper bound.
         missed.retain(|write| !is_attached || write.snapshot_id.is_some());
         self.note_missed_writes(&current, table, &missed)?;
-        let Some(loss) = self.reads.lock().committed_loss(table, &missed) else { return Ok(true) };
-        let mut hint = format!(
-            "That change has committed. Read the rows that it discarded FOR VERSION AS OF {}.",
-            loss.last_full
+        let Some(last_full) = self.reads.lock().snapshot_before_loss(table, &missed) else { return Ok(true) };
+        let hint = format!(
+            "That change has committed. Read the rows that it discarded FOR VERSION AS OF {last_full}."
         );
-        if let Some(undo) = loss.undo.filter(|_| reader.stores_rows) {
-            let version = format!("FOR VERSION AS OF {}", undo.to);
-            match Box::pin(self.catalog.catalog_of(&current)?.undo(&current, &undo)).await {
-                Ok(true) => {
-                    hint = format!("The deletion has been undone. The table again has its rows {version}.")
-                }
-                Ok(false) => {}
-                Err(error) => {
-                    tracing::warn!(%error, table = %current, "cannot undo a deletion");
-                    hint = format!("The deletion may have been undone. If not, read the rows {version}.");
-                }
-            }
-        }
         // This is no `Conflict`, because a client that ran the transaction again could copy a table that it has emptied.
         let message = format!(
             "this version of {current} lacks a concurrent write whose rows the transaction has discarded"
@@ -233,13 +202,6 @@ impl Transaction {
     }
 }
 
-/// A concurrent write's rows have been discarded by one of the transaction's commits to an attached table.
-struct CommittedLoss {
-    /// The snapshot before that commit.
-    last_full: i64,
-    undo: Option<Undo>,
-}
-
 impl Reads {
     fn concurrent_writes<'a>(&self, table: &'a Table, earliest_ms: i64) -> Vec<&'a LaterWrite> {
         // A date that has not come yet is from a wrong clock, and must not block a repair until it does.
@@ -253,7 +215,7 @@ impl Reads {
         writes.filter(|write| meanwhile.contains(&write.date_ms) && !is_own(write)).collect()
     }
 
-    fn own_commit(&self, table: &Table, write: &LaterWrite) -> Option<&OwnCommit> {
+    fn own_commit(&self, table: &Table, write: &LaterWrite) -> Option<&AffectedWrites> {
         self.own_commits.get(&(table.uuid(), write.snapshot_id?))
     }
 
@@ -267,26 +229,14 @@ impl Reads {
         if are_kept { Ok(()) } else { Err(changed_meanwhile(name)) }
     }
 
-    fn committed_loss(&self, table: &Table, missed: &[&LaterWrite]) -> Option<CommittedLoss> {
+    /// The snapshot before the transaction's first commit to an attached table that discarded rows of a `missed` write.
+    fn snapshot_before_loss(&self, table: &Table, missed: &[&LaterWrite]) -> Option<i64> {
         let writes = &table.version.later_writes;
         let culprit = (0..writes.len()).find(|&position| {
             let Some(own) = self.own_commit(table, &writes[position]) else { return false };
-            let mut discarded = missed.iter().filter(|write| Some(write.sequence) <= own.affected.discarded);
+            let mut discarded = missed.iter().filter(|write| Some(write.sequence) <= own.discarded);
             discarded.any(|write| writes[..position].contains(write))
         })?;
-        // Nothing that has added rows is ever undone, whoever wrote it.
-        let must_stay = |write| self.own_commit(table, write).is_none_or(|own| !own.only_deletes);
-        let first_undone = writes.iter().rposition(must_stay).map_or(0, |last| last + 1);
-        let undo = || {
-            let first = writes.get(first_undone).filter(|_| first_undone <= culprit)?;
-            let schema_id = self.own_commit(table, first)?.schema_id;
-            Some(Undo {
-                uuid: table.uuid(),
-                schema_id,
-                from: writes.last()?.snapshot_id?,
-                to: first.previous?,
-            })
-        };
-        Some(CommittedLoss { last_full: writes[culprit].previous?, undo: undo() })
+        writes[culprit].previous
     }
 }

@@ -20,7 +20,7 @@ use crate::attached_views::{key_of, name_at};
 use crate::commit_dates::PendingCommits;
 use crate::draft::Draft;
 use crate::foreign::FOREIGN_GRACE;
-use crate::later_writes::OwnCommit;
+use crate::later_writes::AffectedWrites;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::pins::Pins;
@@ -62,8 +62,8 @@ pub(crate) struct Reads {
     pub attached: HashMap<TableRef, BranchesRead>,
     /// The UUIDs of the attached tables that it has committed to.
     pub written_attached: BTreeSet<uuid::Uuid>,
-    /// By the table's UUID and the new snapshot.
-    pub own_commits: BTreeMap<(uuid::Uuid, i64), OwnCommit>,
+    /// Its commits to attached tables, by the table's UUID and the new snapshot.
+    pub own_commits: BTreeMap<(uuid::Uuid, i64), AffectedWrites>,
     /// By the table's UUID, the sequence number of the earliest concurrent write that a version which it read lacks.
     pub missed_writes: BTreeMap<uuid::Uuid, i64>,
     /// The commits that were under way when the transaction began.

@@ -330,7 +330,7 @@ impl Session {
             self.catalog.note_read(name);
         }
         for (name, table) in pinned.iter().filter(|(name, _)| name.version.is_some()) {
-            if Box::pin(self.catalog.note_version_read(name, table, self.version_reader())).await? {
+            if self.catalog.note_version_read(name, table, self.version_reader())? {
                 self.outdated_reads.lock().push(TableRef { version: None, ..name.clone() });
             }
         }

@@ -393,9 +393,9 @@ impl Transaction {
     }
 
     /// Lets later statements see a write to an attached table, which has committed by itself.
-    pub fn note_attached_write(&self, name: &TableRef, write: &AttachedWrite, only_deletes: bool) {
+    pub fn note_attached_write(&self, name: &TableRef, write: &AttachedWrite) {
         let Some(snapshot) = write.snapshot_after_commit() else { return };
-        self.follow_own_write(name, write, snapshot, only_deletes);
+        self.follow_own_write(name, write, snapshot);
         let Some(pins) = self.pins_after_write() else { return };
         let mut tables = pins.tables.lock();
         let was_read = !matches!(tables.get(name), None | Some(Pin::Written { was_read: false, .. }));

@@ -411,9 +411,7 @@ impl Session {
         if creates_table {
             self.catalog.note_creation(name);
         }
-        let only_deletes =
-            matches!(statement.syntax(), Some(ast::Statement::Delete(_) | ast::Statement::Truncate(_)));
-        self.catalog.note_attached_write(name, write, only_deletes);
+        self.catalog.note_attached_write(name, write);
         Ok(())
     }
 }

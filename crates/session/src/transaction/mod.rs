@@ -125,7 +125,6 @@ impl Session {
         VersionReader {
             began: self.times().0.into(),
             is_first_statement: self.block.as_ref().is_none_or(|block| block.began.is_none()),
-            stores_rows: self.stores_rows,
         }
     }
 

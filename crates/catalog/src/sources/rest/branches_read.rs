@@ -9,7 +9,6 @@ use uuid::Uuid;
 
 use super::AttachedWrite;
 use crate::Transaction;
-use crate::later_writes::OwnCommit;
 
 /// Each branch with every snapshot at which it was found. A later read never hides an earlier one, so a branch that
 /// was found at two snapshots has changed for good.
@@ -32,20 +31,12 @@ impl Transaction {
     }
 
     /// Keeps a `write` of this transaction, which has left its table at `snapshot`, from counting as another's.
-    pub(crate) fn follow_own_write(
-        &self,
-        name: &TableRef,
-        write: &AttachedWrite,
-        snapshot: Option<i64>,
-        only_deletes: bool,
-    ) {
+    pub(crate) fn follow_own_write(&self, name: &TableRef, write: &AttachedWrite, snapshot: Option<i64>) {
         let uuid = write.table.base.uuid();
         let mut reads = self.reads.lock();
         reads.written_attached.insert(uuid);
         if let Some(added) = snapshot.filter(|_| write.adds_snapshot()) {
-            let affected = write.table.draft().removals.affected;
-            let schema_id = write.table.base.current_schema_id();
-            reads.own_commits.insert((uuid, added), OwnCommit { affected, only_deletes, schema_id });
+            reads.own_commits.insert((uuid, added), write.table.draft().removals.affected);
         }
         for (read_as, read) in &mut reads.attached {
             if read_as == name || read.is_of(uuid) {
