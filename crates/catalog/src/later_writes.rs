@@ -229,7 +229,7 @@ impl Reads {
         if are_kept { Ok(()) } else { Err(changed_meanwhile(name)) }
     }
 
-    /// The snapshot before the transaction's first commit to an attached table that discarded rows of a `missed` write.
+    /// The snapshot before the first run of its own deletions from an attached table that discarded rows of a `missed` write.
     fn snapshot_before_loss(&self, table: &Table, missed: &[&LaterWrite]) -> Option<i64> {
         let writes = &table.version.later_writes;
         let culprit = (0..writes.len()).find(|&position| {
@@ -237,6 +237,8 @@ impl Reads {
             let mut discarded = missed.iter().filter(|write| Some(write.sequence) <= own.discarded);
             discarded.any(|write| writes[..position].contains(write))
         })?;
-        writes[culprit].previous
+        // A table may be emptied in several steps, and a refill needs the rows of them all.
+        let discards = |write| self.own_commit(table, write).is_some_and(|own| own.discarded.is_some());
+        writes[..=culprit].iter().rev().take_while(|&write| discards(write)).last()?.previous
     }
 }
