@@ -62,7 +62,7 @@ expected failure there, or none yet.
 | va4 | `to_number` pads its result to the places of the format | Fixed |
 | va2 | A fractional power just under a power of ten has one more digit than PostgreSQL's | Fixed |
 | lk3 | After a coordinator's crash, a job reads an attached table with the columns of its last write, and not those that it pinned | Fixed |
-| lk4 | A job's export is done twice if the coordinator dies as it ends | Partly fixed. Left: a single exported file that is taken away during the failover is written again. A fix hung (k7b), and was undone. `test_open_jobs.py` |
+| lk4 | A job's export is done twice if the coordinator dies as it ends | Fixed again by af51da8b, with no outside test yet |
 | tb8 | One `UPDATE` is offered for resuming under two ids, and both commit | Fixed |
 | ru3 | Partial aggregates take unchecked statistics as proof, so even a query without a filter gets a wrong sum | Fixed |
 | kn15 | Damage in another program's file without checksums gives a wrong answer. Its sound second copy is not read, and never repairs it | Partly fixed. Left: buckets, and stores that were copied without their attributes |
@@ -111,7 +111,7 @@ expected failure there, or none yet.
 | ex3 | Workers that reach only the coordinator and each other hold a query up for some seconds for every task that they ran | Fixed |
 | kn35 | In a soak the coordinator went from 165 to 204 threads. Never explained | Open |
 | kn37 | A column of lists whose few huge values lie together restarts the worker, and with it other queries' attempts. So does a cancel during one pass over a huge value | Partly fixed. Left: the lists were not tried |
-| kn38 | A task that has its worker killed by the kernel costs 33 to 100 restarts | Open after an attempt, `test_open_restarts.py` |
+| kn38 | A task that has its worker killed by the kernel costs 33 to 100 restarts | Partly fixed by 4d536345. `test_open_restarts.py` |
 | kn39 | A stalled node's file stays for ever if it comes an hour late, or after 256 writes and a new coordinator | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
 | kn40 | Files stay after a commit in doubt to another catalog, or a write there during which the coordinator stops (on our stores, together with them) | Open |
 | kn41 | Without the right to list uploads, those of a killed worker stay. An upgrade that is given up leaves its copies | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
@@ -155,7 +155,7 @@ expected failure there, or none yet.
 | va5 | Comparing two stored decimals of different scales fails with an overflow | Fixed |
 | kn55 | A row past a `LIMIT`, or one that a join drops, can fail the query | Partly fixed. Left: joins, keys, partitioned windows and large inputs. `test_queries.py` |
 | kn56 | `DROP ... CASCADE` keeps dependent views | Open. [Two fixes were undone](bugs/cascade-keeps-views.md) |
-| kn57 | The upgrade fails some views, and the `REFRESH` of some materialized views. Old and new exports of UUIDs cannot share a folder | Partly fixed. Left: `REFRESH` if another view reads the column, and replaced tables that are read in part |
+| kn57 | The upgrade fails some views, and the `REFRESH` of some materialized views. Old and new exports of UUIDs cannot share a folder | Fixed |
 | kn58 | Needless refusals: a correlated `WITH` read twice, `ALL TABLES IN SCHEMA` when attached, a `void` partition field, a renamed column's old name. A filter does not shorten an inferred listing | Partly fixed. Left: some correlated `WITH` queries, and the listing |
 | kn59 | A statement fails after 4 s if another party's bucket is away during a view's check or a long footer, or has not answered this coordinator yet, as after a failover. A spool that takes 15 s on every store fails a query. A pause counts against a request that was already failing | Fixed |
 | kn60 | After a coordinator's clock was ahead, Spark cannot expire versions, and times are refused. A clock that jumps expires tokens | Partly fixed. Left: several wrong clocks |
@@ -232,7 +232,7 @@ Worst first.
 | f2b | A lone quoted row of CSV after a byte order mark is lost (a regression) | Partly fixed. Left: a row of only words (kn22), and `"007"` above `12` |
 | h1b | An earlier, open `REFRESH` commits over a later one, and a deleted row returns | Fixed |
 | h1h | With `pg_temp` first in the search path, a job that creates a table succeeds and leaves none | Fixed |
-| h2b | Of two delimiters that fit, one is chosen in silence | Partly fixed. Left: `1,188;35;227` is split at the semicolons |
+| h2b | Of two delimiters that fit, one is chosen in silence | Fixed |
 | h2c | A load merges the folders `k=3.10` and `k=3.1` | Fixed |
 | h2d | Times outside the day and Spark's intervals are misread, and folders' names that are not UTF-8 merge (with h2e and h2f) | Fixed |
 | f3c | After `DROP COLUMN` of an attached table whose files lack field ids, an earlier version reads that column as null | Fixed |
@@ -267,7 +267,7 @@ Worst first.
 | j1f | A row that cannot be stored fails a later statement, and takes the transaction's other rows with it | Fixed |
 | j2a | A table that is rebuilt from its own version loses a later row | Fixed |
 | k5c | The same if `TRUNCATE` comes first | Partly fixed. The read fails, but an attached table's `TRUNCATE` has committed by then |
-| k8a | The same if `DELETE ... WHERE true` comes first | Open. The fix of k5c goes by syntax |
+| k8a | The same if `DELETE ... WHERE true` comes first | Fixed, but for n1c |
 | k8b | That refusal leaves an attached table empty, and names the version that has its rows (a regression of k5c's fix) | Open. The fix stays, since the row was lost in silence before |
 | j2b | A late `DROP` in an attached catalog drops the next table of that name | Partly fixed. Left: a table that its catalog cannot rename or load. `test_open_attached.py` |
 | j3a | A drill that names one live store destroys live tables (with k6a) | Partly fixed. Left: stores that only a3f88f76 has served. `test_old_drills.py` |
@@ -281,17 +281,17 @@ Worst first.
 | j1b | A resumed `REFRESH` commits over a later one | Fixed |
 | j1c | Undoing a rollback does not conflict with an open `MERGE` | Fixed |
 | j1d | A product of given digits is rounded if a quotient could have taken a factor's place | Open, `test_open_crossings.py`. [A fix was undone](bugs/product-beside-a-quotient-is-rounded.md) |
-| k1c | Flight sends a tiny sum of products as 0 | Open, `test_values.py` |
+| k1c | Flight sends a tiny sum of products as 0 | Fixed |
 | j2j | Flight ignores Arrow's extension types (with k1d) | Fixed |
 | j2m | `*` drops a column that only an unsampled file has | Fixed |
-| k2g | The same under `* EXCLUDE` and `* REPLACE`, and in a view of CSV or Parquet with `DISTINCT *` | Open, `test_open_crossings.py`. [A fix was undone](bugs/unsampled-column-vanishes-under-exclude.md) |
+| k2g | The same under `* EXCLUDE` and `* REPLACE`, and in a view of CSV or Parquet with `DISTINCT *` | Fixed |
 | j2o | Two folders' names become one value (with k2m) | Fixed |
 | j3j | A damaged copy is served while the sound one's checksums are late | Fixed |
 | k1b | A dropped member's values return (a regression) | Fixed |
 | k2a | Files were misread or refused after the fixes of h2g, h2h and f2d (regressions, with k2b, k2d to k2f, k2j and k2l) | Fixed |
 | k2c | A pattern with two slashes misses files | Fixed |
 | k2h | An export of many nulls gains a row | Fixed. Such an export can mix line endings, which `COPY FROM` refuses (k7c) |
-| k2i | Lengths inside structs are ignored | Fixed for files. Left: tables |
+| k2i | Lengths inside structs are ignored | Fixed for new tables |
 | k2k | A Delta table is read as a folder by keys that cannot list its log | Partly fixed, as kn23 |
 | k2n | CSV without a header loses a first row such as `total,2000` | Partly fixed, as kn22 |
 | k3d | A store and a worker that share a wrong clock outvote a right coordinator (a regression of kn25's fix) | Open. The fix stays, since one wrong clock is likelier than two |
@@ -318,13 +318,53 @@ Worst first.
 | j2n | On S3, an attached write cannot be resumed | Partly fixed. Left: a table that has changed or is being created. `test_open_attached.py` |
 | j1g | A partition column's old name cannot be used again (with k6f) | Fixed, but for attached tables |
 | k4c | Jobs and `ALTER` failed or wrote needlessly (regressions, with k4d, k6d, k6e and k6g) | Fixed |
-| k3f | A `REFRESH` that widens a column breaks temporary views, and those made meanwhile (a regression of kn57's fix) | Open. The fix stays, since the refresh failed before |
-| k3g | Another tool cannot roll back or delete beside a value that passes its column's limit (a regression) | Open. The check stays, since it keeps such values out |
-| k8c | `GRANT` on all attached tables waits while others keep renaming them (a regression of k5e's fix) | Open |
-| k8d | `COMMIT` fails after such a `GRANT` and a `DROP` there, and the drop stays | Open |
+| k3f | A `REFRESH` that widens a column breaks temporary views, and those made meanwhile (a regression of kn57's fix) | Fixed |
+| k3g | Another tool cannot roll back or delete beside a value that passes its column's limit (a regression) | Fixed, but for removing only a delete file |
+| k8c | `GRANT` on all attached tables waits while others keep renaming them (a regression of k5e's fix) | Fixed |
+| k8d | `COMMIT` fails after such a `GRANT` and a `DROP` there, and the drop stays | Fixed |
 | j3f | A restore on new machines leaves later checkpoints | Open, `test_bucket_restores.py`. [A fix was undone](bugs/restore-leaves-later-checkpoints.md) |
 | j3k | `/ready` is true though both copies of a file are missing | Open, `test_open_readiness.py` |
-| ci1 | Seen once: a job lost its two finished tasks in the first of two failovers. Its answer was right | Open. `test_promises.py` counts just that as an expected failure |
+| ci1 | Seen once: a job lost its two finished tasks in the first of two failovers. Its answer was right | A cause is fixed by a4cf0b3c |
+
+## Found since 8ec91400
+
+| Id | What happens | State |
+|---|---|---|
+| m1a | Lost data: a job's `now()` follows a jump of the coordinator's clock, so its `DELETE` takes fresh rows. Jobs do not use `clock::now()` | Open |
+| m1b | A jump of 8 days forgets job ids, and a repeated submission commits twice | Open |
+| m1c | Lost data: a rebuild from the newest version loses a commit that was under way at `BEGIN` | Fixed, but for attached tables. `test_open_remainders.py` |
+| m1d | Lost data: a step back of the clock by under 60 s misdates versions, and a rebuild loses a write | Open |
+| m1e | `rollback_to_version` ignores `FOR UPDATE` and `REPEATABLE READ` (with m1g and n1d) | Fixed |
+| m1f | A view's `FOR TIMESTAMP AS OF` moves | Fixed |
+| m1h | Two more rebuilds from a version lose a write | Fixed |
+| m1i | `ALTER ... TYPE numeric` fails on loaded Parquet | Open, `test_loaded_columns.py` |
+| m1j | `RESUME QUERY` of a write gives XX001 once a version that it read has expired (probably a regression). It broke a record on S3, seed 9164703 | Open |
+| m1k | A job that rebuilds from a version repeats its work in vain | Fixed, but for `DELETE` and `MERGE` |
+| m2a | Pending grants and repeated renames lose or misplace rights (with m2b and m2d) | Fixed |
+| m2c | A late rename of a drop hides the next table | Fixed |
+| m2e | Doubled slashes, a delimiter with a space, and UUIDs in lists (with m2f to m2h) | Fixed |
+| m2i | A folder `y=unknown` under `y int` fails every query | Open, with an expected failure |
+| m3a | A drill's coordinator that stands by on the live list stops the cluster, which then starts only by `--restore-revision` | Open |
+| m3b | Lost data: a drill that names the live first store takes over while the second is down | Open |
+| m3c | After a move, the old machines serve without a confirmed row | Open |
+| m3d | SIGTERM of a lone coordinator gives writers no SQLSTATE | Open |
+| m3e | A tied vote on the time expires fresh tokens | Open |
+| m3f | An `INSERT` job holds up the erasure of its target | Open |
+| m3g | Failed statements push a change out of the audit trail while stores are full | Fixed, but for over 512 KiB of changes. `test_open_trail.py` |
+| m3h | A store that moved under a3f88f76 blocks the upgrade (a regression) | Open |
+| m3i | A refused drill cannot start once its list is right | Open |
+| m3j | A standby with another cluster's list exits only at the handover | Open |
+| n1a | The undo of k8b lost confirmed deletes | Gone: the change was undone |
+| n1b | Lost data: a late `DROP` that could not load its table takes one that was renamed to its name | Open |
+| n1c | Lost data: `UPDATE` or `MERGE` from a version overwrites a later update, and a refill revives deleted rows | Open |
+| n1e | A `DROP` that was never sent blocks its name for an hour | Fixed |
+| n3a | A failed job with a quoted name loses its message (a regression of 5f1f2548) | Open. The fix stays, since the name leaked |
+| n3b | A titled CSV file of under three rows fails its folder, and earlier views over newly refused CSV fail (a regression of 5c6a5657) | Open. The fix stays, since rows were lost |
+| n3c | The trail keeps quoted names of a failed `CREATE VIEW` | Open |
+| n3d | A pending `GRANT` on another engine's table reaches the next table of that name | Open |
+| n3e | A job's id and text under another `search_path` report success without running | Open, `test_job_ids.py` |
+
+Fixes were written for m1a, m1b, m1d, m1j, m3a, m3b, m3d to m3f, m3h to m3j, k3d, k3e, k6a, k7c, j3f, j3k and op5. They were not merged, since no time was left to test them together.
 
 ## No fix is asked for
 
@@ -345,7 +385,8 @@ Worst first.
 
 - kn35, kn42 and kn43 above.
 - An hour of `benchmarks/soak.py` at 52534fdc, with 60 clients, 13,000 small writes and 723 kills, failed: the coordinator went from 452 MiB in the middle third to 520 in the last.
-  Every answer was exact, and threads, descriptors, disk and the other nodes stayed level.
+  Every answer was exact, and threads, descriptors, disk and the other nodes stayed level. 0acee8cb fixes one cause, and no full hour has been run since.
+- Two checks of promises at 8ec91400 were BROKEN: seed 9164704 (D58) and 9164705 (57P01 after a swapped disk). Only their logs suggest that the checker is at fault.
 - The mix's p99 was 1.27 s in one round. A check of repeated pages saw 20 under load, where 15 are allowed.
 - Workers that are all silent are given up after 12 s, where the promise says 5.
 - Seen once under load: in `test_a_standby_serves_reads_after_…[2-a worker returns]` the standby took no write for 60 s. 64 more runs passed. Two clusters may have drawn the same addresses, which the harness now prevents.
@@ -358,14 +399,17 @@ Worst first.
 
 ## Open, with no expected failure
 
-What is left of kn17, kn30, kn32, kn68, h2b, f2b, t8b, j3h, j3d, j1g and k4b, and parts of kn20. k7f, kn25, kn35, kn36, kn42 to kn44, kn51 to kn53, and kn62.
+m1a, m1b, m1d, m1j, the rest of m1k, m3a to m3f, m3h to m3j, and n3a to n3d.
+What is left of kn68 and k4b, and parts of kn20. k7f, kn25, kn35, kn36, kn42 to kn44, kn52 and kn53.
 
 ## Fixes that no outside test has tried
 
+The commits a4cf0b3c to fc64597a, and the fixes of m2c, m3g, m1k, n1a, n1d and n1e.
 tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those of t4a to t7f. k1b, k1d, k1f, k2k, k4a to k4d, k5b, k5d, k5g to k5i, k6a to k6c, and k6e.
 
 ## Tests that a checker found weaker
 
+- The test of k8c commits no `REVOKE`. Unchecked: the check of promises does not count `crossdock-oom-kills` as a spill file, and copies its record by pickling.
 - `test_one_damaged_byte_on_a_worker_does_not_stop_the_cluster` now damages the checksum, and not the checkpoint.
 - `steps_two_and_three` in `test_bucket_restores.py` repeats step 3 freely, and t3a's case of a backup beside a standby went with the manual's old steps.
 - The test of an earlier build's lease counts the time of starting.
@@ -394,3 +438,6 @@ tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those
 - An administrator's totals count a failed query whose epoch was never confirmed.
 - `FENCING_TIMEOUT` and `MARK_TIMEOUT` ignore throttling.
 - The last digit of 2 in 4,000 powers differs from PostgreSQL 17's.
+- A headerless export whose first value is `sep=;` loses that row. Delta's deletion vectors in a subfolder are missed under `**/*.parquet`.
+- `ALTER TABLE` takes no struct or map type. A job that waits for a full queue may starve.
+- Under `REPEATABLE READ`, `FOR VERSION AS OF 'main'` misses the transaction's own rollback. A restore over a store's folder leaves files that erasure misses.
