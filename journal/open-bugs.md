@@ -62,7 +62,7 @@ expected failure there, or none yet.
 | va4 | `to_number` pads its result to the places of the format | Fixed |
 | va2 | A fractional power just under a power of ten has one more digit than PostgreSQL's | Fixed |
 | lk3 | After a coordinator's crash, a job reads an attached table with the columns of its last write, and not those that it pinned | Fixed |
-| lk4 | A job's export is done twice if the coordinator dies as it ends | Fixed again by af51da8b, with no outside test yet |
+| lk4 | A job's export is done twice if the coordinator dies as it ends | Fixed, but for services without `UploadPartCopy`. The fix caused n2a and n2c |
 | tb8 | One `UPDATE` is offered for resuming under two ids, and both commit | Fixed |
 | ru3 | Partial aggregates take unchecked statistics as proof, so even a query without a filter gets a wrong sum | Fixed |
 | kn15 | Damage in another program's file without checksums gives a wrong answer. Its sound second copy is not read, and never repairs it | Partly fixed. Left: buckets, and stores that were copied without their attributes |
@@ -358,6 +358,10 @@ Worst first.
 | n1b | Lost data: a late `DROP` that could not load its table takes one that was renamed to its name | Open |
 | n1c | Lost data: `UPDATE` or `MERGE` from a version overwrites a later update, and a refill revives deleted rows | Open |
 | n1e | A `DROP` that was never sent blocks its name for an hour | Fixed |
+| n2a | A job's next try publishes its exported file though its user has been dropped (a regression of af51da8b) | Open |
+| n2b | After a failover, a job takes another writer's file of the same size for its export, and succeeds | Open |
+| n2c | A lost answer to the start of an export's upload leaves it open (a regression of af51da8b) | Open |
+| n2d | On SeaweedFS, an export to a path with a backslash leaves its hidden copy | Open |
 | n3a | A failed job with a quoted name loses its message (a regression of 5f1f2548) | Open. The fix stays, since the name leaked |
 | n3b | A titled CSV file of under three rows fails its folder, and earlier views over newly refused CSV fail (a regression of 5c6a5657) | Open. The fix stays, since rows were lost |
 | n3c | The trail keeps quoted names of a failed `CREATE VIEW` | Open |
@@ -385,7 +389,7 @@ Fixes were written for m1a, m1b, m1d, m1j, m3a, m3b, m3d to m3f, m3h to m3j, k3d
 
 - kn35, kn42 and kn43 above.
 - An hour of `benchmarks/soak.py` at 52534fdc, with 60 clients, 13,000 small writes and 723 kills, failed: the coordinator went from 452 MiB in the middle third to 520 in the last.
-  Every answer was exact, and threads, descriptors, disk and the other nodes stayed level. 0acee8cb fixes one cause, and no full hour has been run since.
+  Every answer was exact, and threads, descriptors, disk and the other nodes stayed level. 0acee8cb fixes one cause, and no full hour has been run since. A soak of 40 minutes at 92426364 failed only because the coordinator's µs grew from 7,573 to 9,665.
 - Two checks of promises at 8ec91400 were BROKEN: seed 9164704 (D58) and 9164705 (57P01 after a swapped disk). Only their logs suggest that the checker is at fault.
 - The mix's p99 was 1.27 s in one round. A check of repeated pages saw 20 under load, where 15 are allowed.
 - Workers that are all silent are given up after 12 s, where the promise says 5.
@@ -399,12 +403,12 @@ Fixes were written for m1a, m1b, m1d, m1j, m3a, m3b, m3d to m3f, m3h to m3j, k3d
 
 ## Open, with no expected failure
 
-m1a, m1b, m1d, m1j, the rest of m1k, m3a to m3f, m3h to m3j, and n3a to n3d.
+m1a, m1b, m1d, m1j, the rest of m1k, m3a to m3f, m3h to m3j, n2a to n2d, and n3a to n3d.
 What is left of kn68 and k4b, and parts of kn20. k7f, kn25, kn35, kn36, kn42 to kn44, kn52 and kn53.
 
 ## Fixes that no outside test has tried
 
-The commits a4cf0b3c to fc64597a, and the fixes of m2c, m3g, m1k, n1a, n1d and n1e.
+The fixes of ci1, m3g, m1k, n1a, n1d and n1e.
 tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those of t4a to t7f. k1b, k1d, k1f, k2k, k4a to k4d, k5b, k5d, k5g to k5i, k6a to k6c, and k6e.
 
 ## Tests that a checker found weaker
