@@ -60,13 +60,25 @@ that move the job's bytes.
 ## Admission
 
 A limit on running queries would make short ones wait behind long ones, so there is none. A query needs a place only once it
-would keep the whole cluster busy for a quarter of a second. Four have places, and a user who has none gets one anyway, up
-to 16. More would finish no sooner in total, and all their exchanges would be in the spool together. The rest show as
+would keep the whole cluster busy for a quarter of a second. Four had places, and a user who had none got one anyway, up
+to 16, until [that starved others](#two-ways-to-starve). More would finish no sooner in total, and all their exchanges would be in the spool together. The rest show as
 `queued`, and can be cancelled.
 
 Tasks are never sent before there is room for them, so overload lengthens a queue in the coordinator and nothing else. At
 1,000 queries the next is refused at once with 53300, unless its user has fewer than four. `tests/test_crowds.py` fills the
 queue, is refused, gets in as another user, and then sees every query answered.
+
+### Two ways to starve
+
+Both were seen on a running cluster, and both were then reproduced in `sharing.rs` before they were mended.
+
+- **Refunds.** An attempt was billed for its wall time while it ran, and refunded down to its CPU when it ended. A job that waits for its downloads thus
+  drove the queue's clock far ahead, and then fell back behind it. Newcomers start at that clock, so a query of 0.4 s waited up to 53 s.
+  We first meant to keep provisional bills out of the clock. But then an endless task's bill is never settled, and a newcomer has an hour's credit against
+  a user whose one task has run for an hour. So nothing is refunded now: an attempt costs its CPU or the time for which it held its slot, whichever is more.
+  The guess that is billed at its start is capped at 2 s, since it cannot be taken back.
+- **Sixteen places.** Sixteen users' long queries shut out every other large one for as long as they ran. Rotating the places would have needed a second
+  account of service. Places are now counted for each user alone: four, and no limit for the cluster. The price is that more large exchanges can exist at once.
 
 ## Under overload
 

@@ -1,20 +1,18 @@
-//! Lets only a few large queries run at a time.
+//! Lets only a few of each user's large queries run at a time. Nobody waits here for another user.
 //!
-//! A handful keep every core busy. More would finish no sooner in total, each would finish later,
+//! A handful use all of their user's share. More would finish no sooner in total, each would finish later,
 //! and all their exchanges would be in the spool together. Which queries are large is learned by
 //! running them, so a short query never waits here, whatever its plan looked like.
 //!
 //! A query whose tasks never end would keep its place for ever, so a place counts only while tasks do end.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::{QueryId, UserId};
+use itertools::Itertools;
 
-const PLACES: usize = 4;
-
-/// A user who has no place gets one anyway, up to this many in all.
-const PLACES_WITH_NEWCOMERS: usize = 16;
+const PLACES_PER_USER: usize = 4;
 
 /// A query that has finished no task for this long goes on, but no longer keeps another out.
 const STANDSTILL: Duration = Duration::from_secs(30);
@@ -36,8 +34,6 @@ pub(crate) struct Admission {
     /// With when each got its place, or last finished a task.
     placed: BTreeMap<QueryId, (UserId, Instant)>,
     waiting: BTreeMap<QueryId, UserId>,
-    /// Each of these gets one place, however many are taken.
-    pub(crate) users_with_floors: BTreeSet<UserId>,
 }
 
 impl Admission {
@@ -55,18 +51,15 @@ impl Admission {
         self.placed.entry(query).and_modify(|(_, progress)| *progress = now);
     }
 
-    /// Gives a free place to the oldest query of the user who has the fewest.
+    /// Gives a place to the oldest query whose user has one free.
     pub(crate) fn place_next(&mut self, now: Instant) -> Option<QueryId> {
+        if self.waiting.is_empty() {
+            return None;
+        }
         let moving = self.placed.values().filter(|(_, progress)| now - *progress < STANDSTILL);
-        let holders: Vec<_> = moving.map(|&(user, _)| user).collect();
-        let places_of = |user: &UserId| holders.iter().filter(|&holder| holder == user).count();
-        let limit_for = |user| match places_of(user) {
-            0 if self.users_with_floors.contains(user) => usize::MAX,
-            0 => PLACES_WITH_NEWCOMERS,
-            _ => PLACES,
-        };
-        let eligible = self.waiting.iter().filter(|(_, user)| holders.len() < limit_for(user));
-        let (_, query, user) = eligible.map(|(&query, &user)| (places_of(&user), query, user)).min()?;
+        let taken = moving.map(|&(user, _)| user).counts();
+        let has_room = |user: &UserId| taken.get(user).is_none_or(|&places| places < PLACES_PER_USER);
+        let (&query, &user) = self.waiting.iter().find(|(_, user)| has_room(user))?;
         self.waiting.remove(&query);
         self.placed.insert(query, (user, now));
         Some(query)

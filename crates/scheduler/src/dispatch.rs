@@ -8,6 +8,7 @@ use itertools::Itertools;
 use crate::affinity::Choice;
 use crate::fairness::Lane;
 use crate::locality;
+use crate::preemption::BILLING_PERIOD;
 use crate::stage::Stage;
 use crate::worker::{Attempt, Grant, Need, Worker};
 use crate::{AttemptCause, Command, Scheduler};
@@ -173,7 +174,8 @@ impl Scheduler {
         let query = self.queries.get_mut(&id.stage.query).expect("the task is wanted");
         let homes = query.homes_of(id.stage.number);
         let stage = query.stages.get_mut(&id.stage.number).expect("the task is wanted");
-        let prepaid = stage.cpu_per_task();
+        // Nothing is refunded, so a guess that is far too high must not be billed in full.
+        let prepaid = stage.cpu_per_task().min(BILLING_PERIOD);
         let warmth = stage.affinity(id.number).map(|affinity| self.affinities.record_read(affinity, worker));
         let attempt = id.attempt(query.first_attempt + stage.history(id.number).attempts);
         stage.history(id.number).attempts += 1;
@@ -184,7 +186,7 @@ impl Scheduler {
         self.last_staffed = self.now;
         self.last_answered = self.now;
         self.last_start[grant.lane as usize] = self.now;
-        self.turns[query.lane as usize].charge(query.user, id.stage.query, prepaid, Default::default());
+        self.turns[query.lane as usize].charge(query.user, id.stage.query, prepaid);
         let lane = query.lane;
         let priority = self.pool.change(worker, |worker| {
             assert!(worker.has_room(grant), "{attempt} does not fit on {}", worker.spec.id);

@@ -59,7 +59,7 @@ impl Turns {
     pub(crate) fn put_first(&mut self, user: UserId) {
         let Some(&served) = self.users.served.get(&user) else { return };
         let least = self.users.waiting.first().map_or(served, |&(least, _)| least).min(self.users.clock);
-        self.users.charge(user, Duration::ZERO, (served + Duration::from_nanos(1)).saturating_sub(least));
+        self.users.revise(user, |served| served.min(least.saturating_sub(Duration::from_nanos(1))));
     }
 
     pub(crate) fn set_floor(&mut self, user: UserId, percent: u32) {
@@ -90,11 +90,12 @@ impl Turns {
         self.users.set_waiting(user, queries.any_waits());
     }
 
-    /// Bills for `cpu`, of which `prepaid` was billed before.
-    pub(crate) fn charge(&mut self, user: UserId, query: QueryId, cpu: Duration, prepaid: Duration) {
-        self.users.charge(user, cpu, prepaid);
+    /// A bill is never refunded. Newcomers start level with whoever went last, so a refund to that
+    /// user would put every newcomer behind them.
+    pub(crate) fn charge(&mut self, user: UserId, query: QueryId, bill: Duration) {
+        self.users.revise(user, |served| served + bill);
         if let Some(queries) = self.queries.get_mut(&user) {
-            queries.by_service.charge(query, cpu, prepaid);
+            queries.by_service.revise(query, |served| served + bill);
         }
     }
 
@@ -198,10 +199,10 @@ impl<Member: Copy + Ord> FairQueue<Member> {
         }
     }
 
-    fn charge(&mut self, member: Member, cpu: Duration, prepaid: Duration) {
+    fn revise(&mut self, member: Member, revised: impl FnOnce(Duration) -> Duration) {
         let Some(served) = self.served.get_mut(&member) else { return };
         let was_waiting = self.waiting.remove(&(*served, member));
-        *served = (*served + cpu).saturating_sub(prepaid);
+        *served = revised(*served);
         if was_waiting {
             self.waiting.insert((*served, member));
         }

@@ -191,10 +191,6 @@ impl Scheduler {
             Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
             Event::FloorSet { user, percent } => {
                 self.turns.iter_mut().for_each(|turns| turns.set_floor(user, percent));
-                match percent {
-                    0 => self.admission.users_with_floors.remove(&user),
-                    _ => self.admission.users_with_floors.insert(user),
-                };
             }
             Event::Flushing { worker, attempt } => self.take_back_grant(worker, attempt),
             Event::Stalled { worker, attempt } => self.note_stall(worker, attempt),

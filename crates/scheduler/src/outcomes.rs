@@ -160,9 +160,7 @@ impl Scheduler {
         let query = self.queries.get_mut(&id.query()).expect("a query outlasts its attempts");
         query.running -= 1;
         query.cpu += cpu;
-        // A refund would put its user ahead of the one that it has made room for.
-        let billed = if attempt.preempted { cpu.max(attempt.prepaid) } else { cpu };
-        self.turns[query.lane as usize].charge(query.user, id.query(), billed, attempt.prepaid);
+        self.turns[query.lane as usize].charge(query.user, id.query(), cpu.saturating_sub(attempt.prepaid));
         if let Some(task) = query.task(id.task) {
             task.running.retain(|&(running, _)| running != id);
             if attempt.preempted {

@@ -67,7 +67,7 @@ impl Scheduler {
                 continue;
             }
             let user = self.queries[&id].user;
-            self.turns[Lane::Bulk as usize].charge(user, id, BILLING_PERIOD, Duration::ZERO);
+            self.turns[Lane::Bulk as usize].charge(user, id, BILLING_PERIOD);
         }
     }
 

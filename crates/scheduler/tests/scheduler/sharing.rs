@@ -21,6 +21,8 @@ struct Cluster {
     /// The files that each worker has read, and how much longer a task takes that reads another.
     cached: BTreeSet<(WorkerId, u64)>,
     miss_time: Duration,
+    /// The queries whose tasks spend nine tenths of their time waiting for input.
+    download_bound: BTreeSet<QueryId>,
     /// Otherwise a stopped attempt runs to its end.
     obeys_stops: bool,
     /// How long each of a query's attempts had run when it was stopped.
@@ -42,6 +44,7 @@ impl Cluster {
             affinity: BTreeMap::new(),
             cached: BTreeSet::new(),
             miss_time: Duration::ZERO,
+            download_bound: BTreeSet::new(),
             obeys_stops: false,
             discarded: BTreeMap::new(),
             finished: BTreeSet::new(),
@@ -130,7 +133,8 @@ impl Cluster {
         while let Some(&(at, attempt, worker)) = self.running.first().filter(|(at, ..)| *at <= end) {
             self.running.pop_first();
             self.now = at;
-            let cpu = self.task_time[&attempt.query()];
+            let slowness = if self.download_bound.contains(&attempt.query()) { 10 } else { 1 };
+            let cpu = self.task_time[&attempt.query()] / slowness;
             self.handle(Event::Finished {
                 worker,
                 attempt,
@@ -413,6 +417,35 @@ fn a_floor_holds_against_many_users_and_leaves_them_the_rest() {
     cluster.tick_for(60_000);
     let share = cluster.share(nightly, &others);
     assert!((0.38..0.45).contains(&share), "{share}");
+}
+
+#[test]
+fn newcomers_get_their_turns_beside_a_job_that_waits_for_its_downloads() {
+    let mut cluster = Cluster::new(8, 2, 1600);
+    let job = cluster.submit(1, 100_000, 5_300, Vec::new());
+    cluster.download_bound.insert(job);
+    cluster.guessed_task_ms = 100;
+    for user in 2..14 {
+        cluster.tick_for(3_700);
+        let newcomer = cluster.submit(user, 16, 100, Vec::new());
+        // The job's slots all come free within the time of one of its tasks.
+        cluster.tick_for(6_000);
+        assert!(cluster.finished.contains(&newcomer), "user {user} still waits");
+    }
+}
+
+#[test]
+fn a_large_query_gets_its_share_beside_any_number_of_other_users_long_ones() {
+    for users in [15, 16, 40] {
+        let mut cluster = Cluster::new(4, 4, 1600);
+        cluster.guessed_task_ms = 100;
+        (1..=users).for_each(|user| _ = cluster.submit(user, 100_000, 100, Vec::new()));
+        cluster.tick_for(10_000);
+        // It has half a second of work for each of the twenty slots.
+        let query = cluster.submit(0, 100, 100, Vec::new());
+        cluster.tick_for(550 * u64::from(users + 1));
+        assert!(cluster.finished.contains(&query), "beside {users} users");
+    }
 }
 
 #[test]
