@@ -74,6 +74,26 @@ clusters that took turns on a busy machine: the median of 15, and the range.
 An earlier run of seven gave the main job 5.78 and 5.92. Single-row inserts looked 4% and 12% dearer in those two runs.
 Taking turns at every statement instead, 1,000 of them cost the coordinator 17.5 and 17.7.
 
+## Proofs of `Send`
+
+After an edit in `session`, `frontend` took 115 s, nearly all of it before code generation. The compiler's own profile showed eight items that
+took over 3 s each without incremental compilation, all methods of `async_trait` traits. Each has bounds of its own, and a proof is cached only
+for one set of bounds. So the compiler showed again, for each, that `Database` is `Sync`, through every type of Iceberg and of the syntax tree.
+
+One run each, in seconds, beside other work:
+
+| | `session` | `frontend` |
+|---|--:|--:|
+| Before | 38 | 118 |
+| 30 entry points boxed by `async-recursion`, whose bounds are different for each | 128 | 109 |
+| 12 boxed by hand | 31 | 96 |
+| `Database`, `Session` and `Statement` declared `Send` and `Sync` | 23 | 73 |
+| The catalog's `Shared` and the coordinator's `Parts` too | 26 | 52 |
+| That, and the 12 boxed by hand | 25 | 30 |
+
+We had blamed the size of the futures, and boxing them first made things worse. The declarations are `unsafe`, so `prove_thread_safe_once!` leaves them
+out when the crate's own tests are compiled, and has the compiler prove them there.
+
 ## What we guessed wrong
 
 - We blamed the many test programs. Each crate already has just one, and the empty ones cost three quarters as much as those.

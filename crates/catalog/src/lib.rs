@@ -99,6 +99,7 @@ mod surplus_copies;
 mod sweep;
 mod table;
 mod takeover;
+mod thread_safety;
 mod tombstones;
 mod top;
 mod transaction;
@@ -185,6 +186,8 @@ pub struct Catalog {
     reliances: Reliances,
     _background: Arc<[AbortOnDropHandle<()>]>,
 }
+
+prove_thread_safe_once!(Shared);
 
 struct Shared {
     ledger: Ledger,

@@ -147,6 +147,8 @@ pub struct Tuning {
 #[derive(Clone)]
 pub struct Coordinator(Arc<Parts>);
 
+crossdock_catalog::prove_thread_safe_once!(Parts);
+
 struct Parts {
     catalog: Catalog,
     storage: Storage,

@@ -67,3 +67,5 @@ pub use transaction::{Moment, TransactionState};
 pub use types::{PostgresType, ScalarType};
 pub use users::{Role, S3Key, User, Users};
 pub use verifier::Verifier;
+
+crossdock_catalog::prove_thread_safe_once!(Database, Session, Statement);

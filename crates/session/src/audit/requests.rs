@@ -5,6 +5,7 @@
 
 use arrow::datatypes::DataType;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use futures::future::BoxFuture;
 
 use super::Entry;
 use crate::pg_catalog::Facts;
@@ -18,39 +19,43 @@ const LONGEST_KEYWORD_BYTES: usize = 12;
 
 impl Session {
     /// For text that a client sent. A failure enters the audit trail.
-    pub async fn parse_request(&self, text: String) -> Result<Vec<Statement>> {
-        let opening = first_words(&text);
-        let parsed = self.parse(text).await;
-        if let Err(error) = &parsed {
-            self.database.audit().wait_for_room(&self.user).await;
-            self.database.audit().begin("statement", &self.user).withhold(&opening, error);
-        }
-        parsed
+    pub fn parse_request(&self, text: String) -> BoxFuture<'_, Result<Vec<Statement>>> {
+        Box::pin(async move {
+            let opening = first_words(&text);
+            let parsed = self.parse(text).await;
+            if let Err(error) = &parsed {
+                self.database.audit().wait_for_room(&self.user).await;
+                self.database.audit().begin("statement", &self.user).withhold(&opening, error);
+            }
+            parsed
+        })
     }
 
     /// The same for a description, which is where a statement with parameters is first refused.
-    pub async fn describe_request(
-        &mut self,
-        statement: &Statement,
+    pub fn describe_request<'a>(
+        &'a mut self,
+        statement: &'a Statement,
         declared: Vec<Option<DataType>>,
-    ) -> Result<Description> {
-        self.user = self.database.users().refresh(&self.user)?;
-        self.catalog.act_as(self.database.users().requester(&self.user));
-        let mut description = self.describe(statement, declared).await;
-        if let Some(block) = &self.block {
-            description = description.map_err(|error| block.forbid_retry_if_irreversible(error));
-        }
-        let Err(error) = &description else { return description };
-        self.database.audit().wait_for_room(&self.user).await;
-        let mut entry = self.database.audit().begin("statement", &self.user).watching(&self.catalog);
-        if error.kind == ErrorKind::Forbidden
-            && let Ok((context, ..)) =
-                self.pin_tables(&self.qualify(statement), Vec::new(), Facts::without_relations()).await
-        {
-            self.note_reads(&context);
-        }
-        entry.note_failure_of(statement, error);
-        description
+    ) -> BoxFuture<'a, Result<Description>> {
+        Box::pin(async move {
+            self.user = self.database.users().refresh(&self.user)?;
+            self.catalog.act_as(self.database.users().requester(&self.user));
+            let mut description = self.describe(statement, declared).await;
+            if let Some(block) = &self.block {
+                description = description.map_err(|error| block.forbid_retry_if_irreversible(error));
+            }
+            let Err(error) = &description else { return description };
+            self.database.audit().wait_for_room(&self.user).await;
+            let mut entry = self.database.audit().begin("statement", &self.user).watching(&self.catalog);
+            if error.kind == ErrorKind::Forbidden
+                && let Ok((context, ..)) =
+                    self.pin_tables(&self.qualify(statement), Vec::new(), Facts::without_relations()).await
+            {
+                self.note_reads(&context);
+            }
+            entry.note_failure_of(statement, error);
+            description
+        })
     }
 }
 
