@@ -8,18 +8,21 @@ import pytest
 from old_clusters.files import FOLDERS
 from old_clusters.make import (
     HERE,
+    LAKE,
     MATERIALIZED_VIEWS,
     TABLES,
     answer,
     answers,
     answers_about_files,
     answers_about_history,
+    answers_about_reports,
     load_files,
     use_known_secrets,
     write_lake,
 )
+from old_clusters.reports import KEPT, jobs
 
-ARCHIVES = ["5eb2023-1", "5eb2023-3", "a7173281-1", "a7173281-3", "a3f88f76-3"]
+ARCHIVES = ["5eb2023-1", "5eb2023-3", "a7173281-1", "a7173281-3", "a3f88f76-3", "084df81f-1", "084df81f-3"]
 
 
 @pytest.fixture
@@ -70,6 +73,20 @@ def test_an_old_cluster_is_read_written_and_restarted(unpack, name):
     for node in cluster.nodes:
         node.kill()
     assert answers(cluster.restore()) == written
+
+
+@pytest.mark.parametrize("name", ["084df81f-1", "084df81f-3"])
+def test_quotients_definitions_over_csv_and_ended_jobs_open_whole(unpack, name):
+    cluster, _ = unpack(name)
+    expected = json.loads((cluster.dir / "reports.json").read_text())
+    assert answers_about_reports(cluster.restore()) == expected
+    for view in KEPT:
+        cluster.query(f"REFRESH MATERIALIZED VIEW {view}")
+    # A submission that is repeated is the same job, which has ended.
+    for job, statement in jobs(LAKE).items():
+        cluster.query(f"SUBMIT JOB '{job}' AS {statement}")
+    assert answers_about_reports(cluster) == expected
+    assert not (LAKE / "exports").exists()
 
 
 def test_a_cluster_with_delete_files_archived_versions_and_jobs_under_way_opens_whole(unpack):

@@ -23,6 +23,7 @@ from lake.files import catalog_of, write
 from lake.footers import FALSE_FOOTERS, parquet
 from pyiceberg.table.update import UpgradeFormatVersionUpdate
 
+from old_clusters import reports
 from old_clusters.files import FOLDERS
 
 HERE = Path(__file__).parent
@@ -124,7 +125,7 @@ def write_lake():
         Path(folder, "depots.csv").write_text("id,depot\n1,Leeds\n2,York\n")
         rows = pa.table({"id": [1], "at": [datetime.datetime(2024, 7, 1, 12)]}, metadata={"org.apache.spark.version": "4.1.0"})
         pq.write_table(rows, Path(folder, "spark.parquet"), use_deprecated_int96_timestamps=True)
-        for name, (_, files) in FOLDERS.items():
+        for name, (*_, files) in (FOLDERS | reports.CSV_FOLDERS).items():
             for path, content in files.items():
                 write(Path(folder, name, path), content)
         for file in [path for path in Path(folder).rglob("*") if path.is_file()]:
@@ -184,6 +185,24 @@ def write_everything(cluster):
             connection.execute(statement)
     with cluster.connect("ana") as connection:
         connection.execute("CREATE OR REPLACE TABLE lists.allowed AS SELECT 2 AS id")
+    return answers(cluster)
+
+
+def answers_about_reports(cluster):
+    return {query: answer(cluster, "admin", query) for query in reports.QUESTIONS}
+
+
+def write_everything_and_reports(cluster):
+    write_everything(cluster)
+    (LAKE / "exports").mkdir(exist_ok=True)
+    for statement in reports.definitions(LAKE):
+        cluster.query(statement)
+    for job, statement in reports.jobs(LAKE).items():
+        cluster.query(f"SUBMIT JOB '{job}' AS {statement}")
+        with contextlib.suppress(psycopg.errors.DivisionByZero):
+            cluster.query(f"WAIT FOR JOB '{job}'")
+    shutil.rmtree(LAKE / "exports")
+    (cluster.dir / "reports.json").write_text(json.dumps(answers_about_reports(cluster), indent=1))
     return answers(cluster)
 
 
@@ -267,7 +286,7 @@ def make(name, stores, folder, fill):
         wait_until(lambda: any(folder.glob("store*/objects/history/**/*.parquet")), "the audit trail")
         (folder / "answers.json").write_text(json.dumps(recorded, indent=1))
         with tarfile.open(HERE / f"{name}-{stores}.tar.xz", "w:xz", preset=9 | lzma.PRESET_EXTREME) as archive:
-            for path in folder / "answers.json", *(node.dir for node in cluster.nodes if node.dir.exists()):
+            for path in folder / "answers.json", *folder.glob("reports.json"), *(node.dir for node in cluster.nodes if node.dir.exists()):
                 archive.add(path, path.name, filter=without_owner)
     finally:
         cluster.stop()
@@ -279,6 +298,7 @@ if __name__ == "__main__":
     parser.add_argument("name", help="the commit that the binary was built from")
     parser.add_argument("--stores", type=int, default=1)
     parser.add_argument("--false-statistics", dest="fill", action="store_const", const=load_false_statistics, default=write_everything)
+    parser.add_argument("--reports", dest="fill", action="store_const", const=write_everything_and_reports)
     parser.add_argument("--encodings", dest="fill", action="store_const", const=load_other_encodings)
     parser.add_argument("--files", dest="fill", action="store_const", const=name_files)
     parser.add_argument("--under-way", dest="fill", action="store_const", const=leave_work_under_way)
