@@ -79,6 +79,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Types that Arrow lacks](types-that-arrow-lacks.md): JSON and UUIDs are structs of one member, and the session's zone is in the type.
 - [One SQL type](one-sql-type.md): lengths and digits travel with a type.
 - [A real `numeric`](a-real-numeric.md): a scale for each value, and one rule where there is only one.
+- [Only a declared scale rounds](only-a-declared-scale-rounds.md): a plain `numeric` refuses, and a column of quotients has up to 24 places.
 - [One registry of functions](one-registry-of-functions.md): our own signatures, and exact powers of decimals.
 - [ASOF JOIN](as-of-joins.md): a union and a window, and no new operator.
 - [Join order](join-order.md): dynamic programming over estimates, before the query starts.

@@ -2,6 +2,7 @@
 
 **Decision.** A number is an Arrow decimal wherever PostgreSQL gives every row the same scale. Anywhere else it has a scale for
 each value, and PostgreSQL's digits. Where a column can have only one scale, an exact value must fit and an inexact one is rounded.
+That last rule, with its states and its 16 places, was later replaced: [only a declared scale rounds](only-a-declared-scale-rounds.md).
 
 ## The problem
 

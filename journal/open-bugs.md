@@ -14,13 +14,11 @@ expected failure there, or none yet.
 | tb2 | A job or resumed query that goes on after a swap by renaming reads a state that never existed | Fixed |
 | tb1 | `ALTER COLUMN .. TYPE numeric` turns another tool's overlapping append, and every branch, into nulls | Fixed |
 | lk1 | An `INSERT` into an attached table loses a column's values if `ALTER COLUMN .. TYPE numeric` commits meanwhile | Fixed |
-| lk2 | `ALTER COLUMN .. TYPE numeric` turns the column to NULL in every other branch of the table | Fixed |
 | tb3 | `rollback_to_version` empties a column that was rewritten and renamed | Fixed |
 | op1 | A drill or a restore runs a job again that has already committed outside the cluster | Partly fixed. Left: an export that was taken away, and an earlier build's run. `test_open_restores.py` |
 | op3 | The audit trail's cleaner deletes another program's files under `history/` | Fixed |
 | kn4 | A table made from Parquet rounds later writes to the file's scale, which pyarrow only inferred: 0.25 is acknowledged and stored as 0.3. Also after our own export and reload | Fixed |
 | kn5 | A `numeric` column that 5eb2023 made from a query rounds: 19.99 becomes 20 | Fixed |
-| kn8 | Stored values are rounded to 16 places without a word: `SET v = v * v`, any quotient, and the exact `x` in `coalesce(x, a / b)` or a `UNION`. A sum of tiny quotients becomes 0. `DELETE ... WHERE ratio <> a / b` then deletes rows that PostgreSQL keeps | Partly fixed. Left: stored quotients keep 16 places, also with a product added. `test_values.py` |
 | lk10 | `DROP TABLE ... RESTRICT` drops an attached table that a view reads | Fixed |
 | tb5 | Each tag on an old version makes one of the newest `keep_versions` expire | Fixed |
 | cl1 | `COPY FROM` drops a carriage return that ends a row's last value, where PostgreSQL refuses the data | Fixed |
@@ -56,7 +54,6 @@ expected failure there, or none yet.
 | tb10 | `system.table_versions` counts too few rows after another tool rewrites a file that had deletes | Fixed |
 | tb11 | `INSERT OVERWRITE` keeps the old rows of the partition NaN | Fixed |
 | kn13 | `REPEATABLE READ` that first reads a folder or an attached table in a later statement misses a deletion, a rename or the end of a long upload | Partly fixed. Left: a state that this coordinator had not seen. `test_lake.py` |
-| kn18 | A question about functions that cannot be planned gets no rows. `pg_depend` and `pg_rewrite` are empty, `relpages` is 0, and an attached table that is not loaded shows 0 for `reltuples` and `relnatts` | Partly fixed. Left: `pg_depend` is empty. `test_values.py` |
 | va1 | Arrays of arrays of unequal lengths are accepted, and their dimensions are then false | Fixed |
 | va3 | A `LIKE` pattern that ends in its escape character matches, instead of failing | Fixed |
 | va4 | `to_number` pads its result to the places of the format | Fixed |
@@ -71,8 +68,6 @@ expected failure there, or none yet.
 | kn14 | False statistics in another program's Parquet or manifests make a filter miss rows | Fixed for statistics, summaries and paths, [at a cost](bugs/false-statistics-make-a-filter-miss-rows.md). Left: a file's false partition, and a false summary of our own manifest. `test_open_manifests.py` |
 | kn16 | Views and defaults of 5eb2023 read a time in the reader's zone. Its scripts over Spark's timestamps change meaning | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
 | kn17 | Other engines may misread files that earlier versions wrote. Structs loaded with another table's field ids must be loaded again | Partly fixed. Left: renamed members, files that were rewritten already, and tables without maintenance |
-| kn19 | By default Flight rounds quotients to 16 places, and sends over 292 years of hours as days. Flight's JDBC driver cuts fractions and shifts timestamps. ADBC repeats old parameters | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
-| kn20 | Listed differences from PostgreSQL: `sum(real)`, `round` of an integer, `smallint` does not overflow, byte order of strings, zones before 1970, `clock_timestamp()` stands still, ill-typed statements are answered, keys are not enforced. Not listed: a filter above `DISTINCT` or a window that tells `1.0` from `1.00` | Open, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md). A fix of `clock_timestamp()` lost rows (k1a), and was undone |
 | kn25 | A version's date can be wrong if all clocks were, or another tool wrote it. Old changes of columns have no date. `FOR TIMESTAMP AS OF` then picks wrongly | Partly fixed. Left: several wrong clocks, and old changes of columns |
 
 ## Security
@@ -154,7 +149,6 @@ expected failure there, or none yet.
 | cl2 | `COMMIT` saves a transaction's writes though the query of its `WITH HOLD` cursor fails | Fixed |
 | va5 | Comparing two stored decimals of different scales fails with an overflow | Fixed |
 | kn55 | A row past a `LIMIT`, or one that a join drops, can fail the query | Partly fixed. Left: joins, keys, partitioned windows and large inputs. `test_queries.py` |
-| kn56 | `DROP ... CASCADE` keeps dependent views | Open. [Two fixes were undone](bugs/cascade-keeps-views.md) |
 | kn57 | The upgrade fails some views, and the `REFRESH` of some materialized views. Old and new exports of UUIDs cannot share a folder | Fixed |
 | kn58 | Needless refusals: a correlated `WITH` read twice, `ALL TABLES IN SCHEMA` when attached, a `void` partition field, a renamed column's old name. A filter does not shorten an inferred listing | Partly fixed. Left: some correlated `WITH` queries, and the listing |
 | kn59 | A statement fails after 4 s if another party's bucket is away during a view's check or a long footer, or has not answered this coordinator yet, as after a failover. A spool that takes 15 s on every store fails a query. A pause counts against a request that was already failing | Fixed |
@@ -280,7 +274,6 @@ Worst first.
 | k3b | An expiry after `BEGIN` took the version that was current at its call | Gone: the change was undone |
 | j1b | A resumed `REFRESH` commits over a later one | Fixed |
 | j1c | Undoing a rollback does not conflict with an open `MERGE` | Fixed |
-| j1d | A product of given digits is rounded if a quotient could have taken a factor's place | Open, `test_open_crossings.py`. [A fix was undone](bugs/product-beside-a-quotient-is-rounded.md) |
 | k1c | Flight sends a tiny sum of products as 0 | Fixed |
 | j2j | Flight ignores Arrow's extension types (with k1d) | Fixed |
 | j2m | `*` drops a column that only an unsampled file has | Fixed |
@@ -337,7 +330,6 @@ Worst first.
 | m1e | `rollback_to_version` ignores `FOR UPDATE` and `REPEATABLE READ` (with m1g and n1d) | Fixed |
 | m1f | A view's `FOR TIMESTAMP AS OF` moves | Fixed |
 | m1h | Two more rebuilds from a version lose a write | Fixed |
-| m1i | `ALTER ... TYPE numeric` fails on loaded Parquet | Open, `test_loaded_columns.py` |
 | m1j | `RESUME QUERY` of a write gives XX001 once a version that it read has expired (probably a regression). It broke a record on S3, seed 9164703 | Open |
 | m1k | A job that rebuilds from a version repeats its work in vain | Fixed, but for `DELETE` and `MERGE` |
 | m2a | Pending grants and repeated renames lose or misplace rights (with m2b and m2d) | Fixed |
@@ -377,7 +369,6 @@ Fixes were written for m1a, m1b, m1d, m1j, m3a, m3b, m3d to m3f, m3h to m3j, k3d
 | kn10 | A wrong `init` or `recover` cannot be detected. A single store's disk is the only copy | Open |
 | kn12 | Spark's insert-only `MERGE` repeats a key that ours has just inserted | Open |
 | kn26 | Other programs see a part of an export, even of one that fails | Open |
-| kn21 | `approx_count_distinct` and approximate percentiles were exact, and are now estimates | Open |
 | kn33 | By default every reader may read a new location or attached catalog. After the upgrade, its writers may also update, delete and alter | Open |
 
 ## Also open

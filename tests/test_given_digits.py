@@ -87,15 +87,17 @@ def test_a_scale_of_unknown_origin_rounds_quotients(lake, unrecorded, statement)
     "SELECT min(coalesce(x, a / b)) OVER () FROM s", "SELECT abs(-coalesce(x, sqrt(b))) * 1 FROM s", "SELECT x + (a - 1) / b FROM s",
     "SELECT x::numeric(38, 18) + (a - 1) / b FROM s", "SELECT coalesce(x, a / b)::numeric FROM s", "SELECT x * a FROM s",
     "SELECT coalesce('{x}', a / b) FROM s", "VALUES ('{x}'::text::numeric), (1 / 3.0)", "SELECT coalesce(max(x), var_pop(a)) FROM s",
+    "SELECT sum(coalesce(x, a / b)) FROM s", "SELECT sum(coalesce(x, a / b)) OVER () FROM s", "SELECT sum(x + (a - 1) / b) FROM s GROUP BY ROLLUP (a)",
     "SELECT round(coalesce(x, a / b), 20 * a::int) FROM s", "SELECT trunc(coalesce(x, a / b), 20 * a::int) FROM s",
     "SELECT generate_series(coalesce(x, a / b), 1.5) FROM s", "SELECT generate_series(0, 1.5, coalesce(x, a / b)) FROM s",
     "SELECT * FROM (WITH RECURSIVE r(v) AS (SELECT x FROM s UNION SELECT v / 3 FROM r WHERE v > 1) TABLE r) AS t"])
 def test_a_given_number_is_not_rounded_like_the_quotient_beside_it(lake, table, query):
+    """The column is one of quotients, with 16 places."""
     def insert(given):
         lake.query(f"""CREATE OR REPLACE TABLE {table}_source AS SELECT '{given}' AS x, 1::numeric AS a, 3::numeric AS b;
                        INSERT INTO {table} WITH s AS (SELECT x::numeric, a, b FROM {table}_source) {query.format(x=given)}""")
 
-    lake.query(f"CREATE TABLE {table} (v numeric)")
+    lake.query(f"CREATE TABLE {table} AS SELECT x::numeric / 3 AS v FROM (VALUES ('1')) AS t(x)")
     with refused():
         insert(LONG)
     insert("1.50000000000000000000")
@@ -107,7 +109,7 @@ def test_a_quotient_beside_a_given_number_is_still_rounded(lake, table):
     values = f"SELECT coalesce(x::numeric, a / 3) AS v FROM {rows}"
     assert lake.query(f"SELECT v::text, v IN ({LONG}, 2) FROM ({values}) AS t ORDER BY 1") == [("0." + "3" * 20, False), (LONG, True)]
     lake.query(f"CREATE TABLE {table} AS SELECT v FROM ({values}) AS t WHERE v < 1; INSERT INTO {table} SELECT round(v, 16) FROM ({values}) AS t")
-    assert lake.query(f"SELECT DISTINCT v::text FROM {table} ORDER BY 1") == [("0." + "3" * 16,), ("1",)]
+    assert lake.query(f"SELECT DISTINCT v::text FROM {table} ORDER BY 1") == [("0." + "3" * 16,), ("1." + "0" * 16,)]
     lake.query(f"CREATE OR REPLACE TABLE {table} AS SELECT x::numeric(38, 18) + a / 3 AS v FROM {rows}")
     assert lake.value(f"SELECT max(v) FROM {table}") == Decimal("1.333333333333333334")
 
@@ -127,56 +129,59 @@ def test_another_tools_scale_is_not_declared_by_an_empty_first_version(lake, tab
 
 @pytest.mark.parametrize("statement", [
     "UPDATE {t} SET v = v * v", "UPDATE {t} SET v = v * 1.00000001 + 1", "INSERT INTO {t} SELECT sum(v * v) FROM {t}",
-    "UPDATE {t} SET v = coalesce(v * v, v / 3)", "INSERT INTO {t} SELECT abs(-v * v)::numeric FROM {t} UNION ALL SELECT 1 / 3.0",
+    "UPDATE {t} SET v = coalesce(v * v, v / 3)", "INSERT INTO {t} SELECT abs(-v * v)::numeric FROM {t} UNION ALL SELECT 1 / 4.0",
     "UPDATE {t} SET v = v * 1.00000001::numeric(38, 18)", "CREATE OR REPLACE TABLE {t} AS SELECT ARRAY[v * v] AS v FROM {t}",
-    "COPY (SELECT v * v AS v FROM {t}) TO '{folder}/squares.parquet'"])
+    "COPY (SELECT v * v AS v FROM {t}) TO '{folder}/squares.parquet'", "UPDATE {t} SET v = v * coalesce(v, 1 / 3.0)"])
 def test_a_product_is_stored_whole_or_refused(lake, table, tmp_path, statement):
     statement = statement.format(t=table, folder=tmp_path)
-    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1.000000001)")
+    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1.00000000001)")
     with refused():
         lake.query(statement)
     lake.query(f"UPDATE {table} SET v = 1.00000001")
     lake.query(statement)
 
 
-def test_a_product_that_is_only_shown_or_that_is_inexact_may_be_rounded(lake, table):
-    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1.000000001)")
-    with flight(lake) as connection, connection.cursor() as cursor:
-        cursor.execute(f"SELECT v * v FROM {table}")
-        assert cursor.fetchall() == [(Decimal("1.000000002"),)]
-    lake.query(f"INSERT OVERWRITE {table} SELECT unnest(ARRAY[round(v * v, 16), v * v / 1, v * v * (2 / 2.0)]) FROM {table}")
-    assert lake.query(f"TABLE {table}") == [(Decimal("1.000000002"),)] * 3
+@pytest.mark.parametrize("value", [
+    "v * coalesce(rate, 1 / 3.0)", "CASE WHEN rate > 0 THEN rate ELSE v / 3 END * coalesce(v, rate / 3)", "sum(v * coalesce(rate, 1 / 3.0))",
+    "(SELECT rate UNION ALL SELECT v / 3 LIMIT 1) * v", "-(coalesce(rate, v / 3) + 0) * -v", "sum(coalesce(rate, 1 / 3.0)) OVER () * v"])
+def test_a_product_of_given_digits_is_not_rounded_though_a_quotient_could_have_been_its_factor(lake, table, tmp_path, value):
+    query = f"SELECT {value} AS v FROM {table}"
+    lake.query(f"CREATE TABLE {table} (v numeric, rate numeric); INSERT INTO {table} VALUES (0.1234567890123456, 1.05)")
+    for statement in f"CREATE TABLE {table}_new AS {query}", f"COPY ({query}) TO '{tmp_path}/a.parquet'":
+        with refused():
+            lake.query(statement)
+    lake.query(f"UPDATE {table} SET v = 0.12; CREATE TABLE {table}_new AS {query}")
+    assert lake.value(f"TABLE {table}_new") == Decimal("0.126")
+    lake.query(f"UPDATE {table} SET rate = NULL; INSERT INTO {table}_new {query}")
+
+
+def test_a_scale_of_unknown_origin_tells_a_product_of_given_digits_from_that_of_a_quotient(lake, unrecorded):
+    statement = f"UPDATE {unrecorded} SET v = v * coalesce(%s::numeric, 3.3 / 3 + 1 / 3e3)"
+    with refused():
+        lake.query(statement, [Decimal("1.1")])
+    lake.query(statement, [None])
+    assert lake.value(f"TABLE {unrecorded}") == Decimal("11.6")
 
 
 @pytest.mark.parametrize("query", [
-    "SELECT CASE WHEN v > 1 THEN {x} ELSE v / 2 END FROM {t}", "SELECT -coalesce(-({x}), v / 2) + 0 FROM {t}",
+    "SELECT {x} FROM {t}", "SELECT CASE WHEN v > 1 THEN {x} ELSE v / 2 END FROM {t}", "SELECT -coalesce(-({x}), v / 2) + 0 FROM {t}",
     "SELECT avg(v / 2) FROM {t} UNION ALL SELECT {x} FROM {t} ORDER BY 1 DESC LIMIT 1", "SELECT max(greatest({x}, v / 2)) FROM {t}",
-    "SELECT (ARRAY[{x}, v / 2])[1] FROM {t}"])
-def test_flight_rounds_a_product_beside_a_quotient_but_no_given_digit(lake, table, query):
+    "SELECT (ARRAY[{x}, v / 2])[1] FROM {t}", "SELECT sum({x}) FROM {t}"])
+def test_flight_sends_given_digits_and_their_products_whole_or_refuses_them(lake, table, query):
     lake.query(f"CREATE TABLE {table} (v numeric, given text); INSERT INTO {table} VALUES (1.000000001, '{LONG}')")
     with flight(lake) as connection, connection.cursor() as cursor:
         for product in ["v * v", "v * v - 1 + 1"]:
             cursor.execute(query.format(t=table, x=product))
-            assert cursor.fetchall() == [(Decimal("1.000000002"),)]
-        for given in ["given::numeric", "v * v + given::numeric"]:
+            assert cursor.fetchall() == [(Decimal("1.000000002000000001"),)]
+        for given in ["given::numeric", "v * v * v", "v * v * v + given::numeric", "1 + (v - 1) * (v - 1) * (v - 1)"]:
             with pytest.raises(Exception, match="cannot hold all"):
                 cursor.execute(query.format(t=table, x=given))
                 cursor.fetchall()
 
 
-def test_flight_rounds_products_that_cancel_to_zero_but_not_a_tiny_one(lake, table):
-    lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1.000000001)")
-    with flight(lake) as connection, connection.cursor() as cursor:
-        cursor.execute(f"SELECT v * v - 1.000000002 FROM {table}")
-        assert cursor.fetchall() == [(0,)]
-        with pytest.raises(Exception, match="too small"):
-            cursor.execute(f"SELECT (v - 1) * (v - 1) FROM {table}")
-            cursor.fetchall()
-
-
 @pytest.mark.parametrize("value, text", [
-    ("v * v", "1.000000002000000001"), ("coalesce(v * v, v / 3)", "1.000000002000000001"), (f"v / 1 - v + {LONG}", LONG),
-    ("v * 1e30", "1000000001000000000000000000000.000000000"), ("(v - 1) / 3e6", "0.00000000000000033333333333333333"),
+    ("v * v * v", "1.000000003000000003000000001"), ("coalesce(v * v * v, v / 3)", "1.000000003000000003000000001"), (f"v / 1 - v + {LONG}", LONG),
+    ("v * 1e30", "1000000001000000000000000000000.000000000"), ("(v - 1) / (3e7 * v / v)", "0.000000000000000033333333333333333333"),
     ("v / 3", "0.3333333336666667"), ("v * 2", "2.0000000020000000")])
 def test_an_export_to_text_writes_whole_what_a_table_would_refuse(lake, table, tmp_path, value, text):
     lake.query(f"CREATE TABLE {table} (v numeric); INSERT INTO {table} VALUES (1.000000001), (NULL)")
@@ -185,22 +190,3 @@ def test_an_export_to_text_writes_whole_what_a_table_would_refuse(lake, table, t
     nested = f"SELECT {{'all': array_agg({value} ORDER BY v), 'spread': var_pop(v)}} AS s, max({value}) AS x FROM {table}"
     lake.query(f"COPY ({nested}) TO '{tmp_path}/out' (FORMAT json)")
     assert [file.read_text() for file in tmp_path.glob("out/*.json*")] == [f'{{"s":{{"all":[{text},null],"spread":0}},"x":{text}}}\n']
-
-
-def test_flight_refuses_a_tiny_sum_of_tiny_products_but_rounds_one_that_cancels(lake, table):
-    lake.query(f"CREATE TABLE {table} (k int, tiny numeric, v numeric, w numeric)")
-    for row in "1, 0.000000001234, 1.000000001, 1.000000001", "1, 0, -1, 1.000000002":
-        lake.query(f"INSERT INTO {table} VALUES ({row})")
-    with flight(lake) as connection, connection.cursor() as cursor:
-        def first(value, rest=""):
-            cursor.execute(f"SELECT {value} FROM (SELECT *, tiny * tiny AS p FROM {table}) t {rest} ORDER BY 1 DESC")
-            return cursor.fetchall()[0][0]
-
-        for value, rest in [("sum(p)", ""), ("sum(p)", "GROUP BY k"), ("sum(p + 0)", "GROUP BY ROLLUP (k)"), ("sum(p) OVER (ORDER BY v)", ""),
-                            ("p + p", ""), ("p + 0", "GROUP BY 1"), ("abs(-sum(p)) * 2", ""), ("coalesce(p, v * w + 1)", ""), ("sum(DISTINCT p)", "")]:
-            with pytest.raises(Exception, match="too small"):
-                first(value, rest)
-        for value, sent in [("sum(v * w)", "0"), ("sum(p) + 1", "1"), ("sum(p + 1)", "2"), ("round(sum(p), 16)", "0"),
-                            ("sum(p) FILTER (WHERE v < 0)", "0"), ("sum(p) * 1000000000", "1.522756e-9"), ("p - p", "0")]:
-            assert first(value) == Decimal(sent), value
-    assert lake.value(f"SELECT sum(tiny * tiny) FROM {table}") == Decimal("1.522756e-18")

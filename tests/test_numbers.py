@@ -40,7 +40,7 @@ def test_copy_a_cursor_and_the_console_have_them_too(lake):
     assert DIGITS[0] in str(http(f"{lake.http_url}/api/sql", ("admin", lake.password), SHARES))
 
 
-def test_arrow_clients_tables_and_exports_get_a_tiny_quotient_rounded_but_never_to_few_digits(lake, table, tmp_path):
+def test_arrow_clients_tables_and_exports_get_a_tiny_quotient_rounded_but_never_to_zero(lake, table, tmp_path):
     rounded = [(round(Decimal(digits), 16),) for digits in DIGITS]
     with flight(lake) as connection, connection.cursor() as cursor:
         cursor.execute(SHARES)
@@ -49,10 +49,61 @@ def test_arrow_clients_tables_and_exports_get_a_tiny_quotient_rounded_but_never_
     assert lake.query(f"SELECT * FROM '{tmp_path}/shares.parquet' ORDER BY 1") == rounded
     lake.query(f"CREATE TABLE {table} AS {SHARES}")
     assert lake.query(f"SELECT * FROM {table} ORDER BY 1") == rounded
-    for tiny in "1 / x", "0.5 / x * y", "exp(-30 * y)", "power(0.5, 44 * y)", "avg(0.00000000001 * (y - 1)) OVER ()":
+
+
+@pytest.mark.parametrize("tiny", [
+    "1 / x", "0.5 / x * y", "exp(-80 * y)", "power(0.5, 99 * y)", "avg(1e-30 * (y - 1)) OVER ()", "sum(1 / x) OVER ()", "avg(1 / x) OVER ()",
+    "1 / x + 0", "abs(-(1 / x + 1 / x)) * 2", "coalesce(1 / x, y / 3 - 1)", "1 / (x / 3 + 1)", "sum(DISTINCT y / x)"])
+def test_a_quotient_that_would_become_zero_is_refused(lake, table, tmp_path, tiny):
+    query = f"SELECT {tiny} AS v FROM (VALUES (3e30, 1.0), (3e30, 1.0), (3e30, 1.1)) AS t(x, y)"
+    for statement in f"COPY ({query}) TO '{tmp_path}/nothing.parquet'", f"CREATE TABLE {table} AS {query}":
         with pytest.raises(NumericValueOutOfRange, match="too small"):
-            rows = "(VALUES (3e13, 1.0), (3e13, 1.0), (3e13, 1.1)) AS t(x, y)"
-            lake.query(f"COPY (SELECT {tiny} AS v FROM {rows}) TO '{tmp_path}/nothing.parquet'")
+            lake.query(statement)
+    with flight(lake) as connection, connection.cursor() as cursor, pytest.raises(Exception, match="too small"):
+        cursor.execute(query)
+        cursor.fetchall()
+
+
+def test_flight_sends_every_digit_of_a_quotient(lake):
+    with flight(lake) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT 1 / 3.0")
+        assert cursor.fetchall() == lake.query("SELECT 1 / 3.0")
+
+
+@pytest.mark.parametrize("value, scale", [
+    ("price / cost", 24), ("price / nullif(cost, 0) * 100", 23), ("CASE WHEN cost = 0 THEN 0 ELSE price / cost END", 24), ("n::numeric / 7", 24),
+    ("avg(price) OVER ()", 24), ("avg(big) OVER ()", 19), ("avg(plain) OVER ()", 16), ("plain / cost", 16), ("price / plain", 16),
+    ("sum(price / cost) OVER ()", 16), ("price / cost * (cost / price)", 16), ("big / 0.01", 17)])
+def test_a_column_of_quotients_is_declared_with_the_places_that_its_operands_leave(lake, table, value, scale):
+    rows = """(VALUES (9999999999.99::numeric(12, 2), 0.01::numeric(12, 2), 2147483647, 9223372036854775807, 9e5::text::numeric))
+              AS t(price, cost, n, big, plain)"""
+    query = f"SELECT {value} AS v FROM {rows}"
+    with flight(lake) as connection, connection.cursor() as cursor:
+        cursor.execute(query)
+        assert cursor.fetch_arrow_table().schema.types == [pa.decimal128(38, scale)]
+        cursor.execute(f"CREATE TABLE {table}_by_flight AS {query}")
+        cursor.fetchall()
+    lake.query(f"CREATE TABLE {table} AS {query}; CREATE TABLE {table}_copy AS TABLE {table}; CREATE TABLE {table}_like (LIKE {table})")
+    with lake.connect() as connection:
+        for name in table, f"{table}_by_flight", f"{table}_copy", f"{table}_like":
+            assert f"v numeric(38,{scale})" in lake.value(f"SHOW CREATE TABLE {name}")
+            assert connection.execute(f"TABLE {name}").description[0].scale == scale
+        assert connection.execute(f"SELECT coalesce(v, 1 / 3.0) FROM {table}").description[0].scale is None
+    assert lake.value(f"SELECT v = round(q, {scale}) FROM {table}, ({query}) AS again(q)")
+
+
+def test_stored_quotients_are_still_quotients(lake, table):
+    """So their products are rounded, in later tables as in later rows."""
+    lake.query(f"CREATE TABLE {table} AS SELECT n, n / 7.0 AS ratio, ARRAY[1 / 7.0] AS ratios FROM generate_series(1, 3) AS s(n)")
+    products = f"SELECT ratio * ratio AS square, ratio * 123456789012345678.91 AS large, ratios[1] * ratio AS mixed FROM {table}"
+    lake.query(f"CREATE TABLE {table}_products AS {products}; INSERT INTO {table}_products {products}")
+    assert lake.query(f"SELECT min(square), min(mixed), count(large) FROM {table}_products") == [(Decimal("0.0204081632653061"),) * 2 + (6,)]
+    assert lake.query(f"SELECT count(*) FROM {table} WHERE ratio = n / 7.0") == [(3,)]
+    lake.query(f"UPDATE {table} SET ratio = ratio * ratio WHERE n = 1; UPDATE {table} SET ratio = 1 / 3e10::float8 WHERE n = 2")
+    assert lake.query(f"SELECT ratio::text FROM {table} WHERE n < 3 ORDER BY n") == [("0.020408163265306122448163",), ("0.000000000033333333333333",)]
+    for value in "1e-25", "1e14", "1e14 / 1.0", "1 / 3e30":
+        with pytest.raises(NumericValueOutOfRange):
+            lake.query(f"UPDATE {table} SET ratio = {value}")
 
 
 def test_an_arrow_client_finds_a_row_by_the_value_that_it_was_given(lake):
@@ -60,7 +111,7 @@ def test_an_arrow_client_finds_a_row_by_the_value_that_it_was_given(lake):
     with flight(lake) as connection, connection.cursor() as cursor:
         cursor.execute(costs)
         for n, cost in cursor.fetchall():
-            cursor.execute(f"SELECT n FROM ({costs}) AS t WHERE round(cost, 18) = $1", [cost])
+            cursor.execute(f"SELECT n FROM ({costs}) AS t WHERE round(cost, 22) = $1", [cost])
             assert cursor.fetchall() == [(n,)]
 
 
@@ -136,10 +187,19 @@ def test_a_plain_numeric_column_keeps_a_value_but_not_its_trailing_zeros(lake, t
 
 @pytest.mark.parametrize("value, stored", [
     ("1 / 3.0", "0.3333333333333333"), ("v * v / 1", "1.000000002"), ("1 - exp(-50.0)", "1"), ("(1 / 300::float8)::numeric", "0.0033333333333333"),
-    ("ln(v)", "0.000000001"), ("v / 3 * 3 - v", "0")])
-def test_an_inexact_value_is_stored_rounded_and_is_then_another_number(lake, table, value, stored):
-    lake.query(f"CREATE TABLE {table} (v numeric, copy numeric); INSERT INTO {table} VALUES (1.000000001); UPDATE {table} SET copy = {value}")
+    ("ln(v)", "0.000000001"), ("v / 3 * 3 - v", "0"), ("v / 3", "0.3333333336666667"), ("1 / 300::float8", "0.0033333333333333")])
+def test_a_plain_numeric_refuses_an_inexact_value_until_it_is_rounded(lake, table, value, stored):
+    lake.query(f"CREATE TABLE {table} (v numeric, copy numeric); INSERT INTO {table} VALUES (1.000000001)")
+    with pytest.raises(NumericValueOutOfRange, match=r"round\(value, 16\)"):
+        lake.query(f"UPDATE {table} SET copy = {value}")
+    value = f"({value})::numeric"
+    lake.query(f"UPDATE {table} SET copy = round({value}, 16)")
     assert lake.query(f"SELECT copy::text, copy = {value}, copy = round({value}, 16) FROM {table}") == [(stored, False, True)]
+
+
+def test_a_plain_numeric_takes_a_quotient_that_fits(lake, table):
+    lake.query(f"CREATE TABLE {table} (a numeric, b int, v numeric); INSERT INTO {table} VALUES (1, 4), (100, 3); UPDATE {table} SET v = a / b")
+    assert lake.query(f"SELECT v::text, v = a / b FROM {table} ORDER BY a") == [("0.25", True), ("33.3333333333333333", True)]
 
 
 @pytest.mark.parametrize("query", [
@@ -184,8 +244,9 @@ def test_an_exact_value_beside_a_variance_keeps_its_digits_or_is_refused(lake, t
     ("sum(x::numeric * y::numeric(20, 10)) / 100", "('250000.50', 1e9)", Decimal(2500005000000)),
     ("x::numeric(38, 18) * y::numeric(38, 18)", "(2e10, 1.5)", Decimal("3e10")),
     ("x::numeric(38, 18) * y::numeric(20, 8)", "(1e-18, 1e-8)", Decimal("1e-26")),
-    ("sum(x / y)", "(1.0, 3), (1.0, 3), (-2.0, 3)", Decimal(0)), ("avg(x / y)", "(1.0, 3), (1.0, 3), (-2.0, 3)", Decimal(0)),
-    ("x / 3 + x / 3 + y / 3", "(1.0, -2.0)", Decimal(0)),
+    ("sum(x / y)", "(1.0, 3), (1.0, 3), (-2.0, 3)", Decimal(0)), ("avg(x::text::numeric / y)", "(1.0, 3), (1.0, 3), (-2.0, 3)", Decimal(0)),
+    ("x::text::numeric / 3 + x / 3 + y / 3", "(1.0, -2.0)", Decimal(0)), ("x / 3 + x / 3 + y / 3", "(1.0, -2.0)", Decimal("-1e-20")),
+    ("avg(x)", "(9223372036854775807, 0), (9223372036854775805, 0)", Decimal(2**63 - 2)),
     ("variance(x)", "(1000000000000, 0), (0, 0)", 5e23), ("var_pop(x) / avg(y)", "(2e-10, 1), (0, 1)", 1e-20),
     ("variance(x)::numeric", "(1, 0), (2, 0), (4, 0)", Decimal("2.3333333333333333"))])
 def test_large_products_cancelling_sums_and_variances_reach_tables_and_arrow_clients(lake, table, value, rows, expected):
@@ -221,6 +282,19 @@ def test_a_column_is_not_made_plain_if_that_would_lose_a_digit_or_a_row(lake, ta
         connection.execute(f"INSERT INTO {table} VALUES (3, 3)")
         lake.query(f"ALTER TABLE {table} ALTER w TYPE numeric")
     assert lake.query(f"SELECT * FROM {table} ORDER BY w") == [(Decimal("1.000000000000000001"), 1), (2, 2)]
+
+
+@pytest.mark.parametrize("maker", ["load", "another tool"])
+def test_a_column_is_not_made_plain_in_a_table_that_was_loaded_or_that_another_tool_made(lake, table, tmp_path, maker):
+    rows = pa.table({"price": [Decimal("1.25")]})
+    if maker == "load":
+        lake.load(table, write(tmp_path / "a.parquet", rows))
+    else:
+        catalog_of(lake).create_table(f"public.{table}", rows.schema).append(rows)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="add a column"):
+        lake.query(f"ALTER TABLE {table} ALTER price TYPE numeric")
+    lake.query(f"ALTER TABLE {table} ADD plain numeric; UPDATE {table} SET plain = price; ALTER TABLE {table} DROP price")
+    assert lake.query(f"TABLE {table}") == [(Decimal("1.25"),)]
 
 
 @pytest.mark.parametrize("form", ["%t", "%b"], ids=["text", "binary"])
@@ -263,11 +337,19 @@ def test_flight_sends_decimals_or_on_request_the_exact_text(cluster):
 
     exact = {"adbc.flight.sql.rpc.call_header.crossdock-exact-numeric": "true"}
     query = "SELECT a / b, ARRAY[a, 2.25], a * b"
-    assert fetch(query) == (Decimal("0.3333333333333333"), [Decimal(1), Decimal("2.25")], 3)
+    assert fetch(query) == (Decimal("0.33333333333333333333"), [Decimal(1), Decimal("2.25")], 3)
     assert fetch(query, **exact) == ("0.33333333333333333333", ["1.0", "2.25"], 3)
     with pytest.raises(Exception, match="cannot hold all"):
         fetch("SELECT given::numeric")
     assert fetch("SELECT given::numeric, 1e40 * b", **exact) == ("1.000000000000000001", "3" + "0" * 40)
+
+
+def test_columns_of_quotients_are_joined_grouped_and_filtered_as_they_are_stored(lake, table):
+    lake.query(f"CREATE TABLE {table} AS SELECT n / 4.0 AS v, n::bigint / 2.0 AS w FROM generate_series(1, 4) AS s(n)")
+    query = f"SELECT a.v, max(b.w) FROM {table} a JOIN {table} b ON a.v = b.v WHERE a.v > 0.5 GROUP BY a.v ORDER BY a.v"
+    assert lake.query(query) == [(Decimal("0.75"), Decimal("1.5")), (1, 2)]
+    assert {line.split()[0] for line, in lake.query(f"EXPLAIN {query}") if "stored_quotient" in line} == {"Project:"}
+    assert lake.query(f"SELECT a.v FROM {table} a JOIN {table} b ON a.v = b.w ORDER BY 1") == [(Decimal("0.5"),), (1,)]
 
 
 def test_plain_numeric_columns_are_joined_grouped_and_sorted_as_they_are_stored(lake, table):

@@ -5,17 +5,20 @@ import time
 
 import psycopg
 import pytest
+from harness import wait_until
 from old_clusters.files import FOLDERS
 from old_clusters.make import (
     HERE,
     LAKE,
     MATERIALIZED_VIEWS,
+    RATIOS,
     TABLES,
     answer,
     answers,
     answers_about_files,
     answers_about_history,
     answers_about_reports,
+    answers_about_quotients,
     load_files,
     use_known_secrets,
     write_lake,
@@ -150,6 +153,28 @@ def test_an_old_column_rounds_given_digits_only_if_its_scale_is_known_to_be_decl
         cluster.query("ALTER TABLE numbers ALTER money TYPE numeric(9, 2)")
     cluster.query("UPDATE numbers SET money = 1.005")
     assert cluster.query("SELECT DISTINCT money::text FROM numbers") == [("1.01",)]
+
+
+def test_columns_in_which_an_earlier_build_rounded_quotients_are_declared_and_go_on_rounding(unpack):
+    cluster, expected = unpack("084df81f-quotients-1")
+    assert answers_about_quotients(cluster.restore()) == expected
+    cluster.query("REFRESH MATERIALIZED VIEW kept_ratios; REFRESH MATERIALIZED VIEW kept_costs")
+    assert answers_about_quotients(cluster) == expected
+
+    def scales(table):
+        return cluster.value(f"SELECT array_agg(numeric_scale ORDER BY ordinal_position) FROM information_schema.columns WHERE table_name = '{table}'")
+
+    # The start does not wait for a worker, without which no table is read.
+    wait_until(lambda: scales("ratios")[1] == 16, "the upgrade to declare the columns")
+    assert scales("ratios") == [0, 16, 18, None, None, None, 16]
+    assert scales("kept_ratios") == [0, 16, 18, None, None, None, 16]
+    # This is how dbt adds to an incremental model.
+    cluster.query("UPDATE parts SET fx = NULL")
+    cluster.query(f"CREATE TEMPORARY TABLE new AS {RATIOS} WHERE id = 2; INSERT INTO ratios TABLE new; REFRESH MATERIALIZED VIEW kept_ratios")
+    assert cluster.query("SELECT ratio, cost, listed FROM ratios ORDER BY id") == cluster.query("SELECT ratio, cost, listed FROM kept_ratios ORDER BY id")
+    for statement in "UPDATE ratios SET ratio = 1e-17", "UPDATE ratios SET copied = 1 / 3.0", "UPDATE parts SET fx = 1 / 3.0":
+        with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+            cluster.query(statement)
 
 
 def test_stored_queries_of_5eb2023_read_their_files_as_before(unpack):

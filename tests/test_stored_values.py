@@ -158,10 +158,12 @@ def test_an_ingested_float_keeps_all_its_digits_as_a_decimal(cluster, table):
         (1234567890123456, Decimal("123456789012.3456"), Decimal("0.3"), [Decimal("0.3333333333333333")])]
 
 
-def test_a_plain_numeric_rounds_the_last_digits_of_an_ingested_float(cluster, table):
+def test_a_plain_numeric_refuses_an_ingested_float_that_is_sure_of_more_places(cluster, table):
     cluster.query(f"CREATE TABLE {table} (v numeric)")
-    ingest(cluster, table, v=[0.1 + 0.2, 1 / 300])
-    assert cluster.query(f"SELECT v::text FROM {table} ORDER BY 1 DESC") == [("0.3",), ("0.0033333333333333",)]
+    ingest(cluster, table, v=[0.1 + 0.2])
+    with pytest.raises(FlightError, match="cannot hold all"):
+        ingest(cluster, table, v=[1 / 300])
+    assert cluster.query(f"SELECT v::text FROM {table}") == [("0.3",)]
 
 
 def test_an_array_column_rounds_to_its_digits_of_a_second(cluster, table):
@@ -230,6 +232,7 @@ def test_a_long_time_of_an_interval_reaches_each_client(cluster):
         cursor.execute("SELECT length AS alone, ARRAY[length] AS listed FROM (SELECT interval '1 hour' * 3000000) AS t(length)")
         [row] = cursor.fetch_arrow_table().to_pylist()
     assert [sent.days * 86_400 * 10**9 + sent.nanoseconds for sent in [row["alone"], *row["listed"]]] == [3_000_000 * 3600 * 10**9] * 2
+    assert row["alone"].days > 0
 
 
 @pytest.mark.parametrize("declared, value, error", [
@@ -350,7 +353,7 @@ def test_no_earlier_time_shows_half_of_a_transaction(cluster, table):
 
 def test_a_stored_quotient_is_found_in_a_list_whatever_else_that_has(cluster, table):
     cluster.query(f"CREATE TABLE {table} AS SELECT a, b, a / b AS ratio, 2::numeric(38, 18) AS other FROM (VALUES (1.0, 3)) AS t(a, b)")
-    assert cluster.query(f"SELECT ratio IN (round(a / b, 16), other), round(a / b, 16) IN (ratio, other) FROM {table}") == [(True, True)]
+    assert cluster.query(f"SELECT ratio IN (a / b, other), a / b IN (ratio, other) FROM {table}") == [(True, True)]
 
 
 def test_a_product_that_a_plain_numeric_would_refuse_is_not_rounded_beside_one(cluster, table):
@@ -388,9 +391,9 @@ def test_an_ingestion_makes_uuids_of_arrows(cluster, table):
 def test_a_recursion_does_not_round_the_text_that_it_passes_on(cluster, table):
     rows = """WITH RECURSIVE r(n, x) AS (SELECT 1, s::numeric FROM (VALUES ('{}'), (NULL)) AS t(s)
               UNION SELECT n + 1, {} FROM r WHERE n < 30) SELECT max(x) FROM r"""
-    cluster.query(f"CREATE TABLE {table} (v numeric)")
+    cluster.query(f"CREATE TABLE {table} AS SELECT x::numeric / 3 AS v FROM (VALUES ('1')) AS t(x) LIMIT 0")
     assert cluster.value(rows.format("1.000000000000000001", "x")) == Decimal("1.000000000000000001")
-    for text, step in [("1.000000000000000001", "x"), ("100", "x * 1.05")]:
+    for text, step in [("1.000000000000000001", "x"), ("100", "x * 1.05"), ("100", "coalesce(x * 1.05, x / 3)")]:
         with pytest.raises(NumericValueOutOfRange):
             cluster.query(f"INSERT INTO {table} " + rows.format(text, step))
     for text, step in [("0.3000000000000004", "x"), ("1.500000000000000000", "x"), ("100", "x * 105 / 100"), ("1000", "x + x / 3")]:
@@ -415,7 +418,7 @@ def test_a_copy_of_a_computed_column_has_its_places_and_does_not_round_in_a_map(
 
 
 @pytest.mark.parametrize("value, too_fine", [
-    ("1e25::numeric(30, 0) + 1", "0.5"), ("1.5::numeric / 3 * 1.11", "0.1234567890123456789012"), ("ARRAY[1e25::numeric(30, 0) + 1]", "ARRAY[0.5]")],
+    ("1e25::numeric(30, 0) + 1", "0.5"), ("1.5::numeric * 1.11", "0.1234567890123456789012"), ("ARRAY[1e25::numeric(30, 0) + 1]", "ARRAY[0.5]")],
     ids=["large", "fine", "array"])
 def test_a_copy_of_a_computed_column_takes_its_values_and_does_not_round(cluster, table, value, too_fine):
     cluster.query(f"""CREATE TABLE {table} WITH (keep_versions = 5) AS SELECT {value} AS "it's", {value} AS other""")

@@ -16,7 +16,7 @@ and dropping it with `CASCADE`, so each run would then delete the analysts' own 
 Dropping the views at the commit, unless the transaction has given the name to a new table, might spare dbt. But a script that drops with `CASCADE` and creates
 in two transactions has always kept its views, and would lose their text for good on the first night after an upgrade. So that was not built.
 
-**Test.** `tests/known_issues/test_views.py::test_cascade_drops_the_views_that_read_a_table`,
+**Test.** `tests/test_stored_sql.py::test_a_view_outlives_its_table_and_so_is_no_dependency_of_it`,
 `tests/test_stored_sql.py::test_a_view_outlives_its_table_and_so_is_no_dependency_of_it`
 
 **Found by** the outside review of 5eb2023, or those who mended its bugs. Which was not recorded.

@@ -16,7 +16,7 @@ Wrong answer (kn20). Open: a fix was tried, and undone.
 
 **Left to try.** The coordinator's start plus the time that has passed on monotonic clocks would trust no worker's date. It would still be volatile, and so still break programs that follow the manual of a3f88f76.
 
-**Test.** `tests/known_issues/test_values.py::test_clock_timestamp_moves_during_a_statement` is expected to fail. In `tests/test_clocks.py`,
+**Test.** `crates/session/tests/statements/dialect.slt` is expected to fail. In `tests/test_clocks.py`,
 `test_a_workers_wrong_clock_deletes_no_fresh_row` and `test_a_limit_ends_a_recursion_that_starts_from_the_clock` guard the next attempt.
 
 **Found by** the outside review of a3f88f76. The outside test of a7c98394 found what the attempt broke.

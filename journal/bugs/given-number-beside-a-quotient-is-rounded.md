@@ -12,7 +12,7 @@ A column with fewer places refuses a marked value. Exchanges, spills and sorts c
 **Cost.** Inexact arithmetic reads its operands' scales once more, and a batch with a marked value is computed with big integers. Neither was measured.
 
 **What is left.** A quotient, or a `sum` over an inexact expression is still [stored with 16 places](stored-product-is-rounded.md), since an Iceberg column has one scale.
-See `tests/known_issues/test_values.py`.
+Later, [only a declared scale rounds](../only-a-declared-scale-rounds.md).
 
 **Test.** `tests/test_given_digits.py::test_a_given_number_is_not_rounded_like_the_quotient_beside_it`
 

@@ -45,4 +45,4 @@ A program that follows the manual of a3f88f76 must keep working, unless users ga
 - **Keys** could be enforced against our own writers, but that would refuse duplicates that the manual allows.
 - **`pg_depend`** needs views that follow a renamed table.
 
-`tests/known_issues/test_values.py` has expected failures for the open ones.
+These are now [differences of dialect](../../docs/sql.md#where-it-differs-from-postgresql), each with a test of what the manual says.

@@ -1,6 +1,6 @@
 # A product is rounded if a quotient could have been its factor
 
-Wrong answer (j1d). Open.
+Wrong answer (j1d). Fixed, since [only a declared scale rounds](../only-a-declared-scale-rounds.md).
 
 **How it showed.** `balance * coalesce(rate, 1 / 3.0)` is rounded to 16 places, where `balance * rate` is refused.
 
@@ -15,6 +15,6 @@ A fix must first give such a column the places that its exact products need.
 - `x * coalesce(y, q)` could become `coalesce(x * y, x * q)`. That misses subqueries, and with declared scales it refuses the quotient's rows too.
 - Only values of plain columns could be marked. That leaves declared scales as they are, and still stops old views whose rate is a stored quotient.
 
-**Test.** An expected failure in `tests/known_issues/test_open_crossings.py`.
+**Test.** `tests/test_given_digits.py::test_a_product_of_given_digits_is_not_rounded_though_a_quotient_could_have_been_its_factor`
 
 **Found by** the outside test of the core at dbe78dcf.

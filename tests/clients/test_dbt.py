@@ -58,6 +58,8 @@ def test_incremental_models_snapshots_and_docs(request, dbt_program, tmp_path, d
     assert rows("by_merge") == rows("by_delete_insert") == [(1, "sent"), (2, "arrived"), (3, "sent")]
     assert rows("by_append") == rows("by_widening") == [(1, "sent"), (2, "arrived"), (2, "sent"), (3, "sent")]
     assert rows("history", "dbt_valid_to IS NOT NULL") == [(1, "sent"), (2, "sent")]
+    assert rows("products_of_ratios", "abs(product - id * id / 7.0 / length(status)) < 1e-16") == now
+    assert rows("history_of_ratios", "dbt_valid_to IS NOT NULL") == [(1, "sent"), (2, "sent")]
     nodes = json.loads((project / "target/catalog.json").read_text())["nodes"]
     assert nodes["model.depot.as_view"]["metadata"]["comment"] == "What's on its way"
     assert nodes["model.depot.as_table"]["columns"]["id"]["comment"] == "Its number"

@@ -1,8 +1,4 @@
 """Open bugs that show where two features meet. Each test asserts what should hold."""
-from contextlib import suppress
-from decimal import Decimal
-
-import psycopg
 import pytest
 from lake.files import lake  # noqa: F401
 from test_clocks import with_shifted_clock
@@ -10,15 +6,6 @@ from test_clocks import with_shifted_clock
 
 def is_open(bug):
     return pytest.mark.xfail(strict=True, reason=f"{bug} in journal/open-bugs.md")
-
-
-@is_open("j1d")
-def test_a_product_of_given_digits_is_whole_or_refused(start_cluster):
-    cluster = start_cluster(workers=1)
-    cluster.query("CREATE TABLE t (balance numeric, rate numeric); INSERT INTO t VALUES (0.1234567890123456, 1.05)")
-    with suppress(psycopg.errors.NumericValueOutOfRange):
-        cluster.query("UPDATE t SET balance = balance * coalesce(rate, 1 / 3.0)")
-        assert cluster.value("SELECT balance FROM t") == Decimal("0.12962962846296288")
 
 
 @is_open("k7c")

@@ -274,6 +274,24 @@ def leave_work_under_way(cluster):
     return recorded
 
 
+RATIOS = """SELECT id, a / b AS ratio, a / b * price AS cost, ARRAY[a / b] AS listed, price::numeric AS copied, fx,
+           price::numeric * coalesce(fx, 1 / b) AS converted FROM parts"""
+
+
+def store_quotients(cluster):
+    """Up to 084df81f, all these columns rounded quotients under no declared scale."""
+    cluster.query("CREATE TABLE parts (id int, a numeric(9, 2), b numeric(9, 2), price numeric(9, 2), fx numeric)")
+    cluster.query("INSERT INTO parts VALUES (1, 1, 3, 19.99, NULL), (2, 2, 7, 0.25, 1 / 7.0)")
+    cluster.query(f"CREATE TABLE ratios AS {RATIOS} WHERE id = 1")
+    cluster.query(f"CREATE MATERIALIZED VIEW kept_ratios AS {RATIOS}")
+    cluster.query("CREATE MATERIALIZED VIEW kept_costs AS SELECT id, ratio, ratio * 1.05 AS raised FROM kept_ratios")
+    return answers_about_quotients(cluster)
+
+
+def answers_about_quotients(cluster):
+    return {name: answer(cluster, "admin", f"TABLE {name}") for name in ("parts", "ratios", "kept_ratios", "kept_costs")}
+
+
 def make(name, stores, folder, fill):
     cluster = Cluster(folder, workers=1, stores=stores)
     use_known_secrets(cluster)
@@ -302,6 +320,7 @@ if __name__ == "__main__":
     parser.add_argument("--encodings", dest="fill", action="store_const", const=load_other_encodings)
     parser.add_argument("--files", dest="fill", action="store_const", const=name_files)
     parser.add_argument("--under-way", dest="fill", action="store_const", const=leave_work_under_way)
+    parser.add_argument("--quotients", dest="fill", action="store_const", const=store_quotients)
     arguments = parser.parse_args()
     harness.BINARY = arguments.binary.resolve()
     write_lake()

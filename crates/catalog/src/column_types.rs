@@ -5,12 +5,14 @@
 
 use std::collections::HashMap;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_plan::Extension::{self, Char, Json, Jsonb, TimeTz, Varchar};
-use crossdock_plan::TypeModifier::{InferredScale, Length, Scale, SecondDigits, Smallint, UnknownScale};
+use crossdock_plan::TypeModifier::{
+    InferredScale, Length, QuotientScale, Scale, SecondDigits, Smallint, UnknownScale,
+};
 use crossdock_plan::{
-    InnerLimit, SqlType, TableColumn, has_part, has_plain_numeric, innermost, is_numbered_struct,
-    with_innermost, with_numbered_structs_as_rows,
+    InnerLimit, NUMERIC, PLAIN_SCALE, SqlType, TableColumn, has_part, has_plain_numeric, innermost,
+    is_numbered_struct, with_innermost, with_numbered_structs_as_rows,
 };
 use crossdock_protocol::Result;
 use iceberg::spec::{NestedField, SchemaRef, TableMetadata};
@@ -27,7 +29,7 @@ const CHAR_LENGTH: &str = "crossdock.char-length.";
 /// A number of characters, or `smallint`.
 const LIMIT: &str = "crossdock.limit.";
 const SECOND_DIGITS: &str = "crossdock.second-digits.";
-/// `true`, `false` for a declared scale, `inferred` or `unknown`. A plain `numeric` has none.
+/// `true`, `false` for a declared scale, `quotient`, `inferred` or `unknown`. Earlier builds gave a plain `numeric` none.
 const DERIVED_SCALE: &str = "crossdock.derived-scale.";
 /// Earlier versions stored a row value as a struct of `c0`, `c1` and so on. This marks such a struct that is no row.
 pub(crate) const NUMBERED_STRUCT: &str = "crossdock.numbered-struct.";
@@ -49,15 +51,15 @@ pub(crate) fn encode(field_id: i32, sql_type: &SqlType) -> Properties {
         Some(other) if *innermost(&sql_type.stored()) == DataType::Utf8View => Some((TYPE, other.label())),
         _ => None,
     };
-    let modifier = match (sql_type.modifier, has_plain_numeric(&sql_type.stored())) {
-        (Some(Length(length)), _) => Some((LIMIT, length.to_string())),
-        (Some(Smallint), _) => Some((LIMIT, "smallint".to_owned())),
-        (Some(SecondDigits(digits)), _) => Some((SECOND_DIGITS, digits.to_string())),
-        (Some(Scale), _) => Some((DERIVED_SCALE, "false".to_owned())),
-        (Some(InferredScale), _) => Some((DERIVED_SCALE, "inferred".to_owned())),
-        (Some(UnknownScale), _) => Some((DERIVED_SCALE, "unknown".to_owned())),
-        (None, false) if sql_type.has_derived_scale() => Some((DERIVED_SCALE, "true".to_owned())),
-        (None, _) => None,
+    let modifier = match sql_type.modifier {
+        Some(Length(length)) => Some((LIMIT, length.to_string())),
+        Some(Smallint) => Some((LIMIT, "smallint".to_owned())),
+        Some(SecondDigits(digits)) => Some((SECOND_DIGITS, digits.to_string())),
+        Some(Scale) => Some((DERIVED_SCALE, "false".to_owned())),
+        Some(QuotientScale) => Some((DERIVED_SCALE, "quotient".to_owned())),
+        Some(InferredScale) => Some((DERIVED_SCALE, "inferred".to_owned())),
+        Some(UnknownScale) => Some((DERIVED_SCALE, "unknown".to_owned())),
+        None => sql_type.has_derived_scale().then(|| (DERIVED_SCALE, "true".to_owned())),
     };
     base.into_iter().chain(modifier).map(|(prefix, value)| (format!("{prefix}{field_id}"), value)).collect()
 }
@@ -115,6 +117,7 @@ pub(crate) fn decode(column: &TableColumn, metadata: &TableMetadata) -> SqlType 
             sql_type.modifier = match property(DERIVED_SCALE) {
                 Some("true") => None,
                 Some("false") => Some(Scale),
+                Some("quotient") => Some(QuotientScale),
                 Some("inferred") => Some(InferredScale),
                 None if has_plain_numeric(plain) => None,
                 None if declared_schema(metadata).is_some_and(|schema| has_all_parts(schema, column)) => {
@@ -140,6 +143,20 @@ fn declared_schema(metadata: &TableMetadata) -> Option<&SchemaRef> {
     metadata
         .schema_by_id(first.schema_id()?)
         .filter(|_| is_empty && is_ours(first) && is_created_here(metadata))
+}
+
+/// Whether an earlier build may have rounded quotients to the scale of this column, or of its elements, without declaring it.
+pub(crate) fn may_hold_earlier_quotients(column: &TableColumn, metadata: &TableMetadata) -> bool {
+    let record = metadata.properties().get(&format!("{DERIVED_SCALE}{}", column.field_id));
+    match *innermost(&column.data_type) {
+        NUMERIC => {
+            record.is_none()
+                && is_created_here(metadata)
+                && !declared_schema(metadata).is_some_and(|schema| has_all_parts(schema, column))
+        }
+        DataType::Decimal128(DECIMAL128_MAX_PRECISION, PLAIN_SCALE..) => column.sql_type.has_derived_scale(),
+        _ => false,
+    }
 }
 
 fn has_all_parts(schema: &SchemaRef, column: &TableColumn) -> bool {

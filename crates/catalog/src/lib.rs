@@ -71,6 +71,7 @@ mod partitions;
 mod past_types;
 mod proofs;
 mod provenance;
+mod quotient_columns;
 mod read_set;
 mod readmission;
 mod repair;

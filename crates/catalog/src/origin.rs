@@ -1,13 +1,15 @@
 //! Records whether another tool has created a table or has lately written to it.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use crossdock_protocol::Result;
 use crossdock_storage::clock;
 use iceberg::spec::TableMetadata;
 
+use crate::Table;
 use crate::history::milliseconds_of;
-use crate::layout::{built, changing};
+use crate::layout::{NAME_MAPPING, built, changing};
 use crate::retention::KEEP_VERSIONS;
 use crate::snapshot::is_ours;
 
@@ -27,7 +29,17 @@ pub(crate) fn is_all_ours(metadata: &TableMetadata) -> bool {
 }
 
 pub(crate) fn is_created_here(metadata: &TableMetadata) -> bool {
-    let properties = metadata.properties();
+    says_created_here(metadata.properties())
+}
+
+impl Table {
+    /// Whether another tool has created the table, or it has taken in files that know its columns only by name.
+    pub fn is_loaded_or_foreign(&self) -> bool {
+        !says_created_here(self.properties()) || self.properties().contains_key(NAME_MAPPING)
+    }
+}
+
+fn says_created_here(properties: &HashMap<String, String>) -> bool {
     properties.get(CREATED_HERE).map_or(properties.contains_key(KEEP_VERSIONS), |value| value == "true")
 }
 

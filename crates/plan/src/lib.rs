@@ -43,7 +43,8 @@ pub use interval::Interval;
 pub use join::{Join, JoinKey, JoinKind, Side};
 pub use naming::{NameCorrection, Naming};
 pub use numeric::{
-    Exactness, Numeric, is_decimal_or_numeric, is_number, with_fixed_scales, with_parts_replaced,
+    Exactness, Numeric, has_quotients, is_decimal_or_numeric, is_number, with_fixed_scales,
+    with_parts_replaced,
 };
 pub use quoting::{always_quoted, quoted};
 pub use relation::{
@@ -58,7 +59,7 @@ pub use table::{
 pub use task::{Partitioning, Portion, Source, StagePlan, Subdivision, Task};
 pub use time_tz::TimeTz;
 pub use types::{
-    Assignment, Extension, NUMERIC, PLAIN_SCALE, has_instants, has_part, has_plain_numeric,
+    Assignment, Extension, NUMERIC, PLAIN_SCALE, Rounds, has_instants, has_part, has_plain_numeric,
     is_marked_as_uuid, is_numbered_struct, is_row, map_of, map_parts, marked_as_uuid, matching_members,
     member_names, row_member_name, unnamed_member_name, with_numbered_structs_as_rows, with_strings_as,
     with_zone,

@@ -1,54 +1,49 @@
 //! The type of a `numeric` whose scale varies from value to value, as that of a quotient does.
 //!
 //! Only expressions have this type. Tables, exports and Arrow clients need one scale for a whole column, so the
-//! type also says which scale that is, and whether a value may be rounded to it.
+//! type also says which scale that is, and whether its values may be quotients, which that scale may round.
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field};
 use serde::{Deserialize, Serialize};
 
-use crate::{Extension, PLAIN_SCALE};
+use crate::{Extension, PLAIN_SCALE, has_part};
+
+/// The places of a column of quotients whose operands leave room for them. Of 100,000 random quotients of prices, half
+/// had over 16 places, and none had more than these.
+const QUOTIENT_SCALE: i8 = 24;
+const MAX_DIGITS: i8 = DECIMAL128_MAX_PRECISION as i8;
+/// The digits that a plain `numeric` has before its point. No column of quotients makes room for more.
+const MAX_WHOLE_DIGITS: i8 = MAX_DIGITS - PLAIN_SCALE;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Numeric {
-    /// The scale that the values get where a column can have only one.
+    /// The places that a column of these values has at least. One of inexact values also gets those that it has room for.
     pub scale: i8,
+    /// The most digits that a value can have before its point. [`MAX_WHOLE_DIGITS`] stands for any number of them.
+    whole_digits: i8,
     pub exactness: Exactness,
 }
 
-/// What happens to a value that has more places than its column. An operation inherits the greatest of its operands'.
+/// What a computed column does with a value that has more places. An operation inherits the greatest of its operands'.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Exactness {
-    /// Somebody gave all its digits, so to lose one is an error.
+    /// Somebody gave all its digits, or it is a sum or a product of such values. To lose a digit is an error.
     Exact,
-    /// It comes from a plain `numeric` column. It is exact.
-    Stored,
-    /// It is a product of such a value, and may have more places than its type. To store it with fewer is an error,
-    /// but an Arrow client gets it rounded.
-    Product,
-    /// It is a sum with such a product. Its terms may cancel, so an Arrow client gets it rounded even to zero,
-    /// unless a term is too small by itself.
-    SumOfProducts,
-    /// It is rounded, unless that would leave too few digits.
+    /// It may come from a quotient, a power, a logarithm or a float. Such a value is rounded, but never to zero.
+    /// A value's [`crate::number::Mark`] says whether it is exact all the same.
     Inexact,
     /// It is a sum of inexact terms. They may cancel and leave only rounding errors, so it is rounded even to zero.
     Residual,
-    /// Some rows are inexact, and others have given digits that the column of the inexact ones would lose.
-    /// It is rounded only to its own type's scale.
-    Mixed,
     /// It comes from a variance, whose squares span more digits than any one scale holds. Its column is a double.
     Floating,
 }
 
-const LABELS: [(Exactness, &str); 8] = [
+const LABELS: [(Exactness, &str); 4] = [
     (Exactness::Exact, "exact"),
-    (Exactness::Stored, "stored"),
-    (Exactness::Product, "product"),
-    (Exactness::SumOfProducts, "products"),
     (Exactness::Inexact, "inexact"),
     (Exactness::Residual, "residual"),
-    (Exactness::Mixed, "mixed"),
     (Exactness::Floating, "floating"),
 ];
 
@@ -56,8 +51,9 @@ impl Numeric {
     pub const EXACT: Self = Self::new(PLAIN_SCALE, Exactness::Exact);
     pub const INEXACT: Self = Self::new(PLAIN_SCALE, Exactness::Inexact);
 
+    /// A type whose values may have any size.
     pub const fn new(scale: i8, exactness: Exactness) -> Self {
-        Self { scale, exactness }
+        Self { scale, whole_digits: MAX_WHOLE_DIGITS, exactness }
     }
 
     pub fn of(data_type: &DataType) -> Option<Self> {
@@ -66,53 +62,102 @@ impl Numeric {
 
     /// The type that an integer, a decimal or a `numeric` has as an operand.
     pub fn of_operand(data_type: &DataType) -> Self {
+        let exact = |scale, whole_digits| Self::new(scale, Exactness::Exact).with_whole_digits(whole_digits);
         match *data_type {
-            DataType::Decimal128(_, scale) => Self::new(scale, Exactness::Exact),
+            DataType::Decimal128(precision, scale) => exact(scale, i32::from(precision) - i32::from(scale)),
+            DataType::Int16 => exact(0, 5),
+            DataType::Int32 => exact(0, 10),
+            DataType::Int64 => exact(0, 19),
             _ => Self::of(data_type).unwrap_or(Self::new(0, Exactness::Exact)),
         }
     }
 
-    /// The type that inherits from both.
+    /// `None` if the values may have any size.
+    pub fn whole_digits(self) -> Option<i32> {
+        (self.whole_digits < MAX_WHOLE_DIGITS).then_some(self.whole_digits.into())
+    }
+
+    pub fn with_whole_digits(self, digits: impl Into<Option<i32>>) -> Self {
+        let digits = digits.into().unwrap_or(i32::MAX).clamp(0, MAX_WHOLE_DIGITS.into());
+        Self { whole_digits: digits as i8, ..self }
+    }
+
+    pub fn with_scale(self, scale: i8) -> Self {
+        Self { scale, ..self }
+    }
+
+    /// The type that holds the values of both.
     pub fn merged(self, other: Self) -> Self {
-        Self::new(self.scale.max(other.scale), self.exactness.max(other.exactness))
+        Self {
+            scale: self.scale.max(other.scale),
+            whole_digits: self.whole_digits.max(other.whole_digits),
+            exactness: self.exactness.max(other.exactness),
+        }
     }
 
     /// The type of a sum, a difference or a remainder.
     pub fn plus(self, other: Self) -> Self {
         let sum = self.merged(other);
-        match sum.exactness {
-            Exactness::Product => Self::new(sum.scale, Exactness::SumOfProducts),
-            Exactness::Inexact => Self::new(sum.scale, Exactness::Residual),
-            _ => sum,
-        }
+        let exactness = if sum.exactness == Exactness::Inexact { Exactness::Residual } else { sum.exactness };
+        Self { exactness, ..sum }.with_whole_digits(sum.whole_digits().map(|digits| digits + 1))
     }
 
-    /// The type of a quotient, an average, a power or a logarithm of such operands.
+    /// The type of a quotient, a power or a logarithm of such operands. It keeps the places that they have room for.
     pub fn inexact<'a>(operands: impl IntoIterator<Item = &'a DataType>) -> Self {
-        let all = operands.into_iter().map(Self::of_operand).fold(Self::INEXACT, Self::merged);
-        if all.exactness == Exactness::Mixed { Self::new(all.scale, Exactness::Inexact) } else { all }
+        let operands = operands.into_iter().map(Self::of_operand);
+        operands
+            .map(|operand| operand.with_scale(operand.scale.min(operand.room())))
+            .fold(Self::INEXACT, Self::merged)
+    }
+
+    /// The type in which a column of quotients with this `scale` is read. Its [`Self::fixed_type`] has that scale again.
+    pub fn of_stored_quotient(scale: i8) -> Self {
+        let least_scale = if scale > QUOTIENT_SCALE { scale } else { PLAIN_SCALE };
+        Self::new(least_scale, Exactness::Inexact).with_whole_digits(i32::from(MAX_DIGITS - scale))
+    }
+
+    /// The places that are left beside the digits before the point.
+    fn room(self) -> i8 {
+        MAX_DIGITS - self.whole_digits
+    }
+
+    /// Whether its column is declared with a scale that rounds quotients.
+    pub fn may_be_quotient(self) -> bool {
+        matches!(self.exactness, Exactness::Inexact | Exactness::Residual)
     }
 
     pub fn data_type(self) -> DataType {
         Extension::Numeric(self).data_type()
     }
 
+    /// The scale that the values get where a column can have only one.
+    pub fn fixed_scale(self) -> i8 {
+        if self.may_be_quotient() { self.scale.max(self.room().min(QUOTIENT_SCALE)) } else { self.scale }
+    }
+
     pub fn fixed_type(self) -> DataType {
         match self.exactness {
             Exactness::Floating => DataType::Float64,
-            _ => DataType::Decimal128(DECIMAL128_MAX_PRECISION, self.scale),
+            _ => DataType::Decimal128(DECIMAL128_MAX_PRECISION, self.fixed_scale()),
         }
     }
 
     pub(crate) fn label(self) -> String {
-        format!("numeric {} {}", LABELS[self.exactness as usize].1, self.scale)
+        format!("numeric {} {} {}", LABELS[self.exactness as usize].1, self.scale, self.whole_digits)
     }
 
     pub(crate) fn labelled(label: &str) -> Option<Self> {
-        let (exactness, scale) = label.strip_prefix("numeric ")?.split_once(' ')?;
+        let (exactness, digits) = label.strip_prefix("numeric ")?.split_once(' ')?;
+        let (scale, whole_digits) = digits.split_once(' ')?;
         let (exactness, _) = LABELS.into_iter().find(|(_, label)| *label == exactness)?;
-        Some(Self::new(scale.parse().ok().filter(|scale| (0..=38).contains(scale))?, exactness))
+        let scale = scale.parse().ok().filter(|scale| (0..=MAX_DIGITS).contains(scale))?;
+        Some(Self::new(scale, exactness).with_whole_digits(whole_digits.parse::<i32>().ok()?))
     }
+}
+
+/// Whether a type has a part whose values [may be quotients](Numeric::may_be_quotient).
+pub fn has_quotients(data_type: &DataType) -> bool {
+    has_part(data_type, &|part| Numeric::of(part).is_some_and(Numeric::may_be_quotient))
 }
 
 /// Whether SQL calls the type `numeric`, be its scale fixed or not.

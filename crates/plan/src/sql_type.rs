@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Extension::{self, Char, Varchar};
 use crate::{
-    Assignment, has_part, has_plain_numeric, map_parts, member_names, quoted, type_name, with_fixed_scales,
-    with_strings_as, with_zone,
+    Assignment, Rounds, has_part, has_plain_numeric, has_quotients, map_parts, member_names, quoted,
+    type_name, with_fixed_scales, with_strings_as, with_zone,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,6 +31,9 @@ pub enum TypeModifier {
     SecondDigits(u8),
     /// The digits of the decimals in the base type were declared, so a new value is rounded to them.
     Scale,
+    /// The digits were declared for a query's quotients. A quotient is rounded to them, and is still one when it is read.
+    /// Given digits, and their sums and products, are refused if they do not fit.
+    QuotientScale,
     /// The digits are those of a file, whose writer may have inferred them. A value with more places is refused.
     InferredScale,
     /// Another engine or an earlier version made the column, and left no record of where its digits came from.
@@ -46,7 +49,7 @@ pub type InnerLimit = (Vec<usize>, TypeModifier);
 impl TypeModifier {
     /// Whether clients are told the digits of the decimals in the base type.
     pub fn shows_scale(self) -> bool {
-        matches!(self, Self::Scale | Self::InferredScale | Self::UnknownScale)
+        matches!(self, Self::Scale | Self::QuotientScale | Self::InferredScale | Self::UnknownScale)
     }
 
     /// Whether every value that fits `other` fits this too.
@@ -76,6 +79,14 @@ impl SqlType {
         Self { data_type, modifier: has_scale.then_some(TypeModifier::InferredScale) }
     }
 
+    /// The type of these values where a column can have only one scale.
+    pub fn with_fixed_scales(&self) -> Self {
+        Self {
+            data_type: with_fixed_scales(&self.data_type),
+            modifier: has_quotients(&self.data_type).then_some(TypeModifier::QuotientScale).or(self.modifier),
+        }
+    }
+
     /// The type that a new table gives to a column of these values.
     pub fn for_column(&self) -> Self {
         let (element, modifier) = match (innermost(&self.data_type), self.string_kind()) {
@@ -89,10 +100,8 @@ impl SqlType {
             }
             (other, _) => (other.clone(), self.modifier),
         };
-        Self {
-            data_type: with_zone(&with_fixed_scales(&with_innermost(&self.data_type, element)), "UTC"),
-            modifier,
-        }
+        Self { data_type: with_zone(&with_innermost(&self.data_type, element), "UTC"), modifier }
+            .with_fixed_scales()
     }
 
     /// The type in which a column's writer takes values. A `char(n)` or a `varchar` is plain text there, so that files
@@ -122,12 +131,13 @@ impl SqlType {
     }
 
     pub fn assignment(&self) -> Assignment {
-        Assignment {
-            data_type: self.lowered(),
-            may_round: !self.refuses_rounding(),
-            may_round_computed: self.modifier == Some(TypeModifier::UnknownScale),
-            parameter_type: self.described(),
-        }
+        let rounds = match self.modifier {
+            _ if !self.refuses_rounding() => Rounds::Everything,
+            Some(TypeModifier::QuotientScale) => Rounds::Quotients,
+            Some(TypeModifier::UnknownScale) => Rounds::Computed,
+            _ => Rounds::Nothing,
+        };
+        Assignment { data_type: self.lowered(), rounds, parameter_type: self.described() }
     }
 
     /// The kind of `char` or `varchar` that this is, or that its elements are.
@@ -140,7 +150,7 @@ impl SqlType {
         matches!(self.modifier, Some(TypeModifier::SecondDigits(..6)))
     }
 
-    /// Whether it has decimals whose scale nobody declared. A column of such a type refuses a number with more places.
+    /// Whether it has decimals whose scale no user declared. A column of such a type refuses given digits past it.
     pub fn refuses_rounding(&self) -> bool {
         self.modifier != Some(TypeModifier::Scale) && has_part(&self.data_type, &crate::is_decimal_or_numeric)
     }
@@ -207,9 +217,7 @@ impl SqlType {
                 format!("{first_word}({digits}){zone}")
             }
             Some(TypeModifier::Smallint) => "smallint".to_owned(),
-            Some(TypeModifier::Scale | TypeModifier::InferredScale | TypeModifier::UnknownScale) | None => {
-                name
-            }
+            _ => name,
         }
     }
 }

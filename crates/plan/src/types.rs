@@ -182,7 +182,7 @@ pub fn matching_members(from: &DataType, to: &DataType) -> Option<Vec<usize>> {
     (places.iter().collect::<HashSet<_>>().len() == places.len()).then_some(places)
 }
 
-/// The places of a plain `numeric`, and the fewest that a quotient has.
+/// The places of a plain `numeric`, and the fewest that a column of quotients has.
 pub const PLAIN_SCALE: i8 = 16;
 /// Stands in for PostgreSQL's `numeric` without a precision, whose scale varies from value to value.
 pub const NUMERIC: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, PLAIN_SCALE);
@@ -191,13 +191,29 @@ pub const NUMERIC: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, PLA
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
     pub data_type: DataType,
-    /// Whether a number is rounded to the column's scale, which is so only if the user chose that scale. If not, a
-    /// number with more digits is an error.
-    pub may_round: bool,
-    /// Whether a product or a quotient is rounded even so.
-    pub may_round_computed: bool,
+    pub rounds: Rounds,
     /// What a client is asked to send for the column.
     pub parameter_type: DataType,
+}
+
+/// Which numbers are rounded to a column's scale. For any other, to have more places is an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rounds {
+    /// Nobody declared the scale.
+    Nothing,
+    /// The scale was declared for a query's quotients. Given digits, and their sums and products, must fit.
+    Quotients,
+    /// The scale is of unknown origin. The binder chooses one of the other states, by how the value is computed.
+    Computed,
+    /// A user declared the scale.
+    Everything,
+}
+
+impl Assignment {
+    /// Whether even digits that somebody gave are rounded.
+    pub fn may_round(&self) -> bool {
+        self.rounds == Rounds::Everything
+    }
 }
 
 /// Whether a type has the digits of plain `numeric` anywhere in it.

@@ -25,6 +25,7 @@ pub struct Database {
     revoker: Arc<Revoker>,
     _revoking: Arc<AbortOnDropHandle<()>>,
     _upgrading: Option<Arc<AbortOnDropHandle<()>>>,
+    _declaring_quotients: Option<Arc<AbortOnDropHandle<()>>>,
     maintenance: Arc<Statuses>,
     _maintaining: Option<Arc<AbortOnDropHandle<()>>>,
     job_runner: Arc<Runner>,
@@ -56,6 +57,7 @@ impl Database {
             revoker,
             _revoking,
             _upgrading: None,
+            _declaring_quotients: None,
             job_runner: Arc::default(),
             _running_jobs: None,
             maintenance: Arc::default(),
@@ -64,9 +66,16 @@ impl Database {
             takes_remote_passwords: false,
         };
         let _upgrading = crate::upgrade::start(database.clone()).await.map(Arc::new);
+        let _declaring_quotients = crate::quotient_columns::start(database.clone()).await.map(Arc::new);
         let _maintaining = Some(Arc::new(spawn(maintenance::run(database.clone()))));
         let running_jobs = spawn(essential(database.job_runner.clone().keep_running(database.clone())));
-        Ok(Self { _upgrading, _running_jobs: Some(Arc::new(running_jobs)), _maintaining, ..database })
+        Ok(Self {
+            _upgrading,
+            _declaring_quotients,
+            _running_jobs: Some(Arc::new(running_jobs)),
+            _maintaining,
+            ..database
+        })
     }
 
     pub fn coordinator(&self) -> &Coordinator {

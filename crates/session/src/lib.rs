@@ -21,6 +21,7 @@ mod pending_commits;
 mod pg_catalog;
 mod plan_cache;
 mod query;
+mod quotient_columns;
 mod redactors;
 mod relations;
 mod resumption;

@@ -79,7 +79,6 @@ impl Session {
     ) -> Result<(Arc<Plan>, Pinned)> {
         let (mut context, pinned, rows_charge) = self.context_for(handle, statement, parameters).await?;
         context.shows_exact_numbers = self.shows_exact_numbers;
-        context.destination = crossdock_sql::Destination::Client;
         let entry = key_of("plan of a statement", statement, &context);
         let plan = match self.recall::<Arc<Plan>>(entry, statement, &context) {
             Some(plan) => {

@@ -137,7 +137,7 @@ impl PostgresType {
         /// PostgreSQL adds the size of a value's header to a length, and to a number's digits.
         const HEADER_BYTES: i32 = 4;
         const ALL_INTERVAL_FIELDS: i32 = 0x7fff << 16;
-        match (sql_type.modifier, innermost(&sql_type.data_type)) {
+        match (sql_type.modifier, &crossdock_plan::with_fixed_scales(innermost(&sql_type.data_type))) {
             _ if Self::of(&sql_type.data_type) == Self::TEXT => -1,
             (Some(TypeModifier::Length(length)), _) => {
                 i32::try_from(length.saturating_add(HEADER_BYTES as u64)).unwrap_or(-1)

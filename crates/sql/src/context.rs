@@ -60,10 +60,9 @@ pub struct Context {
 /// Where a result goes, which decides what becomes of a number with more places than its column.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Destination {
-    /// Also a Parquet file.
+    /// A table, a Parquet file or an Arrow client.
     #[default]
-    Table,
-    Client,
+    Decimals,
     /// CSV or JSON, which can hold any number.
     TextFile,
 }

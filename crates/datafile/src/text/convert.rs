@@ -30,7 +30,7 @@ pub enum Conversion<'a> {
 
 impl Conversion<'_> {
     pub fn into_column(column: &TableColumn) -> Self {
-        Self::Stored { may_round: column.assignment().may_round }
+        Self::Stored { may_round: column.assignment().may_round() }
     }
 
     pub fn of_text(self, texts: &StringViewArray, target: &DataType) -> Result<ArrayRef> {

@@ -4,19 +4,21 @@
 
 use std::ops::Range;
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, NullBufferBuilder};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
-use crossdock_plan::Numeric;
-use crossdock_plan::number::{Number, Numbers, NumbersBuilder, Small};
+use crossdock_plan::number::{Mark, Number, Numbers, NumbersBuilder, Small};
+use crossdock_plan::{Exactness, Numeric, PLAIN_SCALE};
 use crossdock_protocol::Result;
 
 use super::count::Count;
 use super::words::{Words, prefetch_states};
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 use crate::cast::cast;
-use crate::kernels::numeric::collect;
-use crate::kernels::tiny_terms;
+use crate::kernels::marks::Source;
+
+/// The type of the sums here, whose marks a cast to the call's type leaves as they are.
+const SUM_TYPE: Numeric = Numeric::new(PLAIN_SCALE, Exactness::Residual);
 
 #[derive(Clone, Copy)]
 pub(super) enum Statistic {
@@ -45,8 +47,9 @@ struct Total {
     scale: u32,
     /// What did not fit 128 bits.
     set_aside: Option<Box<Number>>,
-    /// See [`tiny_terms`].
-    has_tiny_term: bool,
+    /// The greatest mark that a term gives to an inexact sum.
+    term_mark: Mark,
+    has_inexact_term: bool,
 }
 
 impl Total {
@@ -56,6 +59,10 @@ impl Total {
 
     fn number(&self) -> Number {
         self.set_aside.iter().fold(self.small().into(), |small, rest| rest.plus(&small))
+    }
+
+    fn mark(&self) -> Mark {
+        if self.has_inexact_term { self.term_mark } else { Mark::Exact }
     }
 
     fn heap_bytes(&self) -> usize {
@@ -95,21 +102,22 @@ impl Totals {
         self.add_each(groups, wanted, |row| terms.small(row), |row| terms.get(row));
     }
 
-    fn note_tiny_terms(
-        &mut self,
-        terms: &ArrayRef,
-        groups: &[u32],
-        wanted: Option<&BooleanBuffer>,
-    ) -> Result<()> {
-        if let Some(tiny) = tiny_terms::of_rows(terms)? {
-            for_each_row(groups, wanted, |row, group| self.groups[group].has_tiny_term |= tiny.value(row));
-        }
-        Ok(())
-    }
-
-    /// `sums` are those of the groups from `first_group` on.
-    fn with_marks(&self, sums: ArrayRef, first_group: usize) -> Result<ArrayRef> {
-        tiny_terms::marked(sums, |row| self.groups[first_group + row].has_tiny_term)
+    /// `terms` have an inexact type.
+    fn note_marks(&mut self, terms: Source, groups: &[u32], wanted: Option<&BooleanBuffer>) {
+        for_each_row(
+            groups,
+            wanted,
+            #[inline(always)]
+            |row, group| {
+                let (total, mark) = (&mut self.groups[group], terms.mark_as_term(row));
+                if mark > total.term_mark {
+                    total.term_mark = mark;
+                }
+                if !total.has_inexact_term && terms.mark(row) != Mark::Exact {
+                    total.has_inexact_term = true;
+                }
+            },
+        );
     }
 
     /// Adds each wanted row's term, which is what `small` gives if that can hold it, and in any case what `general` does.
@@ -137,15 +145,15 @@ impl Totals {
         );
     }
 
-    fn states(&self, groups: Range<usize>) -> Result<ArrayRef> {
+    fn states(&self, groups: Range<usize>) -> ArrayRef {
         let mut builder = NumbersBuilder::with_capacity(groups.len());
-        for total in &self.groups[groups.clone()] {
+        for total in &self.groups[groups] {
             match total.set_aside {
-                Some(_) => builder.push(&total.number()),
-                None => builder.push_small(total.small()),
+                Some(_) => builder.push_marked(&total.number(), total.mark()),
+                None => builder.push_small_marked(total.small(), total.mark()),
             }
         }
-        self.with_marks(builder.finish(Numeric::EXACT, None), groups.start)
+        builder.finish(SUM_TYPE, None)
     }
 }
 
@@ -222,14 +230,16 @@ impl Function for NumericSum {
         groups: &[u32],
         filter: Option<&BooleanBuffer>,
     ) -> Result<()> {
-        let is_fixed = matches!(inputs[0].data_type(), DataType::Decimal128(_, 0..));
+        let input_type = inputs[0].data_type();
+        let is_readable =
+            matches!(input_type, DataType::Decimal128(_, 0..)) || Numeric::of(input_type).is_some();
         let values =
-            if is_fixed { inputs[0].clone() } else { cast(&inputs[0], &Numeric::EXACT.data_type())? };
+            if is_readable { inputs[0].clone() } else { cast(&inputs[0], &Numeric::EXACT.data_type())? };
         let terms = Numbers::of(&values)?;
         let wanted = wanted_rows(&inputs[..1], filter);
         self.totals[0].add_all(terms, groups, wanted.as_ref());
-        if matches!(self.statistic, Statistic::Sum) {
-            self.totals[0].note_tiny_terms(&inputs[0], groups, wanted.as_ref())?;
+        if Numeric::of_operand(input_type).exactness != Exactness::Exact {
+            self.totals[0].note_marks(Source::of(&inputs[0])?, groups, wanted.as_ref());
         }
         if let Some(squares) = self.totals.get_mut(1) {
             let small = |row| terms.small(row).and_then(|term| term.times(term));
@@ -240,11 +250,8 @@ impl Function for NumericSum {
 
     fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
         for (totals, state) in self.totals.iter_mut().zip(&states[1..]) {
-            let sums = Numbers::of(state)?;
-            totals.add_all(sums, groups, None);
-            for row in (0..groups.len()).filter(|&row| sums.has_tiny_term(row)) {
-                totals.groups[groups[row] as usize].has_tiny_term = true;
-            }
+            totals.add_all(Numbers::of(state)?, groups, None);
+            totals.note_marks(Source::of(state)?, groups, None);
         }
         self.count.merge(words, states, groups)
     }
@@ -252,16 +259,27 @@ impl Function for NumericSum {
     fn states(&mut self, words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
         let mut states = self.count.states(words, groups.clone())?;
         for totals in &self.totals {
-            states.push(totals.states(groups.clone())?);
+            states.push(totals.states(groups.clone()));
         }
         Ok(states)
     }
 
     fn results(&mut self, mut words: Words, groups: Range<usize>) -> Result<ArrayRef> {
-        // The caller casts these to the call's type. That must not take the digits of an average for given ones.
-        let results =
-            collect(groups.clone().map(|group| self.result(group, *words.first(group))), Numeric::INEXACT)?;
-        self.totals[0].with_marks(results, groups.start)
+        let mut results = NumbersBuilder::with_capacity(groups.len());
+        let mut nulls = NullBufferBuilder::new(0);
+        for group in groups {
+            let total = &self.totals[0].groups[group];
+            let mark = match self.statistic {
+                Statistic::Sum => total.mark(),
+                // An average is a quotient, so it keeps no given places. But those may be all of a tiny term.
+                Statistic::Average => total.term_mark.min(Mark::TinyTerm),
+                Statistic::Variance { .. } => Mark::Rounded,
+            };
+            let result = self.result(group, *words.first(group))?;
+            nulls.append(result.is_some());
+            results.push_marked(&result.unwrap_or_default(), mark);
+        }
+        Ok(results.finish(SUM_TYPE, nulls.finish()))
     }
 
     fn clear(&mut self) {

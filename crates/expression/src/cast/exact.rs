@@ -6,15 +6,12 @@
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::datatypes::{DataType, Field, Float64Type, Int64Type};
-use crossdock_plan::{Extension, Numeric, PLAIN_SCALE, matching_members, type_name};
+use crossdock_plan::{Extension, Numeric, Rounds, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::moment::{Reading, parse_timestamp};
 use super::{Zone, canonical_type, cast, shown, try_cast};
 use crate::kernels::temporal::DAY_MICROSECONDS;
-
-/// A float that is rounded to become a plain `numeric` must keep seven digits.
-const MIN_ROUNDED_UNITS: f64 = 1e6;
 
 /// As [`cast`], but a value that would not arrive whole is an error. With `may_round`, a fraction may still be
 /// rounded to the digits that `target` has after its point.
@@ -24,13 +21,17 @@ pub fn cast_exactly(array: &ArrayRef, target: &DataType, may_round: bool) -> Res
     Ok(converted)
 }
 
-/// As [`cast_exactly`], but a product of stored values is rounded as a quotient is.
-pub fn cast_for_client(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+/// As [`cast_exactly`], but an inexact `numeric` is rounded, and so is a float.
+pub fn cast_rounding_quotients(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
     let converted = cast(array, target)?;
     for_each_leaf(array, &converted, &|given, converted| match Numeric::of(given.data_type()) {
         Some(numeric) if converted.data_type().is_decimal() => {
-            let lost = super::numeric::first_cut_number(given, numeric, converted, true)?;
+            let lost = super::numeric::first_cut_number(given, numeric, converted, Rounds::Quotients)?;
             lost.map_or(Ok(()), |row| Err(not_whole(&given.slice(row, 1), converted.data_type())))
+        }
+        None if given.data_type().is_floating() && converted.data_type().is_decimal() => {
+            cast_rounding_quotients(&cast(given, &Numeric::INEXACT.data_type())?, converted.data_type())
+                .map(drop)
         }
         _ => check(given, converted, false),
     })?;
@@ -76,11 +77,11 @@ fn check(given: &ArrayRef, converted: &ArrayRef, may_round: bool) -> Result<()> 
                 && target.is_decimal()
                 && !may_round =>
             {
-                super::numeric::first_cut_number(given, numeric, converted, false)?
+                super::numeric::first_cut_number(given, numeric, converted, Rounds::Nothing)?
             }
             _ if Numeric::of(source).is_some() && target.is_integer() => {
                 let whole = cast(converted, &DataType::Decimal128(38, 0))?;
-                super::numeric::first_cut_number(given, Numeric::EXACT, &whole, false)?
+                super::numeric::first_cut_number(given, Numeric::EXACT, &whole, Rounds::Nothing)?
             }
             _ if Extension::of(source).or(Extension::of(target)).is_some() => None,
             DataType::Utf8View => first_cut_text(given.as_string_view(), converted, may_round)?,
@@ -212,10 +213,7 @@ fn first_changed_value(given: &ArrayRef, converted: &ArrayRef, may_round: bool) 
         (float @ (Float32 | Float64), &Decimal128(_, scale)) => first_float(&|value| {
             // As in PostgreSQL, a float stands for as many digits as it is sure of.
             let places = if *float == Float32 { 5 } else { 14 };
-            // Like a cast to plain `numeric`, such a column may round the last of them.
-            let keeps_enough =
-                scale >= PLAIN_SCALE && value.abs() * 10_f64.powi(scale.into()) >= MIN_ROUNDED_UNITS;
-            keeps_enough || fits_scale(&format!("{value:.places$e}"), scale)
+            fits_scale(&format!("{value:.places$e}"), scale)
         }),
         (Float32 | Float64, integer) if integer.is_integer() => first_float(&|value| value.fract() == 0.0),
         // A decimal without a fraction may be an id, as an integer may.
@@ -235,8 +233,8 @@ fn not_whole(value: &ArrayRef, target: &DataType) -> Error {
     let error = kind.with(format!("type {} cannot hold all of the value \"{text:.200}\"", type_name(target)));
     match target {
         DataType::Decimal128(_, scale) => error.with_hint(format!(
-            "Round it first, with round(value, {scale}), or declare the column as numeric(precision, scale). \
-             ALTER COLUMN ... TYPE does that for a table, or gives it the 16 places of a plain numeric."
+            "Round it first, with round(value, {scale}). Or declare the column as numeric(precision, scale), which rounds. \
+             ALTER COLUMN ... TYPE {} does that for a table.", type_name(target)
         )),
         _ => error,
     }

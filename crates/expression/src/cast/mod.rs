@@ -27,16 +27,16 @@ use arrow::datatypes::{
 use crossdock_plan::{Extension, is_marked_as_uuid, map_of, map_parts, matching_members, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
 pub use escapes::check_escapes;
-pub use exact::{cast_exactly, cast_for_client, cast_with_all_digits, has_digits, has_nanoseconds};
+pub use exact::{cast_exactly, cast_rounding_quotients, cast_with_all_digits, has_digits, has_nanoseconds};
 pub use extension::unwrapped;
 pub(crate) use extension::{with_padding, wrapped};
 pub use foreign::{check_map_keys, finer_than_microseconds, refuse_finer_times, refuse_invalid_values};
 pub use growth::{cast_bytes, parsing_bytes};
 pub use infinity::{is_infinite_date, is_infinite_timestamp};
 pub use moment_text::{write_date, write_timestamp};
+pub(crate) use numeric::cast_for_text_file;
 pub(crate) use numeric::nearest_double;
 pub use numeric::parse_numeric;
-pub(crate) use numeric::{cast_for_text_file, is_too_small_for_clients};
 pub(crate) use parse::{parse_escaped_bytes, parse_hex};
 pub use spelling::plain_spelling;
 pub use text::shown;

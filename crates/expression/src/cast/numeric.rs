@@ -5,9 +5,8 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
-use crossdock_plan::Exactness::{Product, Residual, SumOfProducts};
-use crossdock_plan::number::{GivenPlaces, Number, Numbers, NumbersBuilder, Rounding, Small};
-use crossdock_plan::{Exactness, Extension, Numeric, PLAIN_SCALE};
+use crossdock_plan::number::{Mark, Number, Numbers, NumbersBuilder, Rounding, Small};
+use crossdock_plan::{Exactness, Extension, Numeric, PLAIN_SCALE, Rounds};
 use crossdock_protocol::{ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
@@ -15,23 +14,13 @@ use super::number::{decimal_to_float, in_scientific_form, leading_digits};
 use super::{OnFailure, convert, parse, plain_spelling, text, unfit, unwrapped, wrapped};
 use crate::kernels::decimal::Shape;
 use crate::kernels::numeric::{collect, map_rows, map_values};
-use crate::kernels::{given_places, out_of_range};
-
-/// An inexact value that is rounded must keep five digits. With 16 places, that leaves room for a cent's share of ten billion.
-const MIN_ROUNDED_UNITS: u128 = 10_000;
+use crate::kernels::{marks, out_of_range};
 
 pub(super) fn from_numeric(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result<ArrayRef> {
     let numbers = Numbers::of(array)?;
     let rows = (0..array.len()).map(|row| array.is_valid(row).then_some(row));
     let converted: ArrayRef = match target {
-        _ if let Some(numeric) = Numeric::of(target) => {
-            match Numeric::of_operand(array.data_type()).exactness {
-                Product | SumOfProducts if numeric.exactness >= Exactness::Inexact => {
-                    given_places::inherit_from_products(retyped(array, numeric)?, array)?
-                }
-                _ => given_places::inherit(retyped(array, numeric)?, &[array])?,
-            }
-        }
+        _ if let Some(numeric) = Numeric::of(target) => marks::inherit(retyped(array, numeric)?, array)?,
         DataType::Decimal128(..) => {
             let shape = Shape::of(target)?;
             let decimal =
@@ -92,9 +81,7 @@ pub(super) fn to_numeric(array: &ArrayRef, numeric: Numeric, on_failure: OnFailu
     let target = &numeric.data_type();
     // As in PostgreSQL, a float stands for the digits that it is sure of.
     let converted = match array.data_type() {
-        DataType::Decimal128(..) => {
-            given_places::inherit(map_values(array, target, Some, |number| number)?, &[array])?
-        }
+        DataType::Decimal128(..) => marks::inherit(map_values(array, target, Some, |number| number)?, array)?,
         DataType::Utf8View if numeric.exactness >= Exactness::Inexact => {
             return from_numeric(&to_numeric(array, Numeric::EXACT, on_failure)?, target, on_failure);
         }
@@ -146,22 +133,22 @@ fn read_each(
     builder.finish(numeric, Some(NullBuffer::new(is_read)).filter(|nulls| nulls.null_count() > 0))
 }
 
-/// Finds the first of the `given` numbers that lost digits to become one of `decimals`, though it was exact.
-/// An inexact one may be rounded, but to leave it few digits is an error.
+/// Finds the first of the `given` numbers that lost digits to become one of `decimals`, though the column `rounds` no
+/// such number. A quotient that has become zero is an error.
 pub(super) fn first_cut_number(
     given: &ArrayRef,
     numeric: Numeric,
     decimals: &ArrayRef,
-    rounds_products: bool,
+    rounds: Rounds,
 ) -> Result<Option<usize>> {
     let scale = Shape::of(decimals.data_type())?.scale;
     let numbers = Numbers::of(given)?;
     for (row, units) in decimals.as_primitive::<Decimal128Type>().iter().enumerate() {
         let Some(units) = units else { continue };
-        match loss(numbers, row, numeric, Small { units, scale: scale as u32 }, rounds_products) {
+        match loss(numbers, row, numeric, Small { units, scale: scale as u32 }, rounds) {
             None => {}
-            Some(Loss::ExactDigits) => return Ok(Some(row)),
-            Some(Loss::NearlyAll) => {
+            Some(Loss::Digits) => return Ok(Some(row)),
+            Some(Loss::WholeQuotient) => {
                 return Err(ErrorKind::OutOfRange.with("numeric value is too small to hold").with_hint(format!(
                     "This value can have only {scale} digits after the point here. Use round(value, {scale}), or cast it to double precision."
                 )));
@@ -171,56 +158,40 @@ pub(super) fn first_cut_number(
     Ok(None)
 }
 
-/// Whether an Arrow client is refused the number in `row`, since rounding would leave it too few digits.
-#[inline(always)]
-pub(crate) fn is_too_small_for_clients(numbers: Numbers, row: usize, numeric: Numeric) -> bool {
-    let scale = numeric.scale as u32;
-    // Spares most rows the division. Each place that is rounded away takes under four bits.
-    let keeps_enough = |small: Small| {
-        small.scale <= scale
-            || small.units.unsigned_abs().unbounded_shr(4 * (small.scale - scale)) >= MIN_ROUNDED_UNITS
-    };
-    !numbers.small(row).is_some_and(keeps_enough)
-        && units_at(numbers, row, scale.into()).is_some_and(|units| {
-            matches!(loss(numbers, row, numeric, Small { units, scale }, true), Some(Loss::NearlyAll))
-        })
-}
-
 enum Loss {
-    ExactDigits,
-    NearlyAll,
+    /// Digits that may not be rounded.
+    Digits,
+    /// All of a value that may be rounded.
+    WholeQuotient,
 }
 
 /// `None` if `kept` may stand for the number in `row`.
 #[inline(always)]
-fn loss(numbers: Numbers, row: usize, numeric: Numeric, kept: Small, rounds_products: bool) -> Option<Loss> {
+fn loss(numbers: Numbers, row: usize, numeric: Numeric, kept: Small, rounds: Rounds) -> Option<Loss> {
     let is_whole = || {
         let quick = numbers.small(row).and_then(|small| small.compare(kept));
         quick.unwrap_or_else(|| numbers.get(row).compare(&kept.into())).is_eq()
     };
-    let may_round = match numeric.exactness {
-        Exactness::Exact | Exactness::Stored => false,
-        Product | SumOfProducts => rounds_products,
-        Exactness::Inexact | Residual | Exactness::Floating => kept.scale >= PLAIN_SCALE as u32,
-        Exactness::Mixed => kept.scale >= numeric.scale as u32,
+    let is_all_exact = rounds == Rounds::Nothing || numeric.exactness == Exactness::Exact;
+    let loss = match if is_all_exact { Mark::Exact } else { numbers.mark(row) } {
+        Mark::Exact => Loss::Digits,
+        Mark::GivenPlaces(places) if places > kept.scale => Loss::Digits,
+        // Fewer places than a computed column has are somebody's choice, as cents are.
+        _ if kept.units != 0 || kept.scale < PLAIN_SCALE as u32 => return None,
+        Mark::Rounded if numeric.exactness == Exactness::Residual => return None,
+        _ => Loss::WholeQuotient,
     };
-    let allows = |places: GivenPlaces| places.count <= kept.scale || places.is_product && rounds_products;
-    let may_round = may_round && numbers.given_places(row).is_none_or(allows);
-    let may_have_cancelled =
-        numeric.exactness == Residual || numeric.exactness == SumOfProducts && !numbers.has_tiny_term(row);
-    let is_tiny = kept.units.unsigned_abs() < MIN_ROUNDED_UNITS && !may_have_cancelled;
-    let is_enough = may_round && !is_tiny || is_whole();
-    (!is_enough).then_some(if may_round { Loss::NearlyAll } else { Loss::ExactDigits })
+    (!is_whole()).then_some(loss)
 }
 
 /// Gives each number the digits that a table would hold, or all of them if a table would refuse it.
 pub(crate) fn cast_for_text_file(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
     let Some(numeric) = Numeric::of(target) else { return super::cast(array, target) };
     let numbers = Numbers::of(array)?;
+    let scale = numeric.fixed_scale();
     let rounded = |row| {
-        let kept =
-            Small { units: units_at(numbers, row, numeric.scale.into())?, scale: numeric.scale as u32 };
-        loss(numbers, row, numeric, kept, false).is_none().then_some(kept)
+        let kept = Small { units: units_at(numbers, row, scale.into())?, scale: scale as u32 };
+        loss(numbers, row, numeric, kept, Rounds::Quotients).is_none().then_some(kept)
     };
     map_rows(array.len(), array.nulls().cloned(), target, rounded, |row| Ok(numbers.get(row)))
 }
@@ -234,7 +205,7 @@ pub fn parse_numeric(text: &str) -> Result<ScalarValue> {
     {
         return Ok(ScalarValue::Decimal128(Some(units), precision as u8, scale as i8));
     }
-    // No column holds this number. One place more than a plain `numeric` has keeps it from being rounded into one.
-    let numeric = Numeric::new(number.scale.min(PLAIN_SCALE as u32 + 1) as i8, Exactness::Exact);
+    // No column holds this number, so it need not ask for more places than a plain `numeric` has.
+    let numeric = Numeric::EXACT.with_scale(number.scale.min(PLAIN_SCALE as u32) as i8);
     crate::only_value(collect([Ok(Some(number))].into_iter(), numeric)?)
 }

@@ -84,13 +84,19 @@ fn sum_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
         Int64 | UInt64 => Decimal128(38, 0),
         Decimal128(_, scale) => Decimal128(38, *scale),
         integer if integer.is_integer() => Int64,
-        other if let Some(term) = Numeric::of(other) => term.plus(term).data_type(),
+        other if let Some(term) = Numeric::of(other) => term.plus(term).with_whole_digits(None).data_type(),
         _ => Float64,
     }
 }
 
-fn average_type(types: &[DataType], constants: &[Option<&ScalarValue>]) -> DataType {
-    if types[0].is_floating() { Float64 } else { Numeric::inexact([&sum_type(types, constants)]).data_type() }
+/// An average needs no more room than its terms.
+fn average_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
+    if types[0].is_floating() {
+        return Float64;
+    }
+    let term = Numeric::of_operand(&types[0]);
+    let sum = term.plus(term).with_whole_digits(term.whole_digits());
+    Numeric::inexact([&sum.data_type()]).with_whole_digits(term.whole_digits()).data_type()
 }
 
 fn variance_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {

@@ -12,11 +12,11 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
 use super::calendar::with_second_digits;
-use super::numeric::{map_numerics, trim_scales};
+use super::numeric::{map_numerics, stored_quotients, trim_scales};
 use super::signature::Parameter::{Any, Integer, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
-use crate::cast::{cast, cast_exactly, cast_for_client, cast_for_text_file, unwrapped, with_padding};
+use crate::cast::{cast, cast_exactly, cast_for_text_file, cast_rounding_quotients, unwrapped, with_padding};
 
 /// `(value, length)`: a cast to `varchar(length)`, or to an array of that.
 pub const AS_VARCHAR: &str = "cast.varchar";
@@ -32,11 +32,13 @@ pub const WITH_PADDING: &str = "cast.with_padding";
 pub const WITH_SECOND_DIGITS: &str = "cast.second_digits";
 /// `(value)`: the numbers that a table holds as plain `numeric`, at any depth, without the zeros that pad them.
 pub const FROM_STORED_NUMERIC: &str = "cast.stored_numeric";
+/// `(value)`: the numbers that a table holds in a column of quotients.
+pub const FROM_STORED_QUOTIENT: &str = "cast.stored_quotient";
 /// `(value)`: a cast that fails rather than round.
 pub const EXACT_CAST: &str = "cast.exact";
-/// `(value)`: the same for a result that is only shown, in which a product may be rounded.
-pub const CLIENT_CAST: &str = "cast.for_client";
-/// `(value)`: gives numbers the digits that [`EXACT_CAST`] would, and leaves those whole that it would refuse.
+/// `(value)`: a cast that rounds inexact numbers, and fails rather than round any other.
+pub const QUOTIENT_CAST: &str = "cast.round_quotients";
+/// `(value)`: gives numbers the digits that [`QUOTIENT_CAST`] would, and leaves those whole that it would refuse.
 pub const TEXT_FILE_CAST: &str = "cast.for_text_file";
 /// `(value, column name, length)`: applies [`within`]. Without a length, the limit is that of a `smallint`.
 pub const WITHIN_LIMIT: &str = "cast.within_limit";
@@ -84,12 +86,16 @@ pub(super) fn all() -> Vec<Function> {
             [overload(&[Any], SAME, |values| trim_scales(&values.first()?, &values.result))],
         ),
         builtin(
+            FROM_STORED_QUOTIENT,
+            [overload(&[Any], SAME, |values| stored_quotients(&values.first()?, &values.result))],
+        ),
+        builtin(
             EXACT_CAST,
             [overload(&[Any], SAME, |values| cast_exactly(&values.first()?, &values.result, false))],
         ),
         builtin(
-            CLIENT_CAST,
-            [overload(&[Any], SAME, |values| cast_for_client(&values.first()?, &values.result))],
+            QUOTIENT_CAST,
+            [overload(&[Any], SAME, |values| cast_rounding_quotients(&values.first()?, &values.result))],
         ),
         builtin(
             TEXT_FILE_CAST,

@@ -113,10 +113,11 @@ pub(super) fn result_bytes(
         ("extension", _) if !matches!(Extension::of(result), Some(Extension::Char(_))) => 0,
         (
             "extension"
-            | super::CLIENT_CAST
+            | super::QUOTIENT_CAST
             | super::TEXT_FILE_CAST
             | super::EXACT_CAST
-            | super::FROM_STORED_NUMERIC,
+            | super::FROM_STORED_NUMERIC
+            | super::FROM_STORED_QUOTIENT,
             [value],
         ) => cast_bytes(&value.array, result) as i128,
         ("get_field", _) => 0,

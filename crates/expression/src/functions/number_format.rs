@@ -323,7 +323,7 @@ pub(super) fn format(arguments: &Arguments) -> Result<ArrayRef> {
 pub(super) fn parsed_type(_: &[DataType], constants: &[Option<&ScalarValue>]) -> DataType {
     let template = constants[1].and_then(|source| Template::parse(source.try_as_str()??).ok());
     let scale = template.map_or(Numeric::EXACT.scale, |template| template.scale().min(38) as i8);
-    Numeric { scale, ..Numeric::EXACT }.data_type()
+    Numeric::EXACT.with_scale(scale).data_type()
 }
 
 pub(super) fn parse(arguments: &Arguments) -> Result<ArrayRef> {

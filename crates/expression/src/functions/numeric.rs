@@ -10,13 +10,13 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
 use super::signature::Returns;
-use crate::kernels::given_places;
+use crate::kernels::marks;
 use crate::kernels::numeric::{map_rows, map_values};
 use crate::stop;
 
-/// The type of a quotient, an average, a power or a logarithm.
+/// The type of a power or a logarithm.
 pub(super) const INEXACT: Returns = Returns::Computed(|types, _| Numeric::inexact(types).data_type());
-pub(super) const WHOLE: Returns = Returns::Computed(|_, _| Numeric::of_operand(&DataType::Int64).data_type());
+pub(super) const WHOLE: Returns = Returns::Computed(|_, _| Numeric::EXACT.with_scale(0).data_type());
 
 /// A row has what `quick` gives, or else what `general` does. A function of one argument is given it twice.
 pub(super) fn apply(
@@ -36,7 +36,7 @@ pub(super) fn abs(arguments: &Arguments) -> Result<ArrayRef> {
     let quick = |value: Small| Some(Small { units: value.units.checked_abs()?, ..value });
     let values = arguments.first()?;
     let sizes = map_values(&values, &arguments.result, quick, |value| value.abs())?;
-    given_places::inherit(sizes, &[&values])
+    marks::inherit(sizes, &values)
 }
 
 pub(super) fn sign(arguments: &Arguments) -> Result<ArrayRef> {
@@ -55,7 +55,7 @@ pub(super) fn round(arguments: &Arguments, rounding: Rounding) -> Result<ArrayRe
         |row| numbers.small(value.index(row))?.rounded(places(row), rounding),
         |row| Ok(numbers.get(value.index(row)).rounded(places(row), rounding)),
     )?;
-    given_places::inherit(rounded, &[&value.array])
+    marks::inherit(rounded, &value.array)
 }
 
 pub(super) fn factorial(arguments: &Arguments) -> Result<ArrayRef> {
@@ -116,6 +116,11 @@ pub(super) fn trim_scales(array: &ArrayRef, target: &DataType) -> Result<ArrayRe
             |value: Small| value.trimmed_from(most_places.get()).or_else(|| value.trimmed().inspect(note));
         map_values(array, target, quick, Number::trimmed)
     })
+}
+
+/// Makes inexact numbers of the decimals in a column of quotients. They keep the column's scale.
+pub(super) fn stored_quotients(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    map_numerics(array, target, |array, target| map_values(array, target, Some, |number| number))
 }
 
 /// Has `convert` make each part of `target`, at any depth, that is a [`Numeric`] there or in `array`.

@@ -16,6 +16,7 @@ use super::arguments::Arguments;
 use super::signature::Parameter::{Exact, Integer, Interval, Numeric, Timestamp};
 use super::signature::{Function, Overload, Returns, builtin, overload};
 use crate::cast::Zone;
+use crate::kernels::marks::{self, Source};
 use crate::kernels::temporal::{interval_length, later_by};
 
 const LIST: Returns = Returns::Computed(|types, _| DataType::new_list(types[0].clone(), true));
@@ -89,11 +90,10 @@ fn series<T: ArrowPrimitiveType<Native: Ord>, const COUNT: usize>(
 
 fn numeric_series<const COUNT: usize>(arguments: &Arguments) -> Result<ArrayRef> {
     let [start, stop, step] = [arguments.numbers(0)?, arguments.numbers(1)?, arguments.numbers(2)?];
-    let given_in = |argument: usize| crate::kernels::given_places::of_rows(&arguments.values[argument].array);
-    let given = [given_in(0)?, given_in(2)?];
+    let terms = [Source::of(&arguments.values[0].array)?, Source::of(&arguments.values[2].array)?];
     let builder = RefCell::new(NumbersBuilder::with_capacity(0));
     let generate = |row: usize, places: &mut Vec<()>| {
-        let given = crate::kernels::given_places::in_row(given.iter().flatten(), row);
+        let mark = marks::of_sum(terms, row);
         let [mut value, stop, step] = [start(row), stop(row), step(row)];
         if step.is_zero() {
             return Err(zero_step());
@@ -103,7 +103,7 @@ fn numeric_series<const COUNT: usize>(arguments: &Arguments) -> Result<ArrayRef>
                 break;
             }
             crate::stop::check()?;
-            builder.borrow_mut().push_with_given_places(&value, given);
+            builder.borrow_mut().push_marked(&value, mark);
             places.push(());
             value = value.plus(&step);
         }

@@ -5,8 +5,8 @@ pub mod choose;
 mod compare;
 pub mod decimal;
 mod division;
-pub mod given_places;
 pub mod joined_text;
+pub mod marks;
 pub mod membership;
 pub mod narrow;
 pub mod numeric;
@@ -16,7 +16,6 @@ pub mod rectangular;
 mod substrings;
 pub mod temporal;
 pub mod text;
-pub mod tiny_terms;
 
 use std::cell::Cell;
 use std::sync::Arc;

@@ -12,7 +12,7 @@ use crossdock_plan::number::{Number, Numbers, NumbersBuilder, Small};
 use crossdock_protocol::Result;
 
 use super::division::Divided;
-use super::given_places;
+use super::marks;
 use crate::value::Pair;
 
 /// Builds an array of type `result`. A row that is not null has what `quick` gives, or else what `general` does.
@@ -62,7 +62,7 @@ pub fn collect(numbers: impl Iterator<Item = Result<Option<Number>>>, result: Nu
 pub fn negate(array: &ArrayRef) -> Result<ArrayRef> {
     let quick = |value| Small::default().minus(value);
     let negated = map_values(array, array.data_type(), quick, |value| Number::default().minus(&value))?;
-    given_places::inherit(negated, &[array])
+    marks::inherit(negated, array)
 }
 
 /// Each operand is a decimal or a [`Numeric`].
@@ -78,7 +78,7 @@ pub fn arithmetic(operator: BinaryOperator, pair: Pair, result: &DataType) -> Re
         Divide => combine(pair, result, Small::quotient, Number::quotient),
         _ => combine(pair, result, Small::remainder, Number::remainder),
     }?;
-    if operator == Divide { Ok(computed) } else { given_places::inherit(computed, &sources) }
+    marks::of_arithmetic(computed, operator, sources)
 }
 
 fn combine(

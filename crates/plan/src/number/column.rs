@@ -2,8 +2,7 @@
 //!
 //! A value's bytes are its scale, in two bytes with the high one first, and then its units, signed and with the low
 //! byte first. Units of up to 23 digits take ten bytes, so that the whole value lies inside its view.
-//! The scale needs ten bits. The six above them hold the value's [given places](Numbers::given_places), or say that it
-//! [has a tiny term](Numbers::has_tiny_term).
+//! The scale needs ten bits. The six above them hold the value's [`Mark`].
 //!
 //! A value also has a *key*, whose bytes are equal and sort as the numbers do: a tag for its sign, the place of its point,
 //! and its digits without trailing zeros, two to a byte. No scale begins with such a tag, so a key can be read as a value.
@@ -26,10 +25,8 @@ const UNITS_SHIFT: u32 = 48;
 const MAX_LENGTH: u32 = 2 * MAX_DIGITS;
 
 const SCALE_BITS: u32 = 10;
-/// Given places are counted from a plain `numeric`'s, and only up to this many, which no column has.
-const MAX_EXTRA_PLACES: u32 = 30;
-/// No count of given places has this mark.
-const TINY_TERM_MARK: u32 = 1;
+/// Given places are counted only up to this many, which no column has.
+const MAX_GIVEN_PLACES: u32 = 39;
 
 const RECENT_KEYS: usize = 1024;
 
@@ -37,19 +34,33 @@ const NEGATIVE: u8 = 0xfd;
 const ZERO: u8 = 0xfe;
 const POSITIVE: u8 = 0xff;
 
-/// The places of an inexact value that are exact all the same.
-#[derive(Clone, Copy)]
-pub struct GivenPlaces {
-    /// More than a plain `numeric` has.
-    pub count: u32,
-    /// Whether they come only from products of stored values, which an Arrow client gets rounded.
-    pub is_product: bool,
+/// What is known of one value of an inexact type. A sum has the greatest of its terms' marks, if one of them is inexact.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    /// The value comes from a quotient, or from another operation that rounds.
+    #[default]
+    Rounded,
+    /// The value is a sum with a term that 16 places would make zero. So it may be tiny though nothing has cancelled.
+    TinyTerm,
+    /// The value is a sum with an exact term of this many places, which are more than 16.
+    GivenPlaces(u32),
+    /// Somebody gave all the value's digits, or it is a sum or a product of such values.
+    Exact,
 }
 
-impl GivenPlaces {
-    /// Those of a value that is made from both.
-    pub fn merged(self, other: Self) -> Self {
-        Self { count: self.count.max(other.count), is_product: self.is_product && other.is_product }
+impl Mark {
+    /// The two bytes that a value with this mark and `scale` begins with.
+    #[inline(always)]
+    fn head(self, scale: u32) -> [u8; 2] {
+        let code = match self {
+            Self::Rounded => 0,
+            Self::TinyTerm => 1,
+            Self::Exact => 2,
+            Self::GivenPlaces(places) => Some(places.min(scale).min(MAX_GIVEN_PLACES))
+                .filter(|&places| places > PLAIN_SCALE as u32)
+                .unwrap_or(0),
+        };
+        ((code << SCALE_BITS | scale) as u16).to_be_bytes()
     }
 }
 
@@ -81,12 +92,13 @@ impl<'a> Numbers<'a> {
             Self::Varying(values) => values,
         };
         let view = values.views()[row];
-        let scale = u32::from(((view >> 32) as u16).swap_bytes());
+        let head = u32::from(((view >> 32) as u16).swap_bytes());
+        let scale = head % (1 << SCALE_BITS);
         let units = match view as u32 {
             INLINE_BYTES => view as i128 >> UNITS_SHIFT,
             _ => i128::from_le_bytes(values.value(row).get(2..)?.try_into().ok()?),
         };
-        (scale <= MAX_DIGITS).then_some(Small { units, scale })
+        (scale <= MAX_DIGITS && head >> 8 < NEGATIVE.into()).then_some(Small { units, scale })
     }
 
     pub fn get(self, row: usize) -> Number {
@@ -104,24 +116,16 @@ impl<'a> Numbers<'a> {
         }
     }
 
-    /// How many places of an inexact value somebody gave, if those are more than a plain `numeric` has.
+    /// Only the values of an inexact type have a mark that means anything.
     #[inline(always)]
-    pub fn given_places(self, row: usize) -> Option<GivenPlaces> {
-        let mark = self.mark(row);
-        let places = GivenPlaces { count: PLAIN_SCALE as u32 + mark / 2, is_product: mark % 2 == 1 };
-        (1..=MAX_EXTRA_PLACES).contains(&(mark / 2)).then_some(places)
-    }
-
-    /// Whether a sum of products has a term that is too small for an Arrow client.
-    #[inline(always)]
-    pub fn has_tiny_term(self, row: usize) -> bool {
-        self.mark(row) == TINY_TERM_MARK
-    }
-
-    #[inline(always)]
-    fn mark(self, row: usize) -> u32 {
-        let Self::Varying(values) = self else { return 0 };
-        u32::from(((values.views()[row] >> 32) as u16).swap_bytes()) >> SCALE_BITS
+    pub fn mark(self, row: usize) -> Mark {
+        let Self::Varying(values) = self else { return Mark::Exact };
+        match u32::from(((values.views()[row] >> 32) as u16).swap_bytes()) >> SCALE_BITS {
+            1 => Mark::TinyTerm,
+            2 => Mark::Exact,
+            places @ 3..=MAX_GIVEN_PLACES => Mark::GivenPlaces(places),
+            _ => Mark::Rounded,
+        }
     }
 
     /// Calls `visit` with a value's units, as signed digits, and its scale.
@@ -200,8 +204,13 @@ impl NumbersBuilder {
     }
 
     #[inline(always)]
-    pub fn push_small(&mut self, Small { units, scale }: Small) {
-        let scale = (scale as u16).to_be_bytes();
+    pub fn push_small(&mut self, small: Small) {
+        self.push_small_marked(small, Mark::Rounded);
+    }
+
+    #[inline(always)]
+    pub fn push_small_marked(&mut self, Small { units, scale }: Small, mark: Mark) {
+        let scale = mark.head(scale);
         if units << UNITS_SHIFT >> UNITS_SHIFT == units {
             let head = u128::from(u16::from_le_bytes(scale)) << 32 | u128::from(INLINE_BYTES);
             return self.views.push((units as u128) << UNITS_SHIFT | head);
@@ -213,27 +222,16 @@ impl NumbersBuilder {
     }
 
     pub fn push(&mut self, number: &Number) {
+        self.push_marked(number, Mark::Rounded);
+    }
+
+    pub fn push_marked(&mut self, number: &Number, mark: Mark) {
         match number.small() {
-            Some(small) => self.push_small(small),
-            None => self.push_long(number, 0),
+            Some(small) => self.push_small_marked(small, mark),
+            None => {
+                self.push_bytes(&[&mark.head(number.scale)[..], &number.units.to_signed_bytes_le()].concat())
+            }
         }
-    }
-
-    /// See [`Numbers::given_places`].
-    pub fn push_with_given_places(&mut self, number: &Number, places: Option<GivenPlaces>) {
-        let Some(GivenPlaces { count, is_product }) = places else { return self.push(number) };
-        let extra_places = (count - PLAIN_SCALE as u32).min(MAX_EXTRA_PLACES);
-        self.push_long(number, 2 * extra_places + u32::from(is_product));
-    }
-
-    /// See [`Numbers::has_tiny_term`].
-    pub fn push_with_tiny_term(&mut self, number: &Number) {
-        self.push_long(number, TINY_TERM_MARK);
-    }
-
-    fn push_long(&mut self, number: &Number, mark: u32) {
-        let head = (mark << SCALE_BITS | number.scale) as u16;
-        self.push_bytes(&[&head.to_be_bytes()[..], &number.units.to_signed_bytes_le()].concat());
     }
 
     fn push_bytes(&mut self, bytes: &[u8]) {

@@ -11,7 +11,7 @@ use std::fmt::{self, Display};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use num_bigint::{BigInt, Sign};
 
-pub use column::{GivenPlaces, Numbers, NumbersBuilder};
+pub use column::{Mark, Numbers, NumbersBuilder};
 pub use small::{Small, checked_product, power_of_ten};
 
 /// On either side of the point. It bounds the time and the memory that one value takes.

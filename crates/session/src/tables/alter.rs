@@ -330,7 +330,7 @@ impl Session {
     }
 
     /// Whether any of the column's values, or of their elements, meets a `condition` on `v`.
-    async fn has_value(
+    pub(crate) async fn has_value(
         &self,
         statement: &Statement,
         table: &Arc<Table>,

@@ -17,7 +17,7 @@ use crossdock_expression::{
 };
 use crossdock_operators::detach_column;
 use crossdock_plan::{
-    Assignment, Extension, TableColumn, TableRef, WriteTarget, batch_of, has_instants, has_part, map_parts,
+    Extension, TableColumn, TableRef, WriteTarget, batch_of, has_instants, has_part, map_parts,
     matching_members, schema_of, type_name,
 };
 use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, Result, StageId, TaskId};
@@ -227,7 +227,8 @@ impl Session {
         let (columns, evaluators, ingestion) = prepare.await?;
         let zone = self.time_zone();
         let local = |column: TableColumn| {
-            let Assignment { data_type, may_round, .. } = column.assignment();
+            let assignment = column.assignment();
+            let (may_round, data_type) = (assignment.may_round(), assignment.data_type);
             LoadColumn {
                 rounds_seconds: column.sql_type.rounds_seconds(),
                 name: column.name,

@@ -106,7 +106,7 @@ impl Session {
         let plan = handle.attend(async {
             let destination = match crossdock_catalog::Export::format_for(&export.url, &export.options)? {
                 FileFormat::Text(_) => Destination::TextFile,
-                _ => Destination::Table,
+                _ => Destination::Decimals,
             };
             let bind =
                 self.bind_with(&handle, &statement, Vec::new(), |context| context.destination = destination);

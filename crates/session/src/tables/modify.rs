@@ -352,7 +352,10 @@ fn fitted(value: &Expression, column: &TableColumn) -> Option<Expression> {
         TypeModifier::Length(most) => Some((WITHIN_LIMIT, vec![name.clone(), (most as i64).into()])),
         TypeModifier::Smallint => Some((WITHIN_LIMIT, vec![name.clone()])),
         TypeModifier::SecondDigits(digits) => Some((WITH_SECOND_DIGITS, vec![i64::from(digits).into()])),
-        TypeModifier::Scale | TypeModifier::InferredScale | TypeModifier::UnknownScale => None,
+        TypeModifier::Scale
+        | TypeModifier::QuotientScale
+        | TypeModifier::InferredScale
+        | TypeModifier::UnknownScale => None,
     });
     let inner = column.inner_limits().into_iter().filter_map(|(path, limit)| {
         let (function, size) = match limit {

@@ -26,15 +26,16 @@ impl Session {
         column: &TableColumn,
     ) -> Result<()> {
         // Another party's catalog would take a file with the old column from a writer that had begun before.
-        if name.origin != Origin::Cluster {
-            return Err(ErrorKind::Unsupported
-                .with(format!(
-                    "in another catalog, the scale of column \"{}\" cannot be changed",
-                    column.name
-                ))
-                .with_hint(
-                    "Stop the table's writers. Then add a column, fill it by UPDATE, and drop the old one.",
-                ));
+        // Other tools know a column by its field id, and loaded files by its name, so neither would follow the copy.
+        if name.origin != Origin::Cluster || table.is_loaded_or_foreign() {
+            let message = format!(
+                "the scale of column \"{}\" cannot be changed in a table that is attached, was loaded, or that another tool made",
+                column.name
+            );
+            return Err(ErrorKind::Unsupported.with(message).with_hint(
+                "Stop the table's writers. Then add a column, fill it by UPDATE, and drop the old one. \
+                 Or copy the table with CREATE TABLE AS.",
+            ));
         }
         let copy = NewColumn {
             name: RESCALED_COPY.to_owned(),

@@ -10,7 +10,10 @@ use crossdock_catalog::{
     TableChange, TableDefinition, View,
 };
 use crossdock_coordinator::{Pinned, QueryHandle};
-use crossdock_plan::{Assignment, Extension, Query, SqlType, TableColumn, TableRef, is_row, with_strings_as};
+use crossdock_plan::{
+    Assignment, Extension, PLAIN_SCALE, Query, Rounds, SqlType, TableColumn, TableRef, TypeModifier,
+    has_part, is_row, with_strings_as,
+};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 use crossdock_storage::with_outage_patience;
@@ -264,16 +267,29 @@ fn check_result_fits(name: &TableRef, table: &Table, result: &TableDefinition) -
 
 /// A materialized view follows a source whose column has been given a greater length, or more digits of a second.
 fn wider_modifiers(table: &Table, result: TableDefinition) -> Vec<TableChange> {
-    let outgrown = table.columns().iter().zip(result.columns).filter(|(kept, new)| {
-        kept.sql_type.modifier.is_some_and(|modifier| !modifier.holds(new.sql_type.modifier))
-            && kept.input_type() == new.sql_type.lowered()
+    let changes = table.columns().iter().zip(result.columns).filter_map(|(kept, new)| {
+        let is_outgrown =
+            kept.sql_type.modifier.is_some_and(|modifier| !modifier.holds(new.sql_type.modifier))
+                && kept.input_type() == new.sql_type.lowered();
+        let new_type = declared_for_quotients(kept, &new).or(is_outgrown.then_some(new.sql_type))?;
+        Some(TableChange::Column { name: kept.name.clone(), change: ColumnChange::Retype(new_type) })
     });
-    outgrown
-        .map(|(kept, new)| TableChange::Column {
-            name: kept.name.clone(),
-            change: ColumnChange::Retype(new.sql_type),
-        })
-        .collect()
+    changes.collect()
+}
+
+/// Whether the query gives quotients, and the column has as many places as any column of quotients must.
+fn suits_quotients(kept: &TableColumn, new: &NewColumn) -> bool {
+    let is_fine = |part: &DataType| matches!(part, DataType::Decimal128(_, PLAIN_SCALE..));
+    new.sql_type.modifier == Some(TypeModifier::QuotientScale) && has_part(&kept.data_type, &is_fine)
+}
+
+/// Earlier builds rounded a view's quotients, and products beside them, to a scale that they did not declare. Returns
+/// the type that declares it, so that such a view refreshes as it did.
+fn declared_for_quotients(kept: &TableColumn, new: &NewColumn) -> Option<SqlType> {
+    let is_declared =
+        matches!(kept.sql_type.modifier, Some(TypeModifier::Scale | TypeModifier::QuotientScale));
+    (!is_declared && suits_quotients(kept, new))
+        .then(|| SqlType { modifier: Some(TypeModifier::Scale), ..kept.sql_type.clone() })
 }
 
 fn finer_decimals(table: &Table, result: &TableDefinition) -> Vec<(i32, SqlType)> {
@@ -284,12 +300,16 @@ fn finer_decimals(table: &Table, result: &TableDefinition) -> Vec<(i32, SqlType)
     finer.map(|(kept, new)| (kept.field_id, new.sql_type.clone())).collect()
 }
 
-/// A number of another type than the column's is never rounded to fit it.
+/// A number of another type than the column's is never rounded to fit it, unless it is a quotient.
 fn assignment_to(kept: &TableColumn, new: &NewColumn) -> Assignment {
-    let mut assignment = kept.assignment();
-    assignment.may_round &= kept.input_type() == new.sql_type.lowered();
-    assignment.may_round_computed = false;
-    assignment
+    let assignment = kept.assignment();
+    let rounds = match assignment.rounds {
+        _ if declared_for_quotients(kept, new).is_some() => Rounds::Everything,
+        Rounds::Computed => Rounds::Nothing,
+        own if suits_quotients(kept, new) || kept.input_type() == new.sql_type.lowered() => own,
+        _ => Rounds::Nothing,
+    };
+    Assignment { rounds, ..assignment }
 }
 
 /// A number that is too large is an error when it is written, and so is one with more places than a decimal column has.

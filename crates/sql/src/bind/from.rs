@@ -14,7 +14,7 @@ use super::scope::{Clause, Field, FromItem, Level};
 use super::strings::{type_as_read, typed_column};
 use super::{Binder, Named, unsupported};
 use crate::references::{name_parts, requested_version};
-use crate::typing::numeric::read_stored;
+use crate::typing::numeric::{read_quotients, read_stored};
 
 use crate::files::table_of_call;
 use crate::tree::{Source, StoredTable};
@@ -155,7 +155,11 @@ impl Binder<'_> {
                 let stored = self.tree.columns.values(&output.columns).into_iter().zip(columns);
                 let values = stored.map(|(stored, column)| {
                     let value = typed_column(stored, column);
-                    if column.sql_type.has_derived_scale() { read_stored(value) } else { value }
+                    match column.sql_type.modifier {
+                        Some(crossdock_plan::TypeModifier::QuotientScale) => read_quotients(value),
+                        _ if column.sql_type.has_derived_scale() => read_stored(value),
+                        _ => value,
+                    }
                 });
                 let output = self.tree.columns.project(output.node, values);
                 let modifiers = columns.iter().map(|column| column.sql_type.modifier).collect();

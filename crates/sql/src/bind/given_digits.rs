@@ -6,8 +6,11 @@
 use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
+use crossdock_expression::FROM_STORED_QUOTIENT;
 use crossdock_plan::BinaryOperator::{Divide, Multiply};
-use crossdock_plan::{Assignment, Expression, ExpressionKind, WindowFunction, has_part, innermost};
+use crossdock_plan::{
+    Assignment, Expression, ExpressionKind, Rounds, WindowFunction, has_part, has_quotients, innermost,
+};
 
 use crate::tree::{Column, Operator, Output, Scalar, Source, Tree};
 use crate::typing::numeric;
@@ -19,8 +22,14 @@ pub(super) fn assignment(
     value: &Expression,
     column: &Assignment,
 ) -> Assignment {
-    let is_computed = column.may_round_computed && !may_exceed(tree, input, value, &column.data_type);
-    Assignment { may_round: column.may_round || is_computed, ..column.clone() }
+    let rounds = match column.rounds {
+        Rounds::Computed if may_exceed(tree, input, value, &column.data_type) => Rounds::Nothing,
+        // Some rows of such a value may be products of given digits.
+        Rounds::Computed if has_quotients(&value.data_type) => Rounds::Quotients,
+        Rounds::Computed => Rounds::Everything,
+        settled => settled,
+    };
+    Assignment { rounds, ..column.clone() }
 }
 
 /// Whether `value` may have more places than `target`, other than through a quotient or a product of inexact values.
@@ -35,7 +44,9 @@ fn may_exceed(tree: &Tree, input: Option<&Output>, value: &Expression, target: &
     let mut pending = vec![value.clone()];
     while let Some(value) = pending.pop() {
         let adds_places = matches!(value.kind, ExpressionKind::Binary(Multiply | Divide));
-        let is_computed = adds_places && numeric::is_inexact(&value.data_type);
+        let is_stored_quotient =
+            matches!(&value.kind, ExpressionKind::Call { function, .. } if function == FROM_STORED_QUOTIENT);
+        let is_computed = is_stored_quotient || adds_places && numeric::is_inexact(&value.data_type);
         let is_null = value.as_literal().is_some_and(|literal| literal.is_null());
         if is_computed || is_null || !has_part(&value.data_type, &has_more_places) {
             continue;

@@ -4,11 +4,10 @@
 
 use std::collections::HashMap;
 
-use crossdock_plan::{Assignment, BinaryOperator, Expression, ExpressionKind, FileFormat, NUMERIC};
+use crossdock_plan::{Assignment, Expression, ExpressionKind, FileFormat, Numeric};
 use crossdock_protocol::Result;
 
 use crate::tree::{Column, ColumnSet, Operator, Output, Scalar, Source, Tree, scalar};
-use crate::typing::calls::scalar_call;
 use crate::typing::{TEXT, assign_to_column};
 
 /// The columns of `result` and of its inputs that may hold such a double as it was read.
@@ -59,19 +58,8 @@ fn choices_of(value: &Expression) -> Vec<Column> {
 
 /// As [`assign_to_column`], but a decimal gets all the digits of a double's text.
 pub(super) fn assign(value: Expression, column: &Assignment) -> Result<Expression> {
-    let assigned = assign_to_column(value.clone(), column)?;
     if !value.data_type.is_floating() || !column.data_type.is_decimal() {
-        return Ok(assigned);
+        return assign_to_column(value, column);
     }
-    let whole = scalar::cast(scalar::cast(value.clone(), &TEXT), &column.data_type);
-    if column.may_round {
-        return Ok(whole);
-    }
-    if column.data_type != NUMERIC {
-        return Ok(assigned);
-    }
-    // The 15 digits of a smaller number fill all its 16 places.
-    let size = scalar_call("abs", vec![value])?;
-    let is_small = Expression::predicate(size, BinaryOperator::Less, Expression::literal(0.1_f64.into()));
-    Ok(scalar::when(is_small, assigned, whole))
+    assign_to_column(scalar::cast(scalar::cast(value, &TEXT), &Numeric::EXACT.data_type()), column)
 }

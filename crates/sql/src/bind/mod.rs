@@ -198,10 +198,11 @@ impl<'a> Binder<'a> {
             None => self.query(query)?,
         };
         let mut sql_types = self.types_of(&result);
-        for SqlType { data_type, .. } in &mut sql_types {
+        for sql_type in &mut sql_types {
+            let data_type = &mut sql_type.data_type;
             *data_type = if data_type.is_null() { TEXT } else { typing::zone::local_type(data_type) };
             if !self.context.shows_exact_numbers {
-                *data_type = crossdock_plan::with_fixed_scales(data_type);
+                *sql_type = sql_type.with_fixed_scales();
             }
         }
         self.stars.note_whole_use(&result.inferred_scans);
@@ -223,7 +224,7 @@ impl<'a> Binder<'a> {
                 // `hold_as_text` makes text of it, without a projection.
                 None if typing::strings::kind_of(&value.data_type) == Some(Extension::Varchar) => Ok(value),
                 None if creates_table => Ok(scalar::cast(
-                    with_fixed_scales(value, crate::Destination::Table),
+                    with_fixed_scales(value, crate::Destination::Decimals),
                     &sql_types[position].for_column().lowered(),
                 )),
                 None => Ok(typing::strings::with_padding(typing::zone::local(value))),

@@ -4,7 +4,7 @@
 //! keep one that all their sides share. Everything else has none.
 
 use arrow::datatypes::DataType;
-use crossdock_plan::TypeModifier::{self, SecondDigits, Smallint};
+use crossdock_plan::TypeModifier::{self, QuotientScale, SecondDigits, Smallint};
 use crossdock_plan::{Expression, Extension, SqlType, innermost};
 use crossdock_protocol::Result;
 use sqlparser::ast::{self, Expr};
@@ -62,8 +62,10 @@ pub fn shared<'a>(
     let wanted = element(result, Some(modifier));
     // PostgreSQL's `smallint` is a type of its own, which a null or a quoted literal takes on.
     let counts = |side: &&SqlType| modifier != Smallint || innermost(&side.data_type).is_integer();
+    // A column would give any quotient this modifier, but only a stored one has that scale already.
+    let has_it = |side: &SqlType| modifier != QuotientScale || side.modifier == Some(modifier);
     let mut sides = sides.into_iter().filter(counts);
-    sides.all(|side| element(&side.data_type, side.modifier) == wanted).then_some(modifier)
+    sides.all(|side| has_it(side) && element(&side.data_type, side.modifier) == wanted).then_some(modifier)
 }
 
 fn modifier_of(syntax: &Expr, operands: &[SqlType], result: &DataType) -> Option<TypeModifier> {

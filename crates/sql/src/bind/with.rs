@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_expression::check_for_stop;
-use crossdock_plan::{Exactness, Numeric, PLAIN_SCALE, SharedId, SortKey, with_parts_replaced};
+use crossdock_plan::{Numeric, PLAIN_SCALE, SharedId, SortKey, with_parts_replaced};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
@@ -305,6 +305,6 @@ fn room_to_grow(seed: &DataType, step: &DataType) -> DataType {
     let least_scale = Numeric::of_operand(typing::arrays::innermost(seed)).scale.max(PLAIN_SCALE);
     with_parts_replaced(&common, &|part| match *part {
         DataType::Decimal128(_, scale) => Some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale)),
-        _ => Some(Numeric::new(least_scale, Numeric::of(part)?.exactness.max(Exactness::Stored)).data_type()),
+        _ => Some(Numeric::new(least_scale, Numeric::of(part)?.exactness).data_type()),
     })
 }

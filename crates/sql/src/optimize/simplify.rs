@@ -56,11 +56,19 @@ fn equal_or_both_null(predicate: &Expression) -> Option<Expression> {
     };
     [(one, other), (other, one)].into_iter().find_map(|(equality, nulls)| {
         let (left, right, _) = equality.as_equality().filter(|_| !equality.is_volatile())?;
-        let [left_test, right_test] = [left, right].map(|value| scalar::is_null(value.clone()));
-        let tests = nulls.conjuncts();
-        (tests == [&left_test, &right_test] || tests == [&right_test, &left_test])
-            .then(|| scalar::not_distinct(left.clone(), right.clone()))
+        let [one, other] = nulls.conjuncts()[..] else { return None };
+        (tests_for_null(one, left) && tests_for_null(other, right)
+            || tests_for_null(one, right) && tests_for_null(other, left))
+        .then(|| scalar::not_distinct(left.clone(), right.clone()))
     })
+}
+
+/// Whether `test` is true just where `value` is null. The casts that give two keys one type neither make nor end a null.
+fn tests_for_null(test: &Expression, value: &Expression) -> bool {
+    let keeps_nulls = matches!(value.kind, ExpressionKind::Cast { null_on_failure: false })
+        && crossdock_plan::Extension::of(&value.operands[0].data_type)
+            != Some(crossdock_plan::Extension::Jsonb);
+    *test == scalar::is_null(value.clone()) || keeps_nulls && tests_for_null(test, &value.operands[0])
 }
 
 fn simplified(mut expression: Expression) -> Expression {
@@ -152,7 +160,9 @@ fn compare(left: Expression, operator: BinaryOperator, right: Expression) -> Exp
     {
         return compare(right, mirrored, left);
     }
-    if let (Some(left), Some(right)) = (numeric::as_stored(&left), numeric::as_stored(&right)) {
+    if let (Some(left), Some(right)) = (numeric::as_stored(&left), numeric::as_stored(&right))
+        && left.data_type == right.data_type
+    {
         return compare(left.clone(), operator, right.clone());
     }
     if let Some(narrow) = widened(&left)

@@ -17,7 +17,7 @@ pub mod time_tz;
 pub mod zone;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
-use crossdock_expression::{EXACT_CAST, Evaluator, canonical_type};
+use crossdock_expression::{EXACT_CAST, Evaluator, QUOTIENT_CAST, canonical_type};
 use crossdock_plan::{
     Assignment, Expression, ExpressionKind, Extension, batch_of, is_decimal_or_numeric, is_number, map_of,
     map_parts, matching_members, member_names, schema_of, type_name,
@@ -333,10 +333,11 @@ pub fn is_constant(value: &Expression) -> bool {
 /// As [`assign`], but rounds only if the column allows it.
 pub fn assign_to_column(value: Expression, column: &Assignment) -> Result<Expression> {
     let assigned = assign(value.clone(), &column.data_type)?;
-    if column.may_round || value.data_type.is_null() || value.data_type == column.data_type {
+    if column.may_round() || value.data_type.is_null() || value.data_type == column.data_type {
         return Ok(assigned);
     }
-    let exact = scalar::call(EXACT_CAST, vec![zone::local(value)], zone::local_type(&column.data_type));
+    let cast = if column.rounds == crossdock_plan::Rounds::Quotients { QUOTIENT_CAST } else { EXACT_CAST };
+    let exact = scalar::call(cast, vec![zone::local(value)], zone::local_type(&column.data_type));
     Ok(scalar::cast(exact, &column.data_type))
 }
 

@@ -3,10 +3,12 @@
 //! A value is a decimal wherever PostgreSQL gives every row the same scale, and a [`Numeric`] elsewhere.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use crossdock_expression::{CLIENT_CAST, EXACT_CAST, FROM_STORED_NUMERIC, TEXT_FILE_CAST};
+use crossdock_expression::{FROM_STORED_NUMERIC, FROM_STORED_QUOTIENT, QUOTIENT_CAST, TEXT_FILE_CAST};
 use crossdock_plan::BinaryOperator::{self, Divide, Multiply};
-use crossdock_plan::Exactness::{Exact, Floating, Inexact, Mixed, Product, Residual, Stored};
-use crossdock_plan::{Expression, ExpressionKind, NUMERIC, Numeric, PLAIN_SCALE, with_parts_replaced};
+use crossdock_plan::Exactness::{Exact, Floating, Inexact};
+use crossdock_plan::{
+    Expression, ExpressionKind, NUMERIC, Numeric, innermost, with_innermost, with_parts_replaced,
+};
 
 use super::literals::magnitude;
 use super::{decimal, digits, is_constant, whole_digits};
@@ -40,17 +42,11 @@ pub fn common_type(left: &DataType, right: &DataType) -> DataType {
     {
         return decimal(whole_digits(left).max(whole_digits(right)), left.1);
     }
-    let sides = [left, right].map(Numeric::of_operand);
-    let mut common = sides[0].merged(sides[1]);
-    // A tiny number that somebody gave is no rounding error, so it must not be rounded to zero like the sum beside it.
-    let may_be_tiny = |side: &Numeric| side.exactness == Exact && side.scale >= PLAIN_SCALE;
-    if common.exactness == Residual && sides.iter().any(may_be_tiny) {
+    let mut common = Numeric::of_operand(left).merged(Numeric::of_operand(right));
+    if common.exactness == Floating && [left, right].into_iter().any(has_digits_that_a_double_loses) {
         common.exactness = Inexact;
     }
-    if common.exactness == Floating && [left, right].into_iter().any(has_digits_that_a_double_loses) {
-        common.exactness = Mixed;
-    }
-    keeping_given_places(common, sides).data_type()
+    common.data_type()
 }
 
 /// Whether a value of this type may be exact, and have more digits than a double keeps.
@@ -59,16 +55,6 @@ fn has_digits_that_a_double_loses(data_type: &DataType) -> bool {
         Some((precision, _)) => u32::from(precision) > f64::DIGITS,
         // Even an inexact type may have exact rows, from an earlier branch.
         None => Numeric::of_operand(data_type).exactness != Floating,
-    }
-}
-
-/// Keeps an inexact `result` from being rounded to fewer places than somebody gave one of its `sources`.
-fn keeping_given_places(result: Numeric, sources: [Numeric; 2]) -> Numeric {
-    let is_long = |source: &Numeric| source.exactness < Product && source.scale > PLAIN_SCALE;
-    if result.exactness >= Inexact && sources.iter().any(is_long) {
-        Numeric::new(result.scale, result.exactness.max(Mixed))
-    } else {
-        result
     }
 }
 
@@ -136,7 +122,7 @@ fn decimal_result(left: &Expression, operator: BinaryOperator, right: &Expressio
 
 fn varying_result(left: &Expression, operator: BinaryOperator, right: &Expression) -> Numeric {
     let types = [&left.data_type, &right.data_type];
-    let [ours, theirs] = types.map(Numeric::of_operand);
+    let [ours, theirs] = [left, right].map(operand_type);
     match operator {
         Divide => {
             // A large constant divisor, as in `wei / 1e18`, frees digits before the point, which go after it.
@@ -144,27 +130,41 @@ fn varying_result(left: &Expression, operator: BinaryOperator, right: &Expressio
             let shifted = shift.map_or(0, |shift| {
                 ours.merged(theirs).scale.saturating_add(shift).min(ROOMY_SCALE).max(shift)
             });
-            Numeric::inexact(types).merged(Numeric::new(shifted.min(MAX_DIGITS), Exact))
+            let quotient = Numeric::inexact(types);
+            let whole_digits =
+                ours.whole_digits().zip(digits_gained_from(right)).map(|(own, gained)| own + gained);
+            quotient.with_scale(quotient.scale.max(shifted.min(MAX_DIGITS))).with_whole_digits(whole_digits)
         }
-        Multiply => product_type(types),
+        Multiply => product_type(ours, theirs, types.into_iter().all(DataType::is_decimal)),
         _ => ours.plus(theirs),
     }
 }
 
-fn product_type(types: [&DataType; 2]) -> Numeric {
-    let [ours, theirs] = types.map(Numeric::of_operand);
-    let wider = ours.merged(theirs);
-    let scale = ours.scale + theirs.scale;
-    let are_declared = types.into_iter().all(DataType::is_decimal);
-    match wider.exactness {
-        _ if scale <= wider.scale => wider,
-        Exact if are_declared && scale <= MAX_EXACT_SCALE => Numeric::new(scale, Exact),
-        Exact => Numeric::new(scale.min(ROOMY_SCALE).max(wider.scale), Exact),
-        inherited => {
-            let scale = if scale <= ROOMY_SCALE { scale } else { wider.scale };
-            keeping_given_places(Numeric::new(scale, inherited.max(Product)), [ours, theirs])
-        }
+/// A constant needs only the room of its own digits.
+fn operand_type(value: &Expression) -> Numeric {
+    let numeric = Numeric::of_operand(&value.data_type);
+    magnitude(value)
+        .map_or(numeric, |size| numeric.with_whole_digits(size.max(0.1).log10().floor() as i32 + 1))
+}
+
+/// The most digits that a division by `divisor` can add before the point, if its type or its value tells.
+fn digits_gained_from(divisor: &Expression) -> Option<i32> {
+    match magnitude(divisor).filter(|&size| size > 0.0) {
+        Some(size) => Some(-size.log10().floor() as i32),
+        None => digits(&without_widening(divisor.clone()).data_type).map(|(_, scale)| scale.into()),
     }
+}
+
+fn product_type(ours: Numeric, theirs: Numeric, are_declared: bool) -> Numeric {
+    let wider = ours.merged(theirs);
+    let scale = match ours.scale + theirs.scale {
+        all @ ..=ROOMY_SCALE => all,
+        all @ ..=MAX_EXACT_SCALE if are_declared => all,
+        _ if wider.exactness == Exact => wider.scale.max(ROOMY_SCALE),
+        _ => wider.scale,
+    };
+    let whole_digits = ours.whole_digits().zip(theirs.whole_digits()).map(|(ours, theirs)| ours + theirs);
+    wider.with_scale(scale.max(wider.scale)).with_whole_digits(whole_digits)
 }
 
 /// The type that `value` gets from a cast to `stored`, whose plain `numeric` parts are as a table holds them.
@@ -172,7 +172,10 @@ pub fn plain_type(stored: &DataType, value: &Expression) -> DataType {
     let given = super::arrays::innermost(&value.data_type);
     let least = if crossdock_plan::has_part(given, &is_inexact) { Numeric::INEXACT } else { Numeric::EXACT };
     let own = Numeric::of_operand(given);
-    with_plain_parts_as(stored, if own.exactness == Floating { least } else { least.merged(own) })
+    with_plain_parts_as(
+        stored,
+        if own.exactness == Floating { least } else { least.with_whole_digits(0).merged(own) },
+    )
 }
 
 fn with_plain_parts_as(stored: &DataType, numeric: Numeric) -> DataType {
@@ -181,7 +184,7 @@ fn with_plain_parts_as(stored: &DataType, numeric: Numeric) -> DataType {
 
 /// The value of a column whose decimals have no declared scale. A plain `numeric` loses the zeros that pad it there.
 pub fn read_stored(column: Expression) -> Expression {
-    let data_type = with_plain_parts_as(&column.data_type, Numeric::new(PLAIN_SCALE, Stored));
+    let data_type = with_plain_parts_as(&column.data_type, Numeric::EXACT);
     if data_type == column.data_type {
         column
     } else {
@@ -189,11 +192,18 @@ pub fn read_stored(column: Expression) -> Expression {
     }
 }
 
-/// The decimal behind a value that [`read_stored`] gave.
+/// The value of a column whose scale was declared for quotients. It is inexact, so its products may be rounded too.
+pub fn read_quotients(column: Expression) -> Expression {
+    let &DataType::Decimal128(_, scale) = innermost(&column.data_type) else { return column };
+    let data_type = with_innermost(&column.data_type, Numeric::of_stored_quotient(scale).data_type());
+    scalar::call(FROM_STORED_QUOTIENT, vec![column], data_type)
+}
+
+/// The decimal behind a value that [`read_stored`] or [`read_quotients`] gave.
 pub fn as_stored(value: &Expression) -> Option<&Expression> {
-    let is_read =
-        matches!(&value.kind, ExpressionKind::Call { function, .. } if function == FROM_STORED_NUMERIC);
-    value.operands.first().filter(|stored| is_read && stored.data_type == NUMERIC)
+    let is_read = matches!(&value.kind, ExpressionKind::Call { function, .. }
+        if function == FROM_STORED_NUMERIC || function == FROM_STORED_QUOTIENT);
+    value.operands.first().filter(|stored| is_read && stored.data_type.is_decimal())
 }
 
 /// A value for a new table, an export or an Arrow client, whose columns have one scale each.
@@ -204,8 +214,7 @@ pub fn with_fixed_scales(value: Expression, destination: Destination) -> Express
     };
     let (cast, data_type) = match destination {
         _ if fixed == value.data_type => return value,
-        Destination::Table => (EXACT_CAST, fixed),
-        Destination::Client => (CLIENT_CAST, fixed),
+        Destination::Decimals => (QUOTIENT_CAST, fixed),
         Destination::TextFile => (TEXT_FILE_CAST, with_parts_replaced(&value.data_type, &as_double)),
     };
     scalar::call(cast, vec![value], data_type)

@@ -29,7 +29,7 @@ fn literals_and_arithmetic_are_typed_as_in_postgresql() {
         "numeric(3,2)",
         "integer",
         "numeric(24,4)",
-        "numeric(38,16)",
+        "numeric(38,24)",
         "text",
         "timestamp",
     ];

@@ -89,6 +89,20 @@ fn a_join_on_alternatives_has_only_joins_with_keys() {
 }
 
 #[test]
+fn keys_that_are_equal_or_both_null_may_differ_in_type() {
+    for key in ["id::int", "id::smallint", "price", "price / 3", "id::float8"] {
+        for nulls in ["s.item IS NULL AND i.k IS NULL", "i.k IS NULL AND s.item IS NULL"] {
+            let items = format!("(SELECT {key} AS k FROM items) i");
+            let query = plan(&format!("SELECT 1 FROM sales s JOIN {items} ON s.item = i.k OR ({nulls})"));
+            assert!(
+                matches!(joins(&query)[..], [join] if join.keys.iter().any(|key| key.nulls_match)),
+                "{key}"
+            );
+        }
+    }
+}
+
+#[test]
 fn bands_are_recognised_however_they_are_written() {
     for band in [
         "s.at BETWEEN i.at AND i.at + INTERVAL '1 hour'",
