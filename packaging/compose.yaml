@@ -13,6 +13,8 @@ services:
   store:
     <<: *node
     command: [store]
+    # A store whose host has a new name waits for `crossdock recover`.
+    hostname: store
     volumes: [tables:/var/lib/crossdock]
 
   # The profile keeps it out of `up`, so a volume that is lost is never taken for a new one.

@@ -92,6 +92,7 @@ def test_no_write_is_taken_while_the_old_coordinator_serves_from_a_first_store_t
     cluster, session = cut_off_from_a_store(start_cluster, 1, stores=2, workers=3)
     empty = cluster.add_node("store", ["--port", cluster.store_port]).start()
     cluster.store_urls[0] = f"http://{empty.host}:{cluster.store_port}"
+    cluster.recover("--moved")
     assert_it_takes_no_write(start_cut_off(cluster, cluster.workers), cluster)
     assert session.execute(READ).fetchall() == [(1,)]
 

@@ -39,7 +39,7 @@ def unpack(start_cluster):
             archive.extractall(cluster.dir, filter="data")
         if not name.startswith("5eb2023"):
             # The root lists a worker of the machine on which the archive was made.
-            cluster.recover()
+            cluster.recover("--copy")
         return cluster, json.loads((cluster.dir / "answers.json").read_text())
 
     return unpack

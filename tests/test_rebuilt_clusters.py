@@ -5,19 +5,21 @@ import time
 import pytest
 from harness import wait_until
 from test_old_disks import VERSION, listed_workers, refusal, set_version
-from test_store_upkeep import back_up, end_of_log, rows_or_error, serves_or_exits, start_drill, stop
+from test_store_upkeep import back_up, end_of_log, prepare_drill, rows_or_error, serves_or_exits, stop
 
 
 def cp(*arguments):
     subprocess.run(["cp", *arguments], check=True)
 
 
-def three_steps(cluster, backup):
+def three_steps(cluster, backup, has_moved):
     coordinator = cluster.coordinator
     stop(coordinator)
     stop(*cluster.stores)
     for store in cluster.stores:
         store.swap_disk(backup / store.name).start()
+    if has_moved:
+        cluster.recover("--moved")
     coordinator.options += ["--restore-revision", refusal(coordinator.start())]
     coordinator.start()
     if not serves_or_exits(cluster, 5):
@@ -33,9 +35,10 @@ def test_a_cluster_that_has_moved_to_new_machines_can_restore_an_earlier_backup(
     if has_moved:
         stop(cluster.coordinator)
         stop(*cluster.nodes)
-        cluster = start_drill(start_cluster, cluster, backup)
-    cluster.query("DROP TABLE t")
-    three_steps(cluster, backup)
+        cluster = prepare_drill(start_cluster, cluster, backup, "--moved")
+        cluster.recover()
+    cluster.restore().query("DROP TABLE t")
+    three_steps(cluster, backup, has_moved)
     assert rows_or_error(cluster, "SELECT sum(a * a) FROM t") == [(1,)], end_of_log(cluster.workers[0])
 
 

@@ -388,6 +388,7 @@ def test_a_successor_takes_no_write_on_refused_connections_alone(start_cluster, 
     if has_new_first_store:
         cluster.store_urls[0] = f"http://{cluster.add_node('store', ['--port', cluster.store_port]).start().host}:{cluster.store_port}"
         cluster.coordinator.options[1] = ",".join(cluster.store_urls)
+        cluster.recover("--moved")
     successor = start_behind_a_firewall(cluster, [cluster.coordinator, *cluster.workers])
     run_at(successor, cluster, "SELECT n FROM v")
     cluster.host = successor.host
@@ -429,13 +430,14 @@ def test_one_that_is_cut_off_from_the_store_is_told_by_its_successor(start_clust
     assert old.wait() != 0
 
 
-def test_a_coordinator_on_a_copy_of_the_store_does_not_depose_the_original(start_cluster):
+def test_a_coordinator_on_a_copy_that_was_said_to_have_moved_does_not_depose_the_original(start_cluster):
     cluster, trial = start_cluster(workers=1), start_cluster(workers=0, start=False)
     cluster.stores[0].copy_disk(trial.stores[0].dir)
     for node in trial.nodes:
         node.environment["CROSSDOCK_SECRET"] = cluster.secret
         node.start()
     trial.environment["CROSSDOCK_SECRET"] = cluster.secret
+    trial.recover("--moved")
     trial.recover()
     wait_until(lambda: "says that it has replaced" in cluster.coordinator.log(), "the original to be told")
     cluster.query("CREATE SCHEMA still_serving")
@@ -459,6 +461,8 @@ def test_a_drill_whose_worker_has_the_name_of_the_originals_leaves_the_original_
     for node in trial.nodes:
         node.environment["CROSSDOCK_SECRET"] = cluster.secret
         node.start()
+    trial.environment["CROSSDOCK_SECRET"] = cluster.secret
+    trial.recover()
     run_at(trial.coordinator, trial, "CREATE SCHEMA drill")
     cluster.restore().query("CREATE SCHEMA drill")
 
@@ -534,6 +538,7 @@ def test_one_that_is_cut_off_with_a_first_store_that_is_replaced_answers_nothing
         worker.kill()
     cluster.store_urls[0] = f"http://{cluster.add_node('store', ['--port', cluster.store_port]).start().host}:{cluster.store_port}"
     old.options[1] = ",".join(cluster.store_urls)
+    cluster.recover("--moved")
     successor = start_successor(cluster)
     if workers_left == 1:
         wait_until(lambda: "may not know that it has been replaced" in successor.log(), "the successor to wait")

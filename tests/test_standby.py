@@ -282,14 +282,27 @@ def test_a_standby_with_a_wrong_list_of_stores_exits_before_it_is_needed(start_c
     cluster.query("CREATE SCHEMA s")
 
 
-@pytest.mark.parametrize("order, fault", [([3, 1, 2], "which still runs"), ([0, 1, 3], "which still runs"), ([0, 1, 1], "twice")])
+@pytest.mark.parametrize("order, fault", [([3, 1, 2], "store 1 was at"), ([0, 1, 3], "store 3 was at"), ([0, 1, 1], "twice"), ([0, 1, 4], "twice")])
 def test_a_standby_that_names_a_spare_store_or_one_store_twice_exits(start_cluster, order, fault):
     cluster = start_cluster(workers=0, stores=3, coordinator_options=["--standby"])
     spare = cluster.add_node("store", ["--port", cluster.store_port]).start()
-    urls = [*cluster.store_urls, f"http://{spare.host}:{cluster.store_port}"]
+    urls = [*cluster.store_urls, f"http://{spare.host}:{cluster.store_port}", ":0".join(cluster.store_urls[1].rsplit(":", 1))]
     standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
     standby.options[1] = ",".join(urls[position] for position in order)
     with cluster.connect() as connection:
         assert standby.start().wait() != 0
         assert fault in standby.log()
+        connection.execute("CREATE SCHEMA s")
+
+
+def test_a_standby_with_another_clusters_list_exits_before_it_is_needed(start_cluster):
+    ours, other = start_cluster(workers=0, coordinator_options=["--standby"]), start_cluster(start=False, workers=0)
+    for node in other.nodes:
+        node.environment = ours.environment
+    other.password = ours.password
+    other.restore().coordinator.kill()
+    other.coordinator.options[1:2] = [*ours.store_urls, "--standby"]
+    with ours.connect() as connection:
+        assert other.coordinator.start().wait() != 0
+        assert "belongs to cluster" in other.coordinator.log()
         connection.execute("CREATE SCHEMA s")

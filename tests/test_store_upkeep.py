@@ -90,14 +90,21 @@ def start_drill(start_cluster, live, backup):
     return prepare_drill(start_cluster, live, backup).restore()
 
 
-def prepare_drill(start_cluster, live, backup):
+def prepare_drill(start_cluster, live, backup, *options):
+    drill = copy_to_new_machines(start_cluster, live, backup)
+    drill.recover(*options)
+    return drill
+
+
+def copy_to_new_machines(start_cluster, live, backup):
+    """Only the stores are started."""
     drill = start_cluster(start=False, workers=1, stores=len(live.stores))
     drill.secret, drill.password, drill.coordinator.creates_cluster = live.secret, live.password, False
     for holder in drill, *drill.nodes:
         holder.environment |= {"CROSSDOCK_SECRET": live.secret, "CROSSDOCK_PASSWORD": live.password}
     for store in drill.stores:
         shutil.copytree(backup / store.name, store.dir)
-    drill.recover()
+        store.start()
     return drill
 
 

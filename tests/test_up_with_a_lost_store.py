@@ -1,6 +1,8 @@
 """`crossdock up` while the folder of its store is away, or has been put back to a backup."""
+import json
 import re
 import shutil
+import socket
 import subprocess
 
 import pytest
@@ -50,3 +52,25 @@ def test_up_restores_a_backup_with_the_option_that_its_hint_names(tmp_path, is_c
         shutil.rmtree(home / "local/coordinator")
     option = re.search(r"--restore-revision \d+", up_and_ask(home, "TABLE t"))[0]
     assert "the row" in up_and_ask(home, "TABLE t", *option.split())
+
+
+def test_up_refuses_an_old_store_that_only_a_worker_which_it_no_longer_starts_contradicts(tmp_path):
+    home, local = tmp_path / "home", tmp_path / "home/local"
+    assert "the row" in (said := up_and_ask(home, "CREATE TABLE t AS SELECT 'the row' AS a; TABLE t")), said
+    shutil.copytree(local / "store", tmp_path / "backup")
+    up_and_ask(home, "DROP TABLE t")
+    (local / "worker1").rename(local / "worker2")
+    for folder in "store", "coordinator":
+        shutil.rmtree(local / folder)
+    shutil.copytree(tmp_path / "backup", local / "store")
+    option = re.search(r"--restore-revision \d+", up_and_ask(home, "TABLE t"))[0]
+    assert "the row" in up_and_ask(home, "TABLE t", *option.split())
+    assert "the row" in up_and_ask(home, "TABLE t")
+
+
+def test_up_needs_no_command_if_its_stores_port_has_been_taken(tmp_path):
+    home = tmp_path / "home"
+    assert "the row" in (said := up_and_ask(home, "CREATE TABLE t AS SELECT 'the row' AS a; TABLE t")), said
+    with socket.create_server(("127.0.0.1", json.loads((home / "local/access.json").read_text())["store_port"])):
+        assert "the row" in (said := up_and_ask(home, "TABLE t")), said
+    assert "timeline" not in json.loads((home / "local/store/objects/catalog/root.json").read_text())

@@ -299,12 +299,12 @@ class Cluster:
         """Run a `crossdock` command with this cluster's credentials."""
         return crossdock(*arguments, environment=self.environment, **options)
 
-    def recover(self):
+    def recover(self, *options):
         """Starts the stores if need be, and has them believed without the workers that they list."""
         for store in self.stores:
             if not store.is_running():
                 store.start()
-        done = self.command("recover", "--store", ",".join(self.store_urls), timeout=60)
+        done = self.command("recover", "--store", ",".join(self.store_urls), *options, timeout=60)
         assert done.returncode == 0, done.stderr
         return done.stdout
 

@@ -2,12 +2,9 @@
 import pytest
 from harness import wait_until
 from harness.cluster import preloading
-from test_bucket_restores import download, upload
 from test_commit_dates import cluster_that_loses_the_second_store, has_marker, leave_in_the_middle_of_a_commit
-from test_jobs_in_backups import put_back_in_place
-from test_old_disks import VERSION, set_version
 from test_sound_copies import READ, ROWS, start_with_a_flipped_bit_and_no_checksums, with_a_foreign_file
-from test_store_upkeep import NO_CACHE, Service, comes_true, data_files, is_ready, rows_or_error, serves_or_exits, stop, with_small_files
+from test_store_upkeep import NO_CACHE, comes_true, data_files, is_ready, rows_or_error, serves_or_exits, stop, with_small_files
 
 
 @pytest.mark.xfail(reason="journal/bugs/store-serves-damaged-bytes.md")
@@ -66,19 +63,3 @@ def test_kn61_a_cluster_starts_though_the_first_store_loses_its_disk_after_a_wit
     relay.heal()
     cluster.coordinator.start()
     assert serves_or_exits(cluster)
-
-
-@pytest.mark.xfail(reason="kn1 in journal/open-bugs.md")
-def test_kn1_a_bucket_that_goes_back_with_the_coordinators_volume_waits_for_its_worker(start_cluster, moto, tmp_path):
-    bucket = (service := Service(moto)).new_bucket()
-    cluster = start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=service.environment)
-    set_version(cluster, 1)
-    stop(cluster.coordinator)
-    backup, volume = download(service, bucket), cluster.coordinator.copy_disk(tmp_path / "volume")
-    set_version(cluster.restore(), 2)
-    for node in cluster.nodes:
-        node.kill()
-    upload(service, bucket, backup)
-    put_back_in_place(volume, cluster.coordinator.dir)
-    cluster.coordinator.start()
-    assert not serves_or_exits(cluster, 15) or rows_or_error(cluster, VERSION) != [(1,)]

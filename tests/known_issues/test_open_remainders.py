@@ -3,7 +3,6 @@ from contextlib import suppress
 
 import psycopg
 import pytest
-from harness import wait_until
 from harness.clock import ShiftedClock
 from lake.files import catalog_of
 from lake.proxy import is_commit, s3_error
@@ -111,14 +110,3 @@ def test_a_restored_job_spares_a_later_export_though_its_destination_was_away_at
     with suppress(psycopg.errors.IoError):
         cluster.restore().query("WAIT FOR JOB 'away'")
     assert b"tuesday" in place.get("day.csv")
-
-
-@is_open("j3d")
-def test_a_standby_that_has_two_names_for_one_store_exits(start_cluster):
-    cluster = start_cluster(workers=0, stores=3, coordinator_options=["--standby"])
-    first, second, _ = cluster.store_urls
-    standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
-    standby.options[1] = ",".join([first, second, ":0".join(second.rsplit(":", 1))])
-    standby.start().should_run = False
-    wait_until(lambda: not standby.is_running() or "cannot check its list of stores yet" in standby.log(), "the standby's verdict")
-    assert not standby.is_running()

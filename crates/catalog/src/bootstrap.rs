@@ -1,9 +1,9 @@
-//! What only an operator may do: create a cluster, and have its stores believed without their witnesses.
+//! What only an operator may do: create a cluster, say what is a copy, and have stores believed without their witnesses.
 
 use std::sync::Arc;
 
-use crossdock_commit::{Head, Recovery, Slot};
-use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result};
+use crossdock_commit::{Head, Recovery, RecoveryPlan, Relocation, Slot};
+use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, Result, Timeline};
 use crossdock_storage::wire::SPOOL;
 use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
 use uuid::Uuid;
@@ -11,7 +11,7 @@ use uuid::Uuid;
 use crate::root::Root;
 use crate::root_slot::BASES_FOLDER;
 use crate::root_store::RootStore;
-use crate::store_list::check_unmixed;
+use crate::store_list;
 use crate::stores::Marks;
 use crate::tombstones::TOMBSTONES_FOLDER;
 
@@ -47,22 +47,39 @@ pub async fn bootstrap(storage: &Storage) -> Result<ClusterId> {
     Ok(root.cluster)
 }
 
-/// Tells the coordinator, whether it is waiting already or starts later, to take the stores as they are now. Returns the
-/// head of their root. If that `may_be_backup`, its jobs will write nothing outside the cluster.
-pub async fn recover(storage: &Storage, may_be_backup: bool) -> Result<Head> {
+/// What [`recover`] has found and done.
+pub struct Recovered {
+    /// The head of the stores' latest root.
+    pub head: Head,
+    pub plan: RecoveryPlan,
+}
+
+/// Tells the coordinator, whether it is waiting already or starts later, to take the stores as they are now. If their
+/// root `may_be_backup`, its jobs will write nothing outside the cluster. A run that was cut short can be repeated.
+pub async fn recover(storage: &Storage, relocation: Relocation, may_be_backup: bool) -> Result<Recovered> {
     let roots = RootStore::new(storage);
     let (root, mut recovery) = accept(&roots).await?;
     recovery.possible_backup.take_if(|_| !may_be_backup);
-    let marks = Marks::read(storage).await?;
+    let mut marks = Marks::read(storage).await?;
     marks.check_places(root.cluster)?;
-    check_unmixed(storage, &marks, &root).await?;
-    roots.write_recovery(&recovery).await?;
-    Ok(root.head.clone())
+    let plan = store_list::describe(storage, &marks).plan_recovery(relocation, &root)?;
+    if plan == RecoveryPlan::Fork {
+        let timeline = Timeline(Uuid::new_v4());
+        marks.amend(storage, |mark| mark.timeline = timeline).await?;
+    }
+    if plan != RecoveryPlan::Move {
+        recovery.timeline = marks.checkpoints().next().map_or(root.timeline, |mark| mark.timeline);
+        roots.write_recovery(&recovery).await?;
+    }
+    if plan != RecoveryPlan::Accept {
+        marks.amend(storage, |mark| mark.own_addresses = Some(storage.own_addresses())).await?;
+    }
+    Ok(Recovered { head: root.head.clone(), plan })
 }
 
 /// The same with only the `first` store, for a coordinator that serves. This gives up its absent workers and its
 /// predecessors, and vouches for no disk.
-pub async fn recover_without_second_store(first: &Storage) -> Result<Head> {
+pub async fn recover_without_second_store(first: &Storage) -> Result<Recovered> {
     let roots = RootStore::new(first);
     let (root, recovery) = accept(&roots).await?;
     let recovery = Recovery {
@@ -72,7 +89,7 @@ pub async fn recover_without_second_store(first: &Storage) -> Result<Head> {
         ..recovery
     };
     roots.write_recovery(&recovery).await?;
-    Ok(root.head.clone())
+    Ok(Recovered { head: root.head.clone(), plan: RecoveryPlan::Accept })
 }
 
 async fn accept(roots: &RootStore) -> Result<(Arc<Root>, Recovery)> {

@@ -24,7 +24,6 @@ use crate::files::{Files, METADATA_SUFFIX};
 use crate::foreign_files::FileSet;
 use crate::root::Root;
 use crate::root_store::RootStore;
-use crate::store_list::addresses_to_note;
 use crate::stores::{self, Mark, Marks, Sequence};
 use crate::surplus_copies::{delete_outdated, delete_stand_ins};
 use crate::sweep::Chore;
@@ -44,7 +43,7 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
         let version = match &marks.0[position] {
             Some((_, version)) => version.clone(),
             None => {
-                Mark::new(position, count, None, root.checkpoint())
+                Mark::new(storage, position, None, root.checkpoint())
                     .write_first(&storage.store(position))
                     .await?
             }
@@ -93,19 +92,13 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
     let caught_up = Sequence::first_of(root.epoch);
     // The first new mark forgets the absences. If the run ended there, an absent store would seem to have an old disk.
     pending.sort_by_key(|&(position, _)| freshness[position] != WasAbsent);
-    let addresses = addresses_to_note(storage);
     for position in (0..count).filter(|position| pending.iter().all(|(other, _)| other != position)) {
-        if let Some((mut mark, version)) =
-            marks.0[position].clone().filter(|(mark, _)| mark.addresses != addresses)
-        {
-            mark.addresses.clone_from(&addresses);
-            // If this fails, the next raising of the marks notes them.
-            mark.write(&storage.store(position), Some(&version)).await.ok();
+        if let Some((mark, version)) = &marks.0[position] {
+            mark.complete_addresses(storage, version).await;
         }
     }
     for (position, version) in pending {
-        let mut mark = Mark::new(position, count, Some(caught_up), root.checkpoint());
-        mark.addresses.clone_from(&addresses);
+        let mark = Mark::new(storage, position, Some(caught_up), root.checkpoint());
         let mark = if is_complete { mark.compared(&version) } else { mark };
         mark.write(&storage.store(position), Some(&version)).await?;
     }

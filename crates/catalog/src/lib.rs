@@ -116,7 +116,7 @@ use std::sync::Arc;
 
 pub use alter::{ColumnChange, TableChange};
 pub use append::Append;
-pub use bootstrap::{CHECKPOINTS_FOLDER, bootstrap, recover, recover_without_second_store};
+pub use bootstrap::{CHECKPOINTS_FOLDER, Recovered, bootstrap, recover, recover_without_second_store};
 pub use cache_sizes::CacheSizes;
 pub use commit_order::CommittedFile;
 pub use continuity::{Footprint, Inheritance, Milestone, Receipt, StatementScope};

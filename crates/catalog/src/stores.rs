@@ -1,7 +1,7 @@
 //! A mark on every store that says whose it is, where in the list it belongs, and whether it has all its files.
 //!
 //! Objects are spread by their store's position, so an added, removed or moved store would make tables look
-//! damaged or gone. A store may change its address.
+//! damaged or gone. A mark also has the timeline and the addresses by which [`crossdock_commit::StoreList`] tells a copy.
 //!
 //! With several stores, a commit that adds files first raises every mark to a new [`Sequence`], then checks that
 //! the files are there, and then names that sequence in the root. So a disk whose mark has reached the root's
@@ -20,8 +20,9 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
+use crossdock_commit::Record;
 use crossdock_commit::errors::{foreign, is_worth_repeating, lost, wrong_stores};
-use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result};
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result, Timeline};
 use crossdock_storage::wire::Restart;
 use crossdock_storage::{Copies, MAX_PLACES, Storage, Version};
 use futures::future::try_join_all;
@@ -34,7 +35,6 @@ use uuid::Uuid;
 use crate::checksum;
 use crate::expiry::unless_gone;
 use crate::root::Root;
-use crate::store_list::addresses_to_note;
 
 const PATH: &str = "catalog/store.json";
 const CONCURRENT_LOOKUPS: usize = 32;
@@ -60,6 +60,8 @@ impl Sequence {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Mark {
     cluster: ClusterId,
+    #[serde(default)]
+    pub timeline: Timeline,
     position: usize,
     stores: usize,
     /// `None` until the store has been given its files.
@@ -78,25 +80,58 @@ pub(crate) struct Mark {
     compared_in: Option<u64>,
     #[serde(default)]
     absences: Absences,
-    /// The list in which the store was last used. See [`crate::store_list`].
+    /// What each store of the list calls its own address. Earlier versions recorded none.
     #[serde(default)]
-    pub addresses: Option<String>,
+    pub own_addresses: Option<Vec<Option<String>>>,
+    /// The last of those versions recorded its coordinator's `--store` instead.
+    #[serde(default, rename = "addresses", skip_serializing)]
+    earlier_urls: Option<String>,
 }
 
 impl Mark {
-    pub fn new(position: usize, stores: usize, sequence: Option<Sequence>, commit: Checkpoint) -> Self {
-        let Checkpoint { cluster, revision, coordinator, .. } = commit;
+    pub fn new(storage: &Storage, position: usize, sequence: Option<Sequence>, commit: Checkpoint) -> Self {
+        let Checkpoint { cluster, timeline, revision, coordinator, .. } = commit;
         Self {
             cluster,
+            timeline,
             position,
-            stores,
+            stores: storage.store_count(),
             sequence,
             revision,
             coordinator,
             replaced: None,
             compared_in: None,
             absences: Absences::new(),
-            addresses: None,
+            own_addresses: Some(storage.own_addresses()),
+            earlier_urls: None,
+        }
+    }
+
+    /// `version` is that of this mark, on its store in `storage`.
+    pub fn record(&self, storage: &Storage, version: &Version) -> Record {
+        if let Some(addresses) = &self.own_addresses {
+            return Record::Addresses(addresses.clone());
+        }
+        let has_new_url =
+            |urls: &String| urls.split(',').nth(self.position) != storage.urls().nth(self.position);
+        let has_new_folder =
+            |earlier| Restart::between(Some(earlier), version.incarnation()) != Restart::InPlace;
+        let by_url = self.earlier_urls.as_ref().map(has_new_url);
+        Record::Earlier { looks_copied: by_url.or(self.compared_in.map(has_new_folder)) }
+    }
+
+    /// Adds the addresses that were not known, as of a store that has just been upgraded. Only an operator changes one.
+    fn with_addresses_of(self, storage: &Storage) -> Self {
+        let mut recorded = self.own_addresses.into_iter().flatten();
+        let addresses = storage.own_addresses().into_iter().map(|now| recorded.next().flatten().or(now));
+        Self { own_addresses: Some(addresses.collect()), ..self }
+    }
+
+    /// Stores [`Self::with_addresses_of`], if that adds any. After a failure, the next check of the marks tries again.
+    pub async fn complete_addresses(&self, storage: &Storage, version: &Version) {
+        let completed = self.clone().with_addresses_of(storage);
+        if completed.own_addresses != self.own_addresses {
+            completed.write(&storage.store(self.position), Some(version)).await.ok();
         }
     }
 
@@ -107,7 +142,8 @@ impl Mark {
 
     fn checkpoint(&self) -> Checkpoint {
         let epoch = self.sequence.map_or(Epoch(0), |Sequence(epoch, _)| epoch);
-        Checkpoint { cluster: self.cluster, epoch, revision: self.revision, coordinator: self.coordinator }
+        let Self { cluster, timeline, revision, coordinator, .. } = *self;
+        Checkpoint { cluster, timeline, epoch, revision, coordinator }
     }
 
     pub async fn write(&self, store: &Storage, expected: Option<&Version>) -> Result<Version> {
@@ -200,12 +236,16 @@ impl Marks {
         self.0.iter().map(|found| self.0.len() > 1 && found.as_ref().is_some_and(is_in_doubt)).collect()
     }
 
-    /// Says of each store whether it has another folder than when its files were last compared, if that is known.
-    pub fn on_copies(&self) -> impl Iterator<Item = Option<bool>> {
-        self.0.iter().map(|found| {
-            let (mark, version) = found.as_ref()?;
-            Some(Restart::between(Some(mark.compared_in?), version.incarnation()) != Restart::InPlace)
-        })
+    /// Makes one `change` to every mark, in turn. It fails with `Conflict` if one has changed since it was read.
+    pub async fn amend(&mut self, storage: &Storage, change: impl Fn(&mut Mark)) -> Result<()> {
+        for (mark, version) in self.0.iter_mut().flatten() {
+            let before = (mark.timeline, mark.own_addresses.clone());
+            change(mark);
+            if before != (mark.timeline, mark.own_addresses.clone()) {
+                *version = mark.write(&storage.store(mark.position), Some(version)).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Has the next takeover compare the files of all the stores, now that `root` is restored.
@@ -238,18 +278,6 @@ impl Marks {
             self.0.iter().enumerate().filter_map(|(position, found)| Some((position, found.as_ref()?)));
         marks.try_for_each(|(position, (mark, _))| mark.check_place(cluster, position, self.0.len()))
     }
-}
-
-/// Which life of `store` answers, if it has the mark of that place in the `cluster`'s list.
-pub(crate) async fn incarnation_at_place(
-    store: &Storage,
-    cluster: ClusterId,
-    position: usize,
-    stores: usize,
-) -> Option<u64> {
-    let (mark, version) = Mark::read(store).await.ok()??;
-    mark.check_place(cluster, position, stores).ok()?;
-    version.incarnation()
 }
 
 /// Asks the coordinator of `root` to stop committing.
@@ -316,8 +344,9 @@ impl Stores {
         let absences = &self.absences.lock().clone();
         let checks = self.included().into_iter().map(|position| {
             self.unless_away(position, absences, async move {
-                let (_, version) = self.read_mark(position, ours).await?;
+                let (mark, version) = self.read_mark(position, ours).await?;
                 self.note_incarnation(position, version.incarnation());
+                mark.complete_addresses(&self.storage, &version).await;
                 Ok(())
             })
         });
@@ -519,8 +548,8 @@ impl Stores {
             let raised = Mark {
                 compared_in: mark.compared_in,
                 absences: absences.clone(),
-                addresses: addresses_to_note(&self.storage),
-                ..Mark::new(position, mark.stores, Some(next), ours)
+                own_addresses: mark.with_addresses_of(&self.storage).own_addresses,
+                ..Mark::new(&self.storage, position, Some(next), ours)
             };
             match raised.write(&self.storage.store(position), Some(&version)).await {
                 Err(error) if is_worth_repeating(&error, tries) => {}
@@ -539,7 +568,7 @@ impl Stores {
                 format!("this coordinator (epoch {}) has been replaced by one that is starting", ours.epoch);
             return Err(ErrorKind::Superseded.with(message));
         }
-        if mark.sequence < Some(reached) {
+        if mark.sequence < Some(reached) || mark.timeline != ours.timeline {
             return Err(gone_back(position));
         }
         Ok((mark, version))

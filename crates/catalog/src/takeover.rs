@@ -6,8 +6,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crossdock_commit::errors::is_worth_repeating;
 use crossdock_commit::{
-    Branch, Candidate, Claim, CopyStep, Decision, Leader, Obstacle, Origin, Restore, Slot, Testimony,
-    copy_step,
+    Candidate, Claim, CopyStep, Decision, Leader, Obstacle, Origin, Restore, Slot, Testimony, copy_step,
 };
 use crossdock_protocol::messages::Registration;
 use crossdock_protocol::{Checkpoint, Epoch, Error, ErrorKind, Result};
@@ -38,6 +37,9 @@ const FIRST_WORKER_WAIT: Duration = Duration::from_millis(500);
 const RUNNING_WORKER_WAIT: Duration = Duration::from_secs(1);
 /// See [`Obstacle::NoWitness`].
 const UNLISTED_WORKER_WAIT: Duration = Duration::from_secs(12);
+
+/// An earlier version kept its list of stores among the root's values.
+const EARLIER_ADDRESSES_KEY: &str = "store-addresses";
 
 /// The builds that wrote formats 1 and 2 answer from memory for 1.5 s after a check of their epoch, and count on their
 /// successor to commit nothing until then. The rest allows for clocks that run at different speeds.
@@ -81,8 +83,6 @@ struct Campaign<'a> {
     workers_to_call: watch::Sender<Vec<String>>,
     lost_races: u32,
     has_made_second_copies: bool,
-    /// The stores' incarnations when their list was last found to be unmixed.
-    checked_stores: Vec<Option<u64>>,
 }
 
 pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<Taken> {
@@ -105,7 +105,6 @@ pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<T
         workers_to_call,
         lost_races: 0,
         has_made_second_copies: false,
-        checked_stores: Vec::new(),
     };
     let mut reminder = Reminder::new(storage);
     loop {
@@ -181,19 +180,17 @@ impl Campaign<'_> {
     }
 
     async fn step(&mut self) -> Result<Step> {
-        let marks = Marks::read(self.storage).await?;
-        if let Some(mark) = marks.checkpoints().next() {
-            marks.check_places(mark.cluster)?;
+        let (marks, verdict) = store_list::check(self.storage).await?;
+        if let Some(obstacle) = verdict? {
+            return Ok(Step::Wait(Some(obstacle)));
         }
         let survey = self.roots.survey(marks.checkpoints().collect()).await?;
-        if let Some(root) = survey.latest().filter(|_| self.checked_stores != marks.incarnations()) {
-            store_list::check_unmixed(self.storage, &marks, root).await?;
-            self.checked_stores = marks.incarnations();
-        }
         // Our own stores may be a copy, whose root lists the workers of the original.
         if let Some(root) = survey.latest().filter(|_| survey.is_on_a_service()) {
             check_location(self.storage, root, &self.storage.store(0).url_of("")).await?;
-            self.workers_to_call.send_replace(root.worker_addresses());
+            if survey.fork().is_none() {
+                self.workers_to_call.send_replace(root.worker_addresses());
+            }
         }
         let claim = match self.candidate.decide(&survey, Uuid::new_v4()) {
             Decision::SurveyAgain => return Err(ErrorKind::Conflict.with("the first store has restarted")),
@@ -240,14 +237,8 @@ impl Campaign<'_> {
             stores::ask_to_yield(storage, last).await.ok();
         }
         let mut root = last.taken_over(claim.head);
-        let mut branch = Branch::of(last.coordinator);
-        if claim.forks {
-            let now = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() as u32);
-            branch = Branch::fork(last.coordinator, now, survey.first.is_moved, claim.has_only_new_nodes);
-        }
-        root.head.coordinator = branch.coordinator_id(root.coordinator);
         root.location = Some(location.clone());
-        root.note_store_addresses(storage);
+        root.values.remove(EARLIER_ADDRESSES_KEY);
         if last.epoch == Epoch(0) {
             let locations = storage.each_store().map(|store| store.url_of("")).enumerate();
             root.other_locations = locations.filter(|(_, other)| *other != location).collect();
@@ -293,7 +284,7 @@ impl Campaign<'_> {
 /// Whether a node that remembers `commit` proves that the first store has lost writes.
 pub async fn is_contradicted_by(storage: &Storage, commit: Checkpoint) -> Result<bool> {
     let root = RootStore::new(storage).read_first().await?;
-    Ok(root.is_none_or(|root| root.cluster == commit.cluster && !root.includes(commit)))
+    Ok(root.is_none_or(|root| !root.is_stray(commit) && !root.includes(commit)))
 }
 
 /// See [`crossdock_commit::Head::excuses_standby`].

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crossdock_protocol::{Checkpoint, Error};
+use crossdock_protocol::{Checkpoint, Error, Timeline};
 use uuid::Uuid;
 
 use crate::errors::{self, Obstacle};
@@ -33,6 +33,18 @@ impl<R: AsRef<Head>, V> Survey<R, V> {
         if self.is_first_behind() { &self.second } else { &self.first }.root.as_ref()
     }
 
+    /// The timeline that an operator has given the marks, if the latest root is not on it yet.
+    pub fn fork(&self) -> Option<Timeline> {
+        let (mark, head) = (self.marks.first()?, R::as_ref(self.latest()?));
+        (mark.cluster == head.cluster && head.is_stray(*mark)).then_some(mark.timeline)
+    }
+
+    /// See [`Head::is_stray`]. The stores may have gone back to just before a fork's first root, so that fork counts too.
+    pub fn is_stray(&self, memory: Checkpoint) -> bool {
+        self.latest().is_some_and(|root| R::as_ref(root).is_stray(memory))
+            && !self.marks.first().is_some_and(|mark| mark.shares_timeline_with(memory))
+    }
+
     /// Whether the stores alone prove that no later root has been lost.
     pub fn is_certain(&self) -> bool {
         self.first.is_continuous() && !self.is_first_behind() || self.second.is_continuous()
@@ -44,6 +56,7 @@ impl<R: AsRef<Head>, V> Survey<R, V> {
         let stopped = head.predecessors.iter().map(|predecessor| predecessor.coordinator).collect();
         Some(Recovery {
             incarnation: self.first.incarnation.or(self.second.incarnation),
+            timeline: self.fork().unwrap_or(head.timeline),
             stopped,
             possible_backup: Some(head.revision),
             commit: Some(head.checkpoint()),
@@ -54,6 +67,8 @@ impl<R: AsRef<Head>, V> Survey<R, V> {
     fn is_recovered(&self) -> bool {
         let Some((given, now)) = self.recovery.as_ref().zip(self.accepted()) else { return false };
         match self.is_on_a_service() {
+            // The marks were read before the operator forked them.
+            _ if given.timeline != now.timeline => false,
             true => given.commit == now.commit && given.without_second_store.is_none(),
             false => given.incarnation == now.incarnation,
         }
@@ -102,10 +117,6 @@ pub struct Claim {
     pub head: Head,
     /// Whether remembered commits are given up.
     pub is_restore: bool,
-    /// Whether the driver is to begin a new [`crate::Branch`].
-    pub forks: bool,
-    /// Whether neither this node nor any worker remembers the cluster, except from a copied folder.
-    pub has_only_new_nodes: bool,
     /// Whether there is a sign that another cluster may have gone on from this root. A mere failover gives none.
     pub is_from_backup: bool,
 }
@@ -200,15 +211,18 @@ impl Candidate {
             };
         };
         // A worker of another cluster or of a drill is only a stray, and is refused when it registers.
-        self.workers
-            .retain(|name, worker| worker.remembered.is_none_or(|memory| !head.is_stray(name, memory)));
-        if let Some(other) =
-            self.own.iter().chain(&survey.marks).find(|memory| memory.cluster != head.cluster)
-        {
-            return Decision::Refuse(errors::foreign(0, head.cluster, other.cluster));
+        self.workers.retain(|_, worker| worker.remembered.is_none_or(|memory| !survey.is_stray(memory)));
+        if let Some(mark) = survey.marks.iter().find(|mark| mark.cluster != head.cluster) {
+            return Decision::Refuse(errors::foreign(0, head.cluster, mark.cluster));
         }
-        let is_lost = |memory: &Checkpoint| memory.cluster == head.cluster && !head.includes(*memory);
-        let lost = self.memories(survey).filter(is_lost).map(|memory| memory.revision).max();
+        if let Some(own) = self.own.filter(|own| survey.is_stray(*own)) {
+            return Decision::Refuse(errors::stray(*survey.marks.first().unwrap_or(&head.checkpoint()), own));
+        }
+        let lost = self
+            .memories(survey)
+            .filter(|memory| !head.includes(*memory))
+            .map(|memory| memory.revision)
+            .max();
         let given_up = self.restore.map(|restore| restore.given_up);
         let may_be_old = lost.is_some() || !self.is_vouched_for(survey, head);
         self.is_in_doubt = may_be_old && !survey.is_recovered() && head.revision > 0;
@@ -294,8 +308,6 @@ impl Candidate {
         let lineage = Arc::make_mut(head.lineage.get_or_insert_default());
         let is_unbroken = restore.is_none() && self.follows_directly(survey, last);
         lineage.unbroken_takeovers = if is_unbroken { lineage.unbroken_takeovers + 1 } else { 0 };
-        let is_in_place = is_unbroken || restore.is_none() && self.follows_in_place(survey, last);
-        lineage.takeovers_in_place = if is_in_place { lineage.takeovers_in_place + 1 } else { 0 };
         if !is_unbroken && self.origin != Origin::Standby && !self.has_running_worker_of(last) {
             lineage.last_cold_start = head.epoch.0;
         }
@@ -303,8 +315,7 @@ impl Candidate {
             lineage.give_up(restore.given_up);
             // The restored history begins above these, so that no second restore with the same option excuses it.
             let excused = restore.given_up + UNWITNESSED_REVISIONS;
-            let ours = self.memories(survey).filter(|memory| memory.cluster == last.cluster);
-            head.epoch.0 = ours.map(|memory| memory.epoch).fold(last.epoch, Ord::max).0 + 1;
+            head.epoch.0 = self.memories(survey).map(|memory| memory.epoch).fold(last.epoch, Ord::max).0 + 1;
             head.revision = last.revision.max(excused).max(restore.fresh_revision) + 1;
         }
 
@@ -324,6 +335,9 @@ impl Candidate {
             // Nor is any listed worker to be called as a witness, until it has joined.
             Arc::make_mut(&mut head.workers).values_mut().for_each(|member| member.address = None);
         }
+        if let Some(timeline) = survey.fork() {
+            head.fork(timeline);
+        }
         if let Some(address) = &self.address {
             // Whoever listened at our own address has ended.
             head.predecessors.retain(|predecessor| predecessor.address != *address);
@@ -331,17 +345,9 @@ impl Candidate {
             head.addresses.push(address.clone());
             head.addresses.drain(..head.addresses.len().saturating_sub(MAX_ADDRESSES));
         }
-        let forks = restore.is_some() || self.rests_on_recovery(survey) && !self.has_original_witness();
-        let is_from_backup = restore.is_some() || self.suspects_backup(survey, last);
-        let has_only_new_nodes =
-            (self.own.is_none() || self.origin == Origin::CopiedFolder) && !self.has_original_witness();
-        Decision::Claim(Box::new(Claim {
-            head,
-            is_restore: restore.is_some(),
-            forks,
-            has_only_new_nodes,
-            is_from_backup,
-        }))
+        let is_from_backup =
+            restore.is_some() || survey.fork().is_some() || self.suspects_backup(survey, last);
+        Decision::Claim(Box::new(Claim { head, is_restore: restore.is_some(), is_from_backup }))
     }
 
     /// Whether the stores and this node have both stayed with the `last` root since its writer served.
@@ -350,20 +356,6 @@ impl Candidate {
             && !survey.is_on_a_service()
             && self.origin != Origin::CopiedFolder
             && self.own.is_some_and(|own| own.coordinator == last.coordinator)
-    }
-
-    /// Whether the first store, this node and a worker all have the folders with which they served the `last` root's writer.
-    fn follows_in_place<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, last: &Head) -> bool {
-        let knows_writer =
-            |memory: Option<Checkpoint>| memory.is_some_and(|it| it.coordinator == last.coordinator);
-        !survey.first.is_moved
-            && !survey.is_on_a_service()
-            && self.origin != Origin::CopiedFolder
-            && knows_writer(self.own)
-            && self
-                .workers
-                .values()
-                .any(|worker| knows_writer(worker.remembered) && !worker.has_copied_folder)
     }
 
     fn has_original_witness(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind};
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind};
 
 /// The hint of every error after which a change may exist all the same.
 pub const IN_DOUBT: &str = "The change may have been saved. Look before you repeat it.";
@@ -12,6 +12,8 @@ pub const IN_DOUBT: &str = "The change may have been saved. Look before you repe
 pub enum Obstacle {
     /// The stores hold no root.
     NoCluster,
+    /// Only an operator knows whether the stores have moved or are a copy. The text says what has changed.
+    Relocated(String),
     /// The stores that hold the root have restarted, and these listed workers have not answered.
     Restart(Vec<String>),
     /// Nothing shows that the bucket was not put back, and these listed workers have not answered.
@@ -32,6 +34,9 @@ impl fmt::Display for Obstacle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (reason, absent) = match self {
             Self::NoCluster => return formatter.write_str("waiting, since the stores hold no cluster"),
+            Self::Relocated(change) => {
+                return write!(formatter, "waiting for crossdock recover, since {change}");
+            }
             Self::Restart(absent) => {
                 ("the stores have restarted and their disks may be old".into(), &absent[..])
             }
@@ -64,6 +69,10 @@ impl Obstacle {
         match self {
             Self::NoCluster => format!(
                 "If they came back empty, give them their disks. If they are new, run: crossdock init --store {stores}"
+            ),
+            Self::Relocated(_) => format!(
+                "If all the stores are a copy, run: crossdock recover --store {stores}. If stores have moved or been \
+                 replaced, stop them at their old addresses, and add --moved."
             ),
             Self::NoWitness => "This wait ends by itself.".into(),
             Self::SecondStore(_) => format!(
@@ -117,6 +126,19 @@ pub fn lost(position: usize, cluster: ClusterId) -> Error {
 
 pub fn foreign(position: usize, found: ClusterId, expected: ClusterId) -> Error {
     wrong_stores(format!("store {} belongs to cluster {found}, not to cluster {expected}", position + 1))
+}
+
+/// The error for a node whose `memory` is a [stray](crate::Head::is_stray) to the stores that hold `found`.
+pub fn stray(found: Checkpoint, memory: Checkpoint) -> Error {
+    if found.cluster != memory.cluster {
+        return foreign(0, found.cluster, memory.cluster);
+    }
+    ErrorKind::StoreLostData
+        .with(format!(
+            "this node has served another copy of the cluster: it remembers timeline {}, and the stores hold timeline {}",
+            memory.timeline, found.timeline
+        ))
+        .with_hint("Check which cluster the node was given. If it is to serve this one, empty its folder.")
 }
 
 pub fn wrong_stores(message: String) -> Error {

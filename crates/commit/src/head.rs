@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, Result};
+use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, Result, Timeline};
 use serde::{Deserialize, Deserializer, Serialize};
 use uuid::Uuid;
 
+use crate::errors;
 use crate::lineage::Lineage;
-use crate::{Branch, errors};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Head {
     pub cluster: ClusterId,
+    #[serde(default, skip_serializing_if = "Timeline::is_first")]
+    pub timeline: Timeline,
     pub epoch: Epoch,
     /// It rises with every commit, and is never used for two. So it may skip numbers.
     pub revision: u64,
@@ -66,6 +68,9 @@ pub struct Predecessor {
 pub struct Recovery {
     /// The life of the first store whose disk is to be believed.
     pub incarnation: Option<u64>,
+    /// The timeline that the marks had been given.
+    #[serde(default)]
+    pub timeline: Timeline,
     /// The coordinators that need no fencing.
     pub stopped: Vec<Uuid>,
     /// The revision of the root that was accepted, unless that is known not to be from a backup.
@@ -83,6 +88,7 @@ impl Head {
     pub fn first(cluster: ClusterId) -> Self {
         Self {
             cluster,
+            timeline: Timeline::FIRST,
             epoch: Epoch(0),
             revision: 0,
             coordinator: Uuid::nil(),
@@ -97,8 +103,8 @@ impl Head {
     }
 
     pub fn checkpoint(&self) -> Checkpoint {
-        let Self { cluster, epoch, revision, coordinator, .. } = *self;
-        Checkpoint { cluster, epoch, revision, coordinator }
+        let Self { cluster, timeline, epoch, revision, coordinator, .. } = *self;
+        Checkpoint { cluster, timeline, epoch, revision, coordinator }
     }
 
     /// The first head of the next term, which `coordinator` names.
@@ -136,14 +142,24 @@ impl Head {
             && self.lineage.as_ref().is_some_and(|lineage| lineage.may_end_given_up_history(commit))
     }
 
-    /// Whether `commit` is proved to have been made on a copy of the stores, so that this root rightly lacks it.
-    pub fn is_beside(&self, commit: Checkpoint) -> bool {
-        self.lineage.as_ref().is_some_and(|lineage| lineage.ran_elsewhere(Branch::of(commit.coordinator)))
+    /// Whether `memory` says nothing of this root, since it is of another cluster, or of a timeline that is not this
+    /// one or an ancestor. An ancestor's memory counts, because a copy may have been started by mistake.
+    pub fn is_stray(&self, memory: Checkpoint) -> bool {
+        memory.cluster != self.cluster || !self.descends_from(memory.timeline)
     }
 
-    /// Whether the worker called `name` has come from such a copy. A listed worker's memory always counts.
-    pub fn is_stray(&self, name: &str, remembered: Checkpoint) -> bool {
-        !self.workers.contains_key(name) && self.is_beside(remembered)
+    pub(crate) fn descends_from(&self, timeline: Timeline) -> bool {
+        timeline == self.timeline
+            || self.lineage.as_ref().is_some_and(|lineage| lineage.ancestors.contains(&timeline))
+    }
+
+    /// Begins `timeline`. The nodes that this head names may still serve the original, so none is ever called or fenced.
+    pub(crate) fn fork(&mut self, timeline: Timeline) {
+        let parent = std::mem::replace(&mut self.timeline, timeline);
+        Arc::make_mut(self.lineage.get_or_insert_default()).ancestors.push(parent);
+        Arc::make_mut(&mut self.workers).values_mut().for_each(|member| member.address = None);
+        self.addresses.clear();
+        self.predecessors.clear();
     }
 
     /// Whether the stores are proved not to have been put back since the coordinator of `epoch` served.

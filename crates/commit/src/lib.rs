@@ -17,9 +17,11 @@
 //!
 //! No wait ends because time has passed. Only an operator's [`Recovery`] overrides a rule.
 //!
+//! A copy of the stores is kept apart from its original by its timeline, which only an operator begins: see [`StoreList`].
+//! A node's memory counts against its own timeline and those that were forked from it, and against no other.
+//!
 //! This crate knows only the root's [`Head`]. Tables, sources and rights are in the rest, which it passes through.
 
-mod branch;
 mod candidate;
 pub mod errors;
 mod fence;
@@ -27,11 +29,12 @@ mod head;
 mod leader;
 mod lineage;
 mod members;
+mod store_list;
 mod stored;
 
-pub use branch::{Branch, is_of_a_later_copy};
 pub use candidate::{Candidate, Claim, Decision, Origin, Restore, Survey, Testimony};
 pub use errors::Obstacle;
 pub use head::{Head, Member, Predecessor, Recovery, Roster};
 pub use leader::{Command, Event, Landing, Leader, Notice, PeerEvent, Read};
+pub use store_list::{ListedStore, Record, RecoveryPlan, Relocation, StoreAddress, StoreList};
 pub use stored::{CopyStep, Layout, Slot, Stored, copy_step};

@@ -5,15 +5,12 @@
 
 use std::collections::VecDeque;
 
-use crossdock_protocol::Checkpoint;
+use crossdock_protocol::{Checkpoint, Timeline};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::Branch;
-
 /// Bounds the root's size. A node that has been away for more takeovers than this is no witness.
 const MAX_TERMS: usize = 128;
-const MAX_COPIES: usize = 16;
 /// A coordinator that is stopped may alone remember commits past the revision that a restore names, since resignations
 /// and takeovers need no witness. It is excused for so many.
 pub const UNWITNESSED_REVISIONS: u64 = 1000;
@@ -30,16 +27,12 @@ pub struct Lineage {
     /// How many of the latest takeovers were by a node that knew its predecessor, on stores that had kept running.
     #[serde(default)]
     pub unbroken_takeovers: usize,
-    /// How many of the latest takeovers were unbroken, or found the store, the coordinator and a worker each with the
-    /// folder that it had under the predecessor.
-    #[serde(default)]
-    pub takeovers_in_place: usize,
     /// The latest epoch that began after the stores, the coordinators and the listed workers may all have been down.
     #[serde(default)]
     pub last_cold_start: u64,
-    /// The latest branches that were proved to have run on other stores. The proof may not outlast a restart.
+    /// The timelines from which this one was forked, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    copies: Vec<Branch>,
+    pub ancestors: Vec<Timeline>,
 }
 
 impl Lineage {
@@ -66,22 +59,6 @@ impl Lineage {
         {
             self.since = self.since.max(revision);
         }
-    }
-
-    /// Whether `branch` cannot have run on these stores, since they have held this history ever since it left that.
-    pub fn ran_elsewhere(&self, branch: Branch) -> bool {
-        // Folders that are in place may have gone back to snapshots. That hides no branch in which they had no part.
-        let in_place = if branch.began_apart { self.takeovers_in_place } else { 0 };
-        let mut held = self.terms.iter().rev().take(self.unbroken_takeovers.max(in_place));
-        self.copies.contains(&branch) || held.any(|&(coordinator, _)| branch.began_from(coordinator))
-    }
-
-    /// Returns whether that is news.
-    pub fn note_copy(&mut self, branch: Branch) -> bool {
-        let is_new = !self.copies.contains(&branch);
-        self.copies.extend(is_new.then_some(branch));
-        self.copies.drain(..self.copies.len().saturating_sub(MAX_COPIES));
-        is_new
     }
 
     pub fn includes(&self, commit: Checkpoint) -> bool {

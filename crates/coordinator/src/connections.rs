@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_catalog::Catalog;
-use crossdock_commit::{Member, Notice, PeerEvent, is_of_a_later_copy};
+use crossdock_commit::errors::stray;
+use crossdock_commit::{Member, Notice, PeerEvent};
 use crossdock_link::{Listener, MAX_PARTS_UNDER_WAY};
 use crossdock_protocol::messages::{
     Assignment, LEASE, Registration, Stores, ToCoordinator, ToWorker, Welcome,
@@ -239,14 +240,10 @@ impl Host {
             }
             Some(ToCoordinator::Announce(theirs)) => {
                 let ours = self.catalog.checkpoint();
-                let is_later = theirs.cluster == ours.cluster && theirs.epoch > ours.epoch;
-                let is_on_a_copy =
-                    is_of_a_later_copy(theirs, ours) || self.catalog.leadership().head().is_beside(theirs);
-                if is_later {
-                    tracing::warn!(peer = %connection.peer, is_on_a_copy, "another coordinator says that it has replaced this one");
-                }
-                let is_challenge = is_later && !is_on_a_copy;
+                let is_challenge =
+                    theirs.epoch > ours.epoch && !self.catalog.leadership().head().is_stray(theirs);
                 if is_challenge {
+                    tracing::warn!(peer = %connection.peer, "another coordinator says that it has replaced this one");
                     self.catalog.leadership().note(PeerEvent::Challenged);
                 }
                 connection.sender.send(&ToWorker::Remember { checkpoint: ours, round: 0 }).await.ok();
@@ -263,7 +260,7 @@ impl Host {
         // One that remembers nothing may be meant for another cluster.
         let remembered =
             worker.checkpoint.ok_or_else(|| ErrorKind::Protocol.with("it remembers no cluster"))?;
-        self.check_remembered(&worker.name, remembered).await.map_err(|refusal| self.act_on(refusal))?;
+        self.check_remembered(remembered).await.map_err(|refusal| self.act_on(refusal))?;
         let Notice { checkpoint, round, .. } = *self.catalog.leadership().notices().borrow();
         connection.sender.send(&ToWorker::Remember { checkpoint, round }).await?;
         connection.receiver.receive().await?;
@@ -280,7 +277,7 @@ impl Host {
             address.set_ip(peer.ip());
         }
         if let Some(remembered) = registration.checkpoint
-            && let Err(refusal) = self.check_remembered(&registration.name, remembered).await
+            && let Err(refusal) = self.check_remembered(remembered).await
         {
             tracing::error!(%peer, refusal = %refusal.error, "refused a worker");
             // Whether or not it hears why, the worker is not let in.
@@ -319,15 +316,12 @@ impl Host {
         tracing::warn!(%worker, %peer, %reason, "a worker left");
     }
 
-    async fn check_remembered(&self, name: &str, remembered: Checkpoint) -> std::result::Result<(), Refusal> {
+    async fn check_remembered(&self, remembered: Checkpoint) -> std::result::Result<(), Refusal> {
         let leadership = self.catalog.leadership();
         let error = if remembered.cluster != self.catalog.cluster() {
             another_cluster(self.catalog.cluster(), remembered.cluster)
-        } else if leadership.head().is_stray(name, remembered) {
-            leadership.note(PeerEvent::StrayRefused { coordinator: remembered.coordinator });
-            ErrorKind::StoreLostData
-                .with("a worker has served a copy of this cluster, which was started from a backup")
-                .with_hint("If that was a drill, empty the worker's folder.")
+        } else if leadership.head().is_stray(remembered) {
+            stray(self.catalog.checkpoint(), remembered)
         } else {
             return leadership
                 .check_memory(remembered)

@@ -4,9 +4,11 @@ use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use crossdock_commit::Head;
+use crossdock_catalog::Recovered;
+use crossdock_commit::Relocation;
 use crossdock_protocol::{ClusterId, Error, ErrorKind, Result, Secret};
 use crossdock_storage::Storage;
+use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::CoordinatorConfig;
@@ -24,8 +26,13 @@ pub async fn init(stores: &[String], secret: &Secret) -> Result<ClusterId> {
 
 /// See [`crossdock_catalog::recover`]. No coordinator can start without every store, so the word for a start waits for all.
 /// One that serves without the second store is given its word without that store.
-pub async fn recover(stores: &[String], secret: &Secret, may_be_backup: bool) -> Result<Head> {
-    if let [first, second, ..] = stores {
+pub async fn recover(
+    stores: &[String],
+    secret: &Secret,
+    relocation: Relocation,
+    may_be_backup: bool,
+) -> Result<Recovered> {
+    if let ([first, second, ..], Relocation::Unsaid) = (stores, relocation) {
         let first = reach(std::slice::from_ref(first), secret).await?;
         if timeout(SECOND_STORE_PATIENCE, reach(std::slice::from_ref(second), secret)).await.is_err() {
             tracing::warn!(
@@ -35,20 +42,25 @@ pub async fn recover(stores: &[String], secret: &Secret, may_be_backup: bool) ->
             return crossdock_catalog::recover_without_second_store(&first).await;
         }
     }
-    crossdock_catalog::recover(&reach(stores, secret).await?, may_be_backup).await
+    let storage = reach(stores, secret).await?;
+    loop {
+        match crossdock_catalog::recover(&storage, relocation, may_be_backup).await {
+            // A coordinator that still serves has raised a mark meanwhile.
+            Err(error) if error.kind == ErrorKind::Conflict => tokio::time::sleep(PROBE_INTERVAL).await,
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Fails if a standby could not take over with its list of stores. It waits until every store has answered,
 /// and only then sets `may_take_lease`.
 pub async fn check_store_list(config: &CoordinatorConfig, may_take_lease: &AtomicBool) -> Result<()> {
-    let mut seen = HashSet::new();
-    if let Some(url) = config.stores.iter().find(|url| !seen.insert(url.trim_end_matches('/'))) {
-        return Err(ErrorKind::Configuration.with(format!("the list of stores names {url} twice")));
-    }
+    let memory = config.checkpoint_file.latest();
     let mut next_warning = Instant::now();
     loop {
+        check_no_store_is_named_twice(config).await?;
         let storage = connect(config, Duration::ZERO)?;
-        match crossdock_catalog::find_fault_in_store_list(&storage).await {
+        match crossdock_catalog::find_fault_in_store_list(&storage, memory).await {
             Ok(Some(fault)) => return Err(fault),
             Ok(None) => {
                 storage.check_encryption().await?;
@@ -66,6 +78,23 @@ pub async fn check_store_list(config: &CoordinatorConfig, may_take_lease: &Atomi
         }
         tokio::time::sleep(LIST_CHECK_INTERVAL).await;
     }
+}
+
+/// Each store is asked by itself, since within a list, one that answers at another's address counts as an outage.
+async fn check_no_store_is_named_twice(config: &CoordinatorConfig) -> Result<()> {
+    let own_address = async |url: &[String]| {
+        let store = Storage::connect_with_patience(url, &config.secret, Duration::ZERO).ok()?;
+        store.probe().await.ok()?;
+        store.own_addresses().remove(0).zip(store.identities().remove(0))
+    };
+    let answers = join_all(config.stores.chunks(1).map(own_address)).await;
+    let (mut urls, mut stores) = (HashSet::new(), HashSet::new());
+    for (url, answer) in config.stores.iter().zip(answers) {
+        if !urls.insert(url.trim_end_matches('/')) || answer.is_some_and(|store| !stores.insert(store)) {
+            return Err(ErrorKind::Configuration.with(format!("the list of stores names {url} twice")));
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn connect(config: &CoordinatorConfig, patience: Duration) -> Result<Storage> {

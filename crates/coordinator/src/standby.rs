@@ -211,9 +211,10 @@ impl Lease {
                 let lacks_workers = matches!(&found, Some((Some(seen), _)) if seen.lacks_workers);
                 calls.listen_if(lacks_workers).await;
                 let may_do_better = is_cut_off || calls.has_recent_call();
-                let is_taken = lease.may_take(found, gap, &mut sighting).await?
+                let is_list_checked = may_take.load(Relaxed);
+                let is_taken = lease.may_take(found, gap, is_list_checked, &mut sighting).await?
                     || may_do_better && better_placed_for >= EXPIRY_AFTER_AN_OUTAGE;
-                if is_taken && may_take.load(Relaxed) {
+                if is_taken && is_list_checked {
                     lease.write().await?;
                     return Ok(true);
                 }
@@ -253,6 +254,7 @@ impl Lease {
         &mut self,
         found: Option<(Option<Document>, Version)>,
         gap: Duration,
+        is_list_checked: bool,
         sighting: &mut Option<Sighting>,
     ) -> Result<bool> {
         self.version = found.as_ref().map(|(_, version)| version.clone());
@@ -261,6 +263,11 @@ impl Lease {
             return Ok(sighting.remaining.is_zero());
         }
         if let Some(seen) = &seen {
+            // Until the list is checked, the lease may be another cluster's, and what it says must not become this node's memory.
+            let both = self.file.latest().zip(seen.checkpoint);
+            if !is_list_checked && !both.is_some_and(|(ours, theirs)| ours.shares_timeline_with(theirs)) {
+                return Ok(false);
+            }
             let before = self.last_read.replace((seen.holder, seen.renewals));
             let is_renewed =
                 before.is_some_and(|(holder, renewals)| holder == seen.holder && renewals < seen.renewals);

@@ -48,8 +48,8 @@ enum Command {
     Store(node::StoreOptions),
     /// Create a cluster on empty stores. Run it once, with the nodes' CROSSDOCK_SECRET
     Init(operate::Stores),
-    /// Stop waiting for workers and coordinators that are gone for good, and take the stores as they are
-    Recover(operate::Stores),
+    /// Take the stores as they are, without the nodes that are gone for good. If all have new addresses, they are a copy
+    Recover(operate::RecoverOptions),
     /// Run the coordinator, which serves clients and schedules their queries
     Coordinator(node::CoordinatorOptions),
     /// Run a worker
@@ -71,7 +71,7 @@ fn main() {
         Command::Job(command) => job::run(command),
         Command::Store(options) => node::store(options),
         Command::Init(stores) => operate::init(stores),
-        Command::Recover(stores) => operate::recover(stores),
+        Command::Recover(options) => operate::recover(options),
         Command::Coordinator(options) => node::coordinator(options),
         Command::Worker(options) => node::worker(options),
         Command::Load(options) => load::run(options),

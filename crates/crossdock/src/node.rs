@@ -182,6 +182,7 @@ pub fn store(options: StoreOptions) -> Result<()> {
     let address = SocketAddr::new(options.node.host, options.port);
     let config = StoreConfig {
         address,
+        host_name: coordinate::host_name(options.node.host),
         folder: options.node.dir,
         secret: node.secret.clone(),
         require_tls: options.require_tls,

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
+use crossdock_coordinator::{Recovered, RecoveryPlan, Relocation};
 use tokio::runtime::Runtime;
 
 use crate::process::{self, LogFormat};
@@ -14,6 +15,18 @@ pub struct Stores {
     pub store: Vec<String>,
 }
 
+#[derive(Args)]
+pub struct RecoverOptions {
+    #[command(flatten)]
+    stores: Stores,
+    /// Only record new addresses: these are the cluster's own stores, and have stopped at their old ones
+    #[arg(long)]
+    moved: bool,
+    /// The stores are a copy, though no address shows it: a bucket, or the backup of a version that recorded none
+    #[arg(long, conflicts_with = "moved")]
+    copy: bool,
+}
+
 pub fn init(stores: Stores) -> Result<()> {
     let secret = settings::secret()?;
     process::start_logging("info", LogFormat::Text)?;
@@ -22,10 +35,26 @@ pub fn init(stores: Stores) -> Result<()> {
     Ok(())
 }
 
-pub fn recover(stores: Stores) -> Result<()> {
+pub fn recover(options: RecoverOptions) -> Result<()> {
     let secret = settings::secret()?;
     process::start_logging("info", LogFormat::Text)?;
-    let head = Runtime::new()?.block_on(crossdock_coordinator::recover(&stores.store, &secret, true))?;
+    let relocation = match options {
+        RecoverOptions { moved: true, .. } => Relocation::Moved,
+        RecoverOptions { copy: true, .. } => Relocation::Copied,
+        _ => Relocation::Unsaid,
+    };
+    let recovery = crossdock_coordinator::recover(&options.stores.store, &secret, relocation, true);
+    let Recovered { head, plan } = Runtime::new()?.block_on(recovery)?;
+    match plan {
+        RecoveryPlan::Move => {
+            println!("Cluster {} has its stores at these addresses. No worker is given up.", head.cluster);
+            return Ok(());
+        }
+        RecoveryPlan::Fork | RecoveryPlan::FinishFork => {
+            println!("These stores are a copy, and begin a new timeline. The original refuses its nodes.")
+        }
+        RecoveryPlan::Accept => {}
+    }
     println!(
         "Cluster {} goes on from revision {}, unless a node in reach remembers a later one.",
         head.cluster, head.revision

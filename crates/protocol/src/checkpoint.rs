@@ -5,12 +5,14 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::{ClusterId, Epoch};
+use crate::{ClusterId, Epoch, Timeline};
 
 /// A state of the catalog that was durable. A store that shows an earlier one has lost writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub cluster: ClusterId,
+    #[serde(default)]
+    pub timeline: Timeline,
     pub epoch: Epoch,
     /// Rises with every commit.
     pub revision: u64,
@@ -27,13 +29,24 @@ impl Checkpoint {
         let epoch = Epoch(number());
         let revision = number();
         let coordinator = words.next().and_then(|word| word.parse().ok()).unwrap_or_default();
-        Some(Self { cluster, epoch, revision, coordinator })
+        let timeline = Timeline(words.next().and_then(|word| word.parse().ok()).unwrap_or_default());
+        Some(Self { cluster, timeline, epoch, revision, coordinator })
+    }
+
+    pub fn shares_timeline_with(self, other: Self) -> bool {
+        (self.cluster, self.timeline) == (other.cluster, other.timeline)
     }
 }
 
-/// Always of the same length, so that one can be written over another.
+/// Always of the same length on one timeline, so that one can be written over another. Earlier versions hashed this text,
+/// so the first timeline is left out.
 impl fmt::Display for Checkpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} {:020} {:020} {}", self.cluster, self.epoch.0, self.revision, self.coordinator)
+        write!(
+            formatter,
+            "{} {:020} {:020} {}",
+            self.cluster, self.epoch.0, self.revision, self.coordinator
+        )?;
+        if self.timeline.is_first() { Ok(()) } else { write!(formatter, " {}", self.timeline) }
     }
 }

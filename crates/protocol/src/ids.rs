@@ -21,6 +21,10 @@ identifiers! {
     /// Chosen when a cluster's stores are first used, so that empty or foreign ones are noticed.
     pub struct ClusterId(pub Uuid);
 
+    /// One history of a cluster. A copy of its stores at new addresses begins another, as in PostgreSQL.
+    #[derive(Default)]
+    pub struct Timeline(pub Uuid);
+
     /// One life of the coordinator. Each takes a higher epoch than all before it.
     pub struct Epoch(pub u64);
 
@@ -98,6 +102,7 @@ macro_rules! display {
 
 display! {
     ClusterId: |id| "{}", id.0;
+    Timeline: |id| "{}", id.0;
     Epoch: |id| "{}", id.0;
     WorkerId: |id| "w{}", id.0;
     QueryId: |id| "q{}_{}", id.epoch, id.number;
@@ -105,6 +110,15 @@ display! {
     TaskId: |id| "{}.{}", id.stage, id.number;
     AttemptId: |id| "{}.{}", id.task, id.number;
     SegmentId: |id| "{}.{}", id.attempt, id.number;
+}
+
+impl Timeline {
+    /// The timeline on which every cluster begins. Whatever names none is of this one.
+    pub const FIRST: Self = Self(Uuid::nil());
+
+    pub fn is_first(&self) -> bool {
+        *self == Self::FIRST
+    }
 }
 
 impl FromStr for QueryId {

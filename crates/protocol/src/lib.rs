@@ -24,7 +24,7 @@ pub use exchange::{
 };
 pub use file_tag::{Deletion, FileTag};
 pub use files::{Access, FileId, FileVersion, Grant, KeyVersion};
-pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, UserId, WorkerId};
+pub use ids::{AttemptId, ClusterId, Epoch, QueryId, SegmentId, StageId, TaskId, Timeline, UserId, WorkerId};
 pub use manifest::{Fingerprint, Location, Manifest, Stray};
 pub use profile::{OperatorUsage, Profile};
 pub use secret::Secret;

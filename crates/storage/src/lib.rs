@@ -127,11 +127,6 @@ impl Storage {
         Ok(Self::of(shards.collect::<Result<_>>()?, secret.clone()))
     }
 
-    /// A handle for a store that is not in the list, with the same secret. It tries no request twice.
-    pub fn connect_beside(&self, url: &str) -> Result<Self> {
-        Self::connect_with_patience(&[url.to_owned()], &self.secret, Duration::ZERO)
-    }
-
     /// For tests.
     pub fn in_memory() -> Self {
         Self::of(Arc::new([Arc::new(Shard::in_memory())]), Secret::new(""))
@@ -210,6 +205,11 @@ impl Storage {
     /// Of each store that is one of ours and has answered.
     pub fn identities(&self) -> Vec<Option<u64>> {
         self.shards.iter().map(|shard| shard.bulk.as_ref()?.identity().get()).collect()
+    }
+
+    /// What each store that has answered says its address is. See [`wire::ADDRESS_HEADER`].
+    pub fn own_addresses(&self) -> Vec<Option<String>> {
+        self.shards.iter().map(|shard| shard.bulk.as_ref()?.identity().own_address().cloned()).collect()
     }
 
     /// Takes another node's [`Self::identities`], rather than believing the first store to answer at each address.

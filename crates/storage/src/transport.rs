@@ -23,7 +23,8 @@ use crate::odd_keys::{MarksOddKeys, marked_listing};
 use crate::paced_client::PacedClient;
 use crate::watch::Contact;
 use crate::wire::{
-    DAMAGED_CODE, IDENTITY_HEADER, UNREADABLE_CODE, unproven, wrong_credentials, wrong_identity,
+    ADDRESS_HEADER, DAMAGED_CODE, IDENTITY_HEADER, UNREADABLE_CODE, unproven, wrong_credentials,
+    wrong_identity,
 };
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -147,6 +148,11 @@ impl Transport {
             response.headers().get(IDENTITY_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
         if let Some(identity) = identity {
             self.identity.check(identity).map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
+        }
+        if let Some(address) = response.headers().get(ADDRESS_HEADER).and_then(|value| value.to_str().ok()) {
+            self.identity
+                .check_own_address(address)
+                .map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
         }
         let reading = Reading::of_answer(response.headers());
         *self.contact.clock.lock() = reading;

@@ -38,6 +38,9 @@ pub const SPOOL: &str = "spool";
 /// another, so one that comes back empty is neither read nor written.
 pub const IDENTITY_HEADER: &str = "x-crossdock-store";
 
+/// In a response, the store's own `--host` and port, which no alias or proxy changes. Earlier versions sent none.
+pub const ADDRESS_HEADER: &str = "x-crossdock-address";
+
 /// The S3 error code for an object that fails the store's checksums. Its kind is `Corrupt`.
 pub const DAMAGED_CODE: &str = "ObjectDamaged";
 /// The same for one that the disk cannot read. Its kind is `Io`: it is neither gone nor known to be damaged.

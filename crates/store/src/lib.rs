@@ -24,6 +24,8 @@ use tokio_util::sync::CancellationToken;
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
     pub address: SocketAddr,
+    /// What comes before the port in the address that this store calls its own.
+    pub host_name: String,
     pub folder: PathBuf,
     pub secret: Secret,
     /// TLS is always on offer. With this, nothing else is accepted.
@@ -33,8 +35,9 @@ pub struct StoreConfig {
 /// Serves until `shutdown`. Requests under way are then cut off, as in a crash, and clients retry.
 pub async fn serve(config: StoreConfig, shutdown: CancellationToken) -> Result<()> {
     let listener = crossdock_link::listen(config.address).await?;
-    let server =
-        Server::open(&config.folder, &config.secret, u64::MAX).await?.requiring_tls(config.require_tls);
+    let own_address = format!("{}:{}", config.host_name, listener.local_addr()?.port());
+    let server = Server::open(&config.folder, &own_address, &config.secret, u64::MAX).await?;
+    let server = server.requiring_tls(config.require_tls);
     tracing::info!(address = %config.address, folder = %config.folder.display(), "the store is ready");
     server.run(listener, shutdown).await;
     Ok(())

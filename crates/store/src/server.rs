@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossdock_link::{Guest, Lobby};
-use crossdock_protocol::{Result, Secret};
+use crossdock_protocol::{ErrorKind, Result, Secret};
 use crossdock_resources::essential;
 use crossdock_storage::wire::{
-    BUCKET, BULK_GREETING, BULK_PROTOCOL, IDENTITY_HEADER, MAX_HEADER_BYTES, may_be_parsed, secret_key,
+    ADDRESS_HEADER, BUCKET, BULK_GREETING, BULK_PROTOCOL, IDENTITY_HEADER, MAX_HEADER_BYTES, may_be_parsed,
+    secret_key,
 };
 use http::{HeaderValue, Request, Response, StatusCode};
 use hyper::body::Incoming;
@@ -46,6 +47,7 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(5);
 pub(crate) struct Server {
     disk: Arc<Disk>,
     identity: HeaderValue,
+    address: HeaderValue,
     /// S3 refuses a request whose date is far off, because it may be one that was overheard.
     plain_service: S3Service,
     /// TLS already rules that out, so nodes need not agree on the time.
@@ -58,7 +60,9 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub async fn open(folder: &Path, secret: &Secret, spool_limit_bytes: u64) -> Result<Self> {
+    pub async fn open(folder: &Path, address: &str, secret: &Secret, spool_limit_bytes: u64) -> Result<Self> {
+        let invalid = |_| ErrorKind::Configuration.with(format!("{address:?} cannot be a store's address"));
+        let address = HeaderValue::from_str(address).map_err(invalid)?;
         let (path, context) = (folder.to_owned(), format!("cannot use {} as a store", folder.display()));
         let disk = crate::disk::blocking(move || Disk::open(&path, spool_limit_bytes)).await;
         let disk = Arc::new(disk.map_err(|error| error.into_error().context(context))?);
@@ -69,6 +73,7 @@ impl Server {
         let encrypted_service = s3_service(&disk, secret, u32::MAX);
         Ok(Self {
             identity: disk.identity().into(),
+            address,
             disk,
             plain_service,
             encrypted_service,
@@ -176,6 +181,7 @@ impl Server {
             self.was_reached.store(true, Relaxed);
         }
         response.headers_mut().insert(IDENTITY_HEADER, self.identity.clone());
+        response.headers_mut().insert(ADDRESS_HEADER, self.address.clone());
         // The one that `hyper` would add stands still after the clock is put back.
         if let Ok(date) = chrono::Utc::now().format("%a, %d %b %Y %H:%M:%S GMT").to_string().try_into() {
             response.headers_mut().insert(http::header::DATE, date);

@@ -79,7 +79,13 @@ impl TestStore {
         self.stop().await;
         let listener = crossdock_link::listen(self.address).await.expect("the port is free");
         self.address = listener.local_addr().expect("a listener has an address");
-        let server = Server::open(self.folder.path(), &Self::secret(), self.spool_limit_bytes).await;
+        let server = Server::open(
+            self.folder.path(),
+            &self.address.to_string(),
+            &Self::secret(),
+            self.spool_limit_bytes,
+        )
+        .await;
         let shutdown = CancellationToken::new();
         let task =
             Handle::current().spawn(server.expect("the folder is usable").run(listener, shutdown.clone()));

@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 const CHECKPOINT: Checkpoint = Checkpoint {
     cluster: ClusterId(uuid::Uuid::from_u128(7)),
+    timeline: crossdock_protocol::Timeline::FIRST,
     epoch: Epoch(1),
     revision: 1,
     coordinator: uuid::Uuid::nil(),

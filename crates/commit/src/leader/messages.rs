@@ -56,10 +56,6 @@ pub enum PeerEvent {
     },
     /// The predecessor's workers have had time to join. Changing the list is a commit like any other, and so always safe.
     UnlistAbsentWorkers,
-    /// A worker for which [`crate::Head::is_stray`] holds remembers this coordinator.
-    StrayRefused {
-        coordinator: Uuid,
-    },
     /// A worker that has not joined now remembers this leader, and its [`Notice`] of that round.
     WorkerInformed {
         round: u64,

@@ -13,11 +13,9 @@ use crossdock_protocol::{Checkpoint, Error, Result};
 pub use messages::{Command, Event, Landing, Notice, PeerEvent, Read};
 use write::{Doubt, Write};
 
-use crate::Branch;
 use crate::errors::{self, Obstacle};
 use crate::fence::Fence;
 use crate::head::{Head, Predecessor, Recovery};
-use crate::lineage::Lineage;
 use crate::members::Members;
 use crate::stored::{Layout, Slot};
 
@@ -38,8 +36,6 @@ pub struct Leader<R, V> {
     checks: Checks<R, V>,
     members: Members,
     fence: Fence,
-    /// That of the next proposal.
-    lineage: Option<Arc<Lineage>>,
     /// The latest notice to the workers.
     notice: Notice,
     has_resigned: bool,
@@ -67,7 +63,6 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             checks: Checks::new([head.incarnation, second_incarnation]),
             members: Members::new(head.workers.clone()),
             fence: Fence::new(head.predecessors.clone()),
-            lineage: head.lineage.clone(),
             notice: Notice { checkpoint: head.checkpoint(), round: 0, is_urgent: false },
             has_resigned: false,
             recovery: None,
@@ -112,7 +107,6 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             workers: self.members.roster.clone(),
             predecessors: self.fence.open.clone(),
             has_resigned: self.has_resigned,
-            lineage: self.lineage.clone(),
             ..self.head().clone()
         }
     }
@@ -146,7 +140,8 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         self.obstacle_to_check().or_else(|| self.fence.obstacle())
     }
 
-    /// Fails, and deposes this leader, if a worker of this cluster remembers a commit that our root lacks.
+    /// Fails, and deposes this leader, if a worker remembers a commit that our root lacks. The worker must be no
+    /// [stray](Head::is_stray).
     pub fn check_memory(&mut self, remembered: Checkpoint) -> Result<()> {
         let head = self.head();
         if remembered.coordinator == head.coordinator || head.includes(remembered) {
@@ -201,11 +196,6 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
                 self.change_members(|members| members.leave(worker, is_retiring));
                 if self.members.lacks_witness() {
                     // After this commit, no word that an operator gave earlier can give that worker up.
-                    self.commands.push(Command::Refresh);
-                }
-            }
-            PeerEvent::StrayRefused { coordinator } => {
-                if Arc::make_mut(self.lineage.get_or_insert_default()).note_copy(Branch::of(coordinator)) {
                     self.commands.push(Command::Refresh);
                 }
             }

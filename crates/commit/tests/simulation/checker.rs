@@ -10,6 +10,12 @@ pub enum Violation {
     FailedWriteShows,
     /// A write was acknowledged that no worker had heard of, though the cluster has workers.
     UnwitnessedWrite,
+    /// A coordinator could use a list with stores of both sides, or a copy that has no timeline of its own.
+    CopyPassesForOriginal,
+    /// A command that was meant for the copy has harmed the original's marks.
+    OriginalWasChanged,
+    /// A copy serves on, though a worker of the original has shown it a later commit.
+    WitnessWasDismissed,
     NoProgress(&'static str),
 }
 

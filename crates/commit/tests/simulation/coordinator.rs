@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use crossdock_commit::errors::{is_fatal, may_have_landed};
 use crossdock_commit::{
-    Candidate, Command, CopyStep, Decision, Event, Landing, Layout, Leader, Obstacle, Origin, PeerEvent,
-    Slot, Stored, Survey, copy_step,
+    Candidate, Command, CopyStep, Decision, Event, Head, Landing, Layout, Leader, Obstacle, Origin,
+    PeerEvent, Slot, Stored, Survey, copy_step,
 };
 use crossdock_protocol::{Checkpoint, ErrorKind, Result};
 use rand::Rng;
@@ -90,7 +90,15 @@ impl World {
     /// What the operator's command would read.
     pub fn survey(&self) -> Survey<Root, Version> {
         let first = self.stores[self.first_store].read();
-        Survey { marks: Vec::new(), second: self.stores[1].read(), first, recovery: self.recovery.clone() }
+        let cluster = first.head().map(|head| head.cluster).filter(|_| !self.timeline.is_first());
+        let mark = cluster
+            .map(|cluster| Checkpoint { timeline: self.timeline, ..Head::first(cluster).checkpoint() });
+        Survey {
+            marks: mark.into_iter().collect(),
+            second: self.stores[1].read(),
+            first,
+            recovery: self.recovery.clone(),
+        }
     }
 
     pub fn step_coordinator(&mut self, machine: usize) {
@@ -175,6 +183,7 @@ impl World {
         second_incarnation: Option<u64>,
     ) -> Role {
         self.coordinators[machine].remembered = Some(root.head.checkpoint());
+        self.recovery.take_if(|_| self.layout == Layout::Bucket);
         let leader = Leader::new(self.layout, root.clone(), version, second_incarnation);
         Role::Leading(Box::new(Term {
             leader,

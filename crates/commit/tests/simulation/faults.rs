@@ -1,7 +1,8 @@
 //! The storm, and the calm phases after it.
 //!
 //! The storm does anything but what no system could survive. Stores lose an acknowledged write only while a worker that
-//! they list remembers more, and workers keep their disks while a replaced store may still be served.
+//! they list remembers more, and workers keep their disks while a replaced store may still be served. A bucket goes
+//! back only while no coordinator runs, and never to where a coordinator's memory ends.
 
 use crossdock_commit::{Event, Layout, PeerEvent, Restore};
 use rand::Rng;
@@ -10,7 +11,7 @@ use rand::seq::IndexedRandom;
 use crate::checker::Violation;
 use crate::coordinator::Role;
 use crate::stores::{Disk, Root, Store};
-use crate::world::{COORDINATORS, Peer, World};
+use crate::world::{COORDINATORS, Defect, Peer, World};
 
 /// It is given a coordinator's machine and a worker, both drawn at random.
 type Fault = fn(&mut World, usize, usize);
@@ -130,22 +131,47 @@ impl World {
         self.coordinators[old].is_paused = false;
     }
 
-    fn disks(&self) -> [Disk; 2] {
+    pub fn disks(&self) -> [Disk; 2] {
         [self.first_store, 1].map(|store| self.stores[store].disk.clone())
     }
 
-    fn give_disks(&mut self, [first, second]: [Disk; 2]) {
+    pub fn give_disks(&mut self, [first, second]: [Disk; 2]) {
         self.restart_store(self.first_store, first);
         self.restart_store(1, second);
     }
 
     fn restart_store(&mut self, store: usize, disk: Disk) {
+        if self.layout == Layout::Bucket && store == 0 {
+            return self.fill_bucket(disk);
+        }
         let incarnation = self.fresh_number();
         self.trace(format_args!("store {store} restarts as {incarnation} with {disk:?}"));
         self.stores[store] = Store::start(disk, incarnation);
     }
 
-    fn take_snapshot(&mut self) {
+    fn fill_bucket(&mut self, disk: Disk) {
+        let bucket = &mut self.stores[0];
+        (bucket.is_up, bucket.is_service) = (true, true);
+        let Some(root) =
+            disk.filter(|root| bucket.disk.as_ref().is_none_or(|held| held.ancestry != root.ancestry))
+        else {
+            return;
+        };
+        self.trace(format_args!("the bucket is put back to {root:?}"));
+        for machine in 0..COORDINATORS {
+            self.stop_coordinator(machine);
+            let remembered = &mut self.coordinators[machine].remembered;
+            match self.defect {
+                Some(Defect::VolumeGoesBackWithBucket) => *remembered = Some(root.head.checkpoint()),
+                _ => _ = remembered.take_if(|commit| root.ancestry.contains(commit)),
+            }
+        }
+        self.recovery = None;
+        self.stores[0] = Store::start(Some(root), self.fresh_number());
+        self.stores[0].is_service = true;
+    }
+
+    pub fn take_snapshot(&mut self) {
         self.snapshots.push(self.disks());
     }
 
@@ -282,7 +308,8 @@ impl World {
 
     /// No operator is needed for this either.
     pub fn scale_down_and_start_from_the_stores(&mut self) {
-        for worker in 0..self.workers.len() {
+        let own = self.workers.iter().filter(|worker| !worker.is_visitor).count();
+        for worker in 0..own {
             if self.rng.random() {
                 self.stop_worker(worker, true);
                 self.workers[worker].is_gone_for_good = true;
@@ -290,7 +317,7 @@ impl World {
         }
         self.run(1000);
         self.wipe_coordinator(0);
-        for worker in 0..self.workers.len() {
+        for worker in 0..own {
             self.stop_worker(worker, false);
             self.workers[worker].remembered = None;
         }
@@ -299,7 +326,7 @@ impl World {
         self.expect_writes("from the stores alone", |_| {});
     }
 
-    fn expect_writes(&mut self, phase: &'static str, operator: fn(&mut Self)) {
+    pub fn expect_writes(&mut self, phase: &'static str, operator: fn(&mut Self)) {
         let (writes, reads) = (self.checker.acknowledged.len(), self.checker.reads);
         self.expect(phase, operator, |world| {
             world.checker.acknowledged.len() > writes + 2 && world.checker.reads > reads
@@ -317,7 +344,8 @@ impl World {
             }
             self.run(100);
             let life = self.life(0);
-            let mut running = self.workers.iter().filter(|worker| worker.process.is_some());
+            let mut running =
+                self.workers.iter().filter(|worker| worker.process.is_some() && !worker.is_visitor);
             if running.all(|worker| worker.link.is_some_and(|(leader, _)| leader == life)) && is_done(self) {
                 return;
             }

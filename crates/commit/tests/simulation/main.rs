@@ -5,12 +5,13 @@
 
 mod checker;
 mod coordinator;
+mod drills;
 mod faults;
 mod stores;
 mod workers;
 mod world;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use checker::Violation;
@@ -87,6 +88,61 @@ fn recovering_disks_from_before_a_withdrawal_loses_no_acknowledged_write() {
         run_every_phase(&mut world);
         assert_eq!(world.checker.violation, None);
     }
+}
+
+/// Runs each world, fails on any violation, and returns what the runs have been through.
+fn run_all(worlds: impl Iterator<Item = (u64, World)>, run: fn(&mut World, u64)) -> BTreeSet<&'static str> {
+    let (mut reached, mut violations) = (BTreeSet::new(), Vec::new());
+    for (seed, mut world) in worlds {
+        run(&mut world, seed);
+        violations.extend(world.checker.violation.map(|violation| (seed, violation)));
+        reached.extend(world.marks);
+    }
+    assert_eq!(violations, []);
+    reached
+}
+
+fn on_buckets(seeds: Range<u64>) -> impl Iterator<Item = (u64, World)> {
+    worlds(seeds).map(|(seed, world)| (seed, world.on_a_bucket()))
+}
+
+fn run_a_drill(world: &mut World, seed: u64) {
+    world.calm_down();
+    world.hold_a_drill(seed);
+}
+
+#[test]
+fn a_bucket_that_is_put_back_loses_no_acknowledged_write_and_calm_brings_progress() {
+    let reached = run_all(on_buckets(seeds(1000)), |world, _| run_every_phase(world));
+    let expected =
+        ["a loss of acknowledged writes", "a refused start", "a restore", "a wait for listed workers"];
+    assert!(seeds(1000).count() < 1000 || expected.iter().all(|mark| reached.contains(mark)), "{reached:?}");
+}
+
+#[test]
+fn a_bucket_must_not_go_back_together_with_a_coordinators_volume() {
+    let shows_a_loss = |seed| {
+        let mut world = World::new(seed, Some(Defect::VolumeGoesBackWithBucket)).on_a_bucket();
+        world.storm();
+        matches!(world.checker.violation, Some(Violation::StaleRead | Violation::ForkedWrite))
+    };
+    assert!(seeds(20_000).any(shows_a_loss));
+}
+
+#[test]
+fn a_drill_and_its_original_keep_their_own_writes_and_only_the_originals_workers_stop_the_other() {
+    let reached = run_all(worlds(seeds(400)).chain(on_buckets(seeds(100))), run_a_drill);
+    assert!(seeds(400).count() < 400 || reached.contains("a fork that was refused or cut short"));
+}
+
+#[test]
+fn a_copy_that_keeps_its_timeline_stops_the_original() {
+    let stops_it = |seed| {
+        let mut world = World::new(seed, Some(Defect::CopyKeepsTimeline));
+        run_a_drill(&mut world, seed);
+        world.checker.violation == Some(Violation::NoProgress("beside a worker of the copy"))
+    };
+    assert!(seeds(100).any(stops_it));
 }
 
 #[test]

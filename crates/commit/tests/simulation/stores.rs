@@ -54,17 +54,19 @@ pub type Disk = Option<Arc<Root>>;
 pub struct Store {
     pub disk: Disk,
     pub is_up: bool,
+    /// A service does not tell its incarnation.
+    pub is_service: bool,
     version: Version,
 }
 
 impl Store {
     pub fn start(disk: Disk, incarnation: u64) -> Self {
-        Self { disk, is_up: true, version: Version { incarnation, writes: 0 } }
+        Self { disk, is_up: true, is_service: false, version: Version { incarnation, writes: 0 } }
     }
 
     pub fn read(&self) -> Stored<Root, Version> {
         let version = self.disk.as_ref().map(|_| self.version);
-        let incarnation = version.map(|version| version.incarnation);
+        let incarnation = version.map(|version| version.incarnation).filter(|_| !self.is_service);
         Stored { root: self.disk.clone(), version, incarnation, is_moved: false }
     }
 

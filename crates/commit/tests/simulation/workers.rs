@@ -18,8 +18,16 @@ pub struct Worker {
     pub is_gone_for_good: bool,
     /// Whether it is what makes a loss detectable at all. It then keeps its disk.
     pub is_key_witness: bool,
+    /// Whether it has come from the other side of a drill. It keeps its disk too, and is not expected to join.
+    pub is_visitor: bool,
     is_registering: bool,
     answered_round: Option<u64>,
+}
+
+impl Worker {
+    pub fn visitor(remembered: Option<Checkpoint>) -> Self {
+        Self { remembered, is_visitor: true, ..Self::default() }
+    }
 }
 
 /// A worker's name is its address too.
@@ -120,9 +128,12 @@ impl World {
         worker.answered_round = None;
     }
 
-    /// Returns what the worker is to remember instead, unless the leader has stopped.
+    /// Returns what the worker is to remember instead, unless it is refused or the leader has stopped.
     fn vet(&mut self, life: Life, remembered: Option<Checkpoint>) -> Option<Checkpoint> {
         let leader = &mut self.term(life)?.leader;
+        if remembered.is_some_and(|remembered| leader.head().is_stray(remembered)) {
+            return None;
+        }
         if remembered.is_none_or(|remembered| leader.check_memory(remembered).is_ok()) {
             return Some(leader.notice().checkpoint);
         }

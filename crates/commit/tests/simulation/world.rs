@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crossdock_commit::{Command, Event, Head, Layout, Recovery, Restore, Slot};
-use crossdock_protocol::{Checkpoint, ClusterId, ErrorKind, Result};
+use crossdock_protocol::{Checkpoint, ClusterId, ErrorKind, Result, Timeline};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use uuid::Uuid;
@@ -24,6 +24,9 @@ pub enum Defect {
     NoFencing,
     SecondStoreIsNotAsked,
     RestartedWorkersCountAsTheSame,
+    CopyKeepsTimeline,
+    /// This one breaks an assumption instead.
+    VolumeGoesBackWithBucket,
 }
 
 /// One life of the coordinator on a machine.
@@ -66,6 +69,8 @@ pub struct World {
     /// Whether leaders run several checks at once.
     pub hurries: bool,
     pub layout: Layout,
+    /// What the stores' marks say.
+    pub timeline: Timeline,
     /// The second store is always at position 1.
     pub stores: Vec<Store>,
     /// The store that new coordinators are given as their first.
@@ -88,7 +93,7 @@ pub struct World {
     /// What this run has been through.
     pub marks: BTreeSet<&'static str>,
     is_traced: bool,
-    last_number: u64,
+    pub last_number: u64,
 }
 
 impl World {
@@ -102,6 +107,7 @@ impl World {
             hurries: false,
             resigns: false,
             layout: if rng.random() { Layout::OneStore } else { Layout::Mirrored },
+            timeline: Timeline::FIRST,
             stores: vec![Store::start(Some(Arc::new(root)), 1), Store::start(None, 2)],
             first_store: 0,
             coordinators: (0..COORDINATORS).map(|_| Coordinator::default()).collect(),
@@ -123,6 +129,14 @@ impl World {
         world.start_workers();
         world.start_coordinator(0);
         world
+    }
+
+    /// Turns a world that has not run yet into one on a bucket.
+    pub fn on_a_bucket(mut self) -> Self {
+        self.layout = Layout::Bucket;
+        self.stores[0].is_service = true;
+        self.start_coordinator(0);
+        self
     }
 
     pub fn trace(&self, line: std::fmt::Arguments) {

@@ -7,6 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use crossdock_coordinator::Relocation;
 use crossdock_protocol::{ErrorKind, Secret};
 use crossdock_resources::CheckpointFile;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -80,10 +81,7 @@ impl LocalCluster {
             );
             cluster.add(&format!("worker{number}"), &worker)?;
         }
-        let mut has_served = false;
-        for folder in &earlier_nodes {
-            has_served |= CheckpointFile::open(folder)?.latest().is_some();
-        }
+        let has_served = gather_memories(&earlier_nodes, &cluster.nodes[COORDINATOR].folder).await?;
         let stores = [format!("http://{HOST}:{store_port}")];
         let secret = Secret::new(&cluster.access.secret);
         tokio::try_join!(cluster.restore(), vouch_for(&stores, &secret, unfinished.exists() && !has_served))?;
@@ -241,12 +239,31 @@ fn node_folders(folder: &Path) -> Result<Vec<PathBuf>> {
     Ok(folders)
 }
 
+/// Has the coordinator remember the latest commit that any of the `nodes` does, since not every worker of the last start
+/// may run again. Returns whether there is one.
+async fn gather_memories(nodes: &[PathBuf], coordinator: &Path) -> Result<bool> {
+    let own = CheckpointFile::open(coordinator)?;
+    for folder in nodes {
+        let Some(theirs) = CheckpointFile::open(folder)?.latest() else { continue };
+        if own
+            .latest()
+            .is_none_or(|ours| ours.shares_timeline_with(theirs) && ours.revision < theirs.revision)
+        {
+            fs::create_dir_all(coordinator)?;
+            own.set(theirs).sync_unless_hung().await;
+        }
+    }
+    Ok(own.latest().is_some())
+}
+
 /// Does what an operator would.
 async fn vouch_for(stores: &[String], secret: &Secret, is_new: bool) -> Result<()> {
     if !is_new {
-        // The last start may have had more workers. All share one disk, so none can remember more than the store.
-        // If this fails, the coordinator's log has the better explanation.
-        crossdock_coordinator::recover(stores, secret, false).await.ok();
+        // The store may have been given another port. Every node is in this home, so none serves it at the old one, and
+        // the coordinator remembers all that an absent worker does. If this fails, its log has the better explanation.
+        for relocation in [Relocation::Moved, Relocation::Unsaid] {
+            crossdock_coordinator::recover(stores, secret, relocation, false).await.ok();
+        }
         return Ok(());
     }
     // An earlier start may have created the cluster, and then been interrupted.

@@ -100,6 +100,7 @@ async fn a_port_or_a_folder_in_use_is_refused() {
         [(store.address(), spare.path(), "cannot listen"), (free_port, store.folder(), "another process")]
     {
         let config = StoreConfig {
+            host_name: "localhost".into(),
             address,
             folder: folder.to_owned(),
             secret: TestStore::secret(),

@@ -17,6 +17,7 @@ fn a_store_still_yields_after_its_background_tasks_were_cancelled() {
     let of_tasks = Runtime::new().unwrap();
     let folder = tempfile::tempdir().unwrap();
     let config = StoreConfig {
+        host_name: "localhost".into(),
         address: ([127, 0, 0, 1], 0).into(),
         folder: folder.path().to_owned(),
         secret: TestStore::secret(),
