@@ -27,8 +27,6 @@ expected failure there, or none yet.
 | kn6 | Another engine's write just before `DROP` or `RENAME` of an attached table goes with the table, even if the transaction copied it first (dbt's swap) | Fixed |
 | kn9 | A crash loses the audit trail's last 5 s and the statements in flight. A stop waits only 2 s for it, and an outage drops what passes 64 MiB | Partly fixed. Left: events that are no commit, such as reads and logins, after a lost folder, a power cut or a long outage. `test_open_access.py` |
 | kn3 | On a single store, commits are acknowledged with no witness while no worker is connected. If the disk then goes back and the coordinator's folder is lost, they are gone for good, unnoticed, with all workers present | Fixed |
-| kn1 | A bucket that is put back is served at once by a coordinator without its old folder, though a worker that remembers more is merely late. The README recommends S3 for production | Partly fixed. Left: [three kinds of start](bugs/bucket-that-is-put-back-is-served-at-once.md) |
-| kn2 | An old single disk is served, and takes writes, if the only worker that remembers more joined after the disk was taken | Partly fixed. Left: a witness that is not running. `test_open_known.py` |
 | op7 | `--restore-revision` that was left in place gives up later writes that listed workers remember | Fixed |
 | kn7 | On a bucket, a commit does not check that its files exist. If the bucket went back during the write, the commit is acknowledged and the table gives XX001 from then on | Fixed |
 | op4 | Catching up writes a damaged copy over the sound one if it is longer | Partly fixed. Left: another tool's file, in a store that was copied without its attributes (t7e) |
@@ -97,7 +95,6 @@ expected failure there, or none yet.
 | kn36 | Coordinators and stores have no ceiling on memory. After 32 abandoned steps the coordinator restarts itself, and fails everybody's queries | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
 | st1 | A write to very many partitions restarts the worker three times | Fixed |
 | st2 | Rows with very many nulls restart the worker, and a sort, write or MERGE that should finish gets 53200 | Fixed |
-| op10 | One worker with a damaged or stray `cluster-id` stops the coordinator, and keeps it stopped | Partly fixed. Left: buckets, lost or replaced folders, and backups of a3f88f76 (k7f). `test_open_drills.py` |
 | op11 | A drill's coordinator calls the live one, and stops it if the second store is away | Fixed |
 | op5 | A file that a store's disk cannot read counts as an outage, and not as damage | Partly fixed. Left: an unreadable folder. A fix was undone. `test_open_disks.py` |
 | op8 | No coordinator can start while a store is too full to catch up | Fixed |
@@ -264,7 +261,6 @@ Worst first.
 | k8a | The same if `DELETE ... WHERE true` comes first | Fixed, but for n1c |
 | k8b | That refusal leaves an attached table empty, and names the version that has its rows (a regression of k5c's fix) | Open. The fix stays, since the row was lost in silence before |
 | j2b | A late `DROP` in an attached catalog drops the next table of that name | Partly fixed. Left: a table that its catalog cannot rename or load. `test_open_attached.py` |
-| j3a | A drill that names one live store destroys live tables (with k6a) | Partly fixed. Left: stores that only a3f88f76 has served. `test_old_drills.py` |
 | j3b | `--restore-revision` that is left in place gives up later writes (a regression) | Fixed |
 | j3h | A restored job overwrites a newer export if the clock was ahead (with j3i) | Fixed, unless the destination was away at the submission |
 | j2k | `COPY` takes a last CSV row for its end marker | Fixed |
@@ -302,7 +298,6 @@ Worst first.
 | j2h | `DROP TABLE IF EXISTS` succeeds, and the table stays (regressions, with j2i) | Fixed |
 | j3c | `recover` does nothing while clients repeat writes (a regression) | Fixed |
 | j3g | An upgrade from a7173281 on a bucket waits for replaced workers (a regression) | Fixed |
-| j3d | A standby with a wrong list of stores fails late, or deposes the coordinator (with k6b and k6c) | Fixed, but for two names of one store, and stores that cannot be read |
 | j3e | `--require-tls` on one store hangs writes | Fixed |
 | j1e | Long partition values restart a worker | Fixed |
 | j2f | Refused vended keys fail a query at once | Fixed |
@@ -336,16 +331,10 @@ Worst first.
 | m2c | A late rename of a drop hides the next table | Fixed |
 | m2e | Doubled slashes, a delimiter with a space, and UUIDs in lists (with m2f to m2h) | Fixed |
 | m2i | A folder `y=unknown` under `y int` fails every query | Open, with an expected failure |
-| m3a | A drill's coordinator that stands by on the live list stops the cluster, which then starts only by `--restore-revision` | Open |
-| m3b | Lost data: a drill that names the live first store takes over while the second is down | Open |
-| m3c | After a move, the old machines serve without a confirmed row | Open |
 | m3d | SIGTERM of a lone coordinator gives writers no SQLSTATE | Open |
 | m3e | A tied vote on the time expires fresh tokens | Open |
 | m3f | An `INSERT` job holds up the erasure of its target | Open |
 | m3g | Failed statements push a change out of the audit trail while stores are full | Fixed, but for over 512 KiB of changes. `test_open_trail.py` |
-| m3h | A store that moved under a3f88f76 blocks the upgrade (a regression) | Open |
-| m3i | A refused drill cannot start once its list is right | Open |
-| m3j | A standby with another cluster's list exits only at the handover | Open |
 | n1a | The undo of k8b lost confirmed deletes | Gone: the change was undone |
 | n1b | Lost data: a late `DROP` that could not load its table takes one that was renamed to its name | Open |
 | n1c | Lost data: `UPDATE` or `MERGE` from a version overwrites a later update, and a refill revives deleted rows | Open |
@@ -366,7 +355,6 @@ Fixes were written for m1a, m1b, m1d, m1j, m3a, m3b, m3d to m3f, m3h to m3j, k3d
 
 | Id | What happens | State |
 |---|---|---|
-| kn10 | A wrong `init` or `recover` cannot be detected. A single store's disk is the only copy | Open |
 | kn12 | Spark's insert-only `MERGE` repeats a key that ours has just inserted | Open |
 | kn26 | Other programs see a part of an export, even of one that fails | Open |
 | kn33 | By default every reader may read a new location or attached catalog. After the upgrade, its writers may also update, delete and alter | Open |
@@ -421,7 +409,6 @@ tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those
 - The commit simulation does not model a standby that remembers more than a restore gave up.
 - A running `INSERT` job may delay the erasure of its own table.
 - Without `trust_statistics`, the coordinator holds up to eight whole delete files for each manifest, and does not count them.
-- After a real move, the fix of op10 lets the old machines serve if all restart with their folders.
 - A store's failure while gathered rows are written surfaces at `RELEASE` or `SAVEPOINT`.
 - A plain attached `DROP` now renames the table first, which is untried on Glue, Hive and Nessie.
 - A failed rename's record may race a second such rename, and wipe the rights that were moved.
