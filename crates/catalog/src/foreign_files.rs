@@ -22,7 +22,7 @@ use crate::{Catalog, reused_names};
 /// In each table's folder, for the parts of unfinished uploads. Those can be replaced and deleted at any time.
 pub const PARTS_FOLDER: &str = "uploads";
 
-/// Hashes of files' [names](name_of).
+/// Hashes of files' [names](name_of), and of the folders of their writes.
 pub(crate) struct FileSet(HashSet<u64>);
 
 impl Catalog {
@@ -80,7 +80,9 @@ impl Catalog {
 
 impl FileSet {
     pub fn of<'a>(names: impl Iterator<Item = &'a str>) -> Self {
-        Self(names.map(hash_of).collect())
+        let mut set = Self(HashSet::new());
+        names.for_each(|name| _ = set.insert(name));
+        set
     }
 
     /// The URLs of every file that some version of a table needs.
@@ -111,7 +113,12 @@ impl FileSet {
     }
 
     fn insert(&mut self, url: &str) -> bool {
+        self.0.extend(write_folder_of(name_of(url)).map(hash_of));
         self.0.insert(hash_of(url))
+    }
+
+    pub fn has_a_file_in(&self, write_folder: &str) -> bool {
+        self.contains(write_folder)
     }
 
     pub fn contains(&self, url: &str) -> bool {
@@ -123,6 +130,12 @@ impl FileSet {
         const KEY_BYTES: usize = 512;
         KEY_BYTES + self.0.capacity() * (size_of::<u64>() + 1)
     }
+}
+
+/// `None` unless the file at `path` is of one of our own writes, each of which has a folder that is named by a UUID.
+pub(crate) fn write_folder_of(path: &str) -> Option<&str> {
+    let (end, _) = path.match_indices('/').nth(2)?;
+    (path.starts_with(TABLES_FOLDER) && !crossdock_storage::may_be_reused(path)).then(|| &path[..end])
 }
 
 fn hash_of(url: &str) -> u64 {

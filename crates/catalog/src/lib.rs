@@ -46,6 +46,7 @@ mod foreign;
 mod foreign_files;
 mod foreign_limits;
 mod foreign_snapshots;
+mod given_up;
 mod history;
 mod interruption;
 mod late_files;

@@ -195,7 +195,7 @@ pub(crate) async fn delete_waste_in(shared: &Shared, folder: &str, chore: &Chore
 }
 
 /// Whether it is a data file or a delete file, as opposed to metadata.
-fn holds_rows(path: &str) -> bool {
+pub(crate) fn holds_rows(path: &str) -> bool {
     path.ends_with(".parquet") || path.ends_with(".puffin")
 }
 

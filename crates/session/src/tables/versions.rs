@@ -56,6 +56,8 @@ impl Session {
     /// Keeps the newest `keep` versions of a table. The rows that none of them shows must leave the store, so the
     /// files that still hold deleted rows are rewritten first.
     async fn expire_now(&mut self, statement: &Statement, name: &TableRef, keep: usize) -> Result<()> {
+        let folder = self.catalog.folder_to_expire(name).await?;
+        Box::pin(self.catalog.outside().check_no_write_was_given_up(&folder)).await?;
         let has_rewritten = self.rewrite_files_with_deleted_rows(statement, name).await?;
         let keeps_deleted_rows = has_rewritten && keep > 1;
         let is_incomplete = keep == 1 && self.has_deleted_rows(name).await?;
