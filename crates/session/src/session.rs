@@ -287,6 +287,9 @@ impl Session {
         });
         self.user = self.database.users().refresh(&self.user)?;
         self.check_transaction(statement)?;
+        if statement.needs_room_in_the_trail() {
+            unless(self.interruption(), self.database.audit().admit_change()).await?;
+        }
         if statement
             .resumption
             .as_ref()

@@ -103,6 +103,7 @@ async fn begin(
     let mut entry = database.audit().begin("begin load", &user).watching(&rights);
     entry.note(rights.require_loading(&name))?;
     entry.note(session.check_loadable(&name).await)?;
+    entry.note(database.audit().admit_change().await)?;
     if loads.open.lock().len() >= MAX_LOADS {
         return Err(ErrorKind::Overloaded.with(format!("{MAX_LOADS} loads are under way already")).into());
     }

@@ -182,6 +182,18 @@ impl Files {
         }
     }
 
+    /// See [`super::Audit::admit_change`].
+    pub async fn admit_change(&self) -> Result<()> {
+        if !self.tail.lock().has_full_backlog() {
+            return Ok(());
+        }
+        Box::pin(self.flush()).await.map_err(|error| {
+            let hint = "Nothing was changed. Make the store take files under history/ again. \
+                DROP and expire_versions still run, so that they can free space.";
+            error.context("the audit trail has no room for another change").with_hint(hint)
+        })
+    }
+
     /// It makes no request while nothing happens. Merging and copying need every store, so batches do not wait for them.
     pub async fn keep_writing(self: Arc<Self>) {
         tokio::join!(self.keep_sending(), self.keep_merging(), self.keep_copying(), self.recover_in_time());

@@ -187,6 +187,12 @@ impl Audit {
         self.files.wait_for_room(user.id).await;
     }
 
+    /// Call this before each change, unless it frees space. It fails while the store takes no batch and the commits carry
+    /// all the changes that they can, since one more would be lost with the coordinator's folder.
+    pub async fn admit_change(&self) -> Result<()> {
+        self.files.admit_change().await
+    }
+
     /// For a coordinator that stops. Returns once all that has been recorded is in the store, with all that is still
     /// under way, such as a query whose client is slow to read.
     pub async fn close(&self) -> Result<()> {

@@ -22,8 +22,10 @@ use super::{Event, Touched, names_of};
 pub(super) const KEY: &str = "audit-tail";
 /// With so many bytes of events that have ended, a batch is due.
 const FULL_BYTES: usize = 128 << 10;
-/// The root takes no more than this, before compression. The latest events come first, but those that changed
-/// nothing get only the room that all others leave.
+/// With so many bytes of changes that have ended, further ones wait for a batch to be stored, and fail if none can be.
+const BACKLOG_BYTES: usize = 2 * FULL_BYTES;
+/// The root takes no more than this of the changes that have ended, before compression, and as much of those under way.
+/// The room above the backlog is for the changes that free space, which are never refused.
 const MAX_BYTES: usize = 4 * FULL_BYTES;
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -58,10 +60,6 @@ enum Line {
 }
 
 impl Line {
-    fn changed_nothing(&self) -> bool {
-        matches!(self, Self::Ended { changed_nothing: true, .. })
-    }
-
     fn json(&self) -> Cow<'_, [u8]> {
         match self {
             Self::UnderWay(carried, touched) => {
@@ -108,6 +106,10 @@ impl Tail {
         self.waiting_bytes > FULL_BYTES
     }
 
+    pub fn has_full_backlog(&self) -> bool {
+        self.ended(false).map(|json| json.len()).sum::<usize>() > BACKLOG_BYTES
+    }
+
     /// All events that have ended since the last call become the next batch.
     pub fn close_batch(&mut self) {
         self.next_batch += 1;
@@ -118,19 +120,21 @@ impl Tail {
         self.lines.retain(|_, line| !matches!(line, Line::Ended { batch, .. } if *batch == stored));
     }
 
+    /// The events that have ended, and whose `changed_nothing` is as `wanted`. The oldest come first.
+    fn ended(&self, wanted: bool) -> impl DoubleEndedIterator<Item = Cow<'_, [u8]>> {
+        let inherited = self.inherited.iter().filter(move |carried| carried.event.changed_nothing == wanted);
+        let is_wanted = move |line: &&Line| matches!(line, Line::Ended { changed_nothing, .. } if *changed_nothing == wanted);
+        inherited
+            .map(|carried| encode(carried).into())
+            .chain(self.lines.values().filter(is_wanted).map(Line::json))
+    }
+
+    /// No event pushes out an earlier change, and those that changed nothing get only the room that all others leave.
     pub fn value(&self) -> Option<String> {
-        let lines = |changed_nothing: bool| {
-            let own = self.lines.values().rev().filter(move |line| line.changed_nothing() == changed_nothing);
-            let inherited =
-                self.inherited.iter().filter(move |carried| carried.event.changed_nothing == changed_nothing);
-            own.map(Line::json).chain(inherited.map(|carried| encode(carried).into()))
-        };
-        let mut text = Vec::new();
-        for line in lines(false).chain(lines(true)) {
-            if text.len() + line.len() <= MAX_BYTES {
-                text.extend_from_slice(&line);
-            }
-        }
+        let under_way = self.lines.values().rev().filter(|line| matches!(line, Line::UnderWay(..)));
+        let mut text = first_within(MAX_BYTES, self.ended(false));
+        text.extend(first_within(MAX_BYTES, under_way.map(Line::json)));
+        text.extend(first_within(MAX_BYTES.saturating_sub(text.len()), self.ended(true).rev()));
         let text = Some(text).filter(|text| !text.is_empty())?;
         Some(BASE64_STANDARD.encode(zstd::bulk::compress(&text, COMPRESSION_LEVEL).ok()?))
     }
@@ -138,6 +142,16 @@ impl Tail {
     fn carry(&self, event: Event) -> Carried {
         Carried { author: self.author, least_batch: self.next_batch, event: Event { profile: None, ..event } }
     }
+}
+
+fn first_within<'a>(bytes: usize, lines: impl Iterator<Item = Cow<'a, [u8]>>) -> Vec<u8> {
+    let mut text = Vec::new();
+    for line in lines {
+        if text.len() + line.len() <= bytes {
+            text.extend_from_slice(&line);
+        }
+    }
+    text
 }
 
 fn encode(carried: &Carried) -> Vec<u8> {

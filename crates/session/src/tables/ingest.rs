@@ -267,6 +267,7 @@ impl Session {
         if_exists: IfExists,
     ) -> Result<Load> {
         self.permit_change()?;
+        self.database.audit().admit_change().await?;
         self.database.coordinator().confirm_epoch().await?;
         self.begin_implicit_block();
         self.take_snapshot()?;

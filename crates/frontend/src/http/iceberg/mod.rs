@@ -163,6 +163,7 @@ async fn create_namespace(
     Json(request): Json<Namespace>,
 ) -> Answer {
     change(&database, &user, "create schema", async |transaction| {
+        database.audit().admit_change().await?;
         transaction.create_schema(&request.namespace[0])
     })
     .await?;
@@ -251,6 +252,7 @@ async fn commit_transaction(
     let rights = database.transaction(&user);
     let commit = async {
         rights.require_trust_with_files()?;
+        database.audit().admit_change().await?;
         rights.outside().commit_foreign_together(commits).await.map(drop)
     };
     let outcome = commit.await;
@@ -301,6 +303,7 @@ async fn rename_table(
     let rename = async |transaction: &mut Transaction| match transaction.view(&from) {
         Some(_) => Err(ErrorKind::WrongObjectType.with(format!("{from} is a view, not a table"))),
         None => {
+            database.audit().admit_change().await?;
             keep_column_histories(transaction, std::slice::from_ref(&from)).await?;
             transaction.rename(&from, &to)
         }
@@ -335,6 +338,7 @@ async fn write<T>(
     let mut entry = database.audit().begin(action, user).of_object(Object::relation(table));
     let rights = database.transaction(user);
     entry.note(rights.require_trust_with_files())?;
+    entry.note(database.audit().admit_change().await)?;
     entry.note(work(rights.outside()).await)
 }
 
