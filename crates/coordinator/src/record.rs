@@ -82,8 +82,15 @@ struct Progress {
     result_rows: u64,
     reuse: Reuse,
     stages: BTreeMap<u32, StageStatus>,
-    /// Where each running attempt is in its stage's list.
-    listed: HashMap<AttemptId, usize>,
+    running_attempts: HashMap<AttemptId, RunningAttempt>,
+}
+
+#[derive(Default)]
+struct RunningAttempt {
+    /// Where it is in its stage's list, if it is listed.
+    index: Option<usize>,
+    /// As of its worker's last heartbeat. Its stage's usage includes this.
+    cpu: Duration,
 }
 
 impl Record {
@@ -279,8 +286,9 @@ impl Record {
         progress.attempts += 1;
         let Some(stage) = progress.stages.get_mut(&id.task.stage.number) else { return };
         stage.started_attempts += 1;
-        if progress.attempts <= MAX_LISTED_ATTEMPTS {
-            progress.listed.insert(id, stage.attempts.len());
+        let index = (progress.attempts <= MAX_LISTED_ATTEMPTS).then_some(stage.attempts.len());
+        progress.running_attempts.insert(id, RunningAttempt { index, cpu: Duration::ZERO });
+        if index.is_some() {
             stage.attempts.push(AttemptStatus {
                 id: self.id.stage(id.task.stage.number).task(id.task.number).attempt(id.number),
                 worker,
@@ -297,14 +305,27 @@ impl Record {
         }
     }
 
+    pub(crate) fn attempt_has_used(&self, id: AttemptId, cpu: Duration) {
+        let progress = &mut *self.progress.lock();
+        let Some(stage) = progress.stages.get_mut(&id.task.stage.number) else { return };
+        let Some(running) = progress.running_attempts.get_mut(&id) else { return };
+        stage.usage.cpu += cpu.saturating_sub(running.cpu);
+        running.cpu = running.cpu.max(cpu);
+        if let Some(index) = running.index {
+            stage.attempts[index].usage.cpu = running.cpu;
+        }
+    }
+
     /// There is no report from a worker that is gone.
     pub(crate) fn attempt_ended(&self, id: AttemptId, state: AttemptState, report: Option<&Report>) {
         let progress = &mut *self.progress.lock();
         let Some(stage) = progress.stages.get_mut(&id.task.stage.number) else { return };
-        let (usage, outcome) = (report.map(|r| r.usage).unwrap_or_default(), report.map(|r| &r.outcome));
+        let (mut usage, outcome) = (report.map(|r| r.usage).unwrap_or_default(), report.map(|r| &r.outcome));
         let manifest = outcome.and_then(|outcome| outcome.as_ref().ok());
         let (rows, bytes) = manifest.map_or((0, 0), |manifest| (manifest.rows, manifest.bytes));
-        stage.usage = combined(stage.usage, usage);
+        let running = progress.running_attempts.remove(&id).unwrap_or_default();
+        usage.cpu = usage.cpu.max(running.cpu);
+        stage.usage = combined(stage.usage, Usage { cpu: usage.cpu - running.cpu, ..usage });
         if state == AttemptState::Committed {
             stage.committed_tasks += 1;
             stage.output_rows += rows;
@@ -316,7 +337,7 @@ impl Record {
             stage.output_bytes += bytes;
             progress.spooled_bytes += manifest.map_or(0, |manifest| spooled_bytes(manifest));
         }
-        if let Some(index) = progress.listed.remove(&id) {
+        if let Some(index) = running.index {
             let attempt = &mut stage.attempts[index];
             (attempt.state, attempt.ended, attempt.usage) = (state, Some(self.age()), usage);
             (attempt.output_rows, attempt.output_bytes) = (rows, bytes);

@@ -276,6 +276,8 @@ pub struct Heartbeat {
     pub is_download_bound: bool,
     /// What each running attempt has spooled so far, so that a limit holds before any of them ends.
     pub spooled_bytes: Vec<(AttemptId, u64)>,
+    /// The CPU time of each running attempt so far. An attempt may run for hours, and reports only as it ends.
+    pub cpu_times: Vec<(AttemptId, Duration)>,
     /// The attempts that have just gone some seconds with next to no CPU time.
     pub stalled: Vec<AttemptId>,
     /// Those of which the worker holds copies of segments.

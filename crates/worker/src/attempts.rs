@@ -135,6 +135,11 @@ impl Attempts {
         spooled.filter(|&(_, bytes)| bytes > 0).collect()
     }
 
+    pub(crate) fn cpu_times(&self) -> Vec<(AttemptId, Duration)> {
+        let attempts = self.snapshot().into_iter();
+        attempts.filter_map(|attempt| Some((attempt.id, attempt.thread.get()?.cpu_time()))).collect()
+    }
+
     /// If so, every report is already in the outbox.
     pub(crate) fn is_idle(&self) -> bool {
         self.running.lock().is_empty()

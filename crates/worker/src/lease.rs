@@ -302,6 +302,7 @@ impl Lease<'_> {
             is_short_of_room: self.worker.copies.is_short_of_room(),
             is_download_bound: self.stores.clients().storage.is_download_bound(),
             spooled_bytes: attempts.spooled_bytes(),
+            cpu_times: attempts.cpu_times(),
             stalled: self.stalls.find(attempts),
             kept_stages: self.worker.copies.stages(),
             known_stages: self.stages.ids(),

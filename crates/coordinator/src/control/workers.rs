@@ -123,6 +123,7 @@ impl Control {
             is_short_of_room,
             is_download_bound,
             spooled_bytes,
+            cpu_times,
             stalled,
             kept_stages,
             known_stages,
@@ -172,6 +173,11 @@ impl Control {
         }
         state.send_renewed_keys(worker, &known_stages);
         state.send_forgets(worker, known_stages);
+        for (attempt, cpu) in cpu_times {
+            if let Some(run) = state.runs.get(&attempt.query()) {
+                run.record.attempt_has_used(attempt, cpu);
+            }
+        }
         for (attempt, bytes) in spooled_bytes {
             state.change_run(attempt.query(), |run| run.attempt_spooled(attempt, bytes));
             self.enforce_limits(state, attempt.query());

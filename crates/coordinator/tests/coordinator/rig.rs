@@ -371,6 +371,7 @@ pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
         reaches_peers: true,
         draining: false,
         spooled_bytes,
+        cpu_times: Vec::new(),
         stalled: Vec::new(),
         kept_stages: Vec::new(),
         known_stages: Vec::new(),
