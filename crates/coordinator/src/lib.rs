@@ -469,6 +469,13 @@ impl Coordinator {
         control.registry.find(query).is_some_and(|record| control.cancel(&record, reason))
     }
 
+    /// Ends a query as finished, because its client has all the rows that it wants. Its results must not be read further.
+    pub fn finish_early(&self, query: QueryId) {
+        if let Some(record) = self.0.control.registry.find(query) {
+            self.0.control.end(&record, Ok(()));
+        }
+    }
+
     /// Records that a statement has failed after one of its queries had succeeded.
     pub fn fail_late(&self, query: QueryId, error: &Error) {
         if let Some(record) = self.0.control.registry.find(query) {

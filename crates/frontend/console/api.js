@@ -19,10 +19,10 @@ function forgetLogin() {
   location.reload();
 }
 
-/** An error from the server has a `sqlstate`. One without means that the server was not reached. */
+/** An error from the server has a `sqlstate`. One without means that no answer came. */
 export async function call(path, options = {}) {
-  const headers = { authorization: `Bearer ${login()?.token}` };
-  const response = await fetch(`/api/${path}`, { headers, ...options });
+  const headers = { authorization: `Bearer ${login()?.token}`, ...options.headers };
+  const response = await fetch(`/api/${path}`, { ...options, headers });
   if (response.status === 401 && login()) forgetLogin();
   const answer = await response.json();
   if (!response.ok) throw Object.assign(new Error(), answer.error);

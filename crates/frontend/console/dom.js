@@ -34,7 +34,8 @@ function patchChildren(parent, wanted) {
 }
 
 function patch(shown, wanted) {
-  if (shown.nodeName !== wanted.nodeName) return shown.replaceWith(wanted);
+  // A button never comes to act on something else while it has the focus, or is being pressed.
+  if (shown.nodeName !== wanted.nodeName || shown.dataset?.target !== wanted.dataset?.target) return shown.replaceWith(wanted);
   if (shown.nodeType === Node.TEXT_NODE) {
     if (shown.data !== wanted.data) shown.data = wanted.data;
     return;
@@ -78,3 +79,21 @@ export const problem = ({ message, sqlstate, hint }) =>
 export const table = (columns, rows) => h("div.scroll", h("table",
   h("thead", h("tr", columns.map(([heading, , kind]) => h("th", { class: kind }, heading)))),
   h("tbody", rows.map(row => h("tr", columns.map(([, cell, kind]) => h("td", { class: kind }, cell(row))))))));
+
+/** The button that cancels one row of a list. It stays when the row has ended, so that the row keeps its height. */
+export const cancelButton = (id, isInFlight, cancel) =>
+  h("button.small", { "data-target": id, disabled: !isInFlight, onclick: () => cancel(id) }, "Cancel");
+
+/**
+ * For a page with one `div.steady`, whose rows must keep their places while the pointer is over it. The result is a function
+ * of the rows that are `wanted`, and of one that gives the latest state of a row that is no longer among them.
+ */
+export function steadyRows(root) {
+  let shown = [];
+  return (wanted, latest = row => row) => {
+    const held = root.querySelector(".steady:hover") ? shown : [];
+    const rows = new Map(held.map(row => [row.id, latest(row)]));
+    for (const row of wanted) rows.set(row.id, row);
+    return shown = [...rows.values()];
+  };
+}

@@ -7,7 +7,11 @@ import { duration, plural } from "./format.js";
 const text = h("textarea", { spellcheck: "false", "aria-label": "SQL", placeholder: "SELECT * FROM system.workers" });
 const [controls, outcome] = [h("footer"), h("div")];
 
-/** Aborts the request that is under way, which cancels its query. */
+const CANCEL_AGAIN_MILLISECONDS = 300;
+const NO_ANSWER = { message: "No answer came, so the outcome is not known.", hint: "Changes may have been committed. Look before you repeat them." };
+const TOO_LATE = "The cancel came too late: everything ran to its end.";
+
+/** The run that is under way: its `name`, its `request`, and whether it `isCancelled`. */
 let running = null;
 
 export function openInEditor(sql) {
@@ -15,10 +19,25 @@ export function openInEditor(sql) {
   location.hash = "#/editor";
 }
 
+/** Each button keeps its place, so that a second click never lands on another. */
 function showControls() {
+  const watch = ["Running. ", h("a", { href: "#/queries" }, "Watch it")];
+  const giveUp = ["Cancelling, and waiting for the outcome. ", h("button.small", { onclick: () => running.request.abort() }, "Stop waiting")];
   render(controls,
-    running ? h("button.danger", { onclick: () => running.abort() }, "Cancel") : h("button.primary", { onclick: run }, "Run"),
-    h("span.muted", running ? ["Running. ", h("a", { href: "#/queries" }, "Watch it")] : "Ctrl+Enter runs the selection, or everything"));
+    h("button.primary", { disabled: Boolean(running), onclick: run }, "Run"),
+    h("button.danger", { disabled: !running || running.isCancelled, onclick: () => cancel(running) }, "Cancel"),
+    h("span.muted", !running ? "Run and Ctrl+Enter run the selection, or else everything" : running.isCancelled ? giveUp : watch));
+}
+
+/** The run's own request stays open, since only its answer says whether a write has committed. */
+async function cancel(target) {
+  target.isCancelled = true;
+  showControls();
+  while (running === target) {
+    const options = { method: "POST", signal: target.request.signal };
+    await call(`runs/${target.name}/cancel`, options).catch(error => console.info("Cannot cancel yet:", error));
+    await new Promise(resolve => setTimeout(resolve, CANCEL_AGAIN_MILLISECONDS));
+  }
 }
 
 function result(answer, seconds) {
@@ -33,27 +52,34 @@ function result(answer, seconds) {
   return panel(title, took, h("div.rows", table(columns, answer.rows)));
 }
 
-/** The server counts characters from 1, and a text area counts UTF-16 units from 0. */
-function pointAt(sql, position, start) {
-  const offset = start + [...sql].slice(0, position - 1).join("").length;
-  text.focus();
-  text.setSelectionRange(offset, offset + text.value.slice(offset).match(/^\w*/)[0].length);
+/**
+ * Says where an error is, and puts the caret there. The selection decides what runs next, so this neither makes nor ends one.
+ * The server counts characters from 1, and a text area counts UTF-16 units from 0.
+ */
+function pointAt(before, sql, position) {
+  const ahead = before + [...sql].slice(0, position - 1).join("");
+  if (text.selectionStart === text.selectionEnd) text.setSelectionRange(ahead.length, ahead.length);
+  const lines = ahead.split("\n");
+  return h("p.muted", `At line ${lines.length}, column ${[...lines.at(-1)].length + 1}`);
 }
 
 async function run(event) {
-  if (running) return;
-  const chosen = event.type === "keydown" && text.selectionEnd > text.selectionStart;
-  const [start, end] = chosen ? [text.selectionStart, text.selectionEnd] : [0, text.value.length];
-  const [sql, began] = [text.value.slice(start, end), performance.now()];
-  running = new AbortController();
+  // A quick statement has ended before the second half of a double click, or before a held key repeats.
+  if (running || event.detail > 1 || event.repeat) return;
+  const [start, end] = text.selectionEnd > text.selectionStart ? [text.selectionStart, text.selectionEnd] : [0, text.value.length];
+  const [before, sql, began] = [text.value.slice(0, start), text.value.slice(start, end), performance.now()];
+  running = { name: crypto.getRandomValues(new Uint32Array(4)).join("-"), request: new AbortController(), isCancelled: false };
   showControls();
   outcome.replaceChildren();
+  // A browser shows the selection only while the text has the focus.
+  text.focus();
   try {
-    const answer = await call("sql", { method: "POST", body: sql, signal: running.signal });
-    render(outcome, result(answer, (performance.now() - began) / 1000));
+    const headers = { "crossdock-run": running.name };
+    const answer = await call("sql", { method: "POST", body: sql, headers, signal: running.request.signal });
+    const tooLate = running.isCancelled && problem({ message: TOO_LATE, hint: "Whatever it changed is committed." });
+    render(outcome, tooLate, result(answer, (performance.now() - began) / 1000));
   } catch (error) {
-    render(outcome, problem(running.signal.aborted ? { message: "Cancelled." } : error));
-    if (error.position) pointAt(sql, error.position, start);
+    render(outcome, problem(error.sqlstate ? error : NO_ANSWER), error.position && pointAt(before, sql, error.position));
   }
   running = null;
   showControls();

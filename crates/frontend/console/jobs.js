@@ -1,7 +1,7 @@
 // Detached statements, which outlast their connections and the coordinator.
 
 import { call } from "./api.js";
-import { empty, h, meter, panel, render, state, table } from "./dom.js";
+import { cancelButton, empty, h, meter, panel, render, state, steadyRows, table } from "./dom.js";
 import { duration, moment, withoutComments } from "./format.js";
 
 const cancel = id => call(`jobs/${encodeURIComponent(id)}/cancel`, { method: "POST" });
@@ -15,11 +15,15 @@ const COLUMNS = [
   ["Submitted", job => moment(job.submitted), "number minor"],
   ["Elapsed", job => duration(Math.max(0, (job.ended ?? Date.now() / 1000) - job.submitted)), "number"],
   ["Outcome", job => job.result ?? job.error?.message ?? meter(job.progress), "progress"],
-  ["", job => job.state === "running" ? h("button.small", { onclick: () => cancel(job.id) }, "Cancel") : "", "number"],
+  ["", job => cancelButton(job.id, job.state === "running", cancel), "number"],
 ];
 
-export const jobsPage = root => async () => {
-  const jobs = await call("jobs");
-  render(root, panel("Jobs", null, jobs.length ? table(COLUMNS, jobs) : empty("There are no jobs. SUBMIT JOB starts one.")));
-  return 1000;
-};
+export function jobsPage(root) {
+  const steady = steadyRows(root);
+  return async () => {
+    const jobs = steady(await call("jobs"));
+    const list = jobs.length ? h("div.steady", table(COLUMNS, jobs)) : empty("There are no jobs. SUBMIT JOB starts one.");
+    render(root, panel("Jobs", null, list));
+    return 1000;
+  };
+}

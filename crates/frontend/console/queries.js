@@ -1,7 +1,7 @@
 // The first page: what is running, what is waiting, and what ended lately.
 
-import { call, cancel } from "./api.js";
-import { empty, figures, h, meter, panel, render, state, table } from "./dom.js";
+import { call, cancel, isInFlight } from "./api.js";
+import { cancelButton, empty, figures, h, meter, panel, render, state, steadyRows, table } from "./dom.js";
 import { bytes, count, duration, hitRate, moment, plural, exact, sum, withoutComments } from "./format.js";
 
 const COMMON_COLUMNS = [
@@ -16,7 +16,7 @@ const COMMON_COLUMNS = [
 const IN_FLIGHT_COLUMNS = [
   ...COMMON_COLUMNS,
   ["Progress", query => meter(query.progress), "progress minor"],
-  ["", query => h("button.small", { onclick: () => cancel(query.id) }, "Cancel"), "number"],
+  ["", query => cancelButton(query.id, isInFlight(query), cancel), "number"],
 ];
 
 const ENDED_COLUMNS = [
@@ -31,11 +31,14 @@ const idle = () => empty("Nothing is running. ", h("a", { href: "#/editor" }, "W
 
 export function queriesPage(root) {
   let [queries, workers, search] = [null, null, ""];
+  const steady = steadyRows(root);
 
   function draw() {
     const found = query => `${query.id} ${query.state} ${query.user} ${query.sql}`.toLowerCase().includes(search);
     const queued = queries.in_flight.filter(query => query.state === "queued").reverse();
     const running = queries.in_flight.filter(query => query.state !== "queued").reverse();
+    const endOf = gone => queries.ended.find(query => query.id === gone.id) ?? { ...gone, state: "ended" };
+    const inFlight = steady([...running, ...queued], endOf);
     const ended = queries.ended.filter(found);
     const active = workers.filter(worker => worker.state === "active");
     const oninput = event => {
@@ -51,7 +54,7 @@ export function queriesPage(root) {
         ["Recent cache hits", hitRate(queries.ended)],
         ["Workers' memory", `${bytes(sum(workers, worker => worker.resident_bytes))} of ${bytes(sum(workers, worker => worker.budget_bytes))}`]),
       panel("In flight", null,
-        queries.in_flight.length ? table(IN_FLIGHT_COLUMNS, [...running, ...queued]) : idle()),
+        inFlight.length ? h("div.steady", table(IN_FLIGHT_COLUMNS, inFlight)) : idle()),
       panel("Recent", h("input", { type: "search", placeholder: "Filter", "aria-label": "Filter", oninput }),
         ended.length ? table(ENDED_COLUMNS, ended) : empty(search ? "No query matches." : "No query has ended yet.")));
   }

@@ -231,6 +231,11 @@ impl Database {
         Box::pin(self.coordinator.cancel_for_good(id, ErrorKind::Cancelled.with(reason))).await
     }
 
+    /// As `pg_cancel_backend`. Only the statement's own outcome says whether this came in time.
+    pub async fn cancel_statement(&self, user: &User, session: &crate::Backend) -> Result<()> {
+        self.signal(user, session.pid().into(), Signal::Cancel).await.map(drop)
+    }
+
     /// Returns whether there is such a session.
     pub(crate) async fn signal(&self, user: &User, pid: i64, signal: Signal) -> Result<bool> {
         let Some(backend) = self.backends.stoppable_by(user, pid)? else { return Ok(false) };

@@ -8,6 +8,7 @@ mod jobs;
 mod load;
 mod login;
 mod metrics;
+mod runs;
 mod sql;
 mod status;
 
@@ -46,7 +47,7 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How the requests begin that are served during a drain: those by which the console watches and cancels queries, those
 /// of loads that are open, and the checks without which a load balancer would bring none of them here.
-const URGENT_REQUESTS: [&str; 11] = [
+const URGENT_REQUESTS: [&str; 12] = [
     "GET /health",
     "GET /ready",
     "GET / ",
@@ -56,6 +57,7 @@ const URGENT_REQUESTS: [&str; 11] = [
     "GET /api/load ",
     "POST /api/login",
     "POST /api/queries/",
+    "POST /api/runs/",
     "POST /api/loads/",
     "PUT /api/loads/",
 ];
@@ -85,8 +87,10 @@ fn router(database: Database, has_tls: bool) -> Router {
         .route("/api/queries/{id}", get(status::query))
         .route("/api/queries/{id}/cancel", post(status::cancel))
         .route("/api/sql", post(sql::run))
+        .route("/api/runs/{name}/cancel", post(runs::cancel))
         .route("/api/load", get(status::load))
         .route("/api/workers", get(status::workers))
+        .layer(Extension(runs::Runs::default()))
         .layer(map_response_with_state(database.clone(), error::diagnose))
         .layer(from_fn(login::settle_answer))
         .layer(map_response(harden))
