@@ -126,6 +126,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Merge on read](merge-on-read.md): delete files, and erasure that stays real.
 - [Shared commits](shared-commits.md): many writers to one table, and a history that does not slow them.
 - [Automatic maintenance](automatic-maintenance.md): compaction that fails no transaction.
+- [Writes that a restore gave up](writes-that-a-restore-gave-up.md): an expiry names them, and deletes nothing.
 - [Table metadata](table-metadata.md): planning on 700,000 files.
 - [Data in place](data-in-place.md): folders, other parties' catalogs, and delete files.
 - [Browsing attached catalogs](browsing-attached-catalogs.md): a catalog as a database, and loading only the tables that a tool asks about.
@@ -141,9 +142,11 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Client protocols](client-protocols.md): PostgreSQL's for every tool, and Flight SQL for large results.
 - [What tools ask of the catalog](what-tools-ask.md): views over a few true facts, and where that stops.
 - [Large results](large-results.md): compression, and ordered parts over several connections.
+- [The console says only what it knows](console-outcomes.md): cancels that wait for the answer, and buttons that stay in place.
 - [Passing clients on](passing-clients-on.md): one tunnel to the successor.
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
 - [Rights, and a record of their use](rights.md): checked by the transaction, lent by views, and written to plain files.
+- [A full audit backlog](full-audit-backlog.md): changes are refused, but for those that free space.
 - [What one user can do to the others](one-user-too-many.md): calls that would not stop, the coordinator's memory, and clients that vanish.
 
 **How we know that it works**

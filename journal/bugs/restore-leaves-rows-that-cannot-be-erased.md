@@ -1,6 +1,6 @@
 # After a restore into a bucket, erased rows stay in later files
 
-Broken erasure (h3d, k4e). Open: a fix was undone, since it [lost data](expiry-deletes-a-live-write.md).
+Broken erasure (h3d, k4e). A first fix was undone, since it [lost data](expiry-deletes-a-live-write.md).
 
 **How it showed.** Back up, `UPDATE`, restore, `DELETE`, `expire_versions`. The row stayed in the file of the `UPDATE` that was given up.
 
@@ -12,8 +12,8 @@ no version and no logged metadata needed any listed file in it, and no other exp
 **Why it failed.** It took what a listing lacked for proof, so one incomplete listing cost a live write. It also missed a table with one version, where nothing expires (k4e),
 tables that were made after the backup, and other tools' later files. A leak is better than a loss.
 
-**Next try.** A stored root must name the waste before anything [is deleted](../deleting-on-proof.md). Until then, the operator deletes what the backup lacks.
+**Fix.** `expire_versions` [fails, and names the folders](../writes-that-a-restore-gave-up.md). Tables that were made after the backup still keep their files.
 
-**Test.** Three expected failures in `tests/known_issues/test_open_restores.py`.
+**Test.** `tests/test_erasure_after_restores.py`, and an expected failure in `tests/known_issues/test_open_restores.py`.
 
 **Found by** the outside test of disks and operators' mistakes at b27f5502.
