@@ -72,6 +72,9 @@ def test_changes_are_refused_while_the_backlog_is_full_but_for_those_that_free_s
     assert count_admitted(cluster.restore(), ["CREATE ROLE late"]) == 0, "a successor inherits the backlog"
     tap.rule = lambda request: None
     cluster.query("CREATE ROLE late")
-    count = lambda sql: cluster.value("SELECT count(*) FROM system.audit WHERE sql LIKE %s", [sql])
+
+    def count(sql):
+        return cluster.value("SELECT count(*) FROM system.audit WHERE sql LIKE %s", [sql])
+
     wait_until(lambda: count("GRANT admin TO eve") == 1, "the successor to store the backlog")
     assert count("CREATE % SCHEMA s%") >= admitted

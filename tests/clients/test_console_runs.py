@@ -134,8 +134,13 @@ def test_a_user_who_stops_waiting_is_told_that_the_outcome_is_not_known(page, cl
 
 def test_the_name_of_a_run_is_its_users_own(cluster):
     owner, other = new_user(cluster, "read"), new_user(cluster, "read")
-    send = lambda sql: http(f"{cluster.http_url}/api/sql", owner, sql, {"crossdock-run": "mine"})[1]
-    cancel = lambda login: http(f"{cluster.http_url}/api/runs/mine/cancel", login, "")[1]["in_flight"]
+
+    def send(sql):
+        return http(f"{cluster.http_url}/api/sql", owner, sql, {"crossdock-run": "mine"})[1]
+
+    def cancel(login):
+        return http(f"{cluster.http_url}/api/runs/mine/cancel", login, "")[1]["in_flight"]
+
     with ThreadPoolExecutor() as threads:
         answer = threads.submit(send, sql := silent_query())
         wait_for_state(cluster, sql, "running")
@@ -190,8 +195,13 @@ def test_a_result_that_is_cut_short_is_recorded_as_finished(cluster):
 
 def test_every_view_has_the_cpu_time_of_attempts_that_have_not_ended(start_cluster):
     cluster = start_cluster(workers=1)
-    cpu = lambda view: cluster.value(f"SELECT sum(cpu_seconds) FROM system.{view} WHERE query_id = %s", [query])
-    attempts = lambda state: cluster.value("SELECT count(*) FROM system.tasks WHERE query_id = %s AND state = %s", [query, state])
+
+    def cpu(view):
+        return cluster.value(f"SELECT sum(cpu_seconds) FROM system.{view} WHERE query_id = %s", [query])
+
+    def attempts(state):
+        return cluster.value("SELECT count(*) FROM system.tasks WHERE query_id = %s AND state = %s", [query, state])
+
     with Wire(cluster) as wire:
         wire.send(message(b"Q", sql := silent_query()))
         query = wait_for_state(cluster, sql, "running")
