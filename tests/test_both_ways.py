@@ -38,9 +38,9 @@ READ = {
     "title_above_words.csv": ("Staff\n\nname,city\nAnn,Kiel\n", "name text, city text", [("Ann", "Kiel")]),
     "two_layouts.csv": (["id,v\n1,a\n", "# Late\nV;id\nb;2\n"], "id int8, v text", [(1, "a"), (2, "b")]),
     "no_header.csv": (["1,Kiel\n2,Oslo\n", "3,Kiel\n"], "column1 int8, column2 text", [(1, "Kiel"), (2, "Oslo"), (3, "Kiel")]),
-    "no_header_codes.csv": ("00501;1,5\n10115;2\n", "column1 text, column2 text", [("00501", "1,5"), ("10115", "2")]),
+    "no_header_codes.csv": ("00501;1,5;7\n10115;2;8\n", "column1 text, column2 text, column3 int8", [("00501", "1,5", 7), ("10115", "2", 8)]),
     "no_header_na.csv": ("1,NA\n2,5\n", "column1 int8, column2 text", [(1, "NA"), (2, "5")]),
-    "years.csv": ("land,2023,2024\nDE,5,6\n", "land text, 2023 int8, 2024 int8", [("DE", 5, 6)]),
+    "years.csv": ("land,2022,2023,2024\nDE,4,5,6\n", "land text, 2022 int8, 2023 int8, 2024 int8", [("DE", 4, 5, 6)]),
     "decades.csv": ("land,2020,2010,2000\nDE,5,6,7\n", "land text, 2020 int8, 2010 int8, 2000 int8", [("DE", 5, 6, 7)]),
     "months.csv": ("land,2024-01\nDE,5\n", "land text, 2024-01 int8", [("DE", 5)]),
     "names.csv": (",a ,a\n0,1,2\n", "column1 int8, a int8, a_3 int8", [(0, 1, 2)]),
@@ -80,34 +80,32 @@ DOUBTFUL = {
     "title_or_header.csv": ("Staff,\nname,city\nAnn,Kiel\n", "line 2 looks like the header", "skip => 1", "--skip=1", 1),
     "year_or_number.csv": ("Rent,2000\nFood,300\n", "line 1 could be a header or a row", "header => true", "--header", 1),
     "numbered.csv": ("Name,1,2,3\nAnn,5,0,7\n", "line 1 could be a header or a row", "header => true", "--header", 1),
-    "repeated_word.csv": ("Kiel,DE\nBonn,DE\n", "line 1 could be a header or a row", "header => false", "--no-header", 2),
 }
 
-# Each has the names that it is read with, and its number of rows.
+# Each has the names that it is read with, and its number of rows. One without names is refused, and its rows are counted below a header.
 LAYOUTS = [
-    (",0\n0,1.5\n1,2.5\n", "column1,0", 2), (",0\n0,a\n1,b\n", "column1,0", 2), (",0\nv,26\ncl,6\n", "column1,0", 2),
-    (",0,1\n0,1.5,2\n1,3.0,4\n", "column1,0,1", 2), ("0,1\n0.5,1.5\n", "0,1", 1), ("shop,0\na,2\nb,2\n", "shop,0", 2),
-    ("Shop,202401,202402\nKiel,5,6\nOslo,7,8\n", "Shop,202401,202402", 2), ("shop,1,2\na,1,1\nb,1,1\n", "shop,1,2", 2),
-    ("shop,0.25,0.5\na,5.25,5.5\n", "shop,0.25,0.5", 1), ("shop,8,9,10\nKiel,5,6,7\n", "shop,8,9,10", 1),
-    ("Row Labels,1,2,Grand Total\nKiel,1,3,4\n", "Row Labels,1,2,Grand Total", 1), ("country,2023\nDE,83\n", "country,2023", 1),
-    ("Country,2010,2020\nSpain,46,47\n", "Country,2010,2020", 1), ("Region,0-17,18-64\nNorth,5,9\n", "Region,0-17,18-64", 1),
+    (",0\n0,1.5\n1,2.5\n", None, 2), (",0\n0,a\n1,b\n", "column1,0", 2), (",0\nv,26\ncl,6\n", None, 2),
+    (",0,1\n0,1.5,2\n1,3.0,4\n", "column1,0,1", 2), ("0,1\n0.5,1.5\n", None, 1), ("shop,0\na,2\nb,2\n", "column1,column2", 3),
+    ("Shop,202401,202402\nKiel,5,6\nOslo,7,8\n", None, 2), ("shop,1,2\na,1,1\nb,1,1\n", None, 2),
+    ("shop,0.25,0.5\na,5.25,5.5\n", "column1,column2,column3", 2), ("shop,8,9,10\nKiel,5,6,7\n", None, 1),
+    ("Row Labels,1,2,Grand Total\nKiel,1,3,4\n", None, 1), ("country,2023\nDE,83\n", None, 1),
+    ("Country,2010,2020\nSpain,46,47\n", None, 1), ("Region,0-17,18-64\nNorth,5,9\n", "Region,0-17,18-64", 1),
     ("Region,2024-01,2024-02\nNorth,12%,15%\n", "Region,2024-01,2024-02", 1), ("Item,1/31/2024\nRent,$500\n", "Item,1/31/2024", 1),
     ("Name,2024-01-01\nAnn,08:00\n", "Name,2024-01-01", 1), ("Name,2024-01-01,2024-01-02\nAnn,early,late\n", "Name,2024-01-01,2024-01-02", 1),
     ("name,team,2024-01-01\nAnn,red,\n", "name,team,2024-01-01", 1), (",2022,2023\nMunich,1950,2050\n", "column1,2022,2023", 1),
-    ("City,2022,2023\nKiel,900,950\nMunich,1950,2050\n", "City,2022,2023", 2),
+    ("City,2022,2023\nKiel,900,950\nMunich,1950,2050\n", None, 2),
     ("note\nfirst\nsecond\n\ncall; later\nmail; today\n", "note", 5), ("tags\nred\nblue\ngreen\nsize|large\nsize|42\n", None, 5),
     ("size\nS|M\n38|40\n42|44\n", None, 3), ("code\n\nabc\n1\n2\n", "code", 4),
     ("name,score\nAnn,absent\nBob,5\n", "name,score", 2), ("name,score\nAnn,5\n,\nBob,absent\nCy,7\n", "name,score", 4),
     ("2024-01-01,,\n2024-01-02,,\n2024-01-03,closed,0\n2024-01-04,5,6\n", "column1,column2,column3", 4),
     ("2024-01-01,,\n2024-01-02,closed,closed\n2024-01-03,5,6\n", "column1,column2,column3", 3),
-    ("Report,,,\nid,name,v,\n1,a,9.5,check\n2,b,10.5,\n", "id,name,v,column4", 2), ("Sales,,\n,,\nshop,2010,2020\na,5,6\n", "shop,2010,2020", 1),
-    # These are in doubt. Their rows are counted with the first line as the header.
-    ("0\n15\n25\n", None, 2), ("Ann,0\nBob,2\n", None, 1), ("Ann,2019,2020\nBob,2015,2018\n", None, 1),
+    ("Report,,,\nid,name,v,\n1,a,9.5,check\n2,b,10.5,\n", "id,name,v,column4", 2), ("Sales,,\n,,\nshop,2010,2020,2030\na,5,6,7\n", "shop,2010,2020,2030", 1),
+    ("Ann,2019,2020\nBob,2015,2018\n", None, 1),
     ("name,\nAnn,absent\nBob,5\nCy,7\n", None, 3), ("Sales,,\nNorth,closed,closed\nSouth,5,6\n", None, 2), ("address\nMain St; rear\nElm St; 5\n", None, 2),
     ("1,2024-01-01,A12\n2,2024-01-02,345\n", None, 1), ("3,,A12\n4,y,347\n", None, 1), ("Ann,ann@x.org,2024-01-01,SW1A 1AA\nBob,bob@x.org,2024-01-02,10115\n", None, 1),
     ("Sales report,,Page 1\nid,name,amount\n1,a,9.5\n", None, 2), (",,Confidential\nid,name,v\n1,a,9.5\n", None, 2),
     ("Account:,12345\nDate,Amount\n2024-01-01,9.5\n", None, 2), ("# made by x, today\nid,v\n1,2\n", None, 2),
-    ("Sales report,2024-01-31\nshop,amount\na,9.5\nb,1\n", None, 3), ("Report,,\n,,\nid,name,v\n", None, 2),
+    ("Sales report,2024-01-31\nshop,amount\na,9.5\nb,1\n", None, 3), ("Report,,\n,,\nid,name,v\n", "id,name,v", 0),
     ("Title,\nid,s\n" + f"1,{'x' * 300_000}\n" * 5, None, 6),
 ]
 
@@ -271,7 +269,7 @@ def test_a_json_array_that_is_too_large_for_one_part_is_read_whole(lake, table, 
 
 
 @pytest.mark.parametrize("text, declared, count", [
-    ("1,Kiel\n2,Oslo\n", "id int, depot text", 2), ("1,Kiel\n", "id text, depot text", 1), ("yes,Kiel\n", "ok boolean, depot text", 1),
+    ("1,Kiel\n2,Oslo\n", "id int, depot text", 2), ("1,Kiel\n", "id text, depot text", None), ("yes,Kiel\n", "ok boolean, depot text", None),
     ("Ann,Kiel\nBob,Oslo\n", "name text, depot text", None), ("1,soon\n2,2024-01-01\n", "id int, day date", None),
     ("Ann,\nBob,none yet\nCy,5\n", "name text, score text", None),
     ("1,error\n2,fine\n", "id int, error text", None), ("Ann,555-1234\nBob,12345\n", "name text, phone text", None),

@@ -35,12 +35,17 @@ def test_the_first_two_formats_had_a_header_and_kept_spaces(cluster, tmp_path, f
 
 
 def store_as_a3f88f76_did(cluster):
+    store_without(cluster, "earlier-csv-queries", "csv-queries-of-084df81f")
+
+
+def store_without(cluster, *keys, edit=str):
     cluster.coordinator.kill()
     path = cluster.stores[0].dir / "objects/catalog/root.json"
     root = json.loads(path.read_text())
     del root["crossdock-crc32"]
-    root["values"].pop("earlier-csv-queries", None)
-    path.write_text(json.dumps(root))
+    for key in keys:
+        root["values"].pop(key, None)
+    path.write_text(edit(json.dumps(root)))
 
 
 def test_a3f88f76_took_words_for_a_header_and_passed_over_padding(cluster, tmp_path):
@@ -57,8 +62,6 @@ def test_a3f88f76_took_words_for_a_header_and_passed_over_padding(cluster, tmp_p
         cluster.query(f"REFRESH MATERIALIZED VIEW {name}_kept")
         assert cluster.query(f"TABLE {name}_view") == rows
     assert cluster.query("TABLE above") == cluster.query("TABLE words_kept") == [("apple",)]
-    with pytest.raises(psycopg.errors.BadCopyFileFormat, match="could be a header or a row"):
-        cluster.query(f"SELECT * FROM '{words}'")
 
 
 def test_files_that_are_away_are_awaited_through_a_restart_and_new_views_are_left_alone(cluster, tmp_path):
@@ -99,35 +102,40 @@ def test_stored_queries_keep_the_delimiter_that_their_build_chose(cluster, tmp_p
         assert cluster.value(f"TABLE {name}_count") == 1
 
 
+# Each has a file that gives the view's columns, the file that is there at the upgrade, the options and the rows.
 GUESSED = [
-    (["fruit,2024\nApple,5\n"], "", [("Apple", 5)]), ([",2024\nApple,5\n"], "", [("Apple", 5)]), (["iPhone,1999\nGalaxy,5\n"], "", [("Galaxy", 5)]),
-    (["1,  Ann\n2, Bob\n"], "", [(1, "Ann"), (2, "Bob")]), (['"1","Ann"\n2,Bob\n'], "", [(1, "Ann"), (2, "Bob")]),
-    (["sizes\na|b|c\n1|2|3\n"], "", [(1, 2, 3)]), (["name;tags,more;z\nAnn;a,b;1\n", "\n"], "", [("Ann", "a,b", 1)]),
-    (["Ann,1,a;b\n", "Bob|2|c\n"], ", header => false", [("Ann", 1, "a;b"), ("Bob", 2, "c")]),
-    (["shop,2023,2024\nKiel,5,6\n"], ", columns => 'a text, b int, c int'", [("Kiel", 5, 6)]),
-    (['n,m\n1,"0"\n2,3\n'], ", nullstr => '0'", [(1, None), (2, 3)]),
+    ('fruit,"2024"\nApple,5\n', "fruit,2024\nApple,5\n", "", [("Apple", 5)]), ('shop,"0.5"\nKiel,5\n', "shop,0.5\nKiel,5\n", "", [("Kiel", 5)]),
+    ("Ann,7\n", "iPhone,1999\nGalaxy,5\n", "", [("Galaxy", 5), ("iPhone", 1999)]),
+    ("a,b\n1,x\n", "id,name\n1,Ann\n", ", columns => 'a int, b text'", [(1, "Ann")]),
+    ("a,b\n1,x\n", "1,Ann\n2,Bob\n", ", columns => 'a text, b text'", [("1", "Ann"), ("2", "Bob")]),
 ]
 
 
-def test_a3f88f76s_queries_read_each_file_as_it_did(cluster, tmp_path):
-    for number, (texts, options, rows) in enumerate(GUESSED):
-        for place, text in enumerate(texts):
-            write(tmp_path / f"case{number}/{place}.csv", text)
-        query = f"SELECT * FROM read_csv('{tmp_path}/case{number}'{options}, guess_layout => true) ORDER BY 1"
-        assert cluster.query(query) == rows, texts
-
-
-def test_a3f88f76s_queries_guess_also_for_files_that_the_upgrade_did_not_see(cluster, tmp_path):
-    rows, pivot = write(tmp_path / "rows/a.csv", "Ann,1,ab\n"), write(tmp_path / "pivot.csv", "shop,2024\nKiel,5\n")
-    cluster.query(f"CREATE VIEW v AS SELECT * FROM read_csv('{rows.parent}', header => false); CREATE EXTERNAL TABLE x LOCATION '{pivot}'")
-    store_as_a3f88f76_did(cluster)
-    write(rows, "Ann,1,a;b\n")
+@pytest.mark.parametrize("keys", [["csv-queries-of-084df81f"], ["csv-queries-of-084df81f", "earlier-csv-queries"]], ids=["084df81f", "a3f88f76"])
+def test_a_first_line_keeps_the_meaning_that_a_views_columns_show(cluster, tmp_path, keys):
+    for number, (first, _, options, _) in enumerate(GUESSED):
+        cluster.query(f"CREATE VIEW v{number} AS SELECT * FROM read_csv('{write(tmp_path / f'{number}.csv', first)}'{options})")
+    store_without(cluster, *keys)
+    for number, (_, text, _, _) in enumerate(GUESSED):
+        write(tmp_path / f"{number}.csv", text)
     cluster.restore()
-    wait_until(lambda: "upgraded the catalog" in cluster.coordinator.log(), "the upgrade")
-    write(tmp_path / "rows/b.csv", "Bob|2|c\n")
-    write(pivot, "fruit,2024\nApple,5\n")
-    assert cluster.query("TABLE v ORDER BY 1") == [("Ann", 1, "a;b"), ("Bob", 2, "c")]
-    assert cluster.query("TABLE x") == [("Apple", 5)]
+    for number, (_, text, _, rows) in enumerate(GUESSED):
+        assert cluster.query(f"TABLE v{number} ORDER BY 1") == rows, text
+
+
+def test_a_view_that_was_upgraded_to_guess_loses_that_option_and_keeps_its_rows(cluster, tmp_path):
+    padded, rows = write(tmp_path / "padded.csv", PADDED), write(tmp_path / "rows/a.csv", "1,Ann\n")
+    cluster.query(f"CREATE VIEW padded AS SELECT * FROM read_csv('{padded}', sep => ',', multiline => true)")
+    cluster.query(f"CREATE VIEW growing AS SELECT * FROM read_csv('{rows.parent}', multiline => true)")
+    store_without(cluster, "csv-queries-of-084df81f", edit=lambda root: root.replace("multiline", "guess_layout"))
+    assert cluster.restore().query("TABLE padded") == [(1, "x"), (2, "y")]
+    assert cluster.query("TABLE growing") == [(1, "Ann")]
+    assert "guess_layout" not in str(cluster.query("SHOW CREATE VIEW growing"))
+    write(tmp_path / "rows/b.csv", "2,absent\n3,4\n5,6\n")
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match="header =>"):
+        cluster.query("TABLE growing")
+    with pytest.raises(psycopg.Error, match="no option"):
+        cluster.query(f"SELECT * FROM read_csv('{padded}', guess_layout => true)")
 
 
 def test_a3f88f76s_external_tables_go_on_ignoring_their_lengths(cluster, tmp_path):

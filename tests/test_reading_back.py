@@ -54,7 +54,7 @@ def test_random_exports_are_read_back_with_their_options(lake, tmp_path, seed): 
     ("fruit, shade", [("apple", "red"), ("pear", "green")]), ("red", [("red",), ("blue",)]), ('"7", "3"', [(6, 4), (8, 2)]),
     ('"Sales Rep", "Sales Territory"', [("Ann Lee", "North"), ("Bob Roe", "South")]), ('"Sales Rep", "Sales Territory"', [("Ann", "North")] * 10),
     ('"Sales Rep"', [("Ann",), ("Bob",)]), ('"Sales Rep", "Home Base"', [("Ann", "Kiel")]), ('"#12"', [(13,), (14,)]),
-    ('"x|y"', [("red",)]),
+    ('"x|y"', [("red",)]), ('"Lee, Ann"', [("red",)]), ('shop, "2024"', [("Kiel", 5)]),
 ])
 def test_an_exports_header_is_known_without_an_option(lake, tmp_path, names, rows):  # noqa: F811
     values = ", ".join(f"({', '.join(map(repr, row))})" for row in rows)
@@ -74,28 +74,14 @@ def test_nulls_are_told_from_values(lake, tmp_path, text, options, rows):  # noq
 
 @pytest.mark.parametrize("text, option, rows", [
     ("sizes\nred\nblue\nS|M|L\n38|40|42\n", "skip => 0", [("red",), ("blue",), ("S|M|L",), ("38|40|42",)]),
-    ("Sizes\nS;M;L\n38;40;42\n", "skip => 0", [("S;M;L",), ("38;40;42",)]),
     ("1, a\n2,  b\n3, \n", "delimiter => ','", [(1, " a"), (2, "  b"), (3, " ")]),
-    ("Ann,Kiel\nBob,Ulm\n", "header => false", [("Ann", "Kiel"), ("Bob", "Ulm")]),
-    ("Ann,Kansas City\nBob,Ulm\n", "header => false", [("Ann", "Kansas City"), ("Bob", "Ulm")]),
-    ("apple\npear\n", "header => false", [("apple",), ("pear",)]),
-    ("USA\nGermany\nFrance\n", "header => false", [("USA",), ("Germany",), ("France",)]),
-    ("eBay\nAmazon\n", "header => false", [("eBay",), ("Amazon",)]),
-    ("Ann,Kiel\n", "header => false", [("Ann", "Kiel")]),
-    ('"Ann","Kiel"\n', "header => false", [("Ann", "Kiel")]),
-    ("Ann,Valid\nBob,Expired\n", "header => false", [("Ann", "Valid"), ("Bob", "Expired")]),
     ("iPhone,1999\nGalaxy,899\n", "header => false", [("iPhone", 1999), ("Galaxy", 899)]),
-    ("Artikel;Preis, netto\nTee;2,50\n", "delimiter => ';'", [("Tee", "2,50")]),
     ("name\tcity, state\nAnn\tAustin, TX\n", "delimiter => '\t'", [("Ann", "Austin, TX")]),
-    ('"#12"\n13\n14\n', "header => false", [("#12",), ("13",), ("14",)]),
-    ('"#red"\nblue\n', "header => false", [("#red",), ("blue",)]),
     ('"007"\n12\n13\n', "header => false", [("007",), ("12",), ("13",)]),
     ('\ufeff"007"\r\n12\r\n', "header => false", [("007",), ("12",)]),
-    ('\ufeff"Ann","Kiel"\r\n', "header => false", [("Ann", "Kiel")]),
     ('\ufeff"1,5"\n7\n', "header => true", [(7,)]),
     ("1,188;35;227\n2,17;4;90\n", "delimiter => ','", [(1, "188;35;227"), (2, "17;4;90")]),
     ("188|35,1\n17|4,2\n", "delimiter => ','", [("188|35", 1), ("17|4", 2)]),
-    ("Shirt sizes\nS|M|L\n38|40|42\n", "skip => 0", [("S|M|L",), ("38|40|42",)]),
 ])
 def test_a_file_with_two_readings_asks_for_the_option_that_decides(lake, table, tmp_path, text, option, rows):  # noqa: F811
     path = write(tmp_path / "a.csv", text)
@@ -111,8 +97,7 @@ def test_an_ordinary_header_above_words_needs_no_option(lake, tmp_path, header):
     assert lake.query(f"SELECT * FROM '{path}'") == [("Ann", "Kiel"), ("Bob", "Ulm")]
 
 
-@pytest.mark.parametrize("text, columns", [('"007"\n12\n13\n', "s text"), ('"1","2"\n3,4\n5,6\n', "a int, b int"), ('"red"\nblue\npink\n', "s text"),
-                                           (",0\nGalaxy,899\nPixel,799\n", "product text, price int")])
+@pytest.mark.parametrize("text, columns", [('"007"\n12\n13\n', "s text"), ('"1","2"\n3,4\n5,6\n', "a int, b int"), ('"red"\nblue\npink\n', "s text")])
 def test_quotes_do_not_make_a_header_of_what_fits_the_declared_columns(lake, tmp_path, text, columns):  # noqa: F811
     query = f"SELECT count(*) FROM read_csv('{write(tmp_path / 'a.csv', text)}', columns => '{columns}'{{}})"
     with pytest.raises(psycopg.errors.BadCopyFileFormat, match="header =>"):
@@ -129,6 +114,33 @@ def test_an_export_without_values_whose_names_look_like_values_is_read_back(lake
     for source in f"'{path}'", table:
         assert lake.query(f'SELECT "{names[-1]}" FROM {source}') == [(None,)] * count
     assert pyarrow.csv.read_csv(path).column_names == names
+
+
+@pytest.mark.parametrize("text, names, count", [
+    ('"fruit","shade"\napple,red\n', ["fruit", "shade"], 1), ('"shop","2024"\nKiel,5\n', ["shop", "2024"], 1), ('\ufeff"7","3"\n6,4\n', ["7", "3"], 1),
+    ('\ufeff"Sales Rep"\nAnn\n', ["Sales Rep"], 1), ('\ufeff"Sales Rep","42"\r', ["Sales Rep", "42"], 0), ('\ufeff"2024"\r\r\r\r', ["2024"], 3),
+])
+def test_the_exports_of_earlier_builds_are_read_back(lake, tmp_path, text, names, count):  # noqa: F811
+    with lake.connect() as connection:
+        cursor = connection.execute(f"SELECT * FROM '{write(tmp_path / 'a.csv', text)}'")
+        assert ([column.name for column in cursor.description], cursor.rowcount) == (names, count)
+
+
+@pytest.mark.parametrize("name", ["007", "1,5"])
+def test_an_export_whose_name_any_writer_would_quote_as_a_value_asks_for_header(lake, tmp_path, name):  # noqa: F811
+    lake.query(f"""COPY (SELECT 12 AS "{name}") TO '{tmp_path}/a.csv'""")
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match="header =>"):
+        lake.query(f"SELECT * FROM '{tmp_path}/a.csv'")
+    assert lake.query(f"""SELECT "{name}" FROM read_csv('{tmp_path}/a.csv', header => true)""") == [(12,)]
+
+
+def test_copy_from_reads_an_export_that_begins_with_many_nulls(lake, table, tmp_path):  # noqa: F811
+    rows = 'SELECT CASE WHEN n > 300000 THEN n END AS "2024" FROM generate_series(1, 300003) AS s(n) ORDER BY n'
+    lake.query(f"COPY ({rows}) TO '{tmp_path}/out.csv'")
+    lake.query(f"CREATE TABLE {table} (v int)")
+    with lake.connect() as connection, connection.cursor().copy(f"COPY {table} FROM STDIN (FORMAT csv, HEADER)") as copy:
+        copy.write((tmp_path / "out.csv").read_bytes())
+    assert lake.query(f"SELECT count(*), count(v) FROM {table}") == [(300_003, 3)]
 
 
 def test_an_export_without_rows_is_read_back(lake, tmp_path):  # noqa: F811
@@ -148,7 +160,7 @@ def test_random_exports_keep_their_names_and_rows_without_any_option(lake, tmp_p
     with lake.connect() as connection:
         for number in range(100):
             types = chance.choices(["text"] * 5 + list(VALUES), k=chance.choice([1, 1, 2, 3]))
-            names = chance.sample([*NAMES, "<18", "18+", "Sales Rep", "007"], len(types))
+            names = chance.sample([*NAMES, "<18", "18+", "Sales Rep", "Lee, Ann"], len(types))
             listed = ", ".join(f'"{name}"' for name in names)
             query = f"SELECT * FROM ({random_rows(chance, types)}) v({listed}) LIMIT {chance.choice([0, 99, 99, 99])}"
             path = tmp_path / f"{number}.csv"

@@ -172,6 +172,7 @@ pub use takeover::{Takeover, excuses_standby, is_contradicted_by};
 pub use top::Top;
 pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 pub use types::table_type;
+pub use upgrade::CsvBuild;
 use version::Version;
 pub use view::{
     QUERY, QUERY_ENVIRONMENT, QueryEnvironment, REFRESH_CHECKPOINT, SourceColumn, Unresolved, View,

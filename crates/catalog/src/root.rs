@@ -148,10 +148,10 @@ impl Root {
             marked_revision: 0,
             base: None,
             schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), Arc::default())]),
-            values: BTreeMap::from([
-                crate::upgrade::no_earlier_csv_queries(),
-                crate::quotient_columns::all_declared(),
-            ]),
+            values: crate::upgrade::no_earlier_csv_queries()
+                .into_iter()
+                .chain([crate::quotient_columns::all_declared()])
+                .collect(),
             acls: Acls::default(),
             vacancies: Vacancies::default(),
             chores: BTreeMap::new(),

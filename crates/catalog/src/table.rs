@@ -131,6 +131,10 @@ impl Table {
         &self.version.sort_order
     }
 
+    pub fn notices(&self) -> &[String] {
+        &self.version.notices
+    }
+
     pub fn is_maintained(&self) -> bool {
         self.version.is_maintained
     }

@@ -18,11 +18,28 @@ use crate::{
     Acl, Catalog, Object, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, TableChange, Transaction, View,
 };
 
-/// See [`Catalog::earlier_csv_queries`].
-const EARLIER_CSV_KEY: &str = "earlier-csv-queries";
+/// A build of catalog format 3 that had other rules for CSV.
+#[derive(Clone, Copy, PartialEq)]
+pub enum CsvBuild {
+    A3f88f76,
+    B084df81f,
+}
 
-pub(crate) fn no_earlier_csv_queries() -> (String, String) {
-    (EARLIER_CSV_KEY.to_owned(), "[]".to_owned())
+impl CsvBuild {
+    /// The oldest comes first.
+    pub const ALL: [Self; 2] = [Self::A3f88f76, Self::B084df81f];
+
+    /// The root keeps [`Catalog::earlier_csv_queries`] under this.
+    fn key(self) -> &'static str {
+        match self {
+            Self::A3f88f76 => "earlier-csv-queries",
+            Self::B084df81f => "csv-queries-of-084df81f",
+        }
+    }
+}
+
+pub(crate) fn no_earlier_csv_queries() -> [(String, String); 2] {
+    CsvBuild::ALL.map(|build| (build.key().to_owned(), "[]".to_owned()))
 }
 
 /// Converts the JSON of a root that has an earlier `format`.
@@ -55,20 +72,20 @@ impl Catalog {
     /// Call it once no view is pending.
     pub async fn complete_upgrade(&self) -> Result<()> {
         let commit = self.shared.ledger.commit(|root| {
-            root.values.extend([no_earlier_csv_queries()]);
+            root.values.extend(no_earlier_csv_queries());
             Ok(root.upgrade_from.take())
         });
         commit.await.map(drop)
     }
 
-    /// The [checksums](View::query_checksum) of the stored queries that were written under format 3's first rules for
+    /// The [checksums](View::query_checksum) of the stored queries that were written under the rules of `build` for
     /// CSV, and have not been looked at. `None` until they have been listed.
-    pub fn earlier_csv_queries(&self) -> Option<BTreeSet<u32>> {
-        serde_json::from_str(&self.value(EARLIER_CSV_KEY)?).ok()
+    pub fn earlier_csv_queries(&self, build: CsvBuild) -> Option<BTreeSet<u32>> {
+        serde_json::from_str(&self.value(build.key())?).ok()
     }
 
-    pub async fn set_earlier_csv_queries(&self, checksums: BTreeSet<u32>) -> Result<()> {
-        self.update_value(EARLIER_CSV_KEY, |_| Ok(json!(checksums).to_string())).await
+    pub async fn set_earlier_csv_queries(&self, build: CsvBuild, checksums: BTreeSet<u32>) -> Result<()> {
+        self.update_value(build.key(), |_| Ok(json!(checksums).to_string())).await
     }
 }
 

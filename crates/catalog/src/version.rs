@@ -50,6 +50,8 @@ pub(crate) struct Version {
     pub sort_order: Vec<SortKey>,
     /// Whether a text file that is not compressed may be cut at any line break.
     pub has_one_line_records: bool,
+    /// What a reader of files in place is told of their first lines.
+    pub notices: Vec<String>,
     pub columns: Vec<TableColumn>,
     /// Each name that a column had before it was renamed or dropped, with the column's field id.
     pub former_names: HashSet<(i32, String)>,

@@ -48,15 +48,12 @@ pub struct CsvDialect {
     pub declared: Vec<(String, DataType)>,
     /// The names in the sampled headers. Without a declaration, every file's header must have one of them.
     pub sampled_names: Vec<String>,
-    /// Whether each file's layout is guessed as a3f88f76 did, which keeps the rows of the queries that it stored. Off
-    /// because a guess can lose a row. The upgrade turns it on. See journal/bugs/upgrade-judges-csv-by-a-sample.md.
-    pub guesses: bool,
 }
 
 impl CsvDialect {
     /// Whether the delimiter was given with its space, as in `', '`.
     pub fn has_given_padding(&self) -> bool {
-        self.detects_padding && !self.detects_delimiter && !self.guesses
+        self.detects_padding && !self.detects_delimiter
     }
 }
 
@@ -74,7 +71,6 @@ impl Default for CsvDialect {
             skipped_lines: None,
             declared: Vec::new(),
             sampled_names: Vec::new(),
-            guesses: false,
         }
     }
 }

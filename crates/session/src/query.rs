@@ -325,6 +325,9 @@ impl Session {
         if is_confidential {
             handle.make_confidential();
         }
+        // A notice quotes a file, which a view may hide from its reader.
+        let told = pinned.values().flat_map(|table| table.notices()).filter(|_| !is_confidential);
+        self.file_notices.lock().extend(told.cloned());
         let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
         for name in names {
             self.catalog.note_read(name);

@@ -58,6 +58,8 @@ pub struct Session {
     pub(crate) canceller: Canceller,
     pub(crate) backend: Arc<Backend>,
     pub(crate) warnings: Vec<String>,
+    /// The warnings about the files that the statement reads, which are found while the session is shared.
+    pub(crate) file_notices: Mutex<std::collections::BTreeSet<String>>,
     pub(crate) seat: Seat,
     /// If set, its queries take their turns as this group, and have none of their user's limits.
     pub(crate) floor: Option<crossdock_coordinator::Floor>,
@@ -136,6 +138,7 @@ impl Session {
             cursors: Cursors::default(),
             canceller,
             warnings: Vec::new(),
+            file_notices: Mutex::default(),
         }
     }
 
@@ -185,6 +188,7 @@ impl Session {
 
     /// What the last statement had to say beside its outcome.
     pub fn take_warnings(&mut self) -> Vec<String> {
+        self.warnings.extend(std::mem::take(self.file_notices.get_mut()));
         std::mem::take(&mut self.warnings)
     }
 
@@ -277,6 +281,7 @@ impl Session {
     ) -> Result<Outcome> {
         let _executing = self.canceller.executing();
         self.warnings.clear();
+        self.file_notices.get_mut().clear();
         self.stores_rows =
             statement.changes_tables() || matches!(statement.parsed.kind, StatementKind::Export(_));
         // Statements that are ours alone may hold a password or a key.

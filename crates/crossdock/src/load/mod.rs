@@ -21,7 +21,7 @@ use arrow::datatypes::DataType;
 use clap::Args;
 use crossdock_catalog::hive::{self, Key, PathColumn};
 use crossdock_catalog::{is_hidden, refuse_table_formats};
-use crossdock_datafile::text::Inference;
+use crossdock_datafile::text::{Inference, Notices};
 use crossdock_plan::TableColumn;
 use crossdock_protocol::Secret;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -208,6 +208,11 @@ fn cut_text(inputs: &[Input], reading: &Reading, columns: &[TableColumn]) -> Res
         |input: &Input| TextFile::open(input, reading, columns).map(Arc::new).with_context(|| input.blame());
     let mut files = in_parallel(inputs, open)?;
     files.retain(|file| file.layout.as_ref().is_none_or(|layout| !layout.names.is_empty()));
+    let mut notices = Notices::default();
+    for file in &files {
+        file.layout.iter().for_each(|layout| notices.see(file.input.path.display(), layout));
+    }
+    notices.into_messages().iter().for_each(|notice| eprintln!("warning: {notice}"));
     let bytes: u64 = files.iter().map(|file| file.bytes).sum();
     let part_bytes = (bytes / (2 * u64::from(process::cores()))).clamp(LEAST_PART_BYTES, MOST_PART_BYTES);
     let parts = in_parallel(&files, |file| file.cut(part_bytes).with_context(|| file.input.blame()))?;

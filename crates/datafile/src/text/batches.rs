@@ -12,7 +12,7 @@ use super::infer::check_names;
 use super::keys::Keys;
 use super::leaves::Leaves;
 use super::rows::Source;
-use super::{BATCH_BYTES, Conversion, Fault, Layout, Position, Rows};
+use super::{BATCH_BYTES, Conversion, Fault, FirstLine, Layout, Position, Rows};
 use crate::decode::{check_against_folder, check_declared_limit, defaults, is_omitted, unsampled_column};
 use crate::write::as_stored;
 
@@ -73,7 +73,7 @@ impl BatchReader {
             names.clone_from(&layout.names);
             let has_all = names.len() >= columns.len();
             let in_file = columns.iter().filter(|column| has_all || column.initial_default.is_none());
-            for (name, column) in names.iter_mut().zip(in_file).filter(|_| !layout.has_header) {
+            for (name, column) in names.iter_mut().zip(in_file).filter(|_| !layout.has_header()) {
                 name.clone_from(&column.name);
             }
             // A header's names are trimmed, but a table's need not be.
@@ -251,7 +251,8 @@ fn names_in_query(layout: &Layout, dialect: &CsvDialect) -> Result<Vec<String>> 
     let own = &layout.names;
     let declared: Vec<_> = dialect.declared.iter().map(|(name, _)| name.clone()).collect();
     if declared.is_empty() || own.is_empty() {
-        return check_names(own, &dialect.sampled_names).map(|()| own.clone());
+        let is_assumed = layout.first_line == FirstLine::AssumedHeader;
+        return check_names(own, &dialect.sampled_names, is_assumed).map(|()| own.clone());
     }
     if own.len() != declared.len() {
         let message = format!("it has {} fields in a line, and {} are declared", own.len(), declared.len());
@@ -259,7 +260,7 @@ fn names_in_query(layout: &Layout, dialect: &CsvDialect) -> Result<Vec<String>> 
     }
     let place_of = |name: &String| {
         let loosely = || own.iter().position(|other| other.eq_ignore_ascii_case(name));
-        own.iter().position(|other| other == name).or_else(loosely).filter(|_| layout.has_header)
+        own.iter().position(|other| other == name).or_else(loosely).filter(|_| layout.has_header())
     };
     let found: Vec<_> = declared.iter().map(place_of).collect();
     let Some(moved) = (0..found.len()).find(|&place| found[place].is_some_and(|other| other != place)) else {

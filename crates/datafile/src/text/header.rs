@@ -1,7 +1,7 @@
 //! Tells whether the first line of a table in CSV is its header or a row.
 //!
-//! A header's field is of another kind than those below it, as `price` is above numbers. A row's is of the same kind,
-//! but so are the labels of a pivot table. A mistake would lose or add a row in silence, so doubt is an error.
+//! Only the kinds of its fields count, never what its words say. It is a row if it has numbers or dates above the like,
+//! and otherwise it names the columns. Either way the user sees it. A line with signs of both is an error.
 
 use std::sync::Arc;
 
@@ -9,27 +9,23 @@ use arrow::array::{ArrayRef, StringViewArray};
 use arrow::datatypes::DataType;
 use crossdock_expression::cast;
 use crossdock_plan::CsvDialect;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind};
 
 use super::faults::Position;
-use super::input::BYTE_ORDER_MARK;
-use super::naming::{are_names, is_plainly_a_name};
 use super::quoting::needs_quotes;
 use super::records::Record;
 use super::scalars::type_of_all;
 
-/// So many empty lines in a row count as a file without values.
-pub(super) const MARKED_LINES: usize = 64 << 10;
+/// Fewer sorted years are too often prices, as in `adidas,1999,2000`.
+const YEARS_OF_A_HEADER: usize = 3;
 
 /// A record that is not a blank line.
 pub(super) struct Line {
     pub record: Record,
     pub end: Position,
     pub follows_blank: bool,
-    /// Whether it ends in a carriage return, and only more of those follow: to the file's end, or [`MARKED_LINES`].
-    pub ends_in_returns: bool,
-    /// Whether it ends as a spreadsheet's lines do, and an export's never.
-    pub ends_in_crlf: bool,
+    /// Earlier builds ended the header of an export without values in a bare carriage return.
+    pub ends_in_return: bool,
 }
 
 impl Line {
@@ -38,46 +34,35 @@ impl Line {
     }
 
     pub fn unquoted(&self) -> impl Iterator<Item = &str> {
-        self.record
-            .fields()
-            .zip(0..)
-            .filter(|&(_, place)| !self.record.is_quoted(place))
+        let fields = self.record.fields().zip(0..);
+        fields.filter(|&(_, place)| !self.record.is_quoted(place)).map(|(field, _)| field)
+    }
+
+    pub fn needlessly_quoted(&self, dialect: &CsvDialect) -> impl Iterator<Item = &str> {
+        let fields = self.record.fields().zip(0..);
+        fields
+            .filter(|&(field, place)| self.record.is_quoted(place) && !needs_quotes(field, dialect))
             .map(|(field, _)| field)
     }
 
-    pub fn has_needless_quotes(&self, dialect: &CsvDialect) -> bool {
-        self.record
-            .fields()
-            .zip(0..)
-            .any(|(field, place)| self.record.is_quoted(place) && !needs_quotes(field, dialect))
-    }
-
-    fn is_quoted_regardless(&self, dialect: &CsvDialect) -> bool {
-        self.unquoted().next().is_none() && self.has_needless_quotes(dialect)
-    }
-
-    /// Whether it has an export's strongest mark of a header: quotes on every field, after a byte order mark.
-    fn is_marked_like_an_export(&self) -> bool {
-        let Position { bytes, lines: lines_above } = self.record.position;
-        bytes == BYTE_ORDER_MARK.len() as u64
-            && lines_above == Some(0)
-            && !self.ends_in_crlf
-            && self.unquoted().next().is_none()
-    }
-
     pub fn has_only_words(&self) -> bool {
-        self.filled().all(|field| Kind::of(field) == Kind::Word)
+        self.filled().all(is_word)
+    }
+
+    /// The start of the line, for a message.
+    pub fn excerpt(&self) -> String {
+        format!("{:.100}", self.filled().collect::<Vec<_>>().join(", "))
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Verdict {
+/// What a table's first line is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FirstLine {
+    /// The user has said so, or the rows are of other kinds.
     Header,
+    /// It could be a row, but is likelier to be the header. A notice says so.
+    AssumedHeader,
     Row,
-    /// Something suggests a row, but a header could look the same.
-    Doubtful,
-    /// The line has only words, and so have those below.
-    NoEvidence,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -109,253 +94,191 @@ impl Kind {
     }
 }
 
-/// A field of the first line that is not null, and the fields below it that are not.
+pub(super) fn is_word(field: &str) -> bool {
+    Kind::of(field.trim()) == Kind::Word
+}
+
+/// What one field says of the first line.
+#[derive(Clone, Copy, PartialEq)]
+enum Sign {
+    /// It is a word above numbers or dates, or one of those in quotes above bare ones.
+    Name,
+    /// It is a number or a date above the like.
+    Value,
+    /// Its quotes may make it a name, or may be there for what it holds, as in `"1,5"` and `"007"`.
+    Either,
+}
+
+/// A field that is not null.
+struct Field<'a> {
+    text: &'a str,
+    kind: Kind,
+    is_quoted: bool,
+}
+
+/// A field of the first line, and those below it.
 struct Column<'a> {
     place: usize,
-    first: &'a str,
-    kind: Kind,
-    below: Vec<(&'a str, Kind)>,
-    /// Whether the field is a word that does not belong among the column's values.
-    is_name: bool,
-    /// Whether it is more than a word, and does belong among them.
-    is_value: bool,
+    first: Field<'a>,
+    below: Vec<Field<'a>>,
 }
 
 impl<'a> Column<'a> {
-    fn all_of(lines: &'a [Line], dialect: &CsvDialect) -> Vec<Self> {
-        (0..lines[0].record.field_count()).filter_map(|place| Self::of(lines, place, dialect)).collect()
+    fn of(lines: &'a [Line], place: usize, dialect: &CsvDialect) -> Option<Self> {
+        let mut fields = lines.iter().map(|Line { record, .. }| {
+            let text = (place < record.field_count()).then(|| record.field(place).trim())?;
+            let is_null = text == dialect.null || stands_for_null(text);
+            (!is_null).then(|| Field { text, kind: Kind::of(text), is_quoted: record.is_quoted(place) })
+        });
+        Some(Self { place, first: fields.next()??, below: fields.flatten().collect() })
     }
 
-    fn of(lines: &'a [Line], place: usize, dialect: &CsvDialect) -> Option<Self> {
-        let is_present = |field: &&str| *field != dialect.null && !stands_for_null(field);
-        let mut fields = lines.iter().map(|line| {
-            (place < line.record.field_count()).then(|| line.record.field(place).trim()).filter(is_present)
-        });
-        let first = fields.next()??;
-        let kind = Kind::of(first);
-        let below: Vec<_> = fields.flatten().map(|field| (field, Kind::of(field))).collect();
-        let alike = below.iter().filter(|(_, other)| *other == kind).count();
-        let mut is_name = kind == Kind::Word && 2 * alike < below.len();
-        let mut is_value = kind != Kind::Word && (alike > 0 || lines.len() == 1);
-        if dialect.declared.len() == lines[0].record.field_count() {
-            match &dialect.declared[place].1 {
-                DataType::Utf8View | DataType::BinaryView => is_name &= is_declared(first, dialect),
-                declared => {
-                    is_value = is_value_of(first, declared);
-                    is_name = kind == Kind::Word && !is_value;
-                }
+    fn sign(&self, lines: &[Line], dialect: &CsvDialect) -> Option<Sign> {
+        let Field { text, kind, is_quoted } = self.first;
+        let alike: Vec<_> = self.below.iter().filter(|field| field.kind == kind).collect();
+        if kind == Kind::Word {
+            return (2 * alike.len() < self.below.len()).then_some(Sign::Name);
+        }
+        let is_always_quoted = match lines {
+            [only] => only.needlessly_quoted(dialect).any(is_word) && !only.ends_in_return,
+            _ if alike.is_empty() => return None,
+            _ => alike.iter().any(|field| field.is_quoted && !needs_quotes(field.text, dialect)),
+        };
+        let keeps_spelling = kind == Kind::Number && type_of_all([text]) == DataType::Utf8View;
+        Some(match () {
+            _ if !is_quoted || is_always_quoted => Sign::Value,
+            _ if needs_quotes(text, dialect) || keeps_spelling => Sign::Either,
+            _ => Sign::Name,
+        })
+    }
+
+    fn is_year_above_other_numbers(&self) -> bool {
+        is_year(self.first.text)
+            && 2 * self.below.iter().filter(|field| is_year(field.text)).count() < self.below.len()
+    }
+}
+
+/// The first line's fields, by what they say of it.
+struct Signs<'a> {
+    has_name: bool,
+    has_either: bool,
+    values: Vec<Column<'a>>,
+}
+
+impl<'a> Signs<'a> {
+    fn of(lines: &'a [Line], dialect: &CsvDialect) -> Self {
+        let mut signs = Self { has_name: false, has_either: false, values: Vec::new() };
+        for column in (0..lines[0].record.field_count()).filter_map(|it| Column::of(lines, it, dialect)) {
+            match column.sign(lines, dialect) {
+                Some(Sign::Name) => signs.has_name = true,
+                Some(Sign::Either) => signs.has_either = true,
+                Some(Sign::Value) => signs.values.push(column),
+                None => {}
             }
         }
-        Some(Self { place, first, kind, below, is_name, is_value })
+        signs
     }
 
-    /// Whether the field is written as a name is, and all below it in one other way, as `land` is above `DE` and `FR`.
-    fn has_own_style(&self) -> bool {
-        let style = |field: &str| {
-            let is_plain =
-                field.len() > 1 && field.contains(char::is_lowercase) && !field.contains(char::is_numeric);
-            is_plain.then(|| field.starts_with(char::is_uppercase))
-        };
-        let own = style(self.first);
-        own.is_some() && !self.below.is_empty() && self.below.iter().all(|(field, _)| style(field) != own)
-    }
-
-    /// Whether all that is below the field is of another kind, or a number of quite another size.
-    fn is_apart(&self) -> bool {
-        let is_far = |field: &str| match (self.first.parse::<f64>(), field.parse::<f64>()) {
-            (Ok(own), Ok(other)) => own.abs().max(other.abs()) > 3.0 * own.abs().min(other.abs()),
-            _ => is_period(self.first) && !is_period(field),
-        };
-        !self.below.is_empty() && self.below.iter().all(|&(field, kind)| kind != self.kind || is_far(field))
-    }
-}
-
-/// Whether the first of `lines` names the columns.
-pub(super) fn has_header(lines: &[Line], dialect: &CsvDialect) -> Result<bool> {
-    if let Some(has_header) = dialect.has_header {
-        return Ok(has_header);
-    }
-    let doubt = match verdict(lines, dialect) {
-        Verdict::Header => return Ok(true),
-        Verdict::Row => return Ok(false),
-        Verdict::NoEvidence if !dialect.declared.is_empty() => "does not name the table's columns, and ",
-        Verdict::NoEvidence if dialect.guesses || reads_as_names(lines, dialect) => return Ok(true),
-        Verdict::NoEvidence | Verdict::Doubtful => "",
-    };
-    let Record { position, .. } = lines[0].record;
-    let fields = lines[0].filled().collect::<Vec<_>>().join(", ");
-    let error =
-        ErrorKind::BadFile.with(format!("{position} {doubt}could be a header or a row: {fields:.100}"));
-    Err(error.with_hint("Give header => true or false, or --header or --no-header for a load."))
-}
-
-/// For a first line of words above words.
-fn reads_as_names(lines: &[Line], dialect: &CsvDialect) -> bool {
-    let columns = Column::all_of(lines, dialect).into_iter();
-    let columns: Vec<_> =
-        columns.map(|it| (it.first, it.below.iter().map(|(field, _)| *field).collect())).collect();
-    are_names(&columns)
-        || lines[0].filled().all(|field| dialect.sampled_names.iter().any(|name| name == field))
-}
-
-pub(super) fn verdict(lines: &[Line], dialect: &CsvDialect) -> Verdict {
-    let declared = lines[0].filled().filter(|field| is_declared(field, dialect)).count();
-    if 2 * declared > lines[0].filled().count()
-        || dialect.declared.is_empty() && is_header_by_quotes(lines, dialect)
-    {
-        return Verdict::Header;
-    }
-    match verdict_by_kinds(lines, dialect, declared) {
-        Verdict::Row if dialect.guesses => Verdict::Row,
-        Verdict::Row if is_alone_in_quotes(lines, dialect) || may_be_an_export(lines, dialect) => {
-            Verdict::Doubtful
+    /// `None` if there are signs of both.
+    fn first_line(&self, first: &Line) -> Option<FirstLine> {
+        if self.values.is_empty() {
+            return match (self.has_name, self.has_either) {
+                (true, _) => Some(FirstLine::Header),
+                (false, true) => None,
+                (false, false) => Some(FirstLine::AssumedHeader),
+            };
         }
-        verdict => verdict,
+        let texts = self.values.iter().map(|column| column.first.text);
+        let are_years = first.filled().filter(|field| is_year(field)).count() >= YEARS_OF_A_HEADER
+            && self.values.iter().all(Column::is_year_above_other_numbers)
+            && (texts.clone().is_sorted_by(|a, b| a < b) || texts.is_sorted_by(|a, b| a > b));
+        let may_be_labels = self.may_be_labels(first);
+        // pandas leaves the corner empty.
+        let has_index =
+            self.values.len() > 1 && self.values[0].place == 1 && first.record.field(0).is_empty();
+        if are_years || may_be_labels && has_index {
+            return Some(FirstLine::AssumedHeader);
+        }
+        (!self.has_name && !may_be_labels).then_some(FirstLine::Row)
     }
-}
 
-/// `declared` counts the fields of the first line that name a declared column.
-fn verdict_by_kinds(lines: &[Line], dialect: &CsvDialect, declared: usize) -> Verdict {
-    let columns = Column::all_of(lines, dialect);
-    let names = columns.iter().filter(|column| column.is_name).count();
-    let values = columns.iter().filter(|column| column.is_value).count();
-    let begins_with_value = columns.first().is_some_and(|column| column.place == 0 && column.is_value);
-    if names > 2 * values && !begins_with_value {
-        return Verdict::Header;
-    }
-    let is_unique_word = |column: &Column| {
-        column.kind == Kind::Word && column.below.iter().all(|(field, _)| *field != column.first)
-    };
-    match verdict_as_pivot(&columns, dialect.guesses) {
-        Some(verdict) if dialect.guesses => verdict,
-        Some(_) if !dialect.declared.is_empty() && names + declared == 0 && values > 0 => Verdict::Doubtful,
-        Some(verdict) => verdict,
-        None if values > 0 && names + declared == 0 => Verdict::Row,
-        None if values == 0 && columns.iter().all(is_unique_word) => Verdict::NoEvidence,
-        None => Verdict::Doubtful,
-    }
-}
-
-/// How many words of the first line do not belong among the values below them.
-pub(super) fn count_names(lines: &[Line], dialect: &CsvDialect) -> usize {
-    Column::all_of(lines, dialect).iter().filter(|column| column.is_name).count()
-}
-
-/// A pivot table's header has a run of labels: sorted numbers, or codes above something else. A row may have such a run
-/// by chance, so it takes two more signs to make a header. Returns `None` if the line has no such run.
-fn verdict_as_pivot(columns: &[Column], guesses: bool) -> Option<Verdict> {
-    let labels: Vec<_> = columns.iter().filter(|column| column.kind != Kind::Word).collect();
-    let (first, last) = (labels.first()?, labels.last()?);
-    let numbers: Option<Vec<f64>> = labels.iter().map(|label| label.first.parse().ok()).collect();
-    let numbers = numbers.unwrap_or_default();
-    let steps: Vec<_> = numbers.windows(2).map(|pair| pair[1] - pair[0]).collect();
-    let is_sorted = !numbers.is_empty() && steps.iter().all(|step| step * steps[0] > 0.0);
-    let are_codes = numbers.is_empty() && labels.iter().all(|label| !label.is_value || label.is_apart());
-    if last.place - first.place >= labels.len() || !is_sorted && !are_codes {
-        return None;
-    }
-    let is_several = labels.len() > 1;
-    let mut below = labels.iter().flat_map(|label| &label.below);
-    let is_above_periods = !first.below.is_empty() && below.clone().all(|(field, _)| is_period(field));
-    let are_periods = labels.iter().all(|label| is_period(label.first)) && !is_above_periods;
-    // pandas gives these numbers to columns that have no name.
-    let counts_from_zero = numbers.first() == Some(&0.0) && steps.iter().all(|&step| step == 1.0);
-    let is_regular = counts_from_zero
-        || matches!(steps[..], [1.0 | -1.0])
-        || steps.len() > 1 && steps.iter().all(|&step| step == steps[0]);
-    // One value alone may be an outlier.
-    let are_apart = labels.iter().all(|label| label.is_apart())
-        && (is_several || are_codes && below.clone().all(|(_, kind)| *kind != Kind::Word));
-    let has_corner = first.place > 0;
-    let is_whole_line =
-        labels.len() == columns.len() && (counts_from_zero || steps.len() > 1 && is_regular && are_apart);
-    if !(has_corner || is_whole_line || are_periods && is_several) {
-        return None;
-    }
-    let corner = &columns[0];
-    let is_brand = corner.first.starts_with(char::is_lowercase) && corner.first.contains(char::is_uppercase);
-    // One number is too often a year or a zero for spelling alone to decide, as in `adidas,1999` above `Nike,899`.
-    let may_be_value = is_brand || numbers.len() == 1 && !is_plainly_a_name(corner.first);
-    let has_styled_name = corner.has_own_style() && (guesses || !may_be_value);
-    // pandas leaves the corner empty. Before one number, only its name for a series is common.
-    let is_blank = corner.place > 0 && (guesses || numbers.len() != 1 || counts_from_zero);
-    let has_name = has_corner && (is_blank || has_styled_name || columns.iter().any(|it| it.is_name));
-    let is_above_fractions = !first.below.is_empty() && below.all(|(field, _)| field.contains('.'));
-    let are_typical = are_periods
-        || is_several && (are_codes || first.first == "0" && counts_from_zero && is_above_fractions);
-    let is_header = has_name && are_typical || (has_name || are_typical) && (is_regular || are_apart);
-    Some(if is_header { Verdict::Header } else { Verdict::Doubtful })
-}
-
-/// Whether `field` may be a year, a month or a day, in any notation of digits.
-fn is_period(field: &str) -> bool {
-    let is_year =
-        |digits: &str| matches!(digits.len(), 4 | 6 | 8) && matches!(digits[..4].parse(), Ok(1900..=2100));
-    let is_fraction = field.contains('.') && field.parse::<f64>().is_ok() || field.contains(',');
-    !is_fraction
-        && field.starts_with(char::is_numeric)
-        && field.split(|it: char| !it.is_ascii_digit()).any(is_year)
-}
-
-pub(super) fn is_value_of(field: &str, data_type: &DataType) -> bool {
-    cast(&(Arc::new(StringViewArray::from_iter_values([field])) as ArrayRef), data_type).is_ok()
-}
-
-/// Whether the first line has quotes on every field, and the others only where they must.
-fn is_alone_in_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
-    let [first, rows @ ..] = lines else { return false };
-    first.is_quoted_regardless(dialect)
-        && !rows.iter().any(|row| row.has_needless_quotes(dialect))
-        && rows.iter().flat_map(Line::unquoted).any(|field| !field.is_empty() && field != dialect.null)
-}
-
-/// Whether an export could have written `lines` as a header and rows, though every name may need its quotes.
-fn may_be_an_export(lines: &[Line], dialect: &CsvDialect) -> bool {
-    lines.len() > 1
-        && lines[0].is_marked_like_an_export()
-        && !lines[1..].iter().any(|row| row.has_needless_quotes(dialect))
-}
-
-/// Whether the first line alone has quotes, and they cannot be for what it holds. Some programs quote all but plain
-/// words, so it takes such a word above a row without quotes, or else the byte order mark that an export adds.
-/// An export without values has no row to differ from, and ends its lines in carriage returns instead.
-pub(super) fn is_header_by_quotes(lines: &[Line], dialect: &CsvDialect) -> bool {
-    let [first, rows @ ..] = lines else { return false };
-    if dialect.guesses {
-        return false;
-    }
-    if first.is_marked_like_an_export() {
-        // No spreadsheet quotes a bar.
-        let has_only_bars = |field: &str| {
-            field.contains('|')
-                && dialect.delimiter != b'|'
-                && !needs_quotes(&field.replace('|', "-"), dialect)
+    /// Whether the numbers could label a pivot table's columns: they are years above other numbers, or they count up
+    /// after a corner, or from zero as pandas' do.
+    fn may_be_labels(&self, first: &Line) -> bool {
+        let has_corner = self.values[0].place > 0;
+        let numbers: Option<Vec<i64>> = self.values.iter().map(|it| it.first.text.parse().ok()).collect();
+        let counts = match numbers.as_deref() {
+            Some([0]) => has_corner && first.record.field(0).is_empty(),
+            Some(numbers @ [start, _, ..]) => {
+                (has_corner || *start == 0) && numbers.is_sorted_by(|a, b| a.checked_add(1) == Some(*b))
+            }
+            _ => false,
         };
-        return first.ends_in_returns
-            || (first.has_needless_quotes(dialect) || first.record.fields().any(has_only_bars))
-                && (!rows.is_empty() || first.has_only_words())
-                && rows.iter().all(|row| {
-                    !row.has_needless_quotes(dialect)
-                        && row.record.field_count() == first.record.field_count()
-                });
+        counts || has_corner && self.values.iter().all(Column::is_year_above_other_numbers)
     }
-    let is_plain_word = |field: &str| {
-        !needs_quotes(field, dialect)
-            && !stands_for_null(field)
-            && field.chars().all(|sign| sign.is_alphanumeric() || "_-.()/?%".contains(sign))
-            && Kind::of(field) == Kind::Word
+}
+
+/// What the first of `lines` is. Returns `None` if the user must say.
+pub(super) fn first_line(lines: &[Line], dialect: &CsvDialect) -> Option<FirstLine> {
+    let (first, signs) = (&lines[0], Signs::of(lines, dialect));
+    if dialect.declared.is_empty() {
+        return signs.first_line(first);
+    }
+    if first.filled().any(|field| is_declared(field, dialect)) {
+        return first.filled().all(|field| is_declared(field, dialect)).then_some(FirstLine::Header);
+    }
+    // A load declares its folders' columns too, so the types cannot be matched to the fields.
+    if dialect.declared.len() != first.record.field_count() {
+        return signs.first_line(first).filter(|&line| line == FirstLine::Row);
+    }
+    let typed = first.record.fields().map(str::trim).zip(&dialect.declared);
+    let mut typed = typed.filter(|(field, (_, data_type))| {
+        !field.is_empty()
+            && *field != dialect.null
+            && !matches!(data_type, DataType::Utf8View | DataType::BinaryView)
+    });
+    let fits = typed.clone().all(|(field, (_, data_type))| is_value_of(field, data_type))
+        && typed.any(|(field, _)| !is_word(field));
+    let may_be_header = match signs.values.len() {
+        0 => signs.has_name && first.needlessly_quoted(dialect).any(|field| !is_word(field)),
+        1 => false,
+        _ => signs.may_be_labels(first),
     };
-    is_alone_in_quotes(lines, dialect)
-        && first.record.field_count() == rows[0].record.field_count()
-        && first.record.fields().any(is_plain_word)
+    (fits && !may_be_header).then_some(FirstLine::Row)
+}
+
+/// What the first of `lines` would be if no columns were declared.
+pub(super) fn first_line_by_kinds(lines: &[Line], dialect: &CsvDialect) -> Option<FirstLine> {
+    Signs::of(lines, dialect).first_line(&lines[0])
+}
+
+pub(super) fn doubt_about(first: &Line, dialect: &CsvDialect) -> Error {
+    let undeclared =
+        first.filled().find(|field| !dialect.declared.is_empty() && !is_declared(field, dialect));
+    let reason = undeclared
+        .map(|field| format!("has \"{field:.100}\", which names none of the table's columns, and "));
+    let (position, reason) = (first.record.position, reason.unwrap_or_default());
+    ErrorKind::BadFile
+        .with(format!("{position} {reason}could be a header or a row: {}", first.excerpt()))
+        .with_hint("Give header => true or false, or --header or --no-header for a load.")
+}
+
+/// Whether `field` may be a year, also with its month or day, as in `202401`.
+fn is_year(field: &str) -> bool {
+    matches!(field.len(), 4 | 6 | 8)
+        && field.bytes().all(|byte| byte.is_ascii_digit())
+        && matches!(field[..4].parse(), Ok(1900..=2100))
+}
+
+pub fn is_value_of(field: &str, data_type: &DataType) -> bool {
+    cast(&(Arc::new(StringViewArray::from_iter_values([field])) as ArrayRef), data_type).is_ok()
 }
 
 pub(super) fn is_declared(field: &str, dialect: &CsvDialect) -> bool {
     dialect.declared.iter().any(|(name, _)| name.trim().eq_ignore_ascii_case(field))
 }
 
-/// Such a word stays text, but it is no sign of a header.
+/// Such a field stays text, but it does not show what kind its column holds.
 fn stands_for_null(field: &str) -> bool {
-    let words = ["", "NA", "N/A", "#N/A", "null", "none", "unknown", "\\N", "-", "?"];
-    words.iter().any(|word| word.eq_ignore_ascii_case(field))
+    ["", "NA", "N/A", "#N/A", "null", "\\N", "-", "?"].iter().any(|word| word.eq_ignore_ascii_case(field))
 }

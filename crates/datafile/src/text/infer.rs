@@ -7,6 +7,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use hashbrown::HashMap;
 
 use super::scalars::Scalars;
+use super::{FirstLine, Layout};
 use crate::check_column_count;
 
 /// JSON that is nested more deeply is text, since a table could not hold it. An array counts twice, as in Parquet.
@@ -22,6 +23,8 @@ pub struct Inference {
     /// The columns or members in the order in which they first appear, or an array's one element.
     parts: Vec<(String, Inference)>,
     places: HashMap<String, usize>,
+    /// Whether the names of CSV come only from lines that could be rows.
+    has_assumed_names: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -39,9 +42,10 @@ enum Shape {
 }
 
 impl Inference {
-    pub(super) fn of_fields(names: &[String]) -> Self {
-        let mut rows = Self { shape: Shape::Record, ..Self::default() };
-        names.iter().for_each(|name| rows.part(name).shape = Shape::Scalar);
+    pub(super) fn of_fields(layout: &Layout) -> Self {
+        let has_assumed_names = layout.first_line == FirstLine::AssumedHeader;
+        let mut rows = Self { shape: Shape::Record, has_assumed_names, ..Self::default() };
+        layout.names.iter().for_each(|name| rows.part(name).shape = Shape::Scalar);
         rows
     }
 
@@ -74,7 +78,11 @@ impl Inference {
         if rows.shape == Shape::Record {
             let names = rows.names();
             let known = self.names();
-            check_names(&names, &known)?;
+            check_names(&names, &known, rows.has_assumed_names || self.has_assumed_names)?;
+            if !names.is_empty() {
+                self.has_assumed_names =
+                    rows.has_assumed_names && (known.is_empty() || self.has_assumed_names);
+            }
             for ((name, _), place) in rows.parts.iter_mut().zip(places_among(&names, &known)) {
                 if let Some(place) = place {
                     name.clone_from(&known[place]);
@@ -143,24 +151,37 @@ impl Inference {
     }
 }
 
-/// A file in another format, or the only one without a header, would otherwise give rows of nulls.
-pub(super) fn check_names(names: &[String], known: &[String]) -> Result<()> {
+/// A file in another format, or the only one without a header, would otherwise give rows of nulls. If a header
+/// `is_assumed`, one shared name may be chance, so either list must have all of the other's.
+pub(super) fn check_names(names: &[String], known: &[String], is_assumed: bool) -> Result<()> {
     // A name that only tells a field's place is no sign that two files belong together.
     fn given(names: &[String]) -> Vec<&String> {
         let numbered = names.iter().zip(1..);
         numbered.filter(|(name, number)| **name != format!("column{number}")).map(|(name, _)| name).collect()
     }
     let (own, others) = (given(names), given(known));
-    let is_shared = own.iter().any(|name| others.iter().any(|other| other.eq_ignore_ascii_case(name)));
-    if names.is_empty() || known.is_empty() || is_shared || own.is_empty() && others.is_empty() {
+    let is_among =
+        |name: &&String, list: &[&String]| list.iter().any(|other| other.eq_ignore_ascii_case(name));
+    let is_shared = own.iter().any(|name| is_among(name, &others));
+    let only_here = own.iter().copied().find(|name| !is_among(name, &others));
+    let only_there = others.iter().copied().find(|name| !is_among(name, &own));
+    let agrees = is_shared && !(is_assumed && only_here.is_some() && only_there.is_some());
+    if names.is_empty() || known.is_empty() || agrees || own.is_empty() && others.is_empty() {
         return Ok(());
     }
+    let (what, hint) = if is_shared {
+        ("is not the header", "Give header => true or false, or --header or --no-header for a load.")
+    } else {
+        (
+            "names none of the columns",
+            "If the files have no header, give header => false, or --no-header for a load.",
+        )
+    };
     let message = format!(
-        "its first line names none of the columns of the other files: \"{:.100}\" here, and \"{:.100}\" there",
-        own.first().unwrap_or(&&names[0]),
-        others.first().unwrap_or(&&known[0])
+        "its first line {what} of the other files: \"{:.100}\" here, and \"{:.100}\" there",
+        only_here.unwrap_or(&names[0]),
+        only_there.unwrap_or(&known[0])
     );
-    let hint = "If the files have no header, give header => false, or --no-header for a load.";
     Err(ErrorKind::BadFile.with(message).with_hint(hint))
 }
 

@@ -10,7 +10,7 @@ use crossdock_plan::CsvDialect;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::faults::{ENCODING_HINT, Fault, Position};
-use super::header::{Line, MARKED_LINES, has_header, is_header_by_quotes, is_value_of};
+use super::header::{FirstLine, Line, doubt_about, first_line, is_value_of};
 use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK, Text};
 use super::quoting::{USUAL_DELIMITERS, named_delimiter};
 use super::records::{Record, RecordReader, Syntax};
@@ -27,7 +27,9 @@ pub struct Layout {
     pub syntax: Syntax,
     /// One for each field of a record. An empty file has none.
     pub names: Vec<String>,
-    pub has_header: bool,
+    pub first_line: FirstLine,
+    /// The start of each line that is passed over, though the user did not ask for that.
+    pub title: Vec<String>,
     pub first_row: Position,
     null: String,
     is_empty_null: bool,
@@ -60,8 +62,12 @@ impl Layout {
         }
     }
 
+    pub fn has_header(&self) -> bool {
+        self.first_line != FirstLine::Row
+    }
+
     /// Returns `None` if more of the file is needed.
-    pub(super) fn of(bytes: &[u8], is_whole: bool, dialect: &CsvDialect) -> Result<Option<Self>> {
+    fn of(bytes: &[u8], is_whole: bool, dialect: &CsvDialect) -> Result<Option<Self>> {
         if let [0, 1..=127, 0, 1..=127, ..] | [1..=127, 0, 1..=127, 0, ..] = bytes {
             return Err(ErrorKind::BadFile
                 .with("it seems to be in UTF-16LE or UTF-16BE")
@@ -72,18 +78,14 @@ impl Layout {
         if !is_whole && lacks_records && heads[0].fault.is_none() {
             return Ok(None);
         }
-        if !dialect.guesses
-            && let Some(rival) = heads[1..].iter().find(|other| other.rivals(&heads[0], dialect))
-        {
+        if let Some(rival) = heads[1..].iter().find(|other| other.rivals(&heads[0], dialect)) {
             let [one, other] = [&heads[0], rival].map(|head| char::from(head.syntax.delimiter));
             return Err(ErrorKind::BadFile
                 .with(format!("its delimiter could be {one:?} or {other:?}"))
                 .with_hint("Give delimiter => '...', or --delimiter for a load."));
         }
         let mut title = 0;
-        let may_have_title = dialect.skipped_lines.is_none()
-            && dialect.has_header.is_none()
-            && !is_header_by_quotes(&heads[0].lines, dialect);
+        let may_have_title = dialect.skipped_lines.is_none() && dialect.has_header.is_none();
         // A title need not have the table's delimiter.
         for place in (0..heads.len()).filter(|_| may_have_title) {
             title = title_length(&heads[place].lines, dialect, place == 0)?;
@@ -98,8 +100,8 @@ impl Layout {
         if let (Some((fault, position)), []) = (head.fault, &head.lines[..]) {
             return Err(fault.at(position));
         }
-        let layout = Self::of_table(head.syntax, &head.lines[title..], start, dialect)?;
-        if dialect.detects_delimiter && head.syntax.skips_spaces && !layout.has_header && !dialect.guesses {
+        let layout = Self::of_table(head.syntax, &head.lines, title, start, dialect)?;
+        if dialect.detects_delimiter && head.syntax.skips_spaces && !layout.has_header() {
             Head::read(bytes, start, is_whole, Syntax { skips_spaces: false, ..head.syntax })
                 .check_padding_is_even()?;
         }
@@ -112,31 +114,39 @@ impl Layout {
         (heads[0].syntax, heads[1..].iter().any(|other| other.rivals(&heads[0], dialect)))
     }
 
-    fn of_table(syntax: Syntax, lines: &[Line], start: Position, dialect: &CsvDialect) -> Result<Self> {
+    fn of_table(
+        syntax: Syntax,
+        lines: &[Line],
+        title: usize,
+        start: Position,
+        dialect: &CsvDialect,
+    ) -> Result<Self> {
+        let (title, lines) = lines.split_at(title);
         let first = lines.first();
         if first.is_some_and(|first| first.record.field_count() > MAX_COLUMNS) {
             return Err(ErrorKind::TooComplex.with(format!("it has more than {MAX_COLUMNS} columns")));
         }
-        let has_header = first.is_some() && has_header(lines, dialect)?;
+        let first_line = match (first, dialect.has_header) {
+            (None, _) | (_, Some(false)) => FirstLine::Row,
+            (_, Some(true)) => FirstLine::Header,
+            (Some(first), None) => first_line(lines, dialect).ok_or_else(|| doubt_about(first, dialect))?,
+        };
+        let has_header = first_line != FirstLine::Row;
         let fields = first.into_iter().flat_map(|first| first.record.fields());
         let mut names: Vec<_> = fields.map(|field| if has_header { field.trim() } else { "" }).collect();
         // A file of only empty lines shows no fields.
-        if names.is_empty()
-            && dialect.declared.len() == 1
-            && dialect.has_header != Some(true)
-            && !dialect.guesses
-        {
+        if names.is_empty() && dialect.declared.len() == 1 && dialect.has_header != Some(true) {
             names.push("");
         }
         let rows = &lines[has_header.into()..];
-        let quotes_nulls = dialect.guesses
-            || rows.iter().any(|row| row.has_needless_quotes(dialect))
-                && !rows.iter().any(|row| row.unquoted().any(|field| field == dialect.null));
+        let quotes_nulls = rows.iter().any(|row| row.needlessly_quoted(dialect).next().is_some())
+            && !rows.iter().any(|row| row.unquoted().any(|field| field == dialect.null));
         Ok(Self {
             syntax,
             names: column_names(names),
             quotes_nulls,
-            has_header,
+            first_line,
+            title: title.iter().map(Line::excerpt).filter(|line| !line.is_empty()).collect(),
             first_row: if has_header { lines[0].end } else { start },
             null: dialect.null.clone(),
             is_empty_null: dialect.is_empty_null,
@@ -208,13 +218,7 @@ impl Head {
                 Ok(true) => head.lines.push(Line {
                     record: std::mem::take(&mut record),
                     end,
-                    ends_in_returns: (is_whole || bytes.len() - end.bytes as usize >= MARKED_LINES)
-                        && bytes[end.bytes as usize - 1..]
-                            .iter()
-                            .take(MARKED_LINES)
-                            .all(|&byte| byte == b'\r'),
-                    ends_in_crlf: bytes[..end.bytes as usize].ends_with(b"\r\n")
-                        || bytes[end.bytes as usize - 1..].starts_with(b"\r\n"),
+                    ends_in_return: bytes[end.bytes as usize - 1] == b'\r',
                     follows_blank: std::mem::take(&mut follows_blank),
                 }),
                 Ok(false) => break,
@@ -258,14 +262,15 @@ impl Head {
     }
 
     /// Whether this delimiter gives a table, as the `likeliest` does. One that cuts fewer fields and is always followed
-    /// by a space is punctuation. One that would spoil the declared columns is part of a value.
+    /// by a space is punctuation. One that would spoil the declared columns is part of a value, and so is a decimal comma.
     fn rivals(&self, likeliest: &Self, dialect: &CsvDialect) -> bool {
         let (is_named_by_file, _, most_fields) = likeliest.plausibility(dialect);
         let (_, is_table, fields) = self.plausibility(dialect);
         let is_punctuation = self.syntax.skips_spaces && fields < most_fields;
+        let is_decimal = fields < most_fields && self.has_decimal_commas_in_rows();
         let is_in_value = || likeliest.fits_declaration(dialect) && !self.fits_declaration(dialect);
         is_table
-            && (fields > 1 || self.has_lists_of_numbers(likeliest.syntax.delimiter))
+            && (fields > 1 && !is_decimal || self.has_lists_of_numbers(likeliest.syntax.delimiter))
             && self.fault.is_none()
             && !is_named_by_file
             && !is_punctuation
@@ -281,6 +286,21 @@ impl Head {
         separator != '\t'
             && lists.peek().is_some()
             && lists.flat_map(|list| list.split(separator)).all(|item| item.trim().parse::<i128>().is_ok())
+    }
+
+    /// Whether this delimiter is a comma that stands between digits in all lines but the first, as in `Tee;2,50`.
+    fn has_decimal_commas_in_rows(&self) -> bool {
+        let is_decimal = |Line { record, .. }: &Line| self.decimal_commas(record) + 1 == record.field_count();
+        self.syntax.delimiter == b',' && self.lines.len() > 1 && self.lines[1..].iter().all(is_decimal)
+    }
+
+    fn decimal_commas(&self, record: &Record) -> usize {
+        let is_decimal_comma = |&place: &usize| {
+            self.syntax.delimiter == b','
+                && record.field(place - 1).ends_with(|last: char| last.is_ascii_digit())
+                && record.field(place).starts_with(|next: char| next.is_ascii_digit())
+        };
+        (1..record.field_count()).filter(is_decimal_comma).count()
     }
 
     /// Judges by the last line, which is the least likely to be a header.
@@ -299,14 +319,13 @@ impl Head {
             // A fault in the first record is reported, unless another delimiter gives several fields.
             return (false, false, 1);
         };
-        let is_decimal_comma = |&place: &usize| {
-            self.syntax.delimiter == b','
-                && first.field(place - 1).ends_with(|last: char| last.is_ascii_digit())
-                && first.field(place).starts_with(|next: char| next.is_ascii_digit())
-        };
-        let decimal_commas = (1..first.field_count()).filter(is_decimal_comma).count();
+        // The comma of `Total, EUR` above `120,50` is punctuation.
+        let is_punctuation = self.has_decimal_commas_in_rows()
+            && !self.syntax.skips_spaces
+            && first.fields().skip(1).all(|field| field.starts_with(' '));
+        let fields = if is_punctuation { 1 } else { first.field_count() - self.decimal_commas(first) };
         let has_tabs = self.syntax.delimiter == b'\t' && first.field_count() > 1;
-        (has_tabs && dialect.delimiter == b'\t', self.is_table(), first.field_count() - decimal_commas)
+        (has_tabs && dialect.delimiter == b'\t', self.is_table(), fields)
     }
 }
 
@@ -317,11 +336,7 @@ fn after_skipped_lines(bytes: &[u8], dialect: &CsvDialect) -> (Position, Option<
     let mut delimiter = None;
     while !rest.is_empty() {
         let (line, after) = rest.split_at(memchr::memchr2(b'\n', b'\r', rest).unwrap_or(rest.len()));
-        // In a file of one column, quotes make a value of it.
-        let inside = line.strip_prefix(b"\"").and_then(|line| line.strip_suffix(b"\""));
-        match named_delimiter(
-            inside.filter(|_| dialect.declared.len() != 1 || dialect.guesses).unwrap_or(line),
-        ) {
+        match named_delimiter(line) {
             Some(named) if lines == 0 => delimiter = Some(named),
             _ if lines < dialect.skipped_lines.unwrap_or(0) => {}
             _ => break,

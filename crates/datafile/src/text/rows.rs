@@ -85,11 +85,12 @@ impl Rows {
 
     /// Unless the text `is_whole`, it may end in the middle of a row.
     pub(super) fn survey(mut self, is_whole: bool) -> Result<Survey> {
-        let inference = match &self.source {
-            Source::Csv { layout, .. } => Inference::of_fields(&layout.names),
-            Source::Json(_) => Inference::default(),
+        let layout = match &self.source {
+            Source::Csv { layout, .. } => Some(layout.clone()),
+            Source::Json(_) => None,
         };
-        let mut survey = Survey { inference, rows: 0, is_splittable: true };
+        let inference = layout.as_ref().map(Inference::of_fields).unwrap_or_default();
+        let mut survey = Survey { inference, layout, rows: 0, is_splittable: true };
         loop {
             match self.advance() {
                 Ok(true) => survey.rows += 1,
@@ -117,6 +118,8 @@ impl Rows {
 
 pub struct Survey {
     pub inference: Inference,
+    /// JSON has none.
+    pub layout: Option<Layout>,
     pub rows: u64,
     /// Whether a reader could have begun after any line break.
     pub is_splittable: bool,

@@ -1,18 +1,14 @@
 //! Finds the lines above a CSV file's header.
 //!
-//! They are passed over only if they could hardly be a part of the table. If a later line looks like the header
-//! although those above it could be, that is an error.
+//! They are passed over only if they could hardly be a part of the table, and a notice then quotes them. If a later line
+//! looks like the header although those above it could be rows, that is an error.
 
 use std::collections::HashSet;
 
 use crossdock_plan::CsvDialect;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-use super::header::{Line, Verdict, count_names, is_declared, verdict};
-use super::naming::has_usual_word;
-
-/// More values than these are hardly ever one list of words, and then only equally long lists of numbers.
-const MAX_DOUBTFUL_LINES: usize = 3;
+use super::header::{FirstLine, Line, first_line, first_line_by_kinds, is_declared, is_word};
 
 /// How many of `lines` lie above the header. Without `has_likeliest_delimiter`, they may be those of a file of one column.
 pub(super) fn title_length(
@@ -31,38 +27,49 @@ pub(super) fn title_length(
         let follows_blank = header.follows_blank || width(&above[place - 1]) == 0;
         let may_begin_table = is_wider
             || header.has_only_words()
-                && (follows_blank || place == 1 || above.iter().all(Line::has_only_words));
-        if !is_table || !may_begin_table || !is_wider && table.get(1).is_none_or(Line::has_only_words) {
+                && (follows_blank || place == 1 || above.iter().all(Line::has_only_words))
+                && table.get(1).is_some_and(|row| !row.has_only_words());
+        if !is_table || !may_begin_table {
             continue;
         }
+        // A line of one number or date is a row if it has the table's delimiters, and the next has such values too.
+        let is_caption = |line: &Line| {
+            width(line) <= 1
+                && (line.record.field_count() == 1 || line.has_only_words() || header.has_only_words())
+        };
         let may_be_title = is_wider && above.iter().all(is_caption);
+        let is_marked = follows_blank || above.iter().all(is_comment);
         // A header may lack one name, as R's and pandas' do.
-        let is_set_off =
-            filled > 2 || has_likeliest_delimiter && follows_blank || above.iter().all(is_comment);
+        let is_set_off = filled > 2 || is_marked;
         let has_distinct_names = header.filled().collect::<HashSet<_>>().len() == filled;
-        let is_named =
-            dialect.declared.is_empty() || header.filled().any(|field| is_declared(field, dialect));
-        // By the likeliest delimiter these lines are one column, which may well begin with a name or a value.
-        let may_be_one_column = !dialect.guesses
-            && !has_likeliest_delimiter
-            && !lines[1..=place].iter().any(|line| line.follows_blank || width(line) == 0)
-            && dialect.declared.len() < 2
-            && lines[0].record.field_count() == 1
-            && !above.iter().all(is_comment)
-            && (!is_heading(&lines[0]) || table.len() <= place || !is_plainly_a_table(table));
-        let is_title = may_be_title && is_set_off && !may_be_one_column && has_distinct_names && is_named;
-        let cannot_be_rows = has_likeliest_delimiter && lines[0].record.field_count() < field_count;
-        let is_suspect = match verdict(table, dialect) {
-            Verdict::Header if is_title => return Ok(place),
-            Verdict::NoEvidence if is_title && follows_blank && cannot_be_rows => return Ok(place),
-            Verdict::Header => {
-                !begins_with_header(lines, width(header), dialect)
-                    || has_distinct_names && count_names(table, dialect) > 1
+        // By the likeliest delimiter these lines are one column, whose values may hold this one.
+        let may_be_one_column = !has_likeliest_delimiter && lines[0].record.field_count() == 1;
+        let is_long_list = may_be_one_column && place > 1 && table.len() <= place;
+        let cannot_be_rows = lines[0].record.field_count() < field_count
+            && (!may_be_one_column || is_marked && place == 1 || above.iter().all(is_heading));
+        let is_named = header.filled().any(|field| is_declared(field, dialect));
+        let found = if is_named { first_line(table, dialect) } else { first_line_by_kinds(table, dialect) };
+        let has_names = has_distinct_names && (is_named || dialect.declared.is_empty());
+        let is_title =
+            may_be_title && has_names && (is_set_off || cannot_be_rows && found == Some(FirstLine::Header));
+        let is_suspect = match found {
+            Some(FirstLine::Header) if is_title && (!is_long_list || is_named || cannot_be_rows) => {
+                return Ok(place);
             }
-            Verdict::NoEvidence if has_likeliest_delimiter => may_be_title || is_wider && follows_blank,
-            Verdict::NoEvidence => may_be_title && follows_blank && table.len() > place,
-            Verdict::Doubtful => may_be_title && is_set_off && (has_likeliest_delimiter || follows_blank),
-            Verdict::Row => false,
+            Some(FirstLine::AssumedHeader)
+                if is_title && (cannot_be_rows || follows_blank && !may_be_one_column) =>
+            {
+                return Ok(place);
+            }
+            Some(FirstLine::Header) => {
+                !begins_with_header(lines, width(header), dialect) || header.follows_blank && filled > 1
+            }
+            Some(FirstLine::AssumedHeader) if has_likeliest_delimiter => {
+                may_be_title || is_wider && follows_blank
+            }
+            Some(FirstLine::AssumedHeader) => may_be_title && follows_blank && table.len() > place,
+            None => may_be_title && is_set_off && (has_likeliest_delimiter || follows_blank),
+            Some(FirstLine::Row) => false,
         };
         if is_suspect {
             return Err(doubt_about(header));
@@ -76,31 +83,24 @@ fn width(line: &Line) -> usize {
     line.record.fields().rposition(|field| !field.trim().is_empty()).map_or(0, |last| last + 1)
 }
 
-fn is_caption(line: &Line) -> bool {
-    width(line) <= 1 && line.has_only_words()
-}
-
-/// Whether it has several words, and does not begin in lower case.
+/// Whether it is a comment, or has several words and does not begin in lower case.
 fn is_heading(line: &Line) -> bool {
-    line.filled().all(|field| field.contains(' ') && !field.starts_with(char::is_lowercase))
-}
-
-/// A few lines such as `S|M|L` and `38|40|42` could be values, unless the first has a usual name.
-fn is_plainly_a_table(lines: &[Line]) -> bool {
-    lines.len() > MAX_DOUBTFUL_LINES || lines[0].filled().any(has_usual_word)
+    is_comment(line)
+        || line.filled().all(|field| field.contains(' ') && !field.starts_with(char::is_lowercase))
 }
 
 fn is_comment(line: &Line) -> bool {
-    line.record.field_count() == 1 && line.record.field(0).starts_with('#')
+    width(line) == 1 && line.record.field(0).starts_with('#')
 }
 
 /// Whether the first line would do as the header of so many columns. The first of them needs no name.
 fn begins_with_header(lines: &[Line], columns: usize, dialect: &CsvDialect) -> bool {
-    let first = &lines[0].record;
-    first.field_count() >= columns
-        && lines[0].has_only_words()
-        && (1..columns).all(|place| !first.field(place).trim().is_empty())
-        && matches!(verdict(lines, dialect), Verdict::Header | Verdict::NoEvidence)
+    let first = &lines[0];
+    first.record.field_count() >= columns
+        && first.unquoted().all(is_word)
+        && (columns == 1 || !first.record.field(0).starts_with("# "))
+        && (1..columns).all(|place| !first.record.field(place).trim().is_empty())
+        && first_line_by_kinds(lines, dialect) != Some(FirstLine::Row)
 }
 
 fn doubt_about(header: &Line) -> Error {

@@ -10,9 +10,7 @@ use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
 
-use super::header::MARKED_LINES;
-use super::input::BYTE_ORDER_MARK;
-use super::layout::Layout;
+use super::header::is_word;
 use super::quoting::needs_quotes;
 use crate::WrittenFile;
 
@@ -39,7 +37,7 @@ pub(crate) fn write(
     let mut pending_header = format.csv.as_ref().filter(|dialect| dialect.has_header != Some(false));
     let mut frame_of = |text: Vec<u8>| {
         let text = match pending_header.take() {
-            Some(dialect) => with_header(&text, target, dialect),
+            Some(dialect) => [header(target, dialect), text].concat(),
             None => text,
         };
         compressed(text, codec)
@@ -68,45 +66,23 @@ fn write_csv(batch: &RecordBatch, dialect: &CsvDialect, text: &mut Vec<u8>) -> R
     let columns = batch.columns().iter().map(shown).collect::<Result<Vec<_>>>()?;
     let mut values: Vec<_> = columns.iter().map(|column| column.iter()).collect();
     for _ in 0..batch.num_rows() {
-        write_record(values.iter_mut().map(|column| column.next().flatten()), dialect, false, text);
+        write_record(values.iter_mut().map(|column| column.next().flatten()), dialect, |_| false, text);
     }
     Ok(())
 }
 
-/// Puts the header before the first `rows`, in the plainest form that a reader tells from them: as it is, in quotes, or
-/// in quotes after a byte order mark. If even that fails and the file has no values, its lines end in carriage returns.
-fn with_header(rows: &[u8], target: &WriteTarget, dialect: &CsvDialect) -> Vec<u8> {
-    // A reader may not look past so many empty lines.
-    let is_blank = rows.iter().take(MARKED_LINES).all(|&byte| byte == b'\n');
-    let (rows, rest) = rows.split_at(if is_blank { rows.len().min(MARKED_LINES) } else { rows.len() });
-    let text_of = |mark: &[u8], quotes_all| {
-        let mut text = mark.to_vec();
-        let names = target.columns.iter().map(|column| Some(column.name.as_str()));
-        write_record(names, dialect, quotes_all, &mut text);
-        text.extend(rows);
-        text
-    };
-    let reading = CsvDialect { has_header: None, ..dialect.clone() };
-    let is_read_back = |text: &Vec<u8>| {
-        let layout = Layout::of(text, true, &reading).ok().flatten();
-        layout.is_some_and(|layout| layout.first_row.bytes as usize == text.len() - rows.len())
-    };
-    let mut unmarked = [false, true].into_iter().map(|quotes_all| text_of(b"", quotes_all));
-    let mut text = unmarked.find(is_read_back).unwrap_or_else(|| text_of(BYTE_ORDER_MARK, true));
-    if is_blank && !is_read_back(&text) {
-        let header_end = text.len() - rows.len() - 1;
-        text[header_end..].fill(b'\r');
-        // The last return must not join the next line's break.
-        text.extend(rest.first().map(|_| b'\n'));
-    }
-    text.extend(rest);
+/// A name such as `2024` is text, and its quotes say so.
+fn header(target: &WriteTarget, dialect: &CsvDialect) -> Vec<u8> {
+    let mut text = Vec::new();
+    let names = target.columns.iter().map(|column| Some(column.name.as_str()));
+    write_record(names, dialect, |name| !is_word(name), &mut text);
     text
 }
 
 fn write_record<'a>(
     values: impl Iterator<Item = Option<&'a str>>,
     dialect: &CsvDialect,
-    quotes_all: bool,
+    wants_quotes: impl Fn(&str) -> bool,
     text: &mut Vec<u8>,
 ) {
     for (place, value) in values.enumerate() {
@@ -115,7 +91,7 @@ fn write_record<'a>(
         }
         match value {
             None => text.extend(dialect.null.bytes()),
-            Some(value) if quotes_all || needs_quotes(value, dialect) => {
+            Some(value) if wants_quotes(value) || needs_quotes(value, dialect) => {
                 let quote = dialect.quote.unwrap_or(b'"');
                 let escape = dialect.escape.unwrap_or(quote);
                 text.push(quote);

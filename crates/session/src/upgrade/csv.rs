@@ -3,12 +3,12 @@
 
 use std::collections::BTreeSet;
 
-use crossdock_catalog::View;
+use crossdock_catalog::{CsvBuild, View};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use futures::StreamExt;
 
-use super::files::with_readings_of;
+use super::files::with_format_3_readings;
 use super::{CONCURRENT_VIEWS, Resolved, Upgrade};
 use crate::view_sources::key_of;
 
@@ -16,18 +16,33 @@ impl Upgrade {
     /// Fails if any query is left.
     pub(super) async fn keep_csv_readings(&mut self) -> Result<()> {
         let catalog = self.database.coordinator().catalog().clone();
-        if let (Some(found), None) = (&self.found, catalog.earlier_csv_queries()) {
-            let views = found.views_of_files().await?;
-            let checksums = views.iter().map(|(_, view)| view.query_checksum()).collect();
-            catalog.set_earlier_csv_queries(checksums).await?;
+        for build in CsvBuild::ALL {
+            if let (Some(found), None) = (&self.found, catalog.earlier_csv_queries(build)) {
+                let views = found.views_of_files().await?;
+                let checksums = views.iter().map(|(_, view)| view.query_checksum()).collect();
+                catalog.set_earlier_csv_queries(build, checksums).await?;
+            }
         }
         self.found = None;
-        let upgrade = &*self;
-        let earlier = catalog.earlier_csv_queries().unwrap_or_default();
+        let mut outcome = Ok(());
+        for build in CsvBuild::ALL {
+            outcome = outcome.and(self.keep_csv_readings_of(build).await);
+        }
+        outcome
+    }
+
+    async fn keep_csv_readings_of(&self, build: CsvBuild) -> Result<()> {
+        let catalog = self.database.coordinator().catalog();
+        let earlier = catalog.earlier_csv_queries(build).unwrap_or_default();
+        // A query that still waits as one of a3f88f76 would lose its place in that list if its text changed here.
+        let older = catalog.earlier_csv_queries(CsvBuild::A3f88f76).filter(|_| build != CsvBuild::A3f88f76);
+        let older = older.unwrap_or_default();
         let mut views = catalog.transaction().views_of_files().await?;
-        views.retain(|(_, view)| earlier.contains(&view.query_checksum()));
+        views.retain(|(_, view)| {
+            earlier.contains(&view.query_checksum()) && !older.contains(&view.query_checksum())
+        });
         let attempts = views.iter().map(|(name, view)| async move {
-            let error = upgrade.keep_csv_reading(name, view).await.err()?;
+            let error = self.keep_csv_reading(name, view, build).await.err()?;
             tracing::info!(view = %name, %error, "a view cannot be upgraded yet");
             Some(view.query_checksum())
         });
@@ -37,13 +52,13 @@ impl Upgrade {
             .await;
         let left: BTreeSet<_> = outcomes.into_iter().flatten().collect();
         if left != earlier {
-            catalog.set_earlier_csv_queries(left.clone()).await?;
+            catalog.set_earlier_csv_queries(build, left.clone()).await?;
         }
         left.is_empty().then_some(()).ok_or_else(|| ErrorKind::Io.with("some views' files are out of reach"))
     }
 
-    async fn keep_csv_reading(&self, name: &TableRef, view: &View) -> Result<()> {
-        let query = with_readings_of(3, &view.query, &self.session()?.catalog).await?;
+    async fn keep_csv_reading(&self, name: &TableRef, view: &View, build: CsvBuild) -> Result<()> {
+        let query = with_format_3_readings(build, view, &self.session()?.catalog).await?;
         if query == view.query {
             return Ok(());
         }

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use crossdock_catalog::{Format1Reading, Transaction};
+use crossdock_catalog::{CsvBuild, Format1Reading, Transaction, View};
 use crossdock_plan::{FileSet, Origin, SqlType, TypeModifier};
 use crossdock_protocol::Result;
 
 use crate::tables::declarations::{literal, quoted};
 use crate::tables::spliced;
+use crate::view_sources::key_of;
 
-/// Rewrites each call in `query` whose files would be read otherwise than by the first build of this catalog `format`.
+/// Rewrites each call in `query` whose files would be read otherwise than in catalog `format` 1 or 2.
 pub async fn with_readings_of(format: u32, query: &str, catalog: &Transaction) -> Result<String> {
     let mut calls = BTreeMap::new();
     for (name, place) in crossdock_sql::calls_of_files(query)? {
@@ -18,8 +19,7 @@ pub async fn with_readings_of(format: u32, query: &str, catalog: &Transaction) -
             1 => {
                 catalog.with_early_csv(amended(files, catalog.format_1_reading(files).await?), format).await?
             }
-            2 => catalog.with_early_csv(FileSet::clone(files), format).await?,
-            _ => catalog.with_format_3_csv(FileSet::clone(files)).await?,
+            _ => catalog.with_early_csv(FileSet::clone(files), format).await?,
         };
         let amended = without_limits(amended);
         if amended != **files {
@@ -27,6 +27,25 @@ pub async fn with_readings_of(format: u32, query: &str, catalog: &Transaction) -
         }
     }
     Ok(spliced(query, calls))
+}
+
+/// Rewrites each call in `view` whose files would be read otherwise than by `build`.
+pub async fn with_format_3_readings(build: CsvBuild, view: &View, catalog: &Transaction) -> Result<String> {
+    let mut calls = BTreeMap::new();
+    for (name, place) in crossdock_sql::calls_of_files(&view.query)? {
+        let Origin::Files(files) = &name.origin else { continue };
+        let source = view.environment.sources.get(&key_of(&name, &[]));
+        let seen: Vec<_> =
+            source.iter().flat_map(|it| &it.columns).map(|column| column.name.clone()).collect();
+        let mut amended = catalog.with_format_3_csv(FileSet::clone(files), build, &seen).await?;
+        if build == CsvBuild::A3f88f76 {
+            amended = without_limits(amended);
+        }
+        if amended != **files {
+            calls.insert(place.start, (place.end, call_of(&name.schema, &amended)));
+        }
+    }
+    Ok(spliced(&view.query, calls))
 }
 
 fn amended(files: &FileSet, reading: Format1Reading) -> FileSet {

@@ -11,7 +11,7 @@ mod notes;
 use std::collections::HashSet;
 use std::time::Duration;
 
-use crossdock_catalog::{QueryEnvironment, Transaction, Unresolved, View};
+use crossdock_catalog::{CsvBuild, QueryEnvironment, Transaction, Unresolved, View};
 use crossdock_coordinator::planning;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -36,15 +36,15 @@ const VIEWS_PER_COMMIT: usize = 256;
 /// Returns the task that goes on with the upgrade, if the catalog needs one.
 pub(crate) async fn start(database: Database) -> Option<AbortOnDropHandle<()>> {
     let catalog = database.coordinator().catalog();
-    let earlier_csv = catalog.earlier_csv_queries();
-    let format =
-        catalog.upgrade_from().or(earlier_csv.as_ref().is_none_or(|left| !left.is_empty()).then_some(3))?;
+    let earlier_csv = CsvBuild::ALL.map(|build| catalog.earlier_csv_queries(build));
+    let has_earlier_csv = earlier_csv.iter().any(|left| left.as_ref().is_none_or(|left| !left.is_empty()));
+    let format = catalog.upgrade_from().or(has_earlier_csv.then_some(3))?;
     let mut found = catalog.transaction();
     found.take_snapshot();
     let found = (format == 3).then_some(found);
     let (progress, mut saved) = watch::channel(());
     // Files that were out of reach before must not hold up every start.
-    let progress = (format < 3 || earlier_csv.is_none()).then_some(progress);
+    let progress = (format < 3 || earlier_csv.contains(&None)).then_some(progress);
     let task = spawn(Upgrade { database, format, found, checked: HashSet::new(), progress }.run());
     while let Ok(Ok(())) = tokio::time::timeout(START_TIMEOUT, saved.changed()).await {}
     Some(task)

@@ -2,20 +2,22 @@
 //!
 //! - Catalog formats 1 and 2 had a header unless an option denied it, and kept the spaces after a delimiter. All files had
 //!   the delimiter that the first line of the first had most of.
-//! - Format 3 at first [guessed](CsvDialect::guesses) each file's layout, so no one header or delimiter suits all.
+//! - Format 3 guessed at first lines that today's rule leaves to the user. At first it also guessed between two delimiters,
+//!   and passed over the spaces after one that was given.
 
 use std::sync::Arc;
 
-use crossdock_datafile::text::Sample;
+use crossdock_datafile::text::records::Syntax;
+use crossdock_datafile::text::{FirstLine, Inference, Layout, Sample, is_value_of};
 use crossdock_plan::{CsvDialect, FileFormat, FileSet, TextFormat};
 use crossdock_protocol::Result;
 use crossdock_storage::ListedFile;
 
-use super::options::{Given, format_to_read};
+use super::options::{Given, format_to_read, own_name};
 use super::shape::sampled_files;
-use super::{Folder, OPTIONS};
-use crate::Transaction;
+use super::{Folder, OPTIONS, declared_fields};
 use crate::files::Files;
+use crate::{CsvBuild, Transaction};
 
 impl Transaction {
     /// Gives `set` the options that keep the reading of `catalog_format` 1 or 2.
@@ -42,11 +44,38 @@ impl Transaction {
         Ok(set)
     }
 
-    /// Gives `set` the option that keeps format 3's first reading, if its files are CSV.
-    pub async fn with_format_3_csv(&self, mut set: FileSet) -> Result<FileSet> {
-        if self.sampled_csv(&set).await?.is_some() {
-            set.options.insert("guess_layout".to_owned(), "true".to_owned());
+    /// Gives `set` the options that keep its reading by `build`, where today's rule would refuse or change it and all the
+    /// sampled files agree. `seen` are the columns that the query's author found, if they were recorded.
+    pub async fn with_format_3_csv(
+        &self,
+        mut set: FileSet,
+        build: CsvBuild,
+        seen: &[String],
+    ) -> Result<FileSet> {
+        // 084df81f gave this option to the queries of a3f88f76.
+        let guessed_delimiter = set.options.remove("guess_layout").is_some() || build == CsvBuild::A3f88f76;
+        let Some((files, sampled, mut format)) = self.sampled_csv(&set).await? else { return Ok(set) };
+        let mut samples = Vec::new();
+        for file in &sampled {
+            samples.push(Sample::read(&files.storage, &file.id, &format).await?);
         }
+        let Some(dialect) = &mut format.csv else { return Ok(set) };
+        dialect.declared = declared_fields(&set);
+        if guessed_delimiter
+            && let Some(Syntax { delimiter, skips_spaces, .. }) = guessed_syntax(&samples, dialect)
+        {
+            set.options.retain(|name, _| own_name(name) != "delimiter");
+            let padding = if skips_spaces { " " } else { "" };
+            set.options.insert("delimiter".to_owned(), format!("{}{padding}", char::from(delimiter)));
+            (dialect.delimiter, dialect.detects_delimiter, dialect.detects_padding) =
+                (delimiter, false, skips_spaces);
+        }
+        let has_header = match dialect.has_header {
+            Some(_) => None,
+            None if dialect.declared.is_empty() => header_that_gives(seen, &samples, dialect),
+            None => header_above_declared(&samples, dialect),
+        };
+        set.options.extend(has_header.map(|has_header| ("header".to_owned(), has_header.to_string())));
         Ok(set)
     }
 
@@ -67,13 +96,72 @@ impl Transaction {
     }
 }
 
+fn format_of(dialect: CsvDialect) -> TextFormat {
+    TextFormat { csv: Some(dialect), ..TextFormat::default() }
+}
+
+/// The syntax in which a3f88f76 read all `samples`, if it now takes the option `delimiter`.
+fn guessed_syntax(samples: &[Sample], dialect: &CsvDialect) -> Option<Syntax> {
+    // That build passed over spaces after a given delimiter as it does after one that it finds.
+    let finding = CsvDialect { detects_delimiter: true, detects_padding: true, ..dialect.clone() };
+    let found: Vec<_> = samples.iter().map(|sample| sample.likeliest_syntax(&finding)).collect();
+    let (syntax, _) = *found.first()?;
+    let is_needed = match dialect.detects_delimiter {
+        true => found.iter().any(|&(_, has_rival)| has_rival),
+        false => syntax.skips_spaces && syntax.delimiter == dialect.delimiter,
+    };
+    let agree = found
+        .iter()
+        .all(|(it, _)| (it.delimiter, it.skips_spaces) == (syntax.delimiter, syntax.skips_spaces));
+    (is_needed && agree).then_some(syntax)
+}
+
+/// The value for the option `header`, if the `samples` have the columns that were `seen` only with it.
+fn header_that_gives(seen: &[String], samples: &[Sample], dialect: &CsvDialect) -> Option<bool> {
+    let gives_seen = |&has_header: &Option<bool>| {
+        let (format, mut all) =
+            (format_of(CsvDialect { has_header, ..dialect.clone() }), Inference::default());
+        samples
+            .iter()
+            .all(|sample| sample.survey(&format).and_then(|survey| all.add(survey.inference)).is_ok())
+            && all.names().iter().all(|name| seen.contains(name))
+    };
+    [None, Some(true), Some(false)].into_iter().find(gives_seen)?
+}
+
+/// The value for the option `header`, if today's rule asks for one, and the earlier rule was sure of every first line.
+/// That rule took a line for the header if it had most of the declared names, or a word where the type allows none.
+fn header_above_declared(samples: &[Sample], dialect: &CsvDialect) -> Option<bool> {
+    let layout = |sample: &Sample, dialect: CsvDialect| sample.layout(&format_of(dialect));
+    if samples.iter().all(|sample| layout(sample, dialect.clone()).is_some()) {
+        return None;
+    }
+    let had_header = |Layout { names, first_line, .. }: Layout| {
+        let is_declared =
+            |name: &&String| dialect.declared.iter().any(|(it, _)| it.eq_ignore_ascii_case(name));
+        let fits =
+            names.iter().zip(&dialect.declared).all(|(name, (_, data_type))| is_value_of(name, data_type));
+        match first_line {
+            FirstLine::Row => Some(false),
+            _ => (!fits || 2 * names.iter().filter(is_declared).count() > names.len()).then_some(true),
+        }
+    };
+    let undeclared = CsvDialect { declared: Vec::new(), ..dialect.clone() };
+    let mut answers = Vec::new();
+    for sample in samples {
+        let found = layout(sample, undeclared.clone()).filter(|found| found.title.is_empty())?;
+        if !found.names.is_empty() {
+            answers.push(had_header(found)?);
+        }
+    }
+    answers.first().copied().filter(|first| answers.iter().all(|answer| answer == first))
+}
+
 /// Of two that are as frequent in the first line, the later in the list wins.
 fn most_frequent_delimiter(sample: &Sample, dialect: &CsvDialect) -> u8 {
     let field_count = |&delimiter: &u8| {
         let csv = CsvDialect { delimiter, detects_delimiter: false, ..dialect.clone() };
-        sample
-            .layout(&TextFormat { csv: Some(csv), ..TextFormat::default() })
-            .map(|layout| layout.names.len())
+        sample.layout(&format_of(csv)).map(|layout| layout.names.len())
     };
     b"|\t;,".iter().copied().max_by_key(field_count).unwrap_or(b',')
 }

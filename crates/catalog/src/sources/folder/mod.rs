@@ -64,7 +64,6 @@ const OPTIONS: &[&str] = &[
     "multiline",
     "all_varchar",
     "plain_folder",
-    "guess_layout",
 ];
 /// The column that the option of the same name adds.
 const FILENAME: &str = "filename";
@@ -107,7 +106,10 @@ impl Folder {
 
     async fn table_of(&self, files: Files, listed: Vec<ListedFile>, given: Given) -> Result<Arc<Table>> {
         let first = &listed[0].id.url;
-        let format = given.format(format_to_read(first).unwrap_or("parquet"), first)?;
+        let mut format = given.format(format_to_read(first).unwrap_or("parquet"), first)?;
+        if let FileFormat::Text(TextFormat { csv: Some(dialect), .. }) = &mut format {
+            dialect.declared = declared_fields(&self.set);
+        }
         if given.text("format").is_none() {
             check_one_format(&listed)?;
         }
@@ -131,8 +133,9 @@ impl Folder {
             column.scan.is_pruned_by_folders = manifest.columns.contains_key(&column.field_id);
         }
         let statistics = statistics_of(&manifest, &shape, &columns);
-        let version =
+        let mut version =
             Version::of_files(columns, manifest, statistics, shape.format, shape.has_one_line_records);
+        version.notices = shape.notices;
         Ok(Arc::new(Table::new(Arc::new(version), files, Arc::new(()))))
     }
 }
@@ -364,6 +367,11 @@ impl Folder {
         }
         Ok(columns)
     }
+}
+
+/// The declared columns, before a sample has shown which of them only the folders' names give.
+fn declared_fields(set: &FileSet) -> Vec<(String, DataType)> {
+    set.columns.iter().map(|(name, sql_type)| (name.clone(), sql_type.data_type.clone())).collect()
 }
 
 fn declared_column(name: &str, sql_type: &SqlType, shape: &Shape) -> TableColumn {

@@ -67,13 +67,11 @@ impl Given {
         let skipped_lines = self.text("skip").map(str::parse).transpose();
         let given = self.text("delimiter");
         let padded = given.and_then(|text| text.strip_suffix(' ')).filter(|text| !text.is_empty());
-        let guesses = self.flag("guess_layout", false)?;
         Ok(CsvDialect {
-            guesses,
             delimiter: character("delimiter", padded.or(given), Some(usual.delimiter))?
                 .ok_or_else(|| invalid("delimiter", "one character"))?,
             detects_delimiter: given.is_none(),
-            detects_padding: given.is_none() || padded.is_some() || guesses,
+            detects_padding: given.is_none() || padded.is_some(),
             quote: character("quote", self.text("quote"), usual.quote)?,
             escape: character("escape", self.text("escape"), None)?,
             null: self.text("null").unwrap_or_default().to_owned(),

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::datatypes::DataType;
 use crossdock_datafile::Footer;
-use crossdock_datafile::text::{Inference, Sample};
+use crossdock_datafile::text::{Inference, Notices, Sample};
 use crossdock_plan::{FileFormat, TableColumn, TextFormat};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::{ListedFile, odd_keys};
@@ -34,6 +34,7 @@ pub(super) struct Shape {
     pub rows_per_byte: f64,
     /// Those of some sampled files, if they are Parquet.
     pub footers: Vec<Arc<Footer>>,
+    pub notices: Vec<String>,
 }
 
 impl Shape {
@@ -94,6 +95,7 @@ impl Shape {
             has_one_line_records: false,
             rows_per_byte,
             footers,
+            notices: Vec::new(),
         })
     }
 
@@ -123,6 +125,7 @@ impl Shape {
         // journal entry.
         let mut is_multiline = given.flag("multiline", false)?;
         let mut inference = Inference::default();
+        let mut notices = Notices::default();
         let mut rows = 0;
         let mut bytes = 0;
         while let Some((file, sample)) = reads.try_next().await? {
@@ -133,6 +136,9 @@ impl Shape {
             };
             is_multiline |= !survey.as_ref().is_ok_and(|survey| survey.is_splittable);
             rows += survey.as_ref().map_or(0, |survey| survey.rows);
+            if let Some(layout) = survey.as_ref().ok().and_then(|survey| survey.layout.as_ref()) {
+                notices.see(&file.id, layout);
+            }
             let added = survey.and_then(|survey| inference.add(survey.inference));
             // A scan knows the declaration, and so can judge a file better.
             if !has_declared_columns {
@@ -158,6 +164,7 @@ impl Shape {
             has_one_line_records: !is_multiline,
             rows_per_byte: rows as f64 / bytes.max(1) as f64,
             footers: Vec::new(),
+            notices: notices.into_messages(),
         })
     }
 }

@@ -1,0 +1,55 @@
+# What the input does not prove, the user must say
+
+This page covers the first lines of CSV, and definitions that earlier builds stored without a fact that their meaning depends on.
+
+## The problem
+
+At 084df81f the reader told a header from a row by 221 usual names, the spelling of words, and the quotes, byte order mark and carriage returns that our
+exports put on a header. Every list of names both lost rows (`Ann,Valid`, `total,2000`) and refused ordinary files: `Artist,Album,Song` failed where
+`Artist,Album,Title` worked, and so did every header in Cyrillic. An export's carriage returns broke `COPY FROM`. Upgraded views kept older guesses through `guess_layout`.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A longer list, or more rules of spelling | No. Any word can be a name and a value |
+| Refuse all that is not proved | No. That is every table of text |
+| Always a header, as in pandas | No. Spark writes no header by default, and `1,Ann` above `2,Bob` plainly has none |
+| **Kinds decide. Otherwise the line names the columns, with a notice** | Yes. The line stays in sight, as names or as a row |
+
+[The manual](../docs/files.md#csv) has the rule. These parts were not in its first draft:
+
+- **Pivot tables.** By kinds alone, `shop,2023,2024` above `Kiel,5,6` is a row, and a sum would include the year. So years above other numbers, and numbers that
+  count up after a corner, are a sign of a header. With signs of both, the line is refused. Three years, or pandas' empty corner, make it the header, with a notice.
+  Two years do not, since `adidas,1999,2000` has those bytes. The cost: some pivot tables that 084df81f read now need `header`, and `shop,0.25,0.5` is a row.
+- **Exports.** With no mark at all, an export whose names are numbers would gain a row. So it quotes a name that is not a word, as R does, and any reader takes a quoted
+  number above bare ones for a name. That also reads the quoted headers of earlier exports. The writer no longer tries its header against the reader.
+  `"007"` and `"1,5"` above numbers are refused, since other writers quote such values too. One line of code remains for earlier exports without rows, which end in a carriage return.
+- **A line alone** has nothing below it. A bare number makes it a row, since a folder without headers often has a file of one row.
+- **Folders.** One shared name used to join two files. If either header is only assumed, one must now have all the names of the other.
+- **Titles** need no usual name below them, nor three rows. That reads `Shirt labels` above `size|fit|length` as a title again, but a notice quotes it.
+  A full line of words above a second one is no longer refused as a possible title, since an export can begin so.
+- **Spellings of null,** such as `NA`, are still known. They only keep a field from counting as a sign.
+
+A notice quotes the file, so a reader whom a view shields from the file gets none. Notices come from the coordinator's sample of 16 files. Workers pass over the
+titles of other files without one, but only above the sampled files' names.
+
+## Stored queries
+
+The root lists the queries of files that an earlier build stored, and the upgrade visits each once. It removes `guess_layout`. If today's rule would refuse or change
+the reading, and all sampled files agree, it writes down `header` or `delimiter`. For undeclared columns the evidence is a recorded fact: the names that the view's author saw.
+An external table without declared columns has no such record, so it follows today's rule.
+
+## Times without a zone
+
+5eb2023 did not store an author's zone, and its views and defaults were read in the reader's. Taking UTC would be silently wrong for every other team.
+Such SQL is now bound with an unrecorded zone, in which a literal is read in two zones and fails if they differ. Doing it in the binder, and not only in the upgrade,
+also covers defaults and the views that earlier builds have upgraded already. It replaces the upgrade's comparison of two plans.
+
+## Structs that were loaded with foreign ids
+
+A member's name counts first in such a file, as long as the name has never changed. After a rename the id was believed, which swapped values. Now the file's members are
+compared with the pairs of id and name that the table has had. A name under a strange id fails, and so do two members that have traded names. A sound file is still read after a plain rename.
+
+Files that other engines would misread are rewritten half a minute after an upgrade, even where maintenance is off. The cost is one commit that another tool's writer may have to retry.
+A file that an earlier build has rewritten with swapped members cannot be recognised.
