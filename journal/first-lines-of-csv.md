@@ -34,6 +34,13 @@ exports put on a header. Every list of names both lost rows (`Ann,Valid`, `total
 A notice quotes the file, so a reader whom a view shields from the file gets none. Notices come from the coordinator's sample of 16 files. Workers pass over the
 titles of other files without one, but only above the sampled files' names.
 
+## Trials
+
+DuckDB and we gave the same shape for 37 of 46 everyday layouts. It misread five of the others: two pivot tables, two files without a header, and a `sep=` line. We refused the pivot tables and read the rest.
+It read four that we refused. Two of those led to changes: a one-word title above two names, and years of which the last has no values yet.
+A comment that holds the delimiter, and a file that two delimiters cut evenly, are still refused.
+Of 114 respellings of two small files, none lost or gained a row through its first lines.
+
 ## Stored queries
 
 The root lists the queries of files that an earlier build stored, and the upgrade visits each once. It removes `guess_layout`. If today's rule would refuse or change

@@ -42,12 +42,10 @@ expected failure there, or none yet.
 | fi4 | An imported file's own column overrides its identity partition, and then no filter finds the row | Fixed |
 | kn11 | In SeaweedFS's catalog, a column that another engine drops and adds again shows the dropped values, in files without field ids | Fixed |
 | kn23 | A table format's log above the location, or above what its keys may list, is not seen, so deleted rows are read | Partly fixed. Left: other formats than Iceberg, with keys that cannot list above the location |
-| fi1 | A CSV export of one column loses rows when it is read back, if values hold bars or semicolons | Partly fixed. Left: a name that looks like a title. `test_open_files.py` |
 | fi2 | A CSV export without a header loses leading spaces when it is read back, even with `delimiter` | Fixed |
 | fi6 | A CSV file of one column without a header has no rows if all are null | Fixed |
 | fi7 | A folder `k=007` gives 7 if another file holds a column `k` of numbers | Fixed |
 | fi8 | A number that equals an export's word for null comes back as null | Fixed |
-| kn22 | A CSV file of only words loses its first row as a header. Versions that look like prices lose their spelling | Partly fixed. Left: a first row that looks like a header, and versions. `test_open_files.py` |
 | tb6 | An earlier version gets a limit that its column was given later | Fixed |
 | tb10 | `system.table_versions` counts too few rows after another tool rewrites a file that had deletes | Fixed |
 | tb11 | `INSERT OVERWRITE` keeps the old rows of the partition NaN | Fixed |
@@ -64,8 +62,7 @@ expected failure there, or none yet.
 | op14 | After a takeover from 5eb2023, that coordinator answers without a write that its successor has acknowledged | Fixed |
 | kn24 | A write that had failed shows after `recover` or a restore, if both stores went back to before its withdrawal (simulation, seed 3289) | Fixed |
 | kn14 | False statistics in another program's Parquet or manifests make a filter miss rows | Fixed for statistics, summaries and paths, [at a cost](bugs/false-statistics-make-a-filter-miss-rows.md). Left: a file's false partition, and a false summary of our own manifest. `test_open_manifests.py` |
-| kn16 | Views and defaults of 5eb2023 read a time in the reader's zone. Its scripts over Spark's timestamps change meaning | Open, with no fix tried, and [argued](bugs/limits-that-the-manual-puts-down-to-the-design.md) |
-| kn17 | Other engines may misread files that earlier versions wrote. Structs loaded with another table's field ids must be loaded again | Partly fixed. Left: renamed members, files that were rewritten already, and tables without maintenance |
+| kn17 | Other engines may misread files that earlier versions wrote. Structs loaded with another table's field ids must be loaded again | Partly fixed. Left: files that an earlier build has rewritten already |
 | kn25 | A version's date can be wrong if all clocks were, or another tool wrote it. Old changes of columns have no date. `FOR TIMESTAMP AS OF` then picks wrongly | Partly fixed. Left: several wrong clocks, and old changes of columns |
 
 ## Security
@@ -182,7 +179,6 @@ Worst first.
 | t4d | A quoted first row of a CSV file is dropped (a regression) | Fixed |
 | t4b | An imported file's renamed column reads null once its old name is used again | Fixed |
 | t4g | `REPEATABLE READ` misses a deletion under a folder that was seen from above | Fixed |
-| t4h | Some CSV files of words lose their first row | Partly fixed, `test_open_files.py` |
 | t4i | Given digits beside a quotient are lost through `round`, `trunc` and `generate_series` | Fixed |
 | t2c | Rewrites, `INSERT OVERWRITE` and `ALTER` mistreat another tool's padded `char(n)` (with t2d and t2g) | Fixed |
 | t6e | `jsonb` that another tool wrote inside an array does not equal the same document | Fixed |
@@ -206,8 +202,6 @@ Worst first.
 | t5b | A statement that reads the catalog's views cannot go on after an unrelated `CREATE TABLE` (a regression) | Fixed |
 | t5c | A temporary table made every commit buffer its held cursors (a regression) | Fixed |
 | t5d | After a crash on S3, a job succeeds 15 s before its `_SUCCESS` exists | Fixed |
-| t8b | Some ordinary CSV files are refused until they are given `header` (a regression) | Partly fixed. Left: an unusual name above one column of words |
-| t8d | An export without values whose names look like numbers gains its header as a row | Partly fixed. Left: an export whose every name holds a delimiter. `test_open_files.py` |
 | op16 | A deposed coordinator's files stayed, its successor's writes waited for it after its exit, and a withdrawn commit lost to later ones | Fixed |
 | ru6 | Now and then `max_scanned_mib` fails a query that needs far less | Fixed |
 
@@ -218,9 +212,7 @@ Worst first.
 | Id | What happens | State |
 |---|---|---|
 | h1e | With `keep_versions = 2`, `expire_versions(t, 2)` destroys the version before a `DELETE` | Fixed |
-| h2a | CSV without a header loses a first row such as `,0` or `iPhone,1999` | Partly fixed. Left: `,0` without declared columns. `test_open_files.py` |
 | f2a | CSV without a header loses a first row that holds `Valid` (a regression) | Fixed |
-| f2b | A lone quoted row of CSV after a byte order mark is lost (a regression) | Partly fixed. Left: a row of only words (kn22), and `"007"` above `12` |
 | h1b | An earlier, open `REFRESH` commits over a later one, and a deleted row returns | Fixed |
 | h1h | With `pg_temp` first in the search path, a job that creates a table succeeds and leaves none | Fixed |
 | h2b | Of two delimiters that fit, one is chosen in silence | Fixed |
@@ -279,10 +271,9 @@ Worst first.
 | k1b | A dropped member's values return (a regression) | Fixed |
 | k2a | Files were misread or refused after the fixes of h2g, h2h and f2d (regressions, with k2b, k2d to k2f, k2j and k2l) | Fixed |
 | k2c | A pattern with two slashes misses files | Fixed |
-| k2h | An export of many nulls gains a row | Fixed. Such an export can mix line endings, which `COPY FROM` refuses (k7c) |
+| k2h | An export of many nulls gains a row | Fixed. |
 | k2i | Lengths inside structs are ignored | Fixed for new tables |
 | k2k | A Delta table is read as a folder by keys that cannot list its log | Partly fixed, as kn23 |
-| k2n | CSV without a header loses a first row such as `total,2000` | Partly fixed, as kn22 |
 | k3d | A store and a worker that share a wrong clock outvote a right coordinator (a regression of kn25's fix) | Open. The fix stays, since one wrong clock is likelier than two |
 | k3e | While its clock is outvoted, the system views and `now()` disagree (likewise) | Open |
 | j1a | Erasure fails with another search path (a regression) | Fixed |
@@ -343,7 +334,6 @@ Worst first.
 | n2c | A lost answer to the start of an export's upload leaves it open (a regression of af51da8b) | Open |
 | n2d | On SeaweedFS, an export to a path with a backslash leaves its hidden copy | Open |
 | n3a | A failed job with a quoted name loses its message (a regression of 5f1f2548) | Open. The fix stays, since the name leaked |
-| n3b | A titled CSV file of under three rows fails its folder, and earlier views over newly refused CSV fail (a regression of 5c6a5657) | Open. The fix stays, since rows were lost |
 | n3c | The trail keeps quoted names of a failed `CREATE VIEW` | Open |
 | n3d | A pending `GRANT` on another engine's table reaches the next table of that name | Open |
 | n3e | A job's id and text under another `search_path` report success without running | Open, `test_job_ids.py` |

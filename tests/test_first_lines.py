@@ -89,7 +89,7 @@ def test_a_short_file_with_a_title_does_not_fail_its_folder(lake, table, tmp_pat
 
 def test_a_view_that_hides_a_file_does_not_quote_its_title(lake, table, tmp_path):
     path = write(tmp_path / "a.csv", "# Secret\nid,name\n1,Ann\n")
-    lake.query(f"CREATE USER {table}_reader PASSWORD '{lake.password}'; CREATE VIEW {table}_view AS SELECT id FROM '{path}'")
+    lake.query(f"CREATE USER {table}_reader PASSWORD '{lake.password}' ROLE none; CREATE VIEW {table}_view AS SELECT id FROM '{path}'")
     lake.query(f"GRANT SELECT ON {table}_view TO {table}_reader")
     try:
         assert "Secret" in read(lake, f"{table}_view")[2][0]

@@ -45,10 +45,22 @@ def unpack(start_cluster):
     return unpack
 
 
+def settle_zoneless_times(cluster):
+    """5eb2023 recorded no zone with a view or a default, so one that depends on it fails until it is written again."""
+    for use, mend in [("TABLE summer", "CREATE OR REPLACE VIEW summer AS SELECT id FROM times WHERE instant < '2024-07-01'"),
+                      ("INSERT INTO defaults (id) VALUES (9)", "ALTER TABLE defaults ALTER at SET DEFAULT '2024-07-01 00:00'")]:
+        with pytest.raises(psycopg.errors.UndefinedObject, match="time zone was not recorded"):
+            cluster.query(use)
+        cluster.query(mend)
+
+
 @pytest.mark.parametrize("name", ARCHIVES)
 def test_an_old_cluster_is_read_written_and_restarted(unpack, name):
     cluster, expected = unpack(name)
-    assert answers(cluster.restore()) == expected
+    cluster.restore()
+    if name.startswith("5eb2023"):
+        settle_zoneless_times(cluster)
+    assert answers(cluster) == expected
     root = json.loads((cluster.stores[0].dir / "objects/catalog/root.json").read_text())
     # Earlier builds refuse any format that they do not know.
     assert root["format"] == 3 and "upgrade_from" not in root
@@ -125,7 +137,10 @@ def test_an_upgrade_outlasts_the_death_of_its_coordinator(unpack, name):
         cluster.coordinator.pause()
     cluster.coordinator.kill()
     assert '"pending"' in root.read_text()
-    assert answers(cluster.restore()) == expected
+    cluster.restore()
+    if name.startswith("5eb2023"):
+        settle_zoneless_times(cluster)
+    assert answers(cluster) == expected
 
 
 def test_the_upgrade_keeps_what_a7173281_knew_of_its_views(unpack):

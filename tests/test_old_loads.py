@@ -2,8 +2,10 @@
 import json
 from datetime import datetime
 
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 import test_old_clusters
 from harness import wait_until
 from harness.clients import http
@@ -32,7 +34,24 @@ def test_a_member_that_was_replaced_is_still_found_by_its_id(unpack):
     assert cluster.query("SELECT s.a, s.b FROM sound") == [(20, None)]
 
 
-def test_maintenance_rewrites_only_the_files_that_other_engines_would_misread(unpack):
+def test_members_whose_ids_are_in_doubt_fail_once_their_names_have_changed(unpack):
+    cluster = unpack("5eb2023-encodings-1")[0].restore()
+
+    def rename(table, old, new):
+        catalog_of(cluster).load_table(f"public.{table}").update_schema().rename_column(("s", old), new).commit()
+
+    for table in "swapped", "strange", "sound":
+        rename(table, "a", "c")
+    assert cluster.query("SELECT s.c, s.b FROM sound") == [(10, 20)]
+    rename("sound", "b", "a")
+    rename("sound", "c", "b")
+    for query in "SELECT s.c, s.b FROM swapped", "SELECT s.c FROM strange", "SELECT s.a FROM sound", "OPTIMIZE swapped":
+        with pytest.raises(psycopg.errors.BadCopyFileFormat, match="(?s)field ids.*load its files again"):
+            cluster.query(query)
+    assert cluster.query("SELECT id FROM swapped") == [(1,)]
+
+
+def test_only_the_files_that_other_engines_would_misread_are_rewritten_though_maintenance_is_off(unpack):
     cluster = unpack("5eb2023-encodings-1")[0].restore()
 
     def loaded(name):
@@ -42,13 +61,10 @@ def test_maintenance_rewrites_only_the_files_that_other_engines_would_misread(un
         return {task.file.file_path for task in loaded(name).scan().plan_files()}
 
     before = {name: files_of(name) for name in ("sound", "swapped", "nanoseconds")}
-    for name in before:
-        # A version of 5eb2023 looks like another tool's, which turns maintenance off while it is kept.
-        cluster.query(f"ALTER TABLE {name} SET (maintenance = 'on')")
-        # Without a write, the table's turn would come after ten minutes.
-        cluster.query(f"INSERT INTO {name} (id) VALUES (2)")
+    # A version of 5eb2023 looks like another tool's, which turns maintenance off for the others too.
+    cluster.query("ALTER TABLE swapped SET (maintenance = 'off')")
     wait_until(lambda: not any(before[name] & files_of(name) for name in ("swapped", "nanoseconds")), "the rewrites", 150)
-    assert before["sound"] < files_of("sound")
+    assert before["sound"] == files_of("sound")
     assert loaded("swapped").scan("id = 1").to_arrow()["s"].to_pylist() == [{"a": 10, "b": 20}]
     times = loaded("nanoseconds")
     assert times.scan("id = 1").to_arrow()["at"].to_pylist() == [datetime(2023, 11, 14, 22, 13, 20)]

@@ -7,7 +7,7 @@ import pytest
 from harness import wait_until
 from harness.clients import new_user
 from harness.forgery import forge
-from lake.files import catalog_of, write
+from lake.files import answer, catalog_of, write
 
 
 def store_old_views(cluster, views, format=1):
@@ -32,18 +32,37 @@ def store_as_an_earlier_version_did(cluster, view, query):
     cluster.restore()
 
 
-def test_a_literal_in_an_old_view_is_read_in_the_readers_zone_until_the_view_is_created_again(start_cluster):
+def test_an_old_view_with_a_zoneless_time_fails_until_it_is_created_again(start_cluster):
     cluster = start_cluster(workers=1)
     query = "SELECT extract(hour FROM timestamptz '2024-07-01 12:00' AT TIME ZONE 'UTC')::int AS hour"
-    store_as_an_earlier_version_did(cluster, "old", query)
-
-    def hour_in(zone):
-        with cluster.connect(options=f"-c TimeZone={zone}") as connection:
-            return connection.execute("TABLE old").fetchone()[0]
-
-    assert (hour_in("Asia/Tokyo"), hour_in("Europe/Berlin")) == (3, 10)
+    store_old_views(cluster, {"old": {"query": query}, "above": {"query": "TABLE old"}})
+    with pytest.raises(psycopg.errors.UndefinedObject, match="(?s)time zone was not recorded.*Create the view again"):
+        cluster.restore().query("TABLE old")
     cluster.query(f"CREATE OR REPLACE VIEW old AS {query}")
-    assert (hour_in("Asia/Tokyo"), hour_in("Europe/Berlin")) == (12, 12)
+    with cluster.connect(options="-c TimeZone=Asia/Tokyo") as tokyo:
+        assert tokyo.execute("TABLE old").fetchall() == [(12,)]
+    wait_until(lambda: answer(cluster, "TABLE above") == [(12,)], "the upgrade of the view above")
+
+
+def test_a_zoneless_time_fails_also_in_a_view_that_an_earlier_build_has_upgraded(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT now() AS at")
+    doubtful = ["SELECT at FROM t WHERE at >= '2024-01-01'", "SELECT try_cast('2024-01-01' AS timestamptz) AS at",
+                f"SELECT at FROM t FOR TIMESTAMP AS OF '{cluster.value('SELECT now()::timestamp')}'"]
+    for number, query in enumerate(doubtful):
+        cluster.query(f"CREATE VIEW doubtful{number} AS {query}")
+    cluster.query("CREATE VIEW certain AS SELECT at::date, try_cast('x' AS timestamptz) AS bad FROM t WHERE at >= '2024-01-01 00:00+01'")
+    cluster.coordinator.kill()
+    path = cluster.stores[0].dir / "objects/catalog/root.json"
+    root = json.loads(path.read_text())
+    del root["crossdock-crc32"]
+    for entry in root["schemas"]["public"].values():
+        entry.get("view", {}).get("environment", {}).pop("time_zone", None)
+    path.write_text(json.dumps(root))
+    assert len(cluster.restore().query("TABLE certain")) == 1
+    for number in range(len(doubtful)):
+        with pytest.raises(psycopg.errors.UndefinedObject, match="(?s)time zone was not recorded.*create the view again"):
+            cluster.query(f"TABLE doubtful{number}")
 
 
 def test_an_old_view_reads_sparks_96_bit_timestamps_as_local_times_at_any_depth(start_cluster, tmp_path):
@@ -317,10 +336,10 @@ def test_integers_of_json_that_5eb2023_rounded_are_exact_in_an_old_view(start_cl
     assert cluster.query("TABLE old") == [(1, 2**64 - 2, 1e-30)]
 
 
-def test_the_upgrade_names_the_views_that_read_a_time_in_the_readers_zone(start_cluster):
+def test_the_upgrade_names_the_views_that_have_a_zoneless_time(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE t (at timestamptz)")
     store_old_views(cluster, {"doubtful": "SELECT at FROM t WHERE at >= '2024-01-01'",
                               "certain": "SELECT at::date, now(), random() FROM t WHERE at >= '2024-01-01 00:00+01'"})
-    [warning] = [line for line in cluster.restore().coordinator.log().splitlines() if "each reader's zone" in line]
+    [warning] = [line for line in cluster.restore().coordinator.log().splitlines() if "time zone was not recorded" in line]
     assert "doubtful" in warning

@@ -4,7 +4,6 @@ from contextlib import suppress
 import psycopg
 import pytest
 from harness.clock import ShiftedClock
-from lake.files import catalog_of
 from lake.proxy import is_commit, s3_error
 from test_attached_names import DROP, error_of, is_drop
 from test_exports import place  # noqa: F401
@@ -73,19 +72,6 @@ def test_a_rebuild_keeps_an_attached_commit_that_was_under_way_as_it_began(lake)
         lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
         connection.execute("INSERT OVERWRITE lake.sales.t SELECT * FROM lake.sales.t FOR VERSION AS OF 1")
     assert lake.our_numbers() == [1, 2]
-
-
-@is_open("kn17")
-def test_an_earlier_load_with_another_tables_ids_keeps_its_values_once_a_member_is_renamed(unpack):  # noqa: F811
-    cluster = unpack("5eb2023-encodings-1")[0].restore()
-    catalog_of(cluster).load_table("public.swapped").update_schema().rename_column(("s", "a"), "c").commit()
-    assert cluster.query("SELECT s.c, s.b FROM swapped") == [(10, 20)]
-
-
-@is_open("kn17")
-def test_another_engine_reads_an_earlier_load_rightly_without_maintenance(unpack):  # noqa: F811
-    cluster = unpack("5eb2023-encodings-1")[0].restore()
-    assert catalog_of(cluster).load_table("public.swapped").scan().to_arrow()["s"].to_pylist() == [{"a": 10, "b": 20}]
 
 
 @is_open("j1g", psycopg.errors.FeatureNotSupported)

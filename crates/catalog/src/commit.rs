@@ -232,7 +232,7 @@ impl Catalog {
             root.chores.values().filter_map(|chore| chore.expiry_in(&folder)).count() < MAX_PENDING_EXPIRIES;
         let files = &self.shared.files.for_commit();
         let apply = async {
-            if changes.is_maintenance && !self.is_maintained(&name).await? {
+            if changes.is_maintenance && !changes.is_repair && !self.is_maintained(&name).await? {
                 return Err(changed_meanwhile(&name));
             }
             let applied =

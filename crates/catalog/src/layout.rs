@@ -301,8 +301,9 @@ pub(crate) fn columns_of(metadata: &TableMetadata, schema: &Schema) -> Result<Ve
     let mut columns = columns.collect::<Result<Vec<_>>>()?;
     columns.iter_mut().for_each(|column| column_types::decode_inner(column, metadata));
     let has_members = columns.iter().any(|column| !column.children.is_empty());
-    if has_members && crate::origin::is_created_here(metadata) && !has_lost_a_schema(metadata) {
-        columns.iter_mut().for_each(|column| mark_lasting_names(column, metadata));
+    if has_members && crate::origin::is_created_here(metadata) {
+        let is_complete = !has_lost_a_schema(metadata);
+        columns.iter_mut().for_each(|column| mark_lasting_names(column, metadata, is_complete));
     }
     Ok(columns)
 }
@@ -314,14 +315,22 @@ fn has_lost_a_schema(metadata: &TableMetadata) -> bool {
         || !(1..=metadata.last_column_id()).all(is_kept)
 }
 
-fn mark_lasting_names(column: &mut TableColumn, metadata: &TableMetadata) {
+/// No name is known to have lasted unless the list of schemas `is_complete`.
+fn mark_lasting_names(column: &mut TableColumn, metadata: &TableMetadata, is_complete: bool) {
+    column.children.iter_mut().for_each(|member| mark_lasting_names(member, metadata, is_complete));
+    if !matches!(column.data_type, DataType::Struct(_)) {
+        return;
+    }
+    let versions = metadata.schemas_iter().filter_map(|schema| schema.field_by_id(column.field_id));
+    let members =
+        versions.flat_map(|field| children_of(field)).map(|member| (member.id, member.name.clone()));
+    let members: std::collections::BTreeSet<_> = members.collect();
     for member in &mut column.children {
-        let versions = metadata.schemas_iter().filter_map(|schema| schema.field_by_id(column.field_id));
-        member.has_lasting_name = matches!(column.data_type, DataType::Struct(_))
-            && versions
-                .flat_map(|field| children_of(field))
-                .all(|other| (other.id == member.field_id) == (other.name == member.name));
-        mark_lasting_names(member, metadata);
+        member.has_lasting_name = is_complete
+            && members.iter().all(|(id, name)| (*id == member.field_id) == (*name == member.name));
+    }
+    if !column.children.iter().all(|member| member.has_lasting_name) {
+        column.scan.past_members = members.into_iter().collect();
     }
 }
 

@@ -131,10 +131,12 @@ impl Transaction {
     }
 
     /// Commits a compaction. It fails with `Overloaded` if the table is claimed, and may then be called again.
-    pub async fn commit_as_maintenance(&self) -> Result<()> {
+    /// One that `is_repair` commits even where maintenance is off.
+    pub async fn commit_as_maintenance(&self, is_repair: bool) -> Result<()> {
         let mut attempt = self.clone();
         let changes = attempt.changes_mut()?;
         changes.is_maintenance = true;
+        changes.is_repair = is_repair;
         for draft in changes.drafts.values_mut() {
             Arc::make_mut(&mut Arc::make_mut(draft).removals).is_maintenance = true;
         }

@@ -73,6 +73,7 @@ impl Changes {
             written_as: _,
             dropped_at_commit: _,
             is_maintenance: _,
+            is_repair: _,
             revoked_on: _,
             drop_grace: _,
         } = self;

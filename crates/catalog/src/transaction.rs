@@ -95,6 +95,7 @@ pub(crate) struct Changes {
     pub drop_grace: Duration,
     /// See [`Transaction::commit_as_maintenance`].
     pub is_maintenance: bool,
+    pub is_repair: bool,
 }
 
 /// What stands in for the row locks of `SELECT ... FOR UPDATE` and `FOR SHARE`.

@@ -30,7 +30,7 @@ pub struct View {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct QueryEnvironment {
-    /// The zone in which the query's literals are read. `None` stands for the reader's.
+    /// The zone in which the query's literals are read. If it was not recorded, a literal that depends on it is an error.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time_zone: Option<String>,
     /// The relations that the query names, as its author found them.

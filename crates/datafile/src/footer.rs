@@ -336,6 +336,9 @@ impl Footer {
         else {
             return all.collect();
         };
+        if column.doubts_member_ids() {
+            return all.collect();
+        }
         let members = schema.get_column_root(all.start).get_fields();
         let described = members.iter().map(|member| {
             let info = member.get_basic_info();

@@ -99,7 +99,8 @@ pub struct TableColumn {
     pub is_required: bool,
     /// The names to look for in a file that carries no ids. A rename adds one.
     pub stored_names: Vec<String>,
-    /// Whether it is a member that has always had its name, and has had it alone. See [`ScanOptions::prefers_name`].
+    /// Whether it is a member that has always had its name, and has had it alone. In an earlier load's file, that
+    /// name counts before an id.
     #[serde(default)]
     pub has_lasting_name: bool,
     /// The members of a struct, the element of a list, or the key and the value of a map.
@@ -117,9 +118,12 @@ pub struct TableColumn {
 pub struct ScanOptions {
     /// Whether a file that lacks the column's name may have it in another case.
     pub ignores_case: bool,
-    /// Whether its name counts before an id. [`FileSplit::in_file`] sets this for a lasting name in an earlier load's file.
+    /// Whether the file is an earlier load's, and so may bear another table's ids. [`FileSplit::in_file`] sets this.
     #[serde(default)]
-    pub prefers_name: bool,
+    pub is_in_earlier_load: bool,
+    /// Of a struct with a member whose name has not lasted, each id and name that have gone together.
+    #[serde(default)]
+    pub past_members: Vec<(i32, String)>,
     /// Whether its type is our guess from a sample of files, which a later value may prove wrong.
     pub is_inferred: bool,
     /// What the sample of a text file had here, if a later value could call for another type.
@@ -358,18 +362,26 @@ impl TableColumn {
         }
     }
 
-    fn prefer_lasting_names(&mut self) {
-        self.scan.prefers_name = self.has_lasting_name;
-        self.children.iter_mut().for_each(Self::prefer_lasting_names);
+    fn mark_as_in_earlier_load(&mut self) {
+        self.scan.is_in_earlier_load = true;
+        self.children.iter_mut().for_each(Self::mark_as_in_earlier_load);
+    }
+
+    /// Whether a file's members must be compared with [`ScanOptions::past_members`] before their ids are believed.
+    pub fn doubts_member_ids(&self) -> bool {
+        self.scan.is_in_earlier_load
+            && self.children.iter().any(|member| !member.has_lasting_name)
+            && !self.scan.past_members.is_empty()
     }
 
     /// Which of a file's fields is this column. Each has a name, and perhaps an id.
     pub fn place_among<'a>(&self, fields: impl Iterator<Item = (Option<i32>, &'a str)>) -> Option<usize> {
         let (mut by_id, mut in_another_case) = (None, None);
+        let prefers_name = self.has_lasting_name && self.scan.is_in_earlier_load;
         for (place, (field_id, name)) in fields.enumerate() {
             match field_id {
-                Some(_) if self.scan.prefers_name && name == self.name => return Some(place),
-                Some(id) if self.scan.prefers_name && id == self.field_id => by_id = Some(place),
+                Some(_) if prefers_name && name == self.name => return Some(place),
+                Some(id) if prefers_name && id == self.field_id => by_id = Some(place),
                 Some(id) if self.field_id >= 0 && id == self.field_id => return Some(place),
                 Some(_) if self.field_id >= 0 => {}
                 _ if self.stored_names.iter().any(|stored| stored == name) => return Some(place),
@@ -478,7 +490,7 @@ impl FileSplit {
             None => Cow::Borrowed(column),
         };
         if self.is_of_earlier_load && !column.children.is_empty() {
-            column.to_mut().prefer_lasting_names();
+            column.to_mut().mark_as_in_earlier_load();
         }
         match self.namings.first() {
             Some(naming) => naming.apply(column),

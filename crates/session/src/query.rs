@@ -24,7 +24,7 @@ use crate::statement::PrivateTable;
 use crate::table_builder::TableBuilder;
 use crate::tables::Insertion;
 use crate::view_rights::reads_of;
-use crate::view_sources::{check_resolved, find_columns};
+use crate::view_sources::{authors_zone, check_resolved, find_columns};
 use crate::{Column, Rows, Session, Statement, audit, system};
 
 /// Counting those that views read.
@@ -376,7 +376,10 @@ impl Session {
             user: self.user.name.to_string(),
             time_zone: self.time_zone(),
             zone_abbreviation: self.settings.zone_abbreviation(),
-            zone_of_literals: statement.environment.as_ref().and_then(|stored| stored.time_zone.clone()),
+            zone_of_literals: statement
+                .environment
+                .as_ref()
+                .map(|stored| authors_zone(stored.time_zone.as_ref())),
             defaults: statement.defaults.clone(),
             parameter_types: statement.parameter_types.to_vec(),
             may_omit_last_columns: statement.may_omit_last_columns,
@@ -548,7 +551,8 @@ impl Session {
             check_resolved(name, &view, &self.catalog)?;
             return Ok(Some(Table::View(View {
                 text: view.query.clone(),
-                zone_of_literals: view.environment.time_zone.clone(),
+                zone_of_literals: (!view.is_external_table)
+                    .then(|| authors_zone(view.environment.time_zone.as_ref())),
                 is_external_table: view.is_external_table,
                 restate: |query| pg_catalog::restate(query)?.map_or(Ok(()), |found| found.signals.refuse()),
             })));

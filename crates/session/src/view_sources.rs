@@ -192,6 +192,11 @@ pub(crate) fn check_resolved(view: &TableRef, stored: &View, catalog: &Transacti
     }
 }
 
+/// The zone in which the literals of stored SQL are read, given the one that was `recorded` with it.
+pub(crate) fn authors_zone(recorded: Option<&String>) -> String {
+    recorded.map_or(crossdock_sql::UNRECORDED_ZONE, String::as_str).to_owned()
+}
+
 /// Tells the binder where the columns of `view`'s sources are now. `None` stands for the statement itself.
 pub(crate) fn find_columns(
     context: &mut Context,

@@ -46,7 +46,7 @@ pub use syntax::{default_placeholder, position_of_default, written_text};
 pub use tree::safety::cannot_fail;
 pub use typing::likeness::compares_like;
 pub use typing::names::{data_type, inner_limits, internal_type_name, sql_type};
-pub use typing::zone::in_zone;
+pub use typing::zone::{UNRECORDED_ZONE, in_zone};
 
 #[derive(Clone, Debug)]
 pub struct Bound {

@@ -97,24 +97,26 @@ fn moment_of(moment: &ast::Expr, context: &Context) -> Result<Option<ScalarValue
         ast::Expr::Function(_) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     });
-    let zone_of_literals = typing::zone::of_literals();
-    let context = Context {
-        tables: Default::default(),
-        result_types: None,
-        time_zone: zone_of_literals.clone().filter(|_| calls.is_continue()).or(context.time_zone.clone()),
-        zone_of_literals,
-        ..context.clone()
-    };
-    let bound = crate::bind(&statement, &context).map_err(|error| Error { position: None, ..error })?;
-    match bound.query.root {
-        Relation::Values(rows) if rows.0.num_rows() == 1 => {
-            Ok(Some(ScalarValue::try_from_array(rows.0.column(0), 0)?))
+    typing::zone::read_literals(|zone| {
+        let zone_of_literals = zone.map(str::to_owned);
+        let context = Context {
+            tables: Default::default(),
+            result_types: None,
+            time_zone: zone_of_literals.clone().filter(|_| calls.is_continue()).or(context.time_zone.clone()),
+            zone_of_literals,
+            ..context.clone()
+        };
+        let bound = crate::bind(&statement, &context).map_err(|error| Error { position: None, ..error })?;
+        match bound.query.root {
+            Relation::Values(rows) if rows.0.num_rows() == 1 => {
+                Ok(Some(ScalarValue::try_from_array(rows.0.column(0), 0)?))
+            }
+            Relation::Project { columns, .. } if typing::is_constant(&columns[0]) => {
+                typing::evaluate(&columns[0]).map(Some)
+            }
+            _ => Ok(None),
         }
-        Relation::Project { columns, .. } if typing::is_constant(&columns[0]) => {
-            typing::evaluate(&columns[0]).map(Some)
-        }
-        _ => Ok(None),
-    }
+    })
 }
 
 /// Every table that [`Statement::query`] may read, once each. Some may be the names of common table

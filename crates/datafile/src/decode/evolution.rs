@@ -9,7 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray, ListArray, MapArray, StructArray, n
 use arrow::datatypes::{DataType, Field, Fields};
 use crossdock_expression::canonical_type;
 use crossdock_plan::{Extension, TableColumn};
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
 use crate::write::without_padding;
@@ -26,7 +26,10 @@ pub(crate) fn evolved(
     calendar: Option<LegacyCalendar>,
 ) -> Result<ArrayRef> {
     Ok(match (stored.data_type(), &column.data_type, column.children.as_slice()) {
-        (DataType::Struct(_), DataType::Struct(fields), members @ [_, ..]) => {
+        (DataType::Struct(in_file), DataType::Struct(fields), members @ [_, ..]) => {
+            if column.doubts_member_ids() {
+                check_member_ids(in_file, column)?;
+            }
             Arc::new(evolved_struct(stored.as_struct(), fields, members, calendar)?)
         }
         (DataType::List(_), DataType::List(field), [element]) => {
@@ -58,6 +61,27 @@ pub(crate) fn evolved(
         }
         _ => converted(stored, column, calendar)?,
     })
+}
+
+/// An earlier load kept the ids that its file came with. They are in doubt if they contradict the table's names, or if
+/// two members have traded names, since the file then has the same bytes with the right ids and with the wrong ones.
+fn check_member_ids(in_file: &Fields, column: &TableColumn) -> Result<()> {
+    let past = &column.scan.past_members;
+    let was = |id: i32, name: &str| past.iter().any(|member| member.0 == id && member.1 == name);
+    let members: Vec<_> = in_file.iter().filter_map(|field| Some((field_id(field)?, field.name()))).collect();
+    let is_doubtful = |&(id, name): &(i32, &String)| match was(id, name) {
+        true => members.iter().any(|&(other, its_name)| other != id && was(id, its_name) && was(other, name)),
+        false => past.iter().any(|member| member.1 == *name),
+    };
+    if !members.iter().any(is_doubtful) {
+        return Ok(());
+    }
+    Err(ErrorKind::BadFile
+        .with(format!(
+            "an earlier version loaded \"{}\" with field ids that may be another table's, and its members' names have changed since",
+            column.name
+        ))
+        .with_hint("Empty the table and load its files again, with the members' present names."))
 }
 
 fn evolved_struct(

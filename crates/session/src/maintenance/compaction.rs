@@ -43,7 +43,9 @@ pub(super) async fn run(database: &Database, folder: &str, aim: Aim, has_lost: b
     session.catalog.take_snapshot();
     let table = session.table(&name).await?;
     let files = aim.files_of(catalog, folder, &table).await?;
-    if files.is_empty() || !table.is_maintained() {
+    // A file that other engines misread is rewritten even where maintenance is off.
+    let is_repair = aim == Aim::IcebergEncoding;
+    if files.is_empty() || !is_repair && !table.is_maintained() {
         return Ok(Step::default());
     }
     let text = format!("OPTIMIZE /* automatic maintenance */ {}", crate::tables::full_name(&name));
@@ -63,16 +65,14 @@ pub(super) async fn run(database: &Database, folder: &str, aim: Aim, has_lost: b
             Some(turn) => turn,
             None => tokio::time::timeout_at(deadline, wait).await.map_err(busy)??,
         };
-        match session.catalog.commit_as_maintenance().await {
+        match session.catalog.commit_as_maintenance(is_repair).await {
             Err(error) if error.kind == ErrorKind::Overloaded && deadline.elapsed().is_zero() => {}
             outcome => break outcome?,
         }
     }
     Ok(Step {
         rewritten_files: files.len(),
-        has_helped: aim == Aim::IcebergEncoding
-            || new_files < files.len()
-            || files.iter().any(DataFile::has_deletes),
+        has_helped: is_repair || new_files < files.len() || files.iter().any(DataFile::has_deletes),
     })
 }
 

@@ -77,6 +77,22 @@ pub(crate) fn run(database: Database) -> BoxFuture<'static, ()> {
     Box::pin(keep_maintaining(database))
 }
 
+/// After an upgrade, other engines should not misread a file until its table has its first turn. A table at which this
+/// fails waits for that turn.
+pub(crate) fn rewrite_earlier_loads(database: Database) -> BoxFuture<'static, ()> {
+    Box::pin(async move {
+        sleep(IDLE_AFTER).await;
+        let catalog = database.coordinator().catalog();
+        for folder in catalog.tables_written_since(&mut 0) {
+            while let Some(name) = catalog.transaction().table_in(&folder)
+                && let Ok(Some(table)) = catalog.pin(&name).await
+                && let Ok(true) = Schedule::after(TICK).mend_encoding(&database, &folder, &table).await
+            {
+            }
+        }
+    })
+}
+
 async fn keep_maintaining(database: Database) {
     let catalog = database.coordinator().catalog();
     let mut revision = 0;
@@ -154,14 +170,15 @@ impl Schedule {
         folder: &str,
     ) -> Result<Option<Duration>> {
         let Some(name) = catalog.transaction().table_in(folder) else { return Ok(None) };
-        if !catalog.is_maintained(&name).await? {
-            return Ok(None);
+        let is_idle = self.is_idle();
+        let is_maintained = catalog.is_maintained(&name).await?;
+        if !is_maintained && !is_idle {
+            return Ok(Some(IDLE_AFTER.saturating_sub(self.last_write.elapsed())));
         }
         let Some(table) = catalog.pin(&name).await? else {
             return Ok(None);
         };
-        let is_idle = self.is_idle();
-        if self.may_need_compaction(&table) {
+        if is_maintained && self.may_need_compaction(&table) {
             if self.compact(database, folder, &table, Aim::FewerFiles { is_idle }).await? {
                 return Ok(Some(Duration::ZERO));
             }
@@ -175,6 +192,9 @@ impl Schedule {
             return Ok(Some(Duration::ZERO));
         }
         drop(table);
+        if !is_maintained {
+            return Ok(None);
+        }
         Ok(catalog.expire_old_versions(&name).await?.map(|delay| delay.max(IDLE_AFTER)))
     }
 

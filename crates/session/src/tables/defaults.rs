@@ -17,6 +17,7 @@ use super::declarations::{default_of, default_property, default_zone_property};
 use super::unsupported;
 use crate::pg_catalog::Facts;
 use crate::statement::parse_expression;
+use crate::view_sources::authors_zone;
 use crate::{Session, Statement};
 
 impl Session {
@@ -41,7 +42,7 @@ impl Session {
     pub(super) async fn default_value(&self, table: &Table, column: &TableColumn) -> Result<Expression> {
         let zone = table.properties().get(&default_zone_property(column.field_id));
         match default_of(table, column) {
-            Some(text) => self.bind_default(text, zone.cloned(), column).await,
+            Some(text) => self.bind_default(text, Some(authors_zone(zone)), column).await,
             None => Ok(Expression::literal(ScalarValue::try_new_null(&column.input_type())?)),
         }
     }

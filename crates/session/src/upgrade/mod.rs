@@ -12,7 +12,6 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use crossdock_catalog::{CsvBuild, QueryEnvironment, Transaction, Unresolved, View};
-use crossdock_coordinator::planning;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
@@ -21,7 +20,8 @@ use futures::StreamExt;
 use tokio::sync::{mpsc, watch};
 
 use crate::pg_catalog::Facts;
-use crate::{Database, Session, Statement};
+use crate::view_sources::authors_zone;
+use crate::{Database, Session};
 use files::with_readings_of;
 pub(crate) use notes::Notes;
 
@@ -45,7 +45,9 @@ pub(crate) async fn start(database: Database) -> Option<AbortOnDropHandle<()>> {
     let (progress, mut saved) = watch::channel(());
     // Files that were out of reach before must not hold up every start.
     let progress = (format < 3 || earlier_csv.contains(&None)).then_some(progress);
-    let task = spawn(Upgrade { database, format, found, checked: HashSet::new(), progress }.run());
+    let loads = crate::maintenance::rewrite_earlier_loads(database.clone());
+    let views = Upgrade { database, format, found, checked: HashSet::new(), progress }.run();
+    let task = spawn(async { _ = tokio::join!(views, loads) });
     while let Ok(Ok(())) = tokio::time::timeout(START_TIMEOUT, saved.changed()).await {}
     Some(task)
 }
@@ -215,27 +217,13 @@ async fn resolve(session: &Session, name: &TableRef, mut view: View, format: u32
     if view.is_external_table {
         return Ok(View { environment: QueryEnvironment::default(), ..view });
     }
-    if notes.time_zone.is_none() && has_zoneless_instants(session, &query, context.clone()).await? {
-        tracing::warn!(view = %name, "a view reads a time in each reader's zone, until it is created again");
-    }
-    context.zone_of_literals.clone_from(&notes.time_zone);
+    context.zone_of_literals = Some(authors_zone(notes.time_zone.as_ref()));
     let (environment, column_names) =
         session.resolve_view(query, context, pinned, Some(notes.clone())).await?;
     if let Some(table) = session.catalog.pin(name).await? {
         notes.check_result(&table, &column_names)?;
     }
     Ok(View { environment: notes.applied_to(environment), ..view })
-}
-
-/// Whether the meaning of `query` depends on the zone of its literals, which format 1 did not store.
-async fn has_zoneless_instants(session: &Session, query: &Statement, mut context: Context) -> Result<bool> {
-    let query = query.parsed.clone();
-    let mut plan_in = move |zone: &str| {
-        context.zone_of_literals = Some(zone.to_owned());
-        crossdock_sql::bind(&query, &context).ok().map(|bound| bound.query)
-    };
-    let compare = move || Ok(plan_in("America/Lima") != plan_in("Asia/Tokyo"));
-    planning(&session.allowance(), compare).await.map(|(differ, _)| differ)
 }
 
 fn names_outside_source(view: &View) -> bool {

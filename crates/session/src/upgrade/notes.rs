@@ -55,8 +55,8 @@ impl Notes {
         Ok(notes)
     }
 
-    /// Puts back what only the view's author could decide. Without a zone, the view goes on reading its literals in
-    /// the reader's. It accepts no replacement of a source that its author did not.
+    /// Puts back what only the view's author could decide. The view accepts no replacement of a source that its
+    /// author did not.
     pub fn applied_to(self, mut environment: QueryEnvironment) -> QueryEnvironment {
         environment.time_zone = self.time_zone;
         environment.views_read.extend(self.views_read);

@@ -64,10 +64,17 @@ impl Binder<'_> {
         if names::has_plain_numeric(name) {
             data_type = numeric::plain_type(&data_type, &operand);
         }
-        let kind = ExpressionKind::Cast { null_on_failure: true };
-        let read_as = if is_literal { typing::zone::literal_type(&data_type) } else { data_type.clone() };
-        let value =
-            scalar::cast(Expression { kind, operands: vec![operand], data_type: read_as }, &data_type);
+        let cast_by = |read_as| {
+            let kind = ExpressionKind::Cast { null_on_failure: true };
+            scalar::cast(Expression { kind, operands: vec![operand.clone()], data_type: read_as }, &data_type)
+        };
+        let value = if is_literal && crossdock_plan::has_instants(&data_type) {
+            let read =
+                |zone: Option<&str>| typing::evaluate(&cast_by(typing::zone::literal_type(&data_type, zone)));
+            Expression::literal(typing::zone::read_literals(read)?)
+        } else {
+            cast_by(data_type.clone())
+        };
         Ok(with_kind(with_modifier(value, name)?, names::string_type(name)))
     }
 

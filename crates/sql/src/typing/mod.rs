@@ -247,8 +247,13 @@ pub fn convert(value: Expression, data_type: &DataType) -> Result<Expression> {
     if value.is_null_literal() && can_cast(&value.data_type, data_type) {
         Ok(scalar::null(data_type))
     } else if untyped_text(&value).is_some() && *data_type != TEXT {
-        evaluate(&scalar::cast(scalar::cast(value, &zone::literal_type(data_type)), data_type))
-            .map(Expression::literal)
+        let read = |zone: Option<&str>| {
+            evaluate(&scalar::cast(
+                scalar::cast(value.clone(), &zone::literal_type(data_type, zone)),
+                data_type,
+            ))
+        };
+        zone::read_literals(read).map(Expression::literal)
     } else if zone::local_type(&value.data_type) == target {
         Ok(scalar::cast(value, data_type))
     } else if can_cast(&value.data_type, data_type) {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use crossdock_plan::Expression;
+use crossdock_protocol::{ErrorKind, Result};
 
 use super::list_of;
 use crate::tree::scalar;
@@ -18,6 +19,9 @@ thread_local!(static ZONE: RefCell<Arc<str>> = RefCell::new("UTC".into()));
 
 // Set while stored SQL is bound.
 thread_local!(static ZONE_OF_LITERALS: RefCell<Option<String>> = const { RefCell::new(None) });
+
+/// Stands for the zone of an author of stored SQL, where that was not recorded. No real zone has this name.
+pub const UNRECORDED_ZONE: &str = "(unrecorded)";
 
 /// As in PostgreSQL, a literal in a view or a default is read in its author's zone, while functions and casts
 /// follow the session's. `None` stands for the session's.
@@ -32,13 +36,24 @@ pub fn reading_literals_in<T>(zone: Option<&str>, work: impl FnOnce() -> T) -> T
     work()
 }
 
-pub fn of_literals() -> Option<String> {
-    ZONE_OF_LITERALS.with_borrow(Clone::clone)
+/// Calls `read` with the zone of literals. If that was not recorded, what it reads must be the same in any zone.
+pub fn read_literals<T: PartialEq>(read: impl Fn(Option<&str>) -> Result<T>) -> Result<T> {
+    let zone = ZONE_OF_LITERALS.with_borrow(Clone::clone);
+    if zone.as_deref() != Some(UNRECORDED_ZONE) {
+        return read(zone.as_deref());
+    }
+    let value = read(Some("UTC"))?;
+    if value == read(Some("Asia/Tokyo"))? {
+        return Ok(value);
+    }
+    Err(ErrorKind::UndefinedObject
+        .with("a stored definition has a time without an offset, and its author's time zone was not recorded")
+        .with_hint("In the time zone that is meant, create the view again or set the default again. SHOW CREATE gives its text."))
 }
 
-/// The type in which a quoted literal is read on its way to `data_type`.
-pub fn literal_type(data_type: &DataType) -> DataType {
-    of_literals().map_or_else(|| local_type(data_type), |zone| in_zone(data_type, Some(&zone)))
+/// The type in which a quoted literal is read on its way to `data_type`. `None` stands for the session's zone.
+pub fn literal_type(data_type: &DataType, zone: Option<&str>) -> DataType {
+    zone.map_or_else(|| local_type(data_type), |zone| in_zone(data_type, Some(zone)))
 }
 
 /// `None` stands for UTC.
