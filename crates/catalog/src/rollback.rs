@@ -70,7 +70,7 @@ impl Transaction {
         if name.version.is_none() && self.rolled_back.contains(folder) {
             let message =
                 format!("this transaction's snapshot is older than its rollback of {}", quoted(name));
-            let hint = "The rollback has committed. Call it before BEGIN, or under READ COMMITTED.";
+            let hint = "The rollback has committed. Send it by itself.";
             return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
         }
         Ok(())

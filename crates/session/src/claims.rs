@@ -47,7 +47,7 @@ impl SignIn {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct SignOuts(BTreeSet<SignIn>);
 
 impl SignOuts {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::table_builder::TableBuilder;
+use crate::user_changes::Edit;
 use crate::users::{Account, no_user};
 use crate::{Role, User, Users};
 
@@ -100,48 +101,25 @@ impl Users {
         built_in.or_else(|| self.principal(id).map(|principal| principal.name.to_string()))
     }
 
-    pub(crate) async fn set_membership(
+    pub(crate) fn membership_edit(
         &self,
         roles: &[String],
         members: &[String],
         are_members: bool,
-    ) -> Result<()> {
+    ) -> Result<Edit> {
         let roles = roles.iter().map(|name| self.role_id(name)).collect::<Result<BTreeSet<_>>>()?;
         if BUILT_IN.iter().any(|(_, id)| roles.contains(id)) {
             let error = ErrorKind::InvalidArgument.with("a built-in role is not granted or revoked");
             return Err(error.with_hint("Use ALTER USER name ROLE none, read, write or administer."));
         }
-        self.change(|accounts| {
-            for name in members {
+        let members = members.to_vec();
+        Ok(Arc::new(move |accounts| {
+            for name in &members {
                 let member_of = &mut accounts.get_mut(name).ok_or_else(|| no_user(name))?.member_of;
                 *member_of = if are_members { &*member_of | &roles } else { &*member_of - &roles };
             }
             Ok(())
-        })
-        .await
-    }
-
-    pub(crate) async fn set_limit(&self, role: &str, name: &str, value: Option<u64>) -> Result<()> {
-        let limit: Limit = serde_json::from_value(name.into()).map_err(|_| {
-            let error = ErrorKind::UndefinedObject.with(format!("there is no limit \"{name}\""));
-            error.with_hint("The limits are max_queries, max_seconds, max_scanned_mib and floor_percent.")
-        })?;
-        if value.is_some_and(|value| !(1..1 << 28).contains(&value)) {
-            return Err(ErrorKind::InvalidArgument
-                .with(format!("{name} must be at least 1, and less than {}", 1 << 28)));
-        }
-        self.change(|accounts| {
-            let limits = &mut accounts.get_mut(role).ok_or_else(|| no_user(role))?.limits;
-            limits.remove(&limit);
-            limits.extend(value.map(|value| (limit, value as u32)));
-            let floors = accounts.values().filter_map(|account| account.limits.get(&Limit::FloorPercent));
-            if floors.sum::<u32>() > MAX_PERCENT_IN_FLOORS {
-                return Err(ErrorKind::InvalidArgument
-                    .with(format!("all floors together may be at most {MAX_PERCENT_IN_FLOORS} percent")));
-            }
-            Ok(())
-        })
-        .await
+        }))
     }
 
     /// The strictest limits of all the user's roles, with the highest floor.
@@ -190,6 +168,30 @@ impl Users {
         };
         visible.map(row).collect()
     }
+}
+
+pub(crate) fn limit_edit(role: &str, name: &str, value: Option<u64>) -> Result<Edit> {
+    let limit: Limit = serde_json::from_value(name.into()).map_err(|_| {
+        let error = ErrorKind::UndefinedObject.with(format!("there is no limit \"{name}\""));
+        error.with_hint("The limits are max_queries, max_seconds, max_scanned_mib and floor_percent.")
+    })?;
+    if value.is_some_and(|value| !(1..1 << 28).contains(&value)) {
+        return Err(
+            ErrorKind::InvalidArgument.with(format!("{name} must be at least 1, and less than {}", 1 << 28))
+        );
+    }
+    let role = role.to_owned();
+    Ok(Arc::new(move |accounts| {
+        let limits = &mut accounts.get_mut(&role).ok_or_else(|| no_user(&role))?.limits;
+        limits.remove(&limit);
+        limits.extend(value.map(|value| (limit, value as u32)));
+        let floors = accounts.values().filter_map(|account| account.limits.get(&Limit::FloorPercent));
+        if floors.sum::<u32>() > MAX_PERCENT_IN_FLOORS {
+            return Err(ErrorKind::InvalidArgument
+                .with(format!("all floors together may be at most {MAX_PERCENT_IN_FLOORS} percent")));
+        }
+        Ok(())
+    }))
 }
 
 pub(crate) fn roles_table(rows: &[RoleRow]) -> Result<RecordBatch> {

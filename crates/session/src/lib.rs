@@ -41,6 +41,7 @@ mod throttle;
 mod transaction;
 mod types;
 mod upgrade;
+mod user_changes;
 mod users;
 mod verifier;
 mod view_rights;

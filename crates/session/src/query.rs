@@ -537,9 +537,10 @@ impl Session {
                 return Ok(Some(Table::Rows(rows)));
             }
             let (database, user, name) = (self.database.clone(), self.user.clone(), name.name.clone());
+            let users = self.users();
             let turn = SYSTEM_TABLES_AT_ONCE.acquire().await;
             return blocking_with_permit(Box::new(turn), move || {
-                Ok(system::table(&name, &database, &user)?.map(Table::Rows))
+                Ok(system::table(&name, &database, &users, &user)?.map(Table::Rows))
             })
             .await;
         }

@@ -33,7 +33,7 @@ impl Session {
         match change {
             RightsChange::Privileges { is_grant, privileges, kind, objects, roles } => {
                 let privileges = self.privileges_named(privileges, *kind, *is_grant)?;
-                let users = self.database.users();
+                let users = self.users();
                 let grantees = roles.iter().map(|name| users.role_id(name)).collect::<Result<Vec<_>>>()?;
                 for name in objects {
                     for object in self.objects_named(*kind, name).await? {
@@ -47,7 +47,7 @@ impl Session {
             RightsChange::Owner { kind, kind_of_view, object, if_exists, owner } => {
                 let owner = match owner.as_str() {
                     "current_user" | "session_user" | "current_role" => self.user.id,
-                    name => self.database.users().role_id(name)?,
+                    name => self.users().role_id(name)?,
                 };
                 if [PUBLIC, READERS, WRITERS].contains(&owner) {
                     return Err(ErrorKind::InvalidArgument.with("a built-in role cannot own anything"));
@@ -352,8 +352,8 @@ impl Session {
 
     /// `system.grants`: what was granted to the user's roles, and all that was granted on what they own.
     pub(crate) fn grants(&self) -> Result<RecordBatch> {
-        let users = self.database.users();
-        let viewer = users.requester(&self.user).principal;
+        let users = self.users();
+        let viewer = self.database.users().requester(&self.user).principal;
         let mut rows = Vec::new();
         for (object, acl) in self.catalog.acls() {
             let sees_all =

@@ -9,8 +9,8 @@ use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction, commit_unless};
 use crossdock_coordinator::ExplainFormat;
 use crossdock_coordinator::{Allowance, QueryHandle, Seat};
 use crossdock_plan::TableRef;
-use crossdock_protocol::{ErrorKind, Result, Secret, UserId};
-use crossdock_sql::{StatementKind, UserChange, ast, identifier};
+use crossdock_protocol::{ErrorKind, Result, UserId};
+use crossdock_sql::{StatementKind, ast, identifier};
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -24,9 +24,8 @@ use crate::resumption::Execution;
 use crate::settings::Settings;
 use crate::tables::Ingestion;
 use crate::transaction::{Block, Moment, TransactionState};
-use crate::users::verifier_of;
 use crate::view_rights::Read;
-use crate::{Backend, Canceller, CopyFormat, Database, Entry, Load, Role, Rows, Statement, User, blocking};
+use crate::{Backend, Canceller, CopyFormat, Database, Entry, Load, Rows, Statement, User, blocking};
 
 /// Shorter text is parsed sooner than another thread would wake.
 const INLINE_PARSE_BYTES: usize = 256;
@@ -233,7 +232,11 @@ impl Session {
             if statement.never_commits() {
                 entry.note_no_change();
             }
-            if statement.changes_tables() || matches!(outcome, Ok(Outcome::CopyIn(..))) {
+            let changes_users = matches!(
+                statement.parsed.kind,
+                StatementKind::User { .. } | StatementKind::Membership { .. }
+            );
+            if statement.changes_tables() || changes_users || matches!(outcome, Ok(Outcome::CopyIn(..))) {
                 self.note_uncommitted_change();
             }
             outcome.map(|outcome| entry.until_end_of(outcome))
@@ -367,14 +370,9 @@ impl Session {
             }
             StatementKind::Export(export) => self.export(statement, export).await,
             StatementKind::Membership { is_grant, roles, members } => {
-                let users = self.database.users().on_behalf_of(&self.user, Role::Administer)?;
-                self.permit_change()?;
-                commit_unless(self.interruption(), users.set_membership(roles, members, *is_grant)).await?;
-                self.changed(if *is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
+                self.change_membership(roles, members, *is_grant).await
             }
-            StatementKind::User { name, change } => {
-                commit_unless(self.interruption(), self.change_user(name, change)).await
-            }
+            StatementKind::User { name, change } => self.change_user(name, change).await,
         }
     }
 
@@ -480,42 +478,6 @@ impl Session {
                     .with(format!("this kind of statement is not supported: {words} ...")))
             }
         }
-    }
-
-    /// These never enter the query history, since their text may hold a password.
-    async fn change_user(&mut self, name: &str, change: &UserChange) -> Result<Outcome> {
-        let own_password = name == &*self.user.name && matches!(change, UserChange::Alter { role: None, .. });
-        let needed = if own_password { Role::None } else { Role::Administer };
-        let users = self.database.users().on_behalf_of(&self.user, needed)?;
-        self.permit_change()?;
-        let tag = match change {
-            UserChange::Create { password, role, is_group } => {
-                let role = role
-                    .as_deref()
-                    .map_or(Ok(if *is_group { Role::None } else { Role::Read }), str::parse)?;
-                users.create(name, password.as_ref(), role).await.map(|()| "CREATE ROLE")
-            }
-            UserChange::Alter { password, role } => {
-                let role = role.as_deref().map(str::parse).transpose()?;
-                let verifier = verifier_of(password.as_ref()).await?;
-                // The session that sets its own password is the only one to outlast the change.
-                let own = verifier.as_deref().filter(|_| name == &*self.user.name).map(Secret::new);
-                if own.is_some() {
-                    self.backend.new_verifier.lock().clone_from(&own);
-                }
-                users.alter(name, verifier, role).await?;
-                self.user.verifier = own.or(self.user.verifier.take());
-                Ok("ALTER ROLE")
-            }
-            UserChange::Limit { name: limit, value } => {
-                users.set_limit(name, limit, *value).await.map(|()| "ALTER ROLE")
-            }
-            UserChange::Drop { if_exists } => users.remove(name, *if_exists).await.map(|()| "DROP ROLE"),
-        }?;
-        self.database.revoker().revoke_void_logins();
-        self.catalog.act_as(users.requester(&self.user));
-        tracing::info!(by = %self.user.name, user = name, change = tag, "changed a user");
-        self.changed(tag)
     }
 }
 

@@ -9,11 +9,16 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, QueryId, Result};
 
 use crate::table_builder::TableBuilder;
-use crate::{Database, Role, User, audit, groups, rights};
+use crate::{Database, Role, User, Users, audit, groups, rights};
 
 pub(crate) const SCHEMA: &str = "system";
 
-pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Option<RecordBatch>> {
+pub(crate) fn table(
+    name: &str,
+    database: &Database,
+    directory: &Users,
+    user: &User,
+) -> Result<Option<RecordBatch>> {
     let details = || -> Vec<QueryDetail> {
         database.queries(user).iter().filter_map(|query| database.query(user, query.id).ok()).collect()
     };
@@ -25,10 +30,10 @@ pub(crate) fn table(name: &str, database: &Database, user: &User) -> Result<Opti
         "jobs" => crate::jobs::jobs_table(&database.jobs(user)),
         "operators" => operators(&details()),
         "queries" => queries(&database.queries(user)),
-        "roles" => groups::roles_table(&database.users().roles_visible_to(user)),
+        "roles" => groups::roles_table(&directory.roles_visible_to(user)),
         "stages" => stages(&details()),
         "tasks" => tasks(&details()),
-        "users" => users(&database.users().visible_to(user)),
+        "users" => users(&directory.visible_to(user)),
         "workers" => workers(&database.coordinator().workers()),
         _ => return Ok(None),
     };

@@ -11,7 +11,7 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use chrono::DateTime;
-use crossdock_catalog::{Catalog, Principal, Requester};
+use crossdock_catalog::{Catalog, Principal, Requester, Transaction};
 use crossdock_protocol::{Error, ErrorKind, Result, Secret, UserId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -20,12 +20,12 @@ use crate::audit::Audit;
 use crate::claims::{SignIn, SignOuts};
 use crate::groups::{Gates, Limit, Standing, standings_of};
 use crate::throttle::Throttle;
+use crate::user_changes::{Edit, creation};
 use crate::{Verifier, blocking};
 
 const CATALOG_KEY: &str = "users";
 const FIRST_USER: &str = "admin";
-const MAX_USERS: usize = 10_000;
-const MAX_NAME_BYTES: usize = 63;
+pub(crate) const MAX_NAME_BYTES: usize = 63;
 
 /// Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -159,12 +159,15 @@ fn wrong_password(name: &str) -> Error {
     ErrorKind::Authentication.with(format!("password authentication failed for user \"{name}\""))
 }
 
+/// By their names.
+pub(crate) type Accounts = BTreeMap<String, Account>;
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Directory {
     /// Random, so that a stranger cannot tell a decoy's salt from a real one.
     decoy_seed: String,
-    pub accounts: BTreeMap<String, Account>,
+    pub accounts: Accounts,
     /// Worked out from the accounts.
     #[serde(skip)]
     pub standings: HashMap<UserId, Standing>,
@@ -173,7 +176,7 @@ pub(crate) struct Directory {
     source: Option<String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Account {
     pub id: UserId,
@@ -183,7 +186,7 @@ pub(crate) struct Account {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub limits: BTreeMap<Limit, u32>,
     #[serde(default, skip_serializing_if = "SignOuts::is_empty")]
-    sign_outs: SignOuts,
+    pub sign_outs: SignOuts,
     /// A user without one cannot log in.
     pub verifier: Option<String>,
 }
@@ -194,6 +197,8 @@ pub struct Users {
     catalog: Catalog,
     /// The catalog's value when it was last looked at.
     parsed: Arc<Mutex<Arc<Directory>>>,
+    /// Stands in for the catalog's value. See [`Self::previewing`].
+    preview: Option<Arc<Directory>>,
     pub(crate) gates: Arc<Gates>,
     audit: Audit,
     token_key: Arc<hmac::Key>,
@@ -216,6 +221,7 @@ impl Users {
         let users = Self {
             catalog,
             parsed: Arc::new(Mutex::new(Arc::new(directory))),
+            preview: None,
             gates: Arc::default(),
             audit,
             token_key,
@@ -227,13 +233,16 @@ impl Users {
                     ErrorKind::Configuration.with("a new cluster needs a password for the user admin");
                 error.with_hint("Set CROSSDOCK_PASSWORD.")
             })?;
-            users.create(FIRST_USER, Some(password), Role::Administer).await?;
+            users.change(&*creation(FIRST_USER, Some(password), Role::Administer).await?).await?;
         }
         Ok(users)
     }
 
     /// As the catalog has it now. A change may land after its statement has failed or been abandoned.
     pub(crate) fn directory(&self) -> Arc<Directory> {
+        if let Some(preview) = &self.preview {
+            return preview.clone();
+        }
         let mut parsed = self.parsed.lock();
         let latest = self.catalog.with_value(CATALOG_KEY, |text| Directory::unless_parsed(text, &parsed));
         // The text was parsed when the catalog was opened, or written here since.
@@ -425,72 +434,45 @@ impl Users {
         self.directory().accounts.iter().map(|(name, account)| account.user(name)).collect()
     }
 
-    pub(crate) async fn create(&self, name: &str, password: Option<&Secret>, role: Role) -> Result<()> {
-        if name.is_empty()
-            || name.len() > MAX_NAME_BYTES
-            || name.contains(|c: char| c == ':' || c.is_control())
-        {
-            let message = format!("a user's name has 1 to {MAX_NAME_BYTES} bytes, and no colon");
-            return Err(ErrorKind::InvalidArgument.with(message));
-        }
-        if name == "public" || name.parse::<Role>().is_ok() {
-            return Err(ErrorKind::InvalidArgument.with(format!("the name \"{name}\" is reserved")));
-        }
-        let (id, verifier) = (UserId(rand::random_range(1 << 20..1 << 31)), verifier_of(password).await?);
-        self.change(|accounts| {
-            if accounts.len() >= MAX_USERS {
-                return Err(ErrorKind::TooComplex.with(format!("there may be at most {MAX_USERS} users")));
-            }
-            let account = Account {
-                sign_outs: SignOuts::default(),
-                id,
-                role,
-                member_of: BTreeSet::new(),
-                limits: BTreeMap::new(),
-                verifier: verifier.clone(),
-            };
-            match accounts.insert(name.to_owned(), account) {
-                Some(_) => Err(ErrorKind::AlreadyExists.with(format!("user \"{name}\" already exists"))),
-                None => Ok(()),
-            }
-        })
-        .await
+    /// A handle that shows the users as they would be after `edits`. One that no longer applies will fail its commit.
+    pub(crate) fn previewing(&self, edits: &[Edit]) -> Self {
+        let preview = (!edits.is_empty()).then(|| {
+            let mut accounts = self.directory().accounts.clone();
+            edits.iter().for_each(|edit| _ = edit(&mut accounts));
+            Arc::new(Directory { standings: standings_of(&accounts), accounts, ..Directory::default() })
+        });
+        Self { preview, ..self.clone() }
     }
 
-    pub(crate) async fn alter(&self, name: &str, verifier: Option<String>, role: Option<Role>) -> Result<()> {
-        self.change(|accounts| {
-            let account = accounts.get_mut(name).ok_or_else(|| no_user(name))?;
-            account.role = role.unwrap_or(account.role);
-            account.verifier = verifier.clone().or(account.verifier.take());
-            Ok(())
-        })
-        .await
-    }
-
-    pub(crate) async fn remove(&self, name: &str, if_exists: bool) -> Result<()> {
-        self.change(|accounts| match accounts.remove(name) {
-            None if !if_exists => Err(no_user(name)),
-            _ => Ok(()),
-        })
-        .await
-    }
-
+    /// Commits `edit` by itself.
     pub(crate) async fn change(
         &self,
-        edit: impl Fn(&mut BTreeMap<String, Account>) -> Result<()> + Send + Sync,
+        edit: impl Fn(&mut Accounts) -> Result<()> + Send + Sync,
     ) -> Result<()> {
-        let update = self.catalog.update_value(CATALOG_KEY, |text| {
-            let mut directory = Directory::parse(text)?;
-            edit(&mut directory.accounts)?;
-            let administers =
-                |account: &Account| account.role == Role::Administer && account.verifier.is_some();
-            if !directory.accounts.values().any(administers) {
-                return Err(ErrorKind::Forbidden.with("someone must be left who can administer"));
-            }
-            serde_json::to_string(&directory).map_err(|error| ErrorKind::Internal.with(error.to_string()))
-        });
-        update.await
+        self.catalog.update_value(CATALOG_KEY, |text| Directory::parse(text)?.encoded_after(&edit)).await
     }
+
+    /// Has `transaction` commit the `edits`, if `user` then has at least `role`.
+    pub(crate) fn change_within(
+        transaction: &mut Transaction,
+        user: User,
+        role: Role,
+        edits: Vec<Edit>,
+    ) -> Result<()> {
+        let update = move |text: Option<&str>| {
+            let directory = Directory::parse(text)?;
+            directory.refresh(&user)?.require(role)?;
+            directory.encoded_after(|accounts| edits.iter().try_for_each(|edit| edit(accounts)))
+        };
+        transaction.update_value(CATALOG_KEY, Arc::new(update))
+    }
+}
+
+fn check_has_administrator(accounts: &Accounts) -> Result<()> {
+    if !accounts.values().any(|account| account.role == Role::Administer && account.verifier.is_some()) {
+        return Err(ErrorKind::Forbidden.with("someone must be left who can administer"));
+    }
+    Ok(())
 }
 
 impl Directory {
@@ -502,6 +484,18 @@ impl Directory {
             ErrorKind::Corrupt.with("the list of users is damaged, or was written by a later version")
         })?;
         Ok(Self { standings: standings_of(&stored.accounts), source: Some(text.to_owned()), ..stored })
+    }
+
+    fn encoded_after(mut self, edit: impl Fn(&mut Accounts) -> Result<()>) -> Result<String> {
+        edit(&mut self.accounts)?;
+        check_has_administrator(&self.accounts)?;
+        serde_json::to_string(&self).map_err(|error| ErrorKind::Internal.with(error.to_string()))
+    }
+
+    /// Fails as a commit of `edit` would.
+    pub fn check_edit(&self, edit: impl Fn(&mut Accounts) -> Result<()>) -> Result<()> {
+        let mut accounts = self.accounts.clone();
+        edit(&mut accounts).and_then(|()| check_has_administrator(&accounts))
     }
 
     fn unless_parsed(text: Option<&str>, known: &Arc<Self>) -> Result<Arc<Self>> {
@@ -536,11 +530,6 @@ impl Account {
             verifier: self.verifier.as_deref().map(Secret::new),
         }
     }
-}
-
-pub(crate) async fn verifier_of(password: Option<&Secret>) -> Result<Option<String>> {
-    let Some(password) = password.cloned() else { return Ok(None) };
-    blocking(move || Ok(Some(Verifier::new(password.reveal())?.to_string()))).await
 }
 
 pub(crate) fn no_user(name: &str) -> Error {

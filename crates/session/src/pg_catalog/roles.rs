@@ -84,12 +84,13 @@ fn is_in_role(role: Option<UserId>, session: &Session) -> bool {
 
 /// What was granted on the relations themselves, as far as `system.grants` shows it to this user.
 pub(super) fn grants(relations: &[(u64, Relation)], session: &Session) -> Result<RecordBatch> {
+    let users = session.users();
     let mut rows = Vec::new();
     for (oid, relation) in relations {
         let acl = session.catalog.acl(&Object::relation(&relation.reference()));
         for &(role, privilege) in &acl.grants {
             if is_in_role(acl.owner, session) || is_in_role(Some(role), session) {
-                rows.extend(session.database.users().role_name(role).map(|name| (*oid, name, privilege)));
+                rows.extend(users.role_name(role).map(|name| (*oid, name, privilege)));
             }
         }
     }
@@ -101,7 +102,7 @@ pub(super) fn grants(relations: &[(u64, Relation)], session: &Session) -> Result
 }
 
 fn visible_roles(session: &Session) -> Vec<RoleRow> {
-    session.database.users().roles_visible_to(&session.user)
+    session.users().roles_visible_to(&session.user)
 }
 
 pub(super) fn users(session: &Session) -> Result<RecordBatch> {

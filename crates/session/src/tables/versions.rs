@@ -1,4 +1,5 @@
-//! The procedures that act on a table's history. Each commits by itself, apart from the session's transaction.
+//! The procedures that act on a table's history. Each commits by itself, so after `BEGIN` it waits for the commit
+//! or is refused.
 
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ pub(crate) struct DeferredExpiry {
 
 impl Session {
     /// Waits for the commit if this transaction has changed the table, since the rows that it has deleted are to go too.
+    /// No other expiry may wait: if others wrote meanwhile, it would take the version that was current at its call.
     pub(super) async fn expire_versions(
         &mut self,
         statement: &Statement,
@@ -35,6 +37,7 @@ impl Session {
             block.expiries.push((self.moment, DeferredExpiry { statement: statement.clone(), folder, keep }));
             return Outcome::done("CALL");
         }
+        self.refuse_after_begin("expire_versions")?;
         self.expire_now(statement, name, keep).await?;
         self.changed("CALL")
     }
@@ -92,6 +95,7 @@ impl Session {
         for privilege in [Privilege::Alter, Privilege::Insert, Privilege::Delete] {
             self.catalog.require(privilege, &Object::relation(name))?;
         }
+        self.refuse_after_begin("rollback_to_version")?;
         self.writable_table(name).await?;
         let version = match version {
             ast::Expr::Value(value) => match &value.value {

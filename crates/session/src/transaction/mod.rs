@@ -21,6 +21,7 @@ use crate::audit::Uncommitted;
 use crate::canceller::unless;
 use crate::settings::Settings;
 use crate::tables::DeferredExpiry;
+use crate::user_changes::AccountChange;
 use crate::{Outcome, Session, Statement};
 
 const MAX_SAVEPOINTS: usize = 1000;
@@ -45,7 +46,7 @@ pub(crate) struct Block {
     has_read: bool,
     /// When its first statement began. `None` until that has ended.
     began: Option<DateTime<Utc>>,
-    /// Counts the statements that committed by themselves, such as `CREATE USER`.
+    /// Counts the statements that committed by themselves, such as an export.
     irreversible: u64,
     start: Mark,
     uncommitted: Option<Uncommitted>,
@@ -54,6 +55,8 @@ pub(crate) struct Block {
     savepoints: Vec<(String, Mark, Arc<Charge>)>,
     /// They run once the block has committed. Each has the moment of its call.
     pub(crate) expiries: Vec<(Moment, DeferredExpiry)>,
+    /// They are a part of the block's commit. Each has the moment of its statement.
+    pub(crate) account_changes: Vec<(Moment, AccountChange)>,
 }
 
 /// Orders cursors and portals among a session's blocks and savepoints. A rollback closes those that came later.
@@ -269,6 +272,17 @@ impl Session {
         Ok(())
     }
 
+    /// For a statement that destroys something at once, which no `ROLLBACK` could bring back.
+    pub(crate) fn refuse_after_begin(&self, what: &str) -> Result<()> {
+        if self.transaction_state() == TransactionState::Idle {
+            return Ok(());
+        }
+        let hint = "Run it after COMMIT. If your driver sends BEGIN by itself, turn on its autocommit.";
+        Err(ErrorKind::ActiveTransaction
+            .with(format!("{what} cannot run inside a transaction block"))
+            .with_hint(hint))
+    }
+
     /// Ends a statement whose change is no part of any transaction.
     pub(crate) fn changed(&mut self, tag: impl Into<String>) -> Result<Outcome> {
         if let Some(block) = &mut self.block {
@@ -296,6 +310,7 @@ impl Session {
             claims: Mutex::default(),
             savepoints: Vec::new(),
             expiries: Vec::new(),
+            account_changes: Vec::new(),
         }
     }
 
@@ -361,8 +376,10 @@ impl Session {
 
     /// If this fails, the block has ended all the same, and has been rolled back.
     async fn commit_block(&mut self, mut block: Block) -> Result<()> {
+        let account_changes: Vec<_> = block.account_changes.drain(..).map(|(_, change)| change).collect();
         let commit = async {
             self.finish_ingestions().await?;
+            self.add_account_changes(&account_changes)?;
             // As in PostgreSQL, an error of a held cursor undoes the changes of its transaction.
             if self.catalog.has_changed_since(&block.start.catalog) {
                 let held = self.cursors.finish_held_since(block.start.moment, self.allowance());
@@ -376,6 +393,7 @@ impl Session {
             self.abort(block);
             return Err(error);
         }
+        self.follow_account_changes(&account_changes);
         self.settings.end_block();
         self.close_block();
         let expiries = std::mem::take(&mut block.expiries);
@@ -436,6 +454,7 @@ impl Session {
         let mark = block.savepoints[index].1.clone();
         block.read_only = mark.read_only;
         block.expiries.retain(|(called, _)| *called < mark.moment);
+        block.account_changes.retain(|(made, _)| *made < mark.moment);
         let irreversible = block.irreversible - mark.irreversible;
         self.return_to(mark);
         rolled_back(irreversible)
@@ -522,7 +541,7 @@ fn rolled_back(irreversible: u64) -> Result<Outcome> {
 fn cannot_roll_back(irreversible: u64) -> Error {
     let message =
         format!("cannot roll back: {irreversible} of this transaction's statements had already committed");
-    let hint = "Exports, changes to users and to other catalogs, and the expiry of versions commit by themselves. \
+    let hint = "Exports, jobs, connections, and CREATE and RENAME in another catalog commit by themselves. \
         Run only the other statements again.";
     ErrorKind::Unsupported.with(message).with_hint(hint)
 }
