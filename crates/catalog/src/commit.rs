@@ -58,6 +58,7 @@ impl Transaction {
         &mut self,
         interruption: impl Future<Output = Error> + Send + 'static,
     ) -> BoxFuture<'static, Result<()>> {
+        assert!(self.changes.attached.is_empty(), "changes to attached catalogs need `commit_everywhere`");
         self.release_snapshot();
         let (catalog, changes) = (self.catalog.clone(), self.take_lasting_changes());
         let reads = std::mem::take(&mut *self.reads.lock()).versions;
@@ -74,7 +75,7 @@ impl Transaction {
         })
     }
 
-    fn take_lasting_changes(&mut self) -> Option<Changes> {
+    pub(crate) fn take_lasting_changes(&mut self) -> Option<Changes> {
         let mut lasting = Arc::unwrap_or_clone(std::mem::take(&mut self.changes));
         let mut temporary = Changes::default();
         temporary.names.extend(lasting.names.extract_if(.., |(schema, _), _| schema == TEMPORARY_SCHEMA));

@@ -24,6 +24,7 @@ use crate::sources::job_traces::JobOrigin;
 use crate::sources::staging::Staging;
 use crate::sources::write_traces::SnapshotMark;
 use crate::sweep::Chore;
+use crate::transaction::Changes;
 use crate::writer::Writer;
 use crate::{Catalog, Transaction};
 
@@ -350,6 +351,7 @@ impl Transaction {
 
     /// Whether it may read anything that no other session could: a temporary table, or a change that it has not committed.
     pub fn has_changes(&self) -> bool {
-        !(self.changes.names.is_empty() && self.changes.drafts.is_empty() && self.changes.schemas.is_empty())
+        let Changes { names, drafts, schemas, attached, .. } = &*self.changes;
+        !(names.is_empty() && drafts.is_empty() && schemas.is_empty() && attached.is_empty())
     }
 }

@@ -70,6 +70,7 @@ impl Changes {
             acls,
             vacancies,
             watched,
+            attached: _,
             written_as: _,
             dropped_at_commit: _,
             is_maintenance: _,

@@ -26,6 +26,7 @@ use crate::root::{Entry, Pointer, Root};
 use crate::sources::pins::Pins;
 use crate::sources::rest::BranchesRead;
 use crate::sources::rest::OpenTable;
+use crate::sources::rest::pending::PendingAttached;
 use crate::succession::VacancyChange;
 use crate::{Acl, Actor, Catalog, Object, Table, View};
 
@@ -60,6 +61,8 @@ pub(crate) struct Reads {
     pub versions: BTreeMap<String, String>,
     /// Of attached tables, by their names without a version.
     pub attached: HashMap<TableRef, BranchesRead>,
+    /// The UUIDs of the attached tables that it has created. No rollback undoes that.
+    pub created_attached: BTreeSet<uuid::Uuid>,
     /// The UUIDs of the attached tables that it has committed to.
     pub written_attached: BTreeSet<uuid::Uuid>,
     /// Its commits to attached tables, by the table's UUID and the new snapshot.
@@ -80,6 +83,7 @@ pub(crate) struct Changes {
     pub names: BTreeMap<(String, String), Change<Option<Entry>>>,
     /// By the table's folder, which a rename leaves alone.
     pub drafts: BTreeMap<String, Arc<Draft>>,
+    pub attached: PendingAttached,
     pub values: Vec<(String, ValueChange)>,
     pub acls: BTreeMap<Object, Change<Acl>>,
     /// Those of `acls` that are in an attached catalog, and on which a right was revoked.

@@ -244,7 +244,7 @@ impl Session {
     /// A catalog that is away is an error, since a tool would take the table to have no columns.
     async fn describe_attached_table(&self, name: &TableRef) -> Result<Option<Arc<Table>>> {
         use ErrorKind::{Configuration, Overloaded, StoreUnavailable};
-        let table = match self.catalog.outside().catalog_of(name)?.describe(name).await {
+        let table = match self.catalog.describe_attached(name).await {
             Ok(Some(table)) => table,
             Err(error) if matches!(error.kind, StoreUnavailable | Overloaded | Configuration) => {
                 return Err(error);

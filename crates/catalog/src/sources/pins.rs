@@ -247,12 +247,16 @@ impl Transaction {
         is_administrator: bool,
         time_zone: Option<String>,
     ) -> Result<Option<Arc<Table>>> {
-        if let Some(open) = self.open.upgrade().filter(|open| open.name == *name)
-            && let Some(preview) = Box::pin(open.preview()).await?
-        {
-            return Ok(Some(preview));
+        if let Some(open) = self.open.upgrade().filter(|open| open.name == *name && open.is_changed()) {
+            return Box::pin(open.preview()).await.map(Some);
         }
         let table = self.pin_once(name, is_administrator, time_zone).await?;
+        if let Some(pending) = self.pending_table(name).filter(|_| name.version.is_none()) {
+            pending.open.check_began_from(table.as_deref())?;
+            if pending.open.is_changed() {
+                return Box::pin(pending.open.preview()).await.map(Some);
+            }
+        }
         if let (Origin::Catalog(_), Some(table)) = (&name.origin, &table) {
             self.track_attached_table(name, &table.version);
         }
@@ -424,7 +428,8 @@ impl Transaction {
     }
 
     /// Lets later statements see an attached table that this transaction has created.
-    pub fn note_creation(&self, name: &TableRef) {
+    pub fn note_creation(&self, name: &TableRef, uuid: uuid::Uuid) {
+        self.reads.lock().created_attached.insert(uuid);
         self.unpin(name);
         self.pins.iter().for_each(|pins| _ = pins.tables.lock().insert(name.clone(), Pin::Defined(None)));
     }

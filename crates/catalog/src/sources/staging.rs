@@ -237,7 +237,8 @@ impl Staging {
         let hook = scope.as_ref().and_then(|scope| scope.hook.as_ref());
         let shared_writes =
             scope.as_ref().map(|scope| scope.shared_writes.lock().clone()).unwrap_or_default();
-        if hook.is_none() && shared_writes.is_empty() {
+        // A block's write may have been shared by an earlier statement than the one that commits it.
+        if hook.is_none() && shared_writes.is_empty() && !self.is_shared.load(SeqCst) {
             return Ok(());
         }
         let commit = self.shared.ledger.commit(|root| {
@@ -620,7 +621,7 @@ async fn unnamed_files(files: &Files, folder: &str, manifests: &[String]) -> Res
     }
     let listed =
         files.storage.list_files(folder, usize::MAX).await?.into_iter().map(|file| file.id.url.to_string());
-    Ok(listed.filter(|url| url.ends_with(".parquet") && !wanted.contains(file_name(url))).collect())
+    Ok(listed.filter(|url| crate::sweep::holds_rows(url) && !wanted.contains(file_name(url))).collect())
 }
 
 /// Two URLs of one file may differ in their schemes, but not in this.

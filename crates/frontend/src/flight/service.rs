@@ -460,11 +460,6 @@ async fn update_each(
         // Each row is run when the next comes, so that a statement with only one stands alone.
         for row in 0..batch.num_rows() {
             if has_bound_a_row {
-                if session.attached_target(&statement).is_some() {
-                    let message = "in another catalog, several rows of parameters cannot be one transaction";
-                    let hint = "Nothing was run. Insert all the rows with one statement.";
-                    return Err(ErrorKind::Unsupported.with(message).with_hint(hint));
-                }
                 session.begin_implicit_block();
                 changed +=
                     rows_changed(session.execute(&statement, handle.parameters_for(&statement)?).await?)

@@ -1,10 +1,10 @@
-//! Statements that change an attached catalog. Each commits by itself, also inside a block.
+//! Statements that change an attached catalog. Those here commit by themselves, and [`super::attached_drafts`] has
+//! those that wait for the end of their block.
 //!
 //! A statement that changes a table's rows or columns opens the table, and then runs the same code as at home.
 
-use crossdock_catalog::{AttachedCatalog, AttachedWrite, Object, Privilege, commit_unless};
+use crossdock_catalog::{AttachedCatalog, AttachedWrite, Object, OpenTable, Privilege, commit_unless};
 use crossdock_coordinator::{Pinned, QueryHandle};
-use crossdock_datafile::WrittenFile;
 use crossdock_plan::{Origin, Query, Relation, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
@@ -23,7 +23,7 @@ use crate::{Outcome, Session, Statement, keep_column_histories};
 
 impl Session {
     /// The table that a statement changes in an attached catalog. For a schema there, its name is empty.
-    pub fn attached_target(&self, statement: &Statement) -> Option<TableRef> {
+    pub(crate) fn attached_target(&self, statement: &Statement) -> Option<TableRef> {
         use ast::Statement as Sql;
         let name = match statement.syntax() {
             Some(Sql::Insert(ast::Insert { table: ast::TableObject::TableName(name), .. })) => {
@@ -82,6 +82,9 @@ impl Session {
         let catalog = self.catalog.outside().catalog_of(name)?;
         let tag = match statement.syntax() {
             Some(ast::Statement::Insert(insert)) if !insert.overwrite && insert.on.is_none() => {
+                if self.defers_changes_to(name).await? {
+                    return Box::pin(self.insert_into_draft(statement, insert, name, parameters)).await;
+                }
                 format!("INSERT 0 {}", self.insert_attached(statement, insert, &catalog, parameters).await?)
             }
             Some(ast::Statement::CreateTable(create)) if !create.or_replace && !create.temporary => {
@@ -163,10 +166,14 @@ impl Session {
             }
             Some(ast::Statement::AlterTable(alter)) if let Some(new_name) = new_name_in(alter) => {
                 let new_name = TableRef { name: simple_name(new_name)?, ..name.clone() };
+                self.catalog.check_has_no_draft(name)?;
                 unless(self.interruption(), self.keep_histories_of_attached(name)).await?;
                 commit_unless(self.interruption(), Box::pin(self.catalog.rename_attached(name, &new_name)))
                     .await?;
                 "ALTER TABLE".into()
+            }
+            _ if self.defers_changes_to(name).await? => {
+                return Box::pin(self.change_draft(statement, name, parameters)).await;
             }
             _ => Box::pin(self.change_attached_table(statement, name, parameters)).await?,
         };
@@ -222,7 +229,7 @@ impl Session {
             let table = self.table(name).await?;
             self.catalog.forget_rights_if_replaced(name, table.uuid()).await?;
             let write = opened.insert(self.catalog.open_attached(name).await?);
-            write.check_began_from(&table).map(|()| write)
+            write.table().check_began_from(Some(&table)).map(|()| write)
         };
         let write = unless(interruption, with_outage_patience(OUTAGE_PATIENCE, open)).await?;
         let outcome = unless(self.interruption(), self.change_tables(statement, parameters)).await?;
@@ -291,17 +298,30 @@ impl Session {
     ) -> Result<u64> {
         let name = self.table_of(insert)?;
         let (handle, _deadline) = self.begin_query(statement)?;
+        let write = handle.attend(catalog.begin_append(&name)).await?;
+        let rows = self.insert_into(handle, statement, insert, write.table(), parameters).await?;
+        self.commit_write(statement, &name, write, rows).await
+    }
+
+    /// Adds the rows of an `INSERT` to the draft of `target`, and returns their number.
+    pub(super) async fn insert_into(
+        &mut self,
+        handle: QueryHandle,
+        statement: &Statement,
+        insert: &ast::Insert,
+        target: &OpenTable,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<u64> {
         let plan = handle.attend(async {
-            let append = catalog.begin_append(&name).await?;
-            let table = append.layout()?;
+            self.table_of(insert)?;
+            let table = target.layout()?;
             let Insertion { statement, given, types } = self.insertion(statement, insert, &table).await?;
             self.catalog.track_attached_target(&table, &given);
             let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
-            Ok((append, given, bound.query, pinned))
+            Ok((given, bound.query, pinned))
         });
-        let (append, given, query, pinned) = plan.await?;
-        let written = self.fill(handle, &append, &given, query, pinned).await?;
-        self.commit_files(statement, &name, append, written).await
+        let (given, query, pinned) = plan.await?;
+        self.fill(handle, target, &given, query, pinned).await
     }
 
     /// Returns the new table's UUID, and the number of its rows. Another table may have its name by then.
@@ -323,9 +343,10 @@ impl Session {
             let begin = Box::pin(catalog.begin_creation(name, &definition, false, renumbered));
             let (uuid, append) = commit_unless(self.interruption(), begin).await?;
             if let Some(append) = append {
-                return Ok((uuid, self.commit_files(statement, name, append, Vec::new()).await?));
+                append.table().add_written_files(Vec::new()).await?;
+                return Ok((uuid, self.commit_write(statement, name, append, 0).await?));
             }
-            self.catalog.note_creation(name);
+            self.catalog.note_creation(name, uuid);
             return Ok((uuid, 0));
         }
         let (handle, _deadline) = self.begin_query(statement)?;
@@ -344,40 +365,39 @@ impl Session {
             Ok((uuid, append, given, bound.query, pinned))
         });
         let (uuid, append, given, query, pinned) = plan.await?;
-        let written = self.fill(handle, &append, &given, query, pinned).await?;
-        Ok((uuid, self.commit_files(statement, name, append, written).await?))
+        let rows = self.fill(handle, append.table(), &given, query, pinned).await?;
+        Ok((uuid, self.commit_write(statement, name, append, rows).await?))
     }
 
-    /// Has the workers write the query's rows. `given` has the position in the table of each
-    /// of the query's columns.
+    /// Has the workers write the query's rows, adds them to the draft of `target`, and returns their number. `given` has
+    /// the position in the table of each of the query's columns.
     async fn fill(
         &mut self,
         handle: QueryHandle,
-        append: &AttachedWrite,
+        target: &OpenTable,
         given: &[usize],
         query: Query,
         pinned: Pinned,
-    ) -> Result<Vec<WrittenFile>> {
+    ) -> Result<u64> {
         let prepare = handle.attend(async {
-            let table = append.layout()?;
+            let table = target.layout()?;
             let columns = self.whole_row(&table, given, &query.root.types()).await?;
             let rows = Relation::Project { columns, input: Box::new(query.root) };
-            Ok(Query { root: writing(rows, append.target()?, table.sort_order().to_vec()), ..query })
+            Ok(Query { root: writing(rows, target.target()?, table.sort_order().to_vec()), ..query })
         });
         let query = prepare.await?;
         self.narrow_snapshot(None);
-        run_for_files(handle, query, pinned).await
+        target.add_written_files(run_for_files(handle, query, pinned).await?).await
     }
 
     /// Commits an insert, or a new table. Returns the number of rows.
-    async fn commit_files(
+    async fn commit_write(
         &self,
         statement: &Statement,
         name: &TableRef,
         mut write: AttachedWrite,
-        written: Vec<WrittenFile>,
+        rows: u64,
     ) -> Result<u64> {
-        let rows = write.add_written_files(written).await?;
         match self.send_commit(statement, name, &mut write, rows).await {
             Ok(()) => Ok(rows),
             Err(failure) => Err(write.give_up(failure)),
@@ -393,6 +413,7 @@ impl Session {
         count: u64,
     ) -> Result<()> {
         let creates_table = matches!(statement.syntax(), Some(ast::Statement::CreateTable(_)));
+        let uuid = write.table().uuid();
         let (handle, _deadline) = self.begin_query(statement)?;
         let commit = async {
             if creates_table {
@@ -400,7 +421,11 @@ impl Session {
                 self.require_again(Privilege::Create, &table.parent())?;
                 self.catalog.note_placer(&table).await?;
             } else {
-                self.catalog.forget_rights_if_replaced(name, write.layout()?.uuid()).await?;
+                // Another engine may have replaced the table that the block made, and others' rows are not ours to change yet.
+                if self.block.is_some() && !self.catalog.has_created_attached(uuid) {
+                    return Err(ErrorKind::Conflict.with(format!("{name} was dropped or replaced meanwhile")));
+                }
+                self.catalog.forget_rights_if_replaced(name, uuid).await?;
                 self.catalog.check_rights_again()?;
             }
             Box::pin(write.commit(count)).await
@@ -409,7 +434,7 @@ impl Session {
         // A cancel that comes now is too late.
         handle.succeed().ok();
         if creates_table {
-            self.catalog.note_creation(name);
+            self.catalog.note_creation(name, uuid);
         }
         self.catalog.note_attached_write(name, write);
         Ok(())

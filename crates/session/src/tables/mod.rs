@@ -3,6 +3,7 @@
 
 mod alter;
 mod attached;
+mod attached_drafts;
 mod attached_views;
 mod changes;
 pub(crate) mod declarations;

@@ -27,7 +27,8 @@ impl Session {
     ) -> Result<Outcome> {
         if self.block.is_some() {
             self.catalog.check_watched_tables()?;
-            return unless(self.interruption(), self.change_tables(statement, parameters)).await;
+            let outcome = unless(self.interruption(), self.change_tables(statement, parameters)).await?;
+            return self.check_one_catalog().map(|()| outcome);
         }
         let mut tries = 0;
         loop {

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 
 use crate::audit::Uncommitted;
 use crate::canceller::unless;
+use crate::query::OUTAGE_PATIENCE;
 use crate::settings::Settings;
 use crate::tables::DeferredExpiry;
 use crate::user_changes::AccountChange;
@@ -386,7 +387,7 @@ impl Session {
                 unless(self.interruption(), held).await?;
             }
             let interruption = self.interruption();
-            self.catalog.commit_unless(interruption).await
+            Box::pin(self.catalog.commit_everywhere(OUTAGE_PATIENCE, interruption)).await
         };
         if let Err(error) = commit.await {
             let error = block.forbid_retry_if_irreversible(error);

@@ -1,39 +1,43 @@
 //! Lets a statement change an attached table by the same calls as one of the cluster's own.
 //!
 //! The statement opens the table. From then on the transaction gathers its changes in a [`Draft`], as it does at home,
-//! and reads of the table see that draft. Only the commit differs: [`AttachedWrite`] sends it to the other catalog.
+//! and reads of the table see that draft. Only the commit differs: [`AttachedWrite`] sends it to the other catalog,
+//! at the end of the statement or [of its block](super::pending).
 
 use std::sync::Arc;
 
-use crossdock_plan::TableRef;
+use crossdock_datafile::WrittenFile;
+use crossdock_plan::{TableRef, WriteTarget};
 use crossdock_protocol::{ErrorKind, Result};
-use iceberg::spec::{Operation, SnapshotRef, TableMetadata};
+use iceberg::spec::{DataFile, Operation, SnapshotRef, TableMetadata};
 use parking_lot::Mutex;
+use uuid::Uuid;
 
 use super::AttachedWrite;
-use crate::draft::Draft;
-use crate::file_changes::concurrent_update;
+use crate::draft::{Batch, Draft};
+use crate::file_changes::{NewFiles, concurrent_update};
 use crate::files::Files;
 use crate::history::now_ms;
-use crate::names::{changed_meanwhile, quoted};
+use crate::layout::columns_of;
+use crate::names::{changed_meanwhile, missing, quoted};
 use crate::snapshot::new_snapshot_id;
 use crate::snapshot_manifests::Destination;
 use crate::version::Version;
-use crate::{Table, Transaction};
+use crate::{Table, Transaction, fit};
 
 /// Iceberg's properties by which a table asks that a change of rows conflict with concurrent appends too.
 const ISOLATION_LEVELS: [&str; 3] =
     ["write.delete.isolation-level", "write.update.isolation-level", MERGE_ISOLATION];
 const MERGE_ISOLATION: &str = "write.merge.isolation-level";
 
-/// An attached table, and what one statement has done to it so far.
-pub(crate) struct OpenTable {
-    pub name: TableRef,
-    pub files: Files,
-    /// The table as the statement reads it, and makes files for it.
-    pub base: TableMetadata,
-    /// The URL of the folder for the statement's data, delete and scratch files.
-    pub folder: String,
+/// An attached table, and what has been done to it since it was opened.
+pub struct OpenTable {
+    pub(crate) name: TableRef,
+    pub(crate) files: Files,
+    /// The table as it was when it was opened.
+    pub(crate) base: TableMetadata,
+    /// The URL of the folder for its new data, delete and scratch files.
+    pub(crate) folder: String,
     draft: Mutex<Draft>,
 }
 
@@ -41,7 +45,7 @@ impl Transaction {
     /// Opens an attached table for changes, for as long as the result is held.
     pub async fn open_attached(&mut self, name: &TableRef) -> Result<AttachedWrite> {
         let catalog = self.catalog.catalog_of(name)?;
-        let mut loaded = catalog.load_settled(name).await?.ok_or_else(|| changed_meanwhile(name))?;
+        let mut loaded = catalog.load_settled(name).await?.ok_or_else(|| missing(name))?;
         (loaded.metadata, loaded.metadata_location) =
             self.observations().first_metadata(name, (loaded.metadata, loaded.metadata_location));
         let write = catalog.begin_write(name, loaded).await?;
@@ -65,27 +69,16 @@ impl Transaction {
     /// Makes the commit of `write` conflict with any other, if it narrows a column and may rest on the rows that were read.
     /// See [`Self::note_read`].
     pub fn guard_rows_read(&self, write: &mut AttachedWrite) -> Result<()> {
-        let name = &write.table.name;
+        let OpenTable { name, base, .. } = &*write.table;
         if write.table.draft().narrows_a_column()
-            && self.branches_read(name, write.table.base.uuid()).is_some()
+            && let Some(read) = self.branches_read(name, base.uuid())
         {
-            self.check_unchanged_since_read(name)?;
+            if !read.are_unchanged_in(base) {
+                return Err(changed_meanwhile(name));
+            }
             write.needs_same_rows = true;
         }
         Ok(())
-    }
-}
-
-impl AttachedWrite {
-    /// Fails unless the write began from the version that has been `read`. An earlier statement's snapshot may show an older one.
-    pub fn check_began_from(&self, read: &Table) -> Result<()> {
-        let base = &self.table.base;
-        let layout = super::with_structs_unmarked(Version::without_rows(base, base.current_schema())?);
-        let is_same = read.uuid() == base.uuid()
-            && read.version.snapshot_id == base.current_snapshot_id()
-            && read.version.spec_id == layout.spec_id
-            && read.columns() == layout.columns;
-        if is_same { Ok(()) } else { Err(concurrent_update(&self.table.name)) }
     }
 }
 
@@ -94,20 +87,77 @@ impl OpenTable {
         Self { draft: Mutex::new(Draft::new(folder.clone(), &base)), name, files, base, folder }
     }
 
-    pub fn draft(&self) -> Draft {
+    /// A copy whose changes leave this one as it is.
+    pub(super) fn copy_as(&self, name: &TableRef) -> Self {
+        let Self { files, base, folder, .. } = self;
+        let draft = Mutex::new(self.draft());
+        Self { name: name.clone(), files: files.clone(), base: base.clone(), folder: folder.clone(), draft }
+    }
+
+    pub fn uuid(&self) -> Uuid {
+        self.base.uuid()
+    }
+
+    pub(crate) fn draft(&self) -> Draft {
         self.draft.lock().clone()
     }
 
-    pub fn keep(&self, draft: Draft) {
+    pub(crate) fn keep(&self, draft: Draft) {
         *self.draft.lock() = draft;
     }
 
-    /// The table as it would be if the draft were committed. `None` while the draft is empty.
-    pub async fn preview(&self) -> Result<Option<Arc<Table>>> {
+    pub(crate) fn is_changed(&self) -> bool {
+        let draft = self.draft.lock();
+        draft.has_snapshot || !draft.changes.is_empty()
+    }
+
+    /// Fails unless the draft began from the version that has been `read`. An earlier statement's snapshot may show an
+    /// older one, and a later statement's a newer one or none.
+    pub fn check_began_from(&self, read: Option<&Table>) -> Result<()> {
+        let base = &self.base;
+        let layout = super::with_structs_unmarked(Version::without_rows(base, base.current_schema())?);
+        let is_same = read.is_some_and(|read| {
+            read.uuid() == base.uuid()
+                && read.version.snapshot_id == base.current_snapshot_id()
+                && read.version.spec_id == layout.spec_id
+                && read.columns() == layout.columns
+        });
+        if is_same { Ok(()) } else { Err(concurrent_update(&self.name)) }
+    }
+
+    fn metadata(&self) -> Result<TableMetadata> {
+        self.draft.lock().layout_on(self.base.clone())
+    }
+
+    /// The table's columns and defaults, with none of its rows.
+    pub fn layout(&self) -> Result<Table> {
+        let metadata = self.metadata()?;
+        let version = Version::without_rows(&metadata, metadata.current_schema())?;
+        Ok(Table::new(Arc::new(version), self.files.clone(), Arc::new(())))
+    }
+
+    pub fn target(&self) -> Result<WriteTarget> {
+        fit::target(self.folder.clone(), &self.files, &self.metadata()?)
+    }
+
+    /// Takes all the files of an insert, or of a new table. Returns the number of their rows.
+    pub async fn add_written_files(&self, written: Vec<WrittenFile>) -> Result<u64> {
+        let metadata = self.metadata()?;
+        let columns = columns_of(&metadata, metadata.current_schema())?;
+        let mut data = fit::describe_written(&self.files, written, &metadata, &columns).await?;
+        data.sort_by(|left, right| left.file_path().cmp(right.file_path()));
+        let rows = data.iter().map(DataFile::record_count).sum();
+        let files =
+            NewFiles { data, deletes: Vec::new(), spec: metadata.default_partition_spec().fields().to_vec() };
+        let mut draft = self.draft.lock();
+        draft.has_snapshot = true;
+        draft.batches.push(Arc::new(Batch { writer: None, files, is_tidy: false }));
+        Ok(rows)
+    }
+
+    /// The table as it would be if the draft were committed.
+    pub(crate) async fn preview(&self) -> Result<Arc<Table>> {
         let draft = self.draft();
-        if !draft.has_snapshot && draft.changes.is_empty() {
-            return Ok(None);
-        }
         let files = self.files.writing_to_memory();
         let layout = draft.layout_on(self.base.clone())?;
         let destination = Destination {
@@ -125,7 +175,7 @@ impl OpenTable {
         };
         let version =
             Version::of_snapshot(&files, &layout, snapshot.as_ref(), layout.current_schema()).await?;
-        Ok(Some(Arc::new(Table::new(Arc::new(super::with_structs_unmarked(version)), files, Arc::new(())))))
+        Ok(Arc::new(Table::new(Arc::new(super::with_structs_unmarked(version)), files, Arc::new(()))))
     }
 
     /// For a `draft` that only appends.

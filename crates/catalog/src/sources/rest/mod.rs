@@ -10,6 +10,8 @@ mod create;
 mod drop;
 mod listing;
 mod passed_names;
+pub(crate) mod pending;
+mod pending_commit;
 pub(super) mod receipt;
 mod rewind;
 mod settle;
@@ -23,7 +25,7 @@ use std::time::Duration;
 use crossdock_storage::Storage;
 
 pub(crate) use branches_read::BranchesRead;
-pub(crate) use change::OpenTable;
+pub use change::OpenTable;
 pub(crate) use client::Client;
 use client::escaped;
 use crossdock_plan::{Origin, TableRef, has_part, is_numbered_struct};

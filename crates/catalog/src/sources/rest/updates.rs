@@ -53,38 +53,62 @@ pub(super) fn alteration(
         let schema_id = if is_last { LAST_ADDED } else { after.current_schema_id() };
         updates.push(TableUpdate::SetCurrentSchema { schema_id });
     }
-    let mut spec_id = after.default_partition_spec_id();
-    if spec_id != before.default_partition_spec_id() {
-        let last_assigned_partition_id = before.last_partition_id();
-        requirements.push(TableRequirement::LastAssignedPartitionIdMatch { last_assigned_partition_id });
-        requirements.push(TableRequirement::DefaultSpecIdMatch {
-            default_spec_id: before.default_partition_spec_id(),
-        });
-        if before.partition_spec_by_id(spec_id).is_none() {
-            updates.push(TableUpdate::AddSpec {
-                spec: after.default_partition_spec().as_ref().clone().into_unbound(),
-            });
-            spec_id = LAST_ADDED;
-        }
-        updates.push(TableUpdate::SetDefaultSpec { spec_id });
-    }
-    let mut sort_order_id = after.default_sort_order_id();
-    if sort_order_id != before.default_sort_order_id() {
-        let default_sort_order_id = before.default_sort_order_id();
-        requirements.push(TableRequirement::DefaultSortOrderIdMatch { default_sort_order_id });
-        if before.sort_order_by_id(sort_order_id).is_none() {
-            updates
-                .push(TableUpdate::AddSortOrder { sort_order: after.default_sort_order().as_ref().clone() });
-            sort_order_id = LAST_ADDED.into();
-        }
-        updates.push(TableUpdate::SetDefaultSortOrder { sort_order_id });
-    }
+    change_partitioning(before, after, &mut requirements, &mut updates);
+    change_sort_order(before, after, &mut requirements, &mut updates);
     let mut set = after.properties().clone();
     set.retain(|key, value| before.properties().get(key) != Some(value));
     check_properties(&set)?;
     let removed = before.properties().keys().filter(|key| !after.properties().contains_key(*key));
     updates.extend(changing_properties(set, removed.cloned().collect()));
     Ok((requirements, updates))
+}
+
+/// Every new spec is added, since a block may have written files for one that is no longer the default.
+fn change_partitioning(
+    before: &TableMetadata,
+    after: &TableMetadata,
+    requirements: &mut Vec<TableRequirement>,
+    updates: &mut Vec<TableUpdate>,
+) {
+    let mut added: Vec<_> = after
+        .partition_specs_iter()
+        .filter(|spec| before.partition_spec_by_id(spec.spec_id()).is_none())
+        .collect();
+    added.sort_by_key(|spec| spec.spec_id());
+    let (default_spec_id, new_id) = (before.default_partition_spec_id(), after.default_partition_spec_id());
+    if added.is_empty() && new_id == default_spec_id {
+        return;
+    }
+    let last_assigned_partition_id = before.last_partition_id();
+    requirements.push(TableRequirement::LastAssignedPartitionIdMatch { last_assigned_partition_id });
+    requirements.push(TableRequirement::DefaultSpecIdMatch { default_spec_id });
+    updates
+        .extend(added.iter().map(|spec| TableUpdate::AddSpec { spec: spec.as_ref().clone().into_unbound() }));
+    let is_last = added.last().is_some_and(|last| last.spec_id() == new_id);
+    updates.push(TableUpdate::SetDefaultSpec { spec_id: if is_last { LAST_ADDED } else { new_id } });
+}
+
+/// Every new order is added, so that the catalog gives them the ids by which the draft knows them.
+fn change_sort_order(
+    before: &TableMetadata,
+    after: &TableMetadata,
+    requirements: &mut Vec<TableRequirement>,
+    updates: &mut Vec<TableUpdate>,
+) {
+    let mut added: Vec<_> =
+        after.sort_orders_iter().filter(|order| before.sort_order_by_id(order.order_id).is_none()).collect();
+    added.sort_by_key(|order| order.order_id);
+    let (default_sort_order_id, new_id) = (before.default_sort_order_id(), after.default_sort_order_id());
+    if added.is_empty() && new_id == default_sort_order_id {
+        return;
+    }
+    requirements.push(TableRequirement::DefaultSortOrderIdMatch { default_sort_order_id });
+    updates
+        .extend(added.iter().map(|order| TableUpdate::AddSortOrder { sort_order: order.as_ref().clone() }));
+    let is_last = added.last().is_some_and(|last| last.order_id == new_id);
+    updates.push(TableUpdate::SetDefaultSortOrder {
+        sort_order_id: if is_last { LAST_ADDED.into() } else { new_id },
+    });
 }
 
 pub(super) fn requirements_of(table: &TableMetadata) -> Vec<TableRequirement> {

@@ -1,4 +1,4 @@
-//! Commits a statement's changes to a table in another party's catalog.
+//! Commits the changes of a statement or a block to a table in another party's catalog.
 //!
 //! The write is recorded in the root before it makes any file, so that its waste is deleted however it ends.
 //! [`tries`] sends the commit until its outcome is known.
@@ -8,10 +8,9 @@ mod tries;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use crossdock_datafile::WrittenFile;
-use crossdock_plan::{TableRef, WriteTarget};
+use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use iceberg::spec::{DataFile, ManifestFile, Snapshot, TableMetadata};
+use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 use parking_lot::Mutex;
 use tries::Try;
 
@@ -19,18 +18,16 @@ use super::rewind::is_unchanged_since;
 use super::vending::{Purpose, Renewal, StageRequest};
 use super::{AttachedCatalog, Loaded, OpenTable, in_doubt};
 use crate::continuity::{CommitReceipt, Milestone, Receipt, StatementScope};
-use crate::draft::{Batch, Draft};
-use crate::file_changes::NewFiles;
-use crate::layout::{built, changing, columns_of};
+use crate::draft::Draft;
+use crate::layout::{built, changing};
 use crate::manifest_writer::added_entries;
+use crate::metadata;
 use crate::names::{missing, quoted};
 use crate::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
 use crate::sources::job_traces;
 use crate::sources::pins::Moment;
 use crate::sources::staging::{Leftovers, Staging};
 use crate::sources::write_traces::WriteStart;
-use crate::version::Version;
-use crate::{Table, fit, metadata};
 
 /// If it is dropped before it has tried to commit, its files are deleted.
 pub struct AttachedWrite {
@@ -168,30 +165,8 @@ impl AttachedWrite {
         })
     }
 
-    /// The table's columns and defaults, with none of its rows.
-    pub fn layout(&self) -> Result<Table> {
-        let version = Version::without_rows(&self.table.base, self.table.base.current_schema())?;
-        Ok(Table::new(Arc::new(version), self.table.files.clone(), Arc::new(())))
-    }
-
-    pub fn target(&self) -> Result<WriteTarget> {
-        fit::target(self.table.folder.clone(), &self.table.files, &self.table.base)
-    }
-
-    /// Takes all the files of an insert, or of a new table. Returns the number of their rows.
-    pub async fn add_written_files(&mut self, written: Vec<WrittenFile>) -> Result<u64> {
-        let OpenTable { files, base, .. } = &*self.table;
-        let columns = columns_of(base, base.current_schema())?;
-        let mut data = fit::describe_written(files, written, base, &columns).await?;
-        data.sort_by(|left, right| left.file_path().cmp(right.file_path()));
-        let rows = data.iter().map(DataFile::record_count).sum();
-        let files =
-            NewFiles { data, deletes: Vec::new(), spec: base.default_partition_spec().fields().to_vec() };
-        let mut draft = self.table.draft();
-        draft.has_snapshot = true;
-        draft.batches.push(Arc::new(Batch { writer: None, files, is_tidy: false }));
-        self.table.keep(draft);
-        Ok(rows)
+    pub fn table(&self) -> &OpenTable {
+        &self.table
     }
 
     /// `count` is that of the statement's command tag. If this fails or is dropped, call [`Self::give_up`].
@@ -320,13 +295,16 @@ impl AttachedWrite {
     async fn write_manifests(&mut self, draft: &Draft) -> Result<()> {
         let table = &self.table.base;
         let format = table.format_version();
-        let parts: Vec<_> =
-            draft.batches.iter().flat_map(|batch| batch.files.data.chunks(FILES_IN_A_MANIFEST)).collect();
-        for (number, files) in parts.into_iter().enumerate() {
+        let added: Vec<_> = draft.batches.iter().flat_map(|batch| &batch.files.data).collect();
+        for (number, files) in added.chunks(FILES_IN_A_MANIFEST).enumerate() {
             let url = format!("{}/{}-m{number}.avro", folder_for(table, "metadata"), self.staging.id);
             self.leftovers.files.push(url.clone());
-            let entries =
-                added_entries(files, format, table.current_schema(), table.default_partition_spec())?;
+            let entries = added_entries(
+                files.iter().copied(),
+                format,
+                table.current_schema(),
+                table.default_partition_spec(),
+            )?;
             self.manifests
                 .push(self.table.files.write_manifest(url, format, self.snapshot_id, entries).await?);
         }
