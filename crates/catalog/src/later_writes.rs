@@ -192,6 +192,9 @@ impl Transaction {
         }
         if let Some(read) = reads.attached.get_mut(name) {
             read.note_main(table.version.snapshot_id);
+            let draft = self.pending_table(name).map(|pending| pending.open.draft());
+            let discarded = draft.and_then(|draft| draft.removals.affected.discarded);
+            reads.check_missed_writes_are_kept(name, table.uuid(), discarded)?;
         } else if let Some(folder) = self.folder_of(name) {
             let discarded =
                 self.changes.drafts.get(&folder).and_then(|draft| draft.removals.affected.discarded);

@@ -335,9 +335,8 @@ impl Transaction {
     /// that were written after the transaction copied the table.
     pub fn check_unchanged_since_read(&self, name: &TableRef) -> Result<()> {
         if let Some(open) = self.open_table(name)? {
-            let is_unchanged = self
-                .branches_read(name, open.base.uuid())
-                .is_none_or(|read| read.are_unchanged_in(&open.base));
+            let read = self.committed_name(name).and_then(|name| self.branches_read(&name, open.base.uuid()));
+            let is_unchanged = read.is_none_or(|read| read.are_unchanged_in(&open.base));
             return if is_unchanged { Ok(()) } else { Err(changed_meanwhile(name)) };
         }
         let (folder, pointer) = self.locate(name)?;

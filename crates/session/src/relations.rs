@@ -173,12 +173,14 @@ impl Session {
         let origin = Origin::Catalog(catalog.to_owned());
         let tables = self.catalog.outside().attached(catalog)?.tables_in(namespaces).await?;
         let common = self.own_relations(|name| is_in_every_database(&name.schema)).await?;
-        let views = self.catalog.views().into_iter().filter(|view| view.origin == origin);
-        let names: BTreeSet<_> = views.map(|view| (view.schema, view.name)).chain(tables).collect();
+        let kept_here = self.catalog.views().into_iter().chain(self.catalog.attached_replacement().cloned());
+        let kept_here = kept_here.filter(|name| name.origin == origin).map(|name| (name.schema, name.name));
+        let names: BTreeSet<_> = kept_here.chain(tables).collect();
         let names = names
             .into_iter()
             .map(|(schema, name)| TableRef { origin: origin.clone(), ..TableRef::current(schema, name) });
         Ok(names
+            .filter(|name| self.catalog.contains(name) || !self.catalog.hides_attached(name))
             .filter(|name| self.catalog.may_see(name))
             .map(|name| self.listed(name))
             .chain(common)

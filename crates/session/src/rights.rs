@@ -159,6 +159,9 @@ impl Session {
             (ObjectKind::Schema | ObjectKind::AllRelationsInSchema, _) => return Err(missing("schema")),
             (ObjectKind::Relation, _) if self.catalog.outside().catalog_of(&self.resolve(name)).is_ok() => {
                 let name = self.resolve(name);
+                if self.catalog.hides_attached(&name) && !self.catalog.contains(&name) {
+                    return Err(ErrorKind::UndefinedTable.with(missing("relation").message));
+                }
                 self.catalog.outside().catalog_of(&name)?.settle_renames_to(&name).await?;
                 vec![Object::relation(&name)]
             }
@@ -323,7 +326,7 @@ impl Session {
             if self.reader_for(view.as_ref()).is_some_and(reads_all) || !checked.insert(name) {
                 continue;
             }
-            if self.catalog.outside().attached(catalog)?.uuid_of(name).await? != Some(table.uuid()) {
+            if self.catalog.uuid_of_attached(name).await? != Some(table.uuid()) {
                 return Err(ErrorKind::Conflict.with(format!("{name} was dropped or replaced meanwhile")));
             }
         }

@@ -78,7 +78,7 @@ impl Transaction {
     /// Call it before a table gives up its name. Its rights then hold for no other table, even if we get no further.
     /// The UUID also tells [`Self::complete_rename`] that they have yet to replace those on the `new` name.
     /// Returns whether either name has any.
-    async fn tie_rights(&self, table: &Object, uuid: Uuid, new: Option<&Object>) -> Result<bool> {
+    pub(super) async fn tie_rights(&self, table: &Object, uuid: Uuid, new: Option<&Object>) -> Result<bool> {
         let mut are_tied = false;
         self.commit_apart(|apart| {
             let has_rights = |name: &Object| apart.acl(name) != apart.acl(name).without_rights();
@@ -152,7 +152,7 @@ impl Transaction {
         .await
     }
 
-    fn move_attached_rights(&mut self, old: &Object, new: &Object, uuid: Uuid) -> Result<()> {
+    pub(super) fn move_attached_rights(&mut self, old: &Object, new: &Object, uuid: Uuid) -> Result<()> {
         self.set_vacancy(new, None)?;
         // Nobody granted these rights on the new name, so they must not hold for a later table that has it.
         let rights = if uuid.is_nil() { Acl::default() } else { Acl { uuid: Some(uuid), ..self.acl(old) } };
@@ -161,7 +161,10 @@ impl Transaction {
     }
 
     /// For what follows from a change that the other catalog has made. It commits even if the user has gone since.
-    async fn commit_consequence(&self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+    pub(super) async fn commit_consequence(
+        &self,
+        change: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         let unchecked = Catalog::of(&self.catalog.shared).transaction();
         let commit = unchecked.commit_apart(|apart| {
             apart.actor.clone_from(&self.actor);

@@ -4,11 +4,12 @@
 //! that has an [`Actor`] checks each change that is made through it, so no statement or protocol can forget to.
 //! A right on a catalog or a schema holds for all that is in it, now or later.
 //!
-//! This file has the checks. `acl` defines the lists, and `grants` and `attached` change them.
+//! This file has the checks. `acl` defines the lists, and `grants`, `attached` and `pending` change them.
 
 mod acl;
 mod attached;
 mod grants;
+mod pending;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -14,6 +14,7 @@ use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, FileSet, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_storage::clock::Reading;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde_json::Value;
 
@@ -250,11 +251,16 @@ impl Transaction {
         if let Some(open) = self.open.upgrade().filter(|open| open.name == *name && open.is_changed()) {
             return Box::pin(open.preview()).await.map(Some);
         }
+        let pending =
+            self.pending_table(name).filter(|_| name.version.is_none()).map(|pending| &pending.open);
+        let Some(name) = &self.committed_name(name) else {
+            return OptionFuture::from(pending.map(|open| Box::pin(open.preview()))).await.transpose();
+        };
         let table = self.pin_once(name, is_administrator, time_zone).await?;
-        if let Some(pending) = self.pending_table(name).filter(|_| name.version.is_none()) {
-            pending.open.check_began_from(table.as_deref())?;
-            if pending.open.is_changed() {
-                return Box::pin(pending.open.preview()).await.map(Some);
+        if let Some(open) = pending {
+            open.check_began_from(table.as_deref())?;
+            if open.is_changed() {
+                return Box::pin(open.preview()).await.map(Some);
             }
         }
         if let (Origin::Catalog(_), Some(table)) = (&name.origin, &table) {
@@ -360,6 +366,7 @@ impl Transaction {
 
     /// The part of [`Self::note_read`] for attached tables.
     pub(crate) fn note_attached_read(&self, name: &TableRef) {
+        let Some(name) = &self.committed_name(name) else { return };
         let Some(snapshot) = self.pinned_snapshot(name) else { return };
         let table = TableRef { version: None, ..name.clone() };
         self.note_branches_read(name, table.clone(), snapshot);

@@ -1,5 +1,5 @@
-//! Statements that change an attached catalog. Those here commit by themselves, and [`super::attached_drafts`] has
-//! those that wait for the end of their block.
+//! Statements that change an attached catalog. Those here commit by themselves. [`super::attached_drafts`] has those
+//! that wait for the end of their block, and [`super::attached_names`] those that create, drop and rename.
 //!
 //! A statement that changes a table's rows or columns opens the table, and then runs the same code as at home.
 
@@ -10,16 +10,14 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
 use crossdock_storage::with_outage_patience;
 use datafusion_common::ScalarValue;
-use uuid::Uuid;
 
 use super::alter::new_name_in;
 use super::attached_views::is_for_a_view;
-use super::declarations::renumbered;
 use super::write::{Insertion, run_for_files, writing};
-use super::{definition, rewritten_by, simple_name, unsupported};
+use super::{rewritten_by, simple_name, unsupported};
 use crate::canceller::unless;
 use crate::query::OUTAGE_PATIENCE;
-use crate::{Outcome, Session, Statement, keep_column_histories};
+use crate::{Outcome, Session, Statement};
 
 impl Session {
     /// The table that a statement changes in an attached catalog. For a schema there, its name is empty.
@@ -71,7 +69,7 @@ impl Session {
         self.catalog.check_watched_tables()?;
         let table = Object::relation(name);
         unless(self.interruption(), self.catalog.forget_rights_if_schema_replaced(name)).await?;
-        if self.catalog.apart().contains(name) || is_for_a_view(statement) {
+        if self.catalog.has_attached_view(name) || is_for_a_view(statement) {
             return Box::pin(self.change_attached_view(statement, name)).await;
         }
         match statement.syntax() {
@@ -79,29 +77,28 @@ impl Session {
             Some(ast::Statement::CreateSchema { .. }) => self.catalog.require_creation(&table.parent()),
             _ => unless(self.interruption(), self.require_on_attached(statement, name)).await,
         }?;
+        Box::pin(self.change_attached_by_syntax(statement, name, parameters)).await
+    }
+
+    async fn change_attached_by_syntax(
+        &mut self,
+        statement: &Statement,
+        name: &TableRef,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
+        use ast::Statement as Sql;
         let catalog = self.catalog.outside().catalog_of(name)?;
         let tag = match statement.syntax() {
-            Some(ast::Statement::Insert(insert)) if !insert.overwrite && insert.on.is_none() => {
+            Some(Sql::Insert(insert)) if !insert.overwrite && insert.on.is_none() => {
                 if self.defers_changes_to(name).await? {
                     return Box::pin(self.insert_into_draft(statement, insert, name, parameters)).await;
                 }
                 format!("INSERT 0 {}", self.insert_attached(statement, insert, &catalog, parameters).await?)
             }
-            Some(ast::Statement::CreateTable(create)) if !create.or_replace && !create.temporary => {
-                let outcome = self.create_attached(statement, create, &catalog, name, parameters).await;
-                if let Ok((uuid, _)) = outcome {
-                    let owned = match uuid.is_nil() {
-                        true => Err(ErrorKind::Unsupported.with("the catalog gave it no UUID to know it by")),
-                        false => self.catalog.own_attached(&table, Some(uuid)).await,
-                    };
-                    self.warnings.extend(warning_of_no_owner(owned, &table));
-                }
-                match self.unless_it_exists(create.if_not_exists, outcome)? {
-                    Some((_, rows)) if create.query.is_some() => format!("SELECT {rows}"),
-                    _ => "CREATE TABLE".into(),
-                }
+            Some(Sql::CreateTable(create)) if !create.or_replace && !create.temporary => {
+                return self.create_attached_table(statement, create, name, parameters).await;
             }
-            Some(ast::Statement::CreateSchema {
+            Some(Sql::CreateSchema {
                 if_not_exists,
                 or_replace: false,
                 with: None,
@@ -114,13 +111,7 @@ impl Session {
                     commit_unless(self.interruption(), self.create_attached_schema(&catalog, name)).await;
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE SCHEMA".into())?
             }
-            // The table has been found missing, and one that has appeared since is not this user's to drop.
-            Some(ast::Statement::Drop { if_exists: true, .. })
-                if !self.catalog.may(Privilege::Alter, &table) =>
-            {
-                return Outcome::done("DROP TABLE");
-            }
-            Some(ast::Statement::Drop {
+            Some(Sql::Drop {
                 if_exists,
                 cascade,
                 restrict,
@@ -129,54 +120,35 @@ impl Session {
                 table: None,
                 ..
             }) => {
-                let interruption = self.interruption();
-                let prepare = async {
-                    // A table that the catalog cannot load may still be dropped.
-                    if catalog.uuid_of(name).await != Ok(None) {
-                        self.keep_views_of(&[table.to_string()], *cascade, *restrict).await?;
-                    }
-                    self.keep_histories_of_attached(name).await
-                };
-                unless(interruption, prepare).await?;
-                match commit_unless(self.interruption(), Box::pin(self.catalog.drop_attached(name))).await {
-                    Err(error) if *if_exists && error.kind == ErrorKind::UndefinedTable => {
-                        self.catalog.check_rights_again()?;
-                        self.catalog.forget_attached(name, None).await?
-                    }
-                    outcome => outcome?,
-                }
-                self.catalog.discard_pending_rights(&table);
-                "DROP TABLE".into()
+                return self.drop_attached_table(name, *if_exists, *cascade, *restrict).await;
             }
             Some(
-                ast::Statement::Insert(ast::Insert { overwrite: false, .. })
-                | ast::Statement::CreateTable(_)
-                | ast::Statement::CreateSchema { .. }
-                | ast::Statement::Drop { .. },
+                Sql::Insert(ast::Insert { overwrite: false, .. })
+                | Sql::CreateTable(_)
+                | Sql::CreateSchema { .. }
+                | Sql::Drop { .. },
             ) => return Err(unsupported("in another catalog, this form of the statement")),
-            Some(ast::Statement::AlterTable(alter))
-                if alter.if_exists && !self.has_attached_table(name).await? =>
-            {
+            Some(Sql::AlterTable(alter)) if alter.if_exists && !self.has_attached_table(name).await? => {
                 return Outcome::done("ALTER TABLE");
             }
-            Some(ast::Statement::Truncate(truncate))
-                if truncate.if_exists && !self.has_attached_table(name).await? =>
-            {
+            Some(Sql::Truncate(truncate)) if truncate.if_exists && !self.has_attached_table(name).await? => {
                 return Outcome::done("TRUNCATE TABLE");
             }
-            Some(ast::Statement::AlterTable(alter)) if let Some(new_name) = new_name_in(alter) => {
+            Some(Sql::AlterTable(alter)) if let Some(new_name) = new_name_in(alter) => {
                 let new_name = TableRef { name: simple_name(new_name)?, ..name.clone() };
-                self.catalog.check_has_no_draft(name)?;
-                unless(self.interruption(), self.keep_histories_of_attached(name)).await?;
-                commit_unless(self.interruption(), Box::pin(self.catalog.rename_attached(name, &new_name)))
-                    .await?;
-                "ALTER TABLE".into()
+                return self.rename_attached_table(name, &new_name).await;
             }
             _ if self.defers_changes_to(name).await? => {
                 return Box::pin(self.change_draft(statement, name, parameters)).await;
             }
             _ => Box::pin(self.change_attached_table(statement, name, parameters)).await?,
         };
+        self.changed_attached(tag)
+    }
+
+    /// Ends a statement that has committed by itself.
+    pub(super) fn changed_attached(&mut self, tag: impl Into<String>) -> Result<Outcome> {
+        let tag = tag.into();
         tracing::info!(user = %self.user.name, change = tag, "changed another catalog");
         self.changed(tag)
     }
@@ -241,42 +213,13 @@ impl Session {
         self.send_commit(statement, name, write, count).await.map(|()| tag)
     }
 
-    /// Loading another party's table is dear, so this does nothing unless a view reads it.
-    async fn keep_histories_of_attached(&self, name: &TableRef) -> Result<()> {
-        let table = Object::relation(name).to_string();
-        let views = self.catalog.views_of_all_users().await?;
-        if !views.iter().any(|view| view.environment.placements.contains_key(&table)) {
-            return Ok(());
-        }
-        let mut apart = self.catalog.outside().transaction();
-        keep_column_histories(&mut apart, std::slice::from_ref(name)).await?;
-        apart.commit().await
-    }
-
-    /// An administrator gains nothing by owning a schema, so theirs goes by its name alone.
-    async fn create_attached_schema(&mut self, catalog: &AttachedCatalog, name: &TableRef) -> Result<()> {
-        let schema = Object::relation(name).parent();
-        let mark = catalog.create_namespace(&name.schema, !self.is_administrator()).await?;
-        let own = async {
-            if mark.is_some() && catalog.uuid_of_namespace(&name.schema).await? != mark {
-                return Err(
-                    ErrorKind::Unsupported.with("the catalog did not keep the property by which we know it")
-                );
-            }
-            self.catalog.own_attached(&schema, mark).await
-        };
-        let warning = warning_of_no_owner(own.await, &schema);
-        self.warnings.extend(warning);
-        Ok(())
-    }
-
     /// A right on the table alone may be left from an earlier one that another engine has replaced.
     async fn require_on_attached(&self, statement: &Statement, name: &TableRef) -> Result<()> {
         let table = Object::relation(name);
         let is_on_table_alone =
             |privilege| self.catalog.may(privilege, &table) && !self.catalog.may(privilege, &table.parent());
         if Privilege::ALL.into_iter().any(is_on_table_alone)
-            && let Some(found) = self.catalog.outside().catalog_of(name)?.uuid_of(name).await?
+            && let Some(found) = self.catalog.uuid_of_attached(name).await?
         {
             self.catalog.forget_rights_if_replaced(name, found).await?;
         }
@@ -324,54 +267,9 @@ impl Session {
         self.fill(handle, target, &given, query, pinned).await
     }
 
-    /// Returns the new table's UUID, and the number of its rows. Another table may have its name by then.
-    async fn create_attached(
-        &mut self,
-        statement: &Statement,
-        create: &ast::CreateTable,
-        catalog: &AttachedCatalog,
-        name: &TableRef,
-        parameters: Vec<ScalarValue>,
-    ) -> Result<(Uuid, u64)> {
-        let mut columns = self.declared_columns(create).await?;
-        if create.query.is_none() {
-            let definition = self.table_definition(create, &name.name, columns).await?;
-            // Some catalogs are given an empty table at once, with no commit to follow.
-            if !self.is_administrator() && !self.has_attached_table(name).await? {
-                self.catalog.note_placer(&Object::relation(name)).await?;
-            }
-            let begin = Box::pin(catalog.begin_creation(name, &definition, false, renumbered));
-            let (uuid, append) = commit_unless(self.interruption(), begin).await?;
-            if let Some(append) = append {
-                append.table().add_written_files(Vec::new()).await?;
-                return Ok((uuid, self.commit_write(statement, name, append, 0).await?));
-            }
-            self.catalog.note_creation(name, uuid);
-            return Ok((uuid, 0));
-        }
-        let (handle, _deadline) = self.begin_query(statement)?;
-        let plan = handle.attend(async {
-            let declared = (!columns.is_empty())
-                .then(|| columns.iter().map(|column| column.sql_type.assignment()).collect());
-            let (bound, pinned) = self.bind(&handle, statement, parameters, declared).await?;
-            if columns.is_empty() {
-                columns = definition::derived_columns(&bound);
-            }
-            let given: Vec<_> = (0..columns.len()).collect();
-            let definition = self.table_definition(create, &name.name, columns).await?;
-            let (uuid, append) = catalog.begin_creation(name, &definition, true, renumbered).await?;
-            let append =
-                append.ok_or_else(|| ErrorKind::Internal.with("a table was created before its rows"))?;
-            Ok((uuid, append, given, bound.query, pinned))
-        });
-        let (uuid, append, given, query, pinned) = plan.await?;
-        let rows = self.fill(handle, append.table(), &given, query, pinned).await?;
-        Ok((uuid, self.commit_write(statement, name, append, rows).await?))
-    }
-
     /// Has the workers write the query's rows, adds them to the draft of `target`, and returns their number. `given` has
     /// the position in the table of each of the query's columns.
-    async fn fill(
+    pub(super) async fn fill(
         &mut self,
         handle: QueryHandle,
         target: &OpenTable,
@@ -391,7 +289,7 @@ impl Session {
     }
 
     /// Commits an insert, or a new table. Returns the number of rows.
-    async fn commit_write(
+    pub(super) async fn commit_write(
         &self,
         statement: &Statement,
         name: &TableRef,
@@ -439,9 +337,4 @@ impl Session {
         self.catalog.note_attached_write(name, write);
         Ok(())
     }
-}
-
-/// The other catalog has the object by now, so its statement must not fail.
-fn warning_of_no_owner(owned: Result<()>, object: &Object) -> Option<String> {
-    owned.err().map(|error| format!("{object} was created, but has no owner: {}", error.message))
 }

@@ -1,7 +1,7 @@
 //! Views whose names lie in an attached catalog. The cluster keeps them, by the same code as its own.
 //!
-//! They share their names with tables, whose changes cannot wait for a `COMMIT`. So a change to such a view commits by
-//! itself too, and a table can take its name in the next statement.
+//! They share their names with tables. So, as for a table, `CREATE` and `RENAME` commit by themselves, unless the block
+//! has already changed what one of their names means. Every other change waits for the end of its block.
 
 use crossdock_catalog::{Object, Privilege};
 use crossdock_plan::TableRef;
@@ -48,7 +48,7 @@ impl Session {
                 return Outcome::done("CREATE TABLE");
             }
             Some(CreateView(create)) => {
-                let is_taken = self.catalog.apart().contains(name);
+                let is_taken = self.catalog.has_attached_view(name);
                 let free = if is_taken { Ok(()) } else { self.check_no_table_has(name).await };
                 if self.unless_it_exists(create.if_not_exists, free)?.is_none() {
                     return Outcome::done("CREATE VIEW");
@@ -56,7 +56,7 @@ impl Session {
             }
             syntax => {
                 self.require_to_alter_attached(name).await?;
-                if !self.catalog.apart().contains(name) && self.has_attached_table(name).await? {
+                if !self.catalog.has_attached_view(name) && self.has_attached_table(name).await? {
                     return Err(wrong_kind(name, ObjectType::Table, ObjectType::View));
                 }
                 if new_name.is_none() && !matches!(syntax, Some(Drop { .. } | Comment { .. })) {
@@ -64,20 +64,29 @@ impl Session {
                 }
             }
         }
-        if let Some(new_name) = new_name {
+        let new_name =
+            new_name.map(simple_name).transpose()?.map(|new| TableRef { name: new, ..name.clone() });
+        if let Some(new_name) = &new_name {
             self.catalog.check_rights_can_follow(name)?;
-            self.check_no_table_has(&TableRef { name: simple_name(new_name)?, ..name.clone() }).await?;
+            self.check_no_table_has(new_name).await?;
         }
+        let takes_a_name = new_name.is_some()
+            || matches!(statement.syntax(), Some(CreateView(_))) && !self.catalog.has_attached_view(name);
+        let is_pending = |name| self.catalog.has_changed_view(name) || self.catalog.has_freed(name);
+        if self.block.is_some() && (!takes_a_name || new_name.iter().chain([name]).any(is_pending)) {
+            self.catalog.catch_up_on_attached_views();
+            return self.change(statement, Vec::new()).await;
+        }
+        self.change_view_apart(statement).await
+    }
+
+    async fn change_view_apart(&mut self, statement: &Statement) -> Result<Outcome> {
         self.permit_change()?;
         let mut session = self.session_apart()?;
         session.catalog = self.catalog.apart();
         session.canceller = self.canceller();
-        let is_drop = matches!(statement.syntax(), Some(Drop { .. })) && session.catalog.contains(name);
         let outcome = session.change(statement, Vec::new()).await?;
         self.warnings.append(&mut session.warnings);
-        if is_drop {
-            self.catalog.discard_pending_rights(&Object::relation(name));
-        }
         self.catalog.catch_up_on_attached_views();
         if let Outcome::Done(tag) = outcome { self.changed(tag) } else { Ok(outcome) }
     }
@@ -87,14 +96,13 @@ impl Session {
         let relation = Object::relation(name);
         let Err(refusal) = self.catalog.require(Privilege::Alter, &relation) else { return Ok(()) };
         let is_known_to_be_missing = self.catalog.may(Privilege::Create, &relation.parent())
-            && !self.catalog.apart().contains(name)
+            && !self.catalog.has_attached_view(name)
             && !self.has_attached_table(name).await?;
         if is_known_to_be_missing { Ok(()) } else { Err(refusal) }
     }
 
     pub(super) async fn has_attached_table(&self, name: &TableRef) -> Result<bool> {
-        let catalog = self.catalog.outside().catalog_of(name)?;
-        Ok(unless(self.interruption(), catalog.uuid_of(name)).await?.is_some())
+        Ok(unless(self.interruption(), self.catalog.uuid_of_attached(name)).await?.is_some())
     }
 
     /// Fails unless the user may give a view this name, its schema exists, and no table has it.
@@ -106,10 +114,13 @@ impl Session {
                 ErrorKind::UndefinedObject.with(format!("schema \"{}\" does not exist", relation.parent()))
             );
         }
-        if self.has_attached_table(name).await? { Err(already_exists(name)) } else { Ok(()) }
+        if self.has_attached_table(name).await? {
+            return Err(already_exists(name));
+        }
+        self.catalog.check_is_not_moving(name)
     }
 }
 
-fn already_exists(name: &TableRef) -> crossdock_protocol::Error {
+pub(super) fn already_exists(name: &TableRef) -> crossdock_protocol::Error {
     ErrorKind::AlreadyExists.with(format!("\"{name}\" already exists"))
 }

@@ -4,6 +4,7 @@
 mod alter;
 mod attached;
 mod attached_drafts;
+mod attached_names;
 mod attached_views;
 mod changes;
 pub(crate) mod declarations;

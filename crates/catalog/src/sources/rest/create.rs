@@ -64,6 +64,29 @@ impl AttachedCatalog {
             Staged::Created(uuid) => self.undo_creation(name, uuid).await.map(|()| None)?,
             Staged::Refused => None,
         };
+        let append = self.begin_filling(name, definition, staged, renumber).await?;
+        Ok((append.table.uuid(), Some(append)))
+    }
+
+    /// As [`Self::begin_creation`], for a `name` that another table keeps until just before the commit.
+    pub async fn begin_replacement(
+        &self,
+        name: &TableRef,
+        definition: &TableDefinition,
+        renumber: fn(&Properties, &[i32]) -> Properties,
+    ) -> Result<AttachedWrite> {
+        check_properties(&definition.properties)?;
+        self.begin_filling(name, definition, None, renumber).await
+    }
+
+    /// A table that has not been `staged` is made under a temporary name.
+    async fn begin_filling(
+        &self,
+        name: &TableRef,
+        definition: &TableDefinition,
+        staged: Option<Loaded>,
+        renumber: fn(&Properties, &[i32]) -> Properties,
+    ) -> Result<AttachedWrite> {
         let staging = Staging::new(&self.shared)?;
         let (target, loaded, creation) = match staged {
             Some(staged) => (name.clone(), staged, Creation::Staged),
@@ -77,6 +100,7 @@ impl AttachedCatalog {
                         ..Leftovers::default()
                     })
                     .await?;
+                let layout = definition.to_metadata(String::new())?;
                 // Nobody else knows this name, so a table that has it is ours, whatever the answer was.
                 let loaded = match self.create(&temporary, &layout, false).await {
                     Ok(loaded) => loaded,
@@ -115,8 +139,7 @@ impl AttachedCatalog {
             }
             properties.insert(OWN_ORDER.to_owned(), created.default_sort_order_id().to_string());
         }
-        let append = AttachedWrite::begin(self, target, loaded, creation, properties, staging).await?;
-        Ok((created.uuid(), Some(append)))
+        AttachedWrite::begin(self, target, loaded, creation, properties, staging).await
     }
 
     /// Drops a table that has appeared without its rows, unless another engine has written to it.

@@ -26,6 +26,48 @@ const RENAMING_PREFIX: &str = "crossdock_renaming_";
 /// A rename that is answered with 409 or 500 is sent again after each of these. Then the answer counts as a refusal.
 const RENAME_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];
 
+/// How a table has given up its name.
+pub(super) enum Freed {
+    Aside(Box<TableAside>),
+    /// The catalog would not set it aside, so it has been dropped or renamed already.
+    ByName(Staging),
+}
+
+/// A table under its temporary name, which holds what was read of it. If this is dropped, the cleaner gives the name back.
+pub(super) struct TableAside {
+    catalog: AttachedCatalog,
+    staging: Staging,
+    pub name: TableRef,
+    pub aside: TableRef,
+    pub uuid: Uuid,
+    new_name: Option<TableRef>,
+}
+
+impl TableAside {
+    /// Drops or renames the table. Statements that want its old name wait until the result is dropped.
+    pub async fn finish(self) -> Result<Staging> {
+        let Self { catalog, staging, name, aside, uuid, new_name } = self;
+        match catalog.last_step(&aside, uuid, new_name.as_ref()).await {
+            // The table is also gone from there if a successor has given its name back.
+            Ok(()) if new_name.is_none() => catalog.confirm_epoch().await.map_err(in_doubt)?,
+            Ok(()) => {}
+            Err(failure) => return Err(catalog.put_back_after(failure, &aside, &name).await),
+        }
+        Ok(staging)
+    }
+
+    /// For a transaction that has partly committed. The rest follows even if its user has lost their rights since.
+    pub fn see_through(&mut self) {
+        self.catalog.requester = None;
+    }
+
+    pub async fn put_back(self) {
+        if let Err(error) = self.catalog.give_name_back(&self.aside, &self.name).await {
+            tracing::warn!(%error, table = %self.aside, "cannot give a table its name back yet");
+        }
+    }
+}
+
 impl AttachedCatalog {
     /// Gives a table the `new_name`, or else drops it. Fails with `Conflict` if it has changed since it was `read`, and
     /// with `UndefinedTable` only if it has gone for good. Statements that want its old name wait until the result is dropped.
@@ -36,6 +78,20 @@ impl AttachedCatalog {
         read: Option<&BranchesRead>,
         new_name: Option<&TableRef>,
     ) -> Result<Staging> {
+        match self.put_aside(name, uuid, read, new_name).await? {
+            Freed::Aside(table) => table.finish().await,
+            Freed::ByName(staging) => Ok(staging),
+        }
+    }
+
+    /// The part of [`Self::drop_or_rename`] that can be undone, if the table has been `read`.
+    pub(super) async fn put_aside(
+        &self,
+        name: &TableRef,
+        uuid: Uuid,
+        read: Option<&BranchesRead>,
+        new_name: Option<&TableRef>,
+    ) -> Result<Freed> {
         self.check_unchanged(name, name, read).await?;
         let staging = Staging::new(&self.shared)?;
         let prefix = if new_name.is_some() { RENAMING_PREFIX } else { DROPPING_PREFIX };
@@ -74,7 +130,7 @@ impl AttachedCatalog {
                 }
                 // The name is also free if a rename that seemed to fail has landed since.
                 if self.uuid_under(&aside).await != Ok(Some(uuid)) {
-                    return Ok(staging);
+                    return Ok(Freed::ByName(staging));
                 }
             }
             Ok(Err(refusal)) => {
@@ -90,13 +146,14 @@ impl AttachedCatalog {
             self.give_name_back(&aside, name).await.map_err(stays_aside)?;
             return Err(failure);
         }
-        match self.last_step(&aside, uuid, new_name).await {
-            // The table is also gone from there if a successor has given its name back.
-            Ok(()) if new_name.is_none() => self.confirm_epoch().await.map_err(in_doubt)?,
-            Ok(()) => {}
-            Err(failure) => return Err(self.put_back_after(failure, &aside, name).await),
-        }
-        Ok(staging)
+        Ok(Freed::Aside(Box::new(TableAside {
+            catalog: self.clone(),
+            staging,
+            name: name.clone(),
+            aside,
+            uuid,
+            new_name: new_name.cloned(),
+        })))
     }
 
     /// The inner error means that the catalog does not rename this table.
@@ -140,7 +197,7 @@ impl AttachedCatalog {
     }
 
     /// For a table that was read as `name`, and now has the `present_name`.
-    async fn check_unchanged(
+    pub(crate) async fn check_unchanged(
         &self,
         name: &TableRef,
         present_name: &TableRef,

@@ -1,22 +1,45 @@
 //! Commits a transaction that has changes [pending](super::pending) in attached catalogs.
 //!
-//! No commit spans two catalogs. So all that can be checked is checked first, and the step that is likeliest to conflict
-//! comes next. A failure after that step is no `Conflict`, since running the transaction again would repeat it.
+//! No commit spans two catalogs, so the steps go from those that can be undone to those that destroy:
+//!
+//! 1. All that can be checked beforehand is checked, and each table that is to lose its name is set aside.
+//! 2. The draft is committed, and its table takes its name. This is the step that is likeliest to conflict.
+//! 3. The cluster's own changes are committed.
+//! 4. The tables that are aside are dropped.
+//!
+//! After a failure, those that are still aside get their names back. Once a step has landed, no failure is a `Conflict`,
+//! since running the transaction again would repeat that step.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::with_outage_patience;
+use tokio::sync::OwnedRwLockReadGuard;
+use uuid::Uuid;
 
 use super::AttachedWrite;
-use super::pending::PendingAttached;
+use super::drop::{Freed, TableAside};
+use super::pending::{PendingAttached, Replacement};
 use crate::interruption::{commit_unless, note_sent};
-use crate::{Transaction, may_have_landed};
+use crate::names::changed_meanwhile;
+use crate::sources::staging::Staging;
+use crate::{Object, Transaction, may_have_landed};
 
+#[derive(Default)]
 struct Commit {
+    /// The draft's write, until it has landed.
     write: Option<AttachedWrite>,
-    outage_patience: Duration,
+    /// The name that the draft's table is to take, and the table's UUID.
+    replacement: Option<(TableRef, Uuid, Replacement)>,
+    drops: Vec<(TableRef, Uuid)>,
+    /// The tables that are aside to be dropped, and the one that is aside to be renamed.
+    dropping: Vec<TableAside>,
+    renaming: Option<TableAside>,
+    namespace_locks: Vec<OwnedRwLockReadGuard<()>>,
+    /// Says what has committed so far.
+    landed: Vec<String>,
 }
 
 impl Transaction {
@@ -32,41 +55,146 @@ impl Transaction {
         }
         self.release_snapshot();
         self.check_one_catalog(None)?;
-        let PendingAttached { table } = std::mem::take(&mut Arc::make_mut(&mut self.changes).attached);
-        let write = table.and_then(|table| {
-            let write = table.write.lock().take()?;
-            write.table.keep(table.open.draft());
-            Some(write)
-        });
-        let mut commit = Commit { write, outage_patience };
-        let outcome = commit_unless(interruption, Box::pin(commit.run(self))).await;
-        outcome.map_err(|failure| {
-            commit.write.into_iter().fold(failure, |failure, write| write.give_up(failure))
-        })
+        let mut commit = Commit::of(std::mem::take(&mut Arc::make_mut(&mut self.changes).attached));
+        match commit_unless(interruption, Box::pin(commit.run(self, outage_patience))).await {
+            Ok(()) => Ok(()),
+            Err(failure) => Err(Box::pin(commit.give_up(failure)).await),
+        }
     }
 }
 
 impl Commit {
-    async fn run(&mut self, transaction: &mut Transaction) -> Result<()> {
+    fn of(PendingAttached { table, drops }: PendingAttached) -> Self {
+        let Some(table) = table else { return Self { drops, ..Self::default() } };
+        let write = table.write.lock().take().inspect(|write| write.table.keep(table.open.draft()));
+        let replacement = table.replacement.map(|how| (table.open.name.clone(), table.open.uuid(), how));
+        Self { write, replacement, drops, ..Self::default() }
+    }
+
+    async fn run(&mut self, transaction: &mut Transaction, outage_patience: Duration) -> Result<()> {
+        self.check(transaction).await?;
+        self.set_aside(transaction).await?;
+        with_outage_patience(outage_patience, self.commit_draft()).await?;
+        self.commit_at_home(transaction).await?;
+        self.drop_tables(transaction).await
+    }
+
+    async fn check(&mut self, transaction: &Transaction) -> Result<()> {
         if let Some(write) = &mut self.write {
+            write.check_still_attached(&transaction.catalog)?;
             transaction.forget_rights_if_replaced(&write.table.name, write.table.uuid()).await?;
             transaction.guard_rows_read(write)?;
-            transaction.check_changes_still_apply()?;
-            transaction.check_watched_tables()?;
-            transaction.check_rights_again()?;
-            with_outage_patience(self.outage_patience, Box::pin(write.commit(0))).await?;
         }
-        note_sent();
-        self.write = None;
-        transaction.commit().await.map_err(partly_committed)
+        transaction.check_changes_still_apply()?;
+        transaction.check_watched_tables()?;
+        transaction.check_rights_again()?;
+        match &self.replacement {
+            Some((name, ..)) => transaction.note_placer(&Object::relation(name)).await,
+            None => Ok(()),
+        }
     }
-}
 
-fn partly_committed(error: Error) -> Error {
-    if may_have_landed(&error) {
-        return error;
+    /// A commit waits for others that have set a table aside. So all take their tables in one order.
+    async fn set_aside(&mut self, transaction: &Transaction) -> Result<()> {
+        let drops = self.drops.iter().map(|(name, uuid)| (name, *uuid, None));
+        let rename =
+            self.replacement.iter().filter_map(|(to, uuid, how)| Some((how.from.as_ref()?, *uuid, Some(to))));
+        let mut tables = Vec::new();
+        for (name, uuid, new_name) in drops.chain(rename).collect::<Vec<_>>() {
+            let catalog = transaction.catalog.catalog_of(name)?;
+            catalog.settle_renames_to(name).await?;
+            tables.push((catalog.lock_key(&name.schema), catalog, name, uuid, new_name));
+        }
+        tables.sort_by_cached_key(|(namespace, _, name, ..)| (namespace.clone(), name.name.clone()));
+        for namespace in tables.chunk_by(|left, right| left.0 == right.0).collect::<Vec<_>>() {
+            let (_, catalog, name, ..) = &namespace[0];
+            self.namespace_locks.push(catalog.begin_freeing(name).await);
+        }
+        for (_, catalog, name, uuid, new_name) in tables {
+            catalog.settle_earlier_holders(name).await?;
+            if catalog.uuid_of(name).await? != Some(uuid) {
+                return Err(changed_meanwhile(name));
+            }
+            let read = transaction.branches_read(name, uuid).unwrap_or_default();
+            match catalog.put_aside(name, uuid, Some(&read), new_name).await {
+                Ok(Freed::Aside(table)) if new_name.is_some() => self.renaming = Some(*table),
+                Ok(Freed::Aside(table)) => self.dropping.push(*table),
+                Ok(Freed::ByName(_)) => unreachable!("a table that has been read is never dropped by name"),
+                Err(error) if error.kind == ErrorKind::UndefinedTable => return Err(changed_meanwhile(name)),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
-    ErrorKind::Io
-        .with(format!("only a part of the transaction has committed: {}", error.message))
-        .with_hint("Its change to the attached table has committed. Run only the other statements again.")
+
+    async fn commit_draft(&mut self) -> Result<()> {
+        let Some(write) = &mut self.write else { return Ok(()) };
+        let name = write.table.name.clone();
+        if let Some(table) = &self.renaming {
+            write.table = Arc::new(write.table.copy_as(&table.aside));
+        }
+        Box::pin(write.commit(0)).await?;
+        let has_landed = write.snapshot_after_commit().is_some();
+        self.write = None;
+        if has_landed {
+            self.note_landed(format!("the change of {name}"));
+        }
+        Ok(())
+    }
+
+    async fn commit_at_home(&mut self, transaction: &mut Transaction) -> Result<()> {
+        let mut renamed = None;
+        if let Some(table) = self.renaming.take() {
+            let step = format!("the rename of {}", table.name);
+            renamed = Some(table.finish().await?);
+            self.note_landed(step);
+        }
+        let rights = self.replacement.as_ref().map(|(name, _, how)| transaction.take_rights_on(name, how));
+        let has_changes = transaction.clone().take_lasting_changes().is_some();
+        let outcome = transaction.commit().await;
+        if has_changes && outcome.is_ok() {
+            self.note_landed("the changes in the cluster's own catalog".into());
+        }
+        if let Some(((name, uuid, how), rights)) = self.replacement.as_ref().zip(rights) {
+            transaction.give_rights_to(name, *uuid, how, rights).await?;
+        }
+        renamed.into_iter().for_each(Staging::complete);
+        outcome
+    }
+
+    async fn drop_tables(&mut self, transaction: &Transaction) -> Result<()> {
+        while let Some(mut table) = self.dropping.pop() {
+            if !self.landed.is_empty() {
+                table.see_through();
+            }
+            let (name, uuid) = (table.name.clone(), table.uuid);
+            let staging = table.finish().await?;
+            self.note_landed(format!("the drop of {name}"));
+            let is_replaced = self.replacement.as_ref().is_some_and(|(replaced, ..)| *replaced == name);
+            if !is_replaced && !transaction.contains(&name) {
+                transaction.forget_attached(&name, Some(uuid)).await?;
+            }
+            staging.complete();
+        }
+        Ok(())
+    }
+
+    fn note_landed(&mut self, step: String) {
+        note_sent();
+        self.landed.push(step);
+    }
+
+    /// Returns what the client is to be told.
+    async fn give_up(self, failure: Error) -> Error {
+        let failure = self.write.into_iter().fold(failure, |failure, write| write.give_up(failure));
+        for table in self.dropping.into_iter().chain(self.renaming) {
+            table.put_back().await;
+        }
+        if self.landed.is_empty() || may_have_landed(&failure) {
+            return failure;
+        }
+        ErrorKind::Io
+            .with(format!("only a part of the transaction has committed: {}", failure.message))
+            .with_hint(format!("That part is {}. Run only the rest again.", self.landed.join(", and ")))
+    }
 }

@@ -79,7 +79,7 @@ impl AttachedCatalog {
         self.shared.renames.lock_shared(&self.lock_key(&name.schema)).await
     }
 
-    fn lock_key(&self, namespace: &str) -> String {
+    pub(super) fn lock_key(&self, namespace: &str) -> String {
         format!("{} {namespace}", self.client.url)
     }
 

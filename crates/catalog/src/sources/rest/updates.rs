@@ -111,7 +111,7 @@ fn change_sort_order(
     });
 }
 
-pub(super) fn requirements_of(table: &TableMetadata) -> Vec<TableRequirement> {
+fn requirements_of(table: &TableMetadata) -> Vec<TableRequirement> {
     vec![
         TableRequirement::UuidMatch { uuid: table.uuid() },
         TableRequirement::RefSnapshotIdMatch {

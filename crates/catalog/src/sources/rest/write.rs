@@ -21,13 +21,13 @@ use crate::continuity::{CommitReceipt, Milestone, Receipt, StatementScope};
 use crate::draft::Draft;
 use crate::layout::{built, changing};
 use crate::manifest_writer::added_entries;
-use crate::metadata;
-use crate::names::{missing, quoted};
+use crate::names::{changed_meanwhile, missing, quoted};
 use crate::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
 use crate::sources::job_traces;
 use crate::sources::pins::Moment;
 use crate::sources::staging::{Leftovers, Staging};
 use crate::sources::write_traces::WriteStart;
+use crate::{Catalog, metadata};
 
 /// If it is dropped before it has tried to commit, its files are deleted.
 pub struct AttachedWrite {
@@ -167,6 +167,12 @@ impl AttachedWrite {
 
     pub fn table(&self) -> &OpenTable {
         &self.table
+    }
+
+    /// A block may stay open for long, and its write must not outlast the catalog's attachment.
+    pub(super) fn check_still_attached(&self, catalog: &Catalog) -> Result<()> {
+        let is_same = catalog.catalog_of(&self.table.name)?.client.url == self.catalog.client.url;
+        if is_same { Ok(()) } else { Err(changed_meanwhile(&self.table.name)) }
     }
 
     /// `count` is that of the statement's command tag. If this fails or is dropped, call [`Self::give_up`].

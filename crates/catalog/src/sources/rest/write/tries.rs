@@ -22,7 +22,7 @@ use crate::metadata;
 use crate::names::{already_exists, missing, quoted};
 use crate::sources::rest::create::unconfirmed;
 use crate::sources::rest::passed_names;
-use crate::sources::rest::updates::{alteration, creation_of, marker_of, marking, requirements_of};
+use crate::sources::rest::updates::{alteration, creation_of, marker_of, marking};
 use crate::sources::staging::{delete_all, file_name};
 
 /// How long a commit is tried again while other writers come first, or the catalog does not answer.
@@ -151,19 +151,17 @@ impl AttachedWrite {
         base: &TableMetadata,
     ) -> Result<(Try, Vec<TableRequirement>, Vec<TableUpdate>)> {
         let draft = self.table.draft();
+        // A table under a temporary name has no other writer, and gets its properties from this commit.
+        let planned = if let Creation::Renamed(_) = self.creation { &self.table.base } else { base };
         if draft.only_appends() {
-            self.table.check_still_fits(&draft, base)?;
+            self.table.check_still_fits(&draft, planned)?;
         } else {
-            self.table.validate(&draft, base, self.needs_same_rows)?;
+            self.table.validate(&draft, planned, self.needs_same_rows)?;
         }
-        let layout = draft.layout_on(base.clone())?;
+        let layout = draft.layout_on(planned.clone())?;
         let (mut requirements, mut updates) = match self.creation {
-            Creation::None => alteration(base, &layout)?,
+            Creation::None | Creation::Renamed(_) => alteration(base, &layout)?,
             Creation::Staged => (vec![TableRequirement::NotExist], creation_of(base)),
-            Creation::Renamed(_) => (
-                requirements_of(base),
-                vec![TableUpdate::SetProperties { updates: self.table.base.properties().clone() }],
-            ),
         };
         for unmoved in passed_names::check(&self.table.files, base, &layout).await? {
             if matches!(self.creation, Creation::None) && !requirements.contains(&unmoved) {
