@@ -80,15 +80,15 @@ class Scene:
         """Like the two methods after it, this calls `between` after it has begun and before it commits."""
         with self.lake.cluster.connect() as connection:
             connection.execute("BEGIN")
-            if not self.is_at_home:
-                self.lake.catalog.once(is_commit, lambda _: between())
-            try:
-                connection.execute(sql)
-            finally:
-                self.lake.catalog.rules.clear()
+            connection.execute(sql)
             if self.is_at_home:
                 between()
-            connection.execute("COMMIT")
+            else:
+                self.lake.catalog.once(is_commit, lambda _: between())
+            try:
+                connection.execute("COMMIT")
+            finally:
+                self.lake.catalog.rules.clear()
 
     def job(self, insert, between):
         gate = f"gate_{self.name}_{next(self.ids)}"

@@ -9,6 +9,7 @@ from harness.clients import new_user
 from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, lose_the_answer
 from psycopg import errors
+from test_attached_drops import is_drop, is_rename, names
 
 T = "lake.sales.t"
 REFILL = f"DELETE FROM {T} WHERE n = 1; INSERT INTO {T} VALUES (7); ALTER TABLE {T} ADD COLUMN note text; INSERT INTO {T} VALUES (8, 'x')"
@@ -26,12 +27,8 @@ def numbers(session, name=T):
     return [n for n, in session.execute(f"SELECT n FROM {name} ORDER BY n")]
 
 
-def names(lake):
-    return sorted(name for _, name in lake.theirs.list_tables("sales"))
-
-
 def state_of(lake):
-    return names(lake), lake.theirs.load_table("sales.t").metadata, lake.their_numbers()
+    return names(lake), lake.theirs.load_table("sales.t").metadata, lake.their_numbers("sales.u")
 
 
 def files_of(lake):
@@ -59,12 +56,17 @@ def crash(lake, _):
 
 ENDINGS = {"rollback": lambda _, session: session.execute("ROLLBACK"), "error": fail_a_statement, "cancel": cancel_a_query,
            "disconnection": lambda _, session: session.close(), "crash": crash}
-BLOCKS = {"refill": REFILL}
+BLOCKS = {
+    "refill": REFILL,
+    "drop and create": f"DROP TABLE {T}; CREATE TABLE {T} (n bigint); INSERT INTO {T} VALUES (2), (7), (8)",
+    "drop and rename": f"INSERT INTO lake.sales.u VALUES (8); DROP TABLE {T}; ALTER TABLE lake.sales.u RENAME TO t",
+}
 
 
 @pytest.mark.parametrize("ending", ENDINGS)
 @pytest.mark.parametrize("block", BLOCKS)
 def test_a_block_that_does_not_commit_leaves_the_table_as_it_was(lake, session, block, ending):
+    lake.make([2, 7], "sales.u")
     before, files = state_of(lake), files_of(lake)
     session.execute(f"BEGIN; {BLOCKS[block]}")
     assert numbers(session) == [2, 7, 8] and files_of(lake) > files
@@ -77,6 +79,18 @@ def test_a_block_that_does_not_commit_leaves_the_table_as_it_was(lake, session, 
 def test_statements_that_are_sent_together_are_undone_together(lake, session):
     assert isinstance(error_of(lake.cluster, f"TRUNCATE {T}; INSERT INTO {T} VALUES (1 / 0)"), errors.DivisionByZero)
     assert lake.their_numbers() == [1, 2]
+
+
+@pytest.mark.parametrize("meanwhile", [[], [4]])
+def test_a_refill_that_is_refused_leaves_the_rows(lake, session, meanwhile):
+    session.execute("BEGIN")
+    lake.append([3])
+    session.execute(f"TRUNCATE {T}")
+    for number in meanwhile:
+        lake.append([number])
+    with pytest.raises((errors.SerializationFailure, errors.FeatureNotSupported)):
+        session.execute(f"INSERT INTO {T} SELECT * FROM {T} FOR TIMESTAMP AS OF now(); COMMIT")
+    assert lake.their_numbers() == [1, 2, 3, *meanwhile]
 
 
 def test_rows_and_columns_are_sent_as_one_commit(lake, session):
@@ -182,10 +196,19 @@ def test_a_block_does_not_commit_after_its_right_was_revoked(lake, session):
     assert lake.their_numbers() == [1, 2]
 
 
+def test_a_block_does_not_commit_to_a_catalog_that_was_detached(lake, session):
+    session.execute(f"BEGIN; TRUNCATE {T}")
+    lake.cluster.query("DROP CATALOG lake")
+    with pytest.raises(psycopg.Error, match="lake"):
+        session.execute("COMMIT")
+    assert lake.their_numbers() == [1, 2]
+
+
 def test_a_second_table_is_refused_in_either_order(lake, session):
     lake.make([5], "sales.u")
     lake.cluster.query("CREATE TABLE own AS SELECT 6 AS n")
-    others = ["DELETE FROM lake.sales.u", "INSERT INTO own VALUES (1)", "DELETE FROM own", "DROP TABLE own", "CREATE TABLE new (n int)"]
+    others = ["DELETE FROM lake.sales.u", "INSERT INTO own VALUES (1)", "DELETE FROM own", "DROP TABLE own", "CREATE TABLE new (n int)",
+              "DROP TABLE lake.sales.u; CREATE TABLE lake.sales.u (n int)"]
     for other in others:
         for first, second in (f"TRUNCATE {T}", other), (other, f"INSERT INTO {T} VALUES (3)"):
             session.execute(f"BEGIN; {first}")
@@ -207,3 +230,106 @@ def test_temporary_tables_grants_and_the_blocks_own_new_tables_go_with_a_draft(l
                         ALTER TABLE lake.sales.made RENAME TO u; COMMENT ON TABLE lake.sales.u IS 'new'; GRANT SELECT ON {T} TO {name}; COMMIT""")
     with lake.cluster.connect(name, password) as reader:
         assert (numbers(reader), lake.their_numbers("sales.u"), numbers(session, "fresh")) == ([7], [9], [7])
+
+
+def test_a_block_that_fails_has_dropped_no_table(lake, session):
+    with pytest.raises(errors.DivisionByZero):
+        session.execute(f"BEGIN; DROP TABLE {T}; CREATE TABLE {T} AS SELECT 1 / 0 AS n")
+    assert lake.our_numbers() == [1, 2]
+    session.execute("ROLLBACK")
+    wait_until(lambda: names(lake) == ["t"], "the new table to be dropped")
+
+
+def test_only_its_own_block_misses_a_dropped_table(lake, session):
+    listed = "SELECT count(*) FROM information_schema.tables WHERE table_schema = 'sales'"
+    with closing(lake.cluster.connect(dbname="lake")) as inside:
+        inside.execute("BEGIN; SAVEPOINT a; DROP TABLE sales.t; DROP TABLE IF EXISTS sales.t; SAVEPOINT b")
+        assert inside.execute(listed).fetchall() == [(0,)] and numbers(session) == [1, 2]
+        for use in "TABLE {}", "INSERT INTO {} VALUES (3)", "DELETE FROM {}", "DROP TABLE {}", "ALTER TABLE {} RENAME TO u", "GRANT SELECT ON {} TO public":
+            with pytest.raises(errors.UndefinedTable):
+                inside.execute(use.format("sales.t"))
+            inside.execute("ROLLBACK TO b")
+        inside.execute("ROLLBACK TO a")
+        assert inside.execute(listed).fetchall() == [(1,)] and numbers(inside) == [1, 2]
+        inside.execute("COMMIT")
+        assert names(lake) == ["t"]
+        inside.execute("BEGIN; DELETE FROM sales.t; DROP TABLE sales.t; COMMIT")
+    assert names(lake) == []
+
+
+def test_no_table_is_dropped_if_one_has_a_row_that_was_not_copied(lake, session):
+    lake.make([5], "sales.a")
+    session.execute(f"BEGIN; CREATE TABLE copied AS TABLE {T} UNION ALL TABLE lake.sales.a; DROP TABLE {T}; DROP TABLE lake.sales.a")
+    lake.append([3])
+    with pytest.raises(errors.SerializationFailure):
+        session.execute("COMMIT")
+    assert (names(lake), lake.their_numbers()) == (["a", "t"], [1, 2, 3]) and error_of(lake.cluster, "TABLE copied")
+
+
+def test_a_table_is_not_dropped_unless_its_copy_commits(lake, session):
+    session.execute(f"BEGIN; CREATE TABLE copied AS TABLE {T}; DROP TABLE {T}")
+    lake.catalog.once(is_rename, lambda _: lake.cluster.query("CREATE TABLE copied (n int)") and None)
+    with pytest.raises(errors.SerializationFailure):
+        session.execute("COMMIT")
+    assert (names(lake), lake.their_numbers()) == (["t"], [1, 2])
+
+
+def test_the_commit_spares_a_table_that_has_taken_the_dropped_ones_name(lake, session):
+    session.execute(f"BEGIN; DROP TABLE {T}")
+    lake.theirs.drop_table("sales.t")
+    lake.make([3])
+    with pytest.raises(errors.SerializationFailure):
+        session.execute("COMMIT")
+    assert (names(lake), lake.their_numbers()) == (["t"], [3])
+
+
+@pytest.mark.parametrize("block", ["drop and create", "drop and rename"])
+def test_a_crash_during_the_commit_gives_the_names_back(lake, session, block):
+    lake.make([2, 7], "sales.u")
+    before, is_dead = state_of(lake), threading.Event()
+    lake.catalog.once(is_commit, lambda _: kill_coordinator(lake.cluster, is_dead) or (503, {}, b"{}"))
+    with pytest.raises(psycopg.OperationalError):
+        session.execute(f"BEGIN; {BLOCKS[block]}; COMMIT")
+    assert is_dead.wait(60) and "t" not in names(lake)
+    lake.cluster.restore()
+    wait_until(lambda: names(lake) == ["t", "u"], "the tables to get their names back")
+    assert state_of(lake) == before and lake.their_numbers() == [1, 2]
+
+
+def test_a_drop_that_fails_last_says_what_has_committed(lake, session):
+    lake.make([5], "sales.u")
+    lake.catalog.once(is_drop, lambda _: (403, {}, b"{}"))
+    with pytest.raises(errors.IoError, match=r"(?s)only a part.*change of lake\.sales\.u"):
+        session.execute(f"BEGIN; INSERT INTO lake.sales.u TABLE {T}; DROP TABLE {T}; COMMIT")
+    assert (lake.their_numbers(), lake.their_numbers("sales.u")) == ([1, 2], [1, 2, 5])
+
+
+@pytest.mark.parametrize("making", [f"DROP TABLE {T}; CREATE TABLE {T} AS SELECT 7::bigint AS n",
+                                    f"CREATE TABLE lake.sales.u AS SELECT 7::bigint AS n; DROP TABLE {T}; ALTER TABLE lake.sales.u RENAME TO t"],
+                         ids=["create", "rename"])
+def test_a_replacement_has_its_own_rights_and_all_the_blocks_changes(lake, session, making):
+    owner, old_reader, new_reader = (new_user(lake.cluster, "none") for _ in range(3))
+    session.execute(f"GRANT CREATE ON SCHEMA lake.sales TO {owner[0]}; GRANT ALTER ON {T} TO {owner[0]}; GRANT SELECT ON {T} TO {old_reader[0]}")
+    changes = f"ALTER TABLE {T} ADD note varchar(3); INSERT INTO {T} VALUES (8, 'x'); UPDATE {T} SET n = n + 1; GRANT SELECT ON {T} TO {new_reader[0]}"
+    with lake.cluster.connect(*owner) as maker, lake.cluster.connect(*old_reader) as old, lake.cluster.connect(*new_reader) as new:
+        maker.execute(f"BEGIN; {making}; {changes}")
+        assert (numbers(maker), numbers(old)) == ([8, 9], [1, 2])
+        maker.execute("COMMIT")
+        assert numbers(maker) == numbers(new) == lake.their_numbers() == [8, 9] and names(lake) == ["t"]
+        with pytest.raises(errors.InsufficientPrivilege):
+            numbers(old)
+        with pytest.raises(errors.StringDataRightTruncation):
+            maker.execute(f"INSERT INTO {T} VALUES (1, 'long')")
+
+
+@pytest.mark.parametrize("change", ["DROP VIEW {v}", "CREATE OR REPLACE VIEW {v} AS SELECT 7 AS n", "DROP VIEW {v}; CREATE TABLE {v} AS SELECT 7 AS n",
+                                    f"DROP TABLE {T}; CREATE VIEW {T} AS SELECT 7 AS n"])
+def test_views_are_dropped_and_replaced_only_by_the_commit(lake, session, change):
+    view = "lake.sales.v"
+    session.execute(f"CREATE VIEW {view} AS TABLE {T}")
+    session.execute(f"BEGIN; {change.format(v=view)}")
+    assert lake.our_numbers(view) == [1, 2]
+    session.execute("ROLLBACK")
+    assert lake.our_numbers(view) == [1, 2]
+    session.execute(f"BEGIN; {change.format(v=view)}; COMMIT")
+    assert error_of(lake.cluster, f"TABLE {view}") if change == "DROP VIEW {v}" else lake.our_numbers(view) == [7]

@@ -98,7 +98,7 @@ def test_two_upserts_do_not_both_insert_a_key(lake):
     merge = "MERGE INTO {}.sales.t t USING (VALUES (2)) s(n) ON t.n = s.n WHEN NOT MATCHED THEN INSERT VALUES (s.n)"
     statuses = before_the_commit(lake, lambda: lake.cluster.query(merge.format("direct")))
     with lake.cluster.connect() as connection, pytest.raises(psycopg.errors.SerializationFailure):
-        connection.execute("BEGIN; " + merge.format("lake"))
+        connection.execute(f"BEGIN; {merge.format('lake')}; COMMIT")
     assert statuses == [409] and lake.their_numbers() == [1, 2]
 
 
@@ -145,10 +145,10 @@ def test_a_job_changes_rows_there(lake):
 def test_a_transaction_sees_its_own_changes_and_removes_no_row_that_it_has_not_copied(lake):
     lake.make([1, 2])
     with lake.cluster.connect() as connection:
-        connection.execute("""BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE lake.sales.t SET n = n * 10; ALTER TABLE lake.sales.t ADD m int;
-                              ALTER TABLE lake.sales.t RENAME TO u; UPDATE lake.sales.u SET m = 1 WHERE n = 10""")
+        connection.execute("""BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE lake.sales.t; ALTER TABLE lake.sales.t RENAME TO u;
+                              UPDATE lake.sales.u SET n = n * 10; ALTER TABLE lake.sales.u ADD m int; UPDATE lake.sales.u SET m = 1 WHERE n = 10""")
         assert connection.execute("SELECT * FROM lake.sales.u ORDER BY n").fetchall() == [(10, 1), (20, None)]
-        connection.execute("COMMIT; BEGIN; CREATE TABLE copied AS TABLE lake.sales.u")
+        connection.execute("COMMIT; BEGIN; CREATE TEMP TABLE copied AS TABLE lake.sales.u")
         lake.append([3], "sales.u")
         with pytest.raises(psycopg.errors.SerializationFailure):
             connection.execute("TRUNCATE lake.sales.u")
@@ -252,7 +252,7 @@ def test_a_table_that_was_copied_keeps_its_name_and_rows_once_another_has_writte
         name = f"sales.t{number}"
         lake.make([1], name)
         with lake.cluster.connect() as connection:
-            connection.execute(f"BEGIN; CREATE TABLE copied AS TABLE lake.{name}; " + before.format(f"lake.{name}"))
+            connection.execute(f"BEGIN; CREATE TEMP TABLE copied AS TABLE lake.{name}; " + before.format(f"lake.{name}"))
             present = f"{name}_old" if before else name
             lake.append([2], present)
             with pytest.raises(psycopg.Error, match="meanwhile"):

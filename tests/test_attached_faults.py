@@ -17,7 +17,7 @@ from harness.clients import new_user
 from harness.clock import ShiftedClock
 from harness.s3 import CREDENTIALS
 from lake.catalogs import KEYS
-from lake.parties import Lake, Place, admits_doubt, conflict_after_a_commit, error_of, kill_coordinator, refuse_staging
+from lake.parties import Lake, Place, admits_doubt, error_of, kill_coordinator, refuse_staging
 from lake.proxy import Proxy, is_commit, lose_the_answer, s3_error
 from pyiceberg.exceptions import CommitFailedException
 from pyiceberg.schema import Schema
@@ -666,9 +666,8 @@ def test_repeatable_read_holds_for_an_attached_table_and_shows_its_own_inserts(l
         lake.append([3])
         assert numbers() == numbers() == [1, 2]
         connection.execute("INSERT INTO lake.sales.t VALUES (4)")
-        with conflict_after_a_commit():
-            numbers()
-        connection.close()
+        assert numbers() == [1, 2, 4]
+        connection.execute("COMMIT")
     with lake.cluster.connect() as connection:
         assert numbers() == [1, 2, 3, 4]
         connection.execute("BEGIN")
@@ -700,7 +699,7 @@ def test_repeatable_read_sees_attached_tables_as_they_were_at_the_first_statemen
         assert [numbers("appended"), numbers("written"), numbers("empty")] == [[1], [0, 1], []]
         connection.execute("SAVEPOINT s")
         for name in "expired", "again", "again_empty", "replaced", "emptied":
-            with conflict_after_a_commit():
+            with pytest.raises(psycopg.errors.SerializationFailure):
                 numbers(name)
             connection.execute("ROLLBACK TO s")
         connection.execute("COMMIT")

@@ -43,7 +43,7 @@ def test_a_catalog_that_cannot_rename_can_still_drop(lake):
     lake.make([1])
     lake.catalog.always(is_rename, lambda _: (404, {}, b'{"error": {"message": "no route", "type": "NotFoundException"}}'))
     with pytest.raises(psycopg.errors.FeatureNotSupported), closing(lake.cluster.connect()) as connection:
-        connection.execute("BEGIN; TABLE lake.sales.t; DROP TABLE IF EXISTS lake.sales.t")
+        connection.execute("BEGIN; TABLE lake.sales.t; DROP TABLE IF EXISTS lake.sales.t; COMMIT")
     lake.cluster.query("DROP TABLE IF EXISTS lake.sales.t")
     assert names(lake) == []
 
@@ -208,7 +208,7 @@ def test_several_sessions_can_drop_a_table_if_it_exists(lake):
 def test_a_table_whose_rename_always_fails_is_dropped_unless_it_was_read(lake, status):
     lake.make([1])
     lake.catalog.always(is_rename, lambda _: refusal(status))
-    assert error_of(lake.cluster, f"BEGIN; TABLE lake.sales.t; {DROP}")
+    assert error_of(lake.cluster, f"BEGIN; TABLE lake.sales.t; {DROP}; COMMIT")
     assert names(lake) == ["t"]
     lake.cluster.query(DROP)
     assert names(lake) == []

@@ -12,7 +12,7 @@ from harness.tap import cluster_behind_a_tap
 REBUILDS = {
     "overwrite": "INSERT OVERWRITE {t} SELECT * FROM {t} FOR {version}",
     "drop": "CREATE TABLE copied AS SELECT * FROM {t} FOR {version}; DROP TABLE {t}",
-    "truncate": "SELECT count(*) FROM {t}; CREATE TABLE copied AS SELECT * FROM {t} FOR {version}; TRUNCATE {t}",
+    "truncate": "SELECT count(*) FROM {t}; CREATE TEMP TABLE copied AS SELECT * FROM {t} FOR {version}; TRUNCATE {t}",
 }
 DELETIONS = ["TRUNCATE {}", "DELETE FROM {}", "DELETE FROM {} WHERE true", "DELETE FROM {0} WHERE n = 1; DELETE FROM {0} WHERE n % 2 = 0"]
 
@@ -68,7 +68,7 @@ def test_a_read_through_a_second_attachment_counts(start_cluster, ending):
     for name in "first", "second":
         cluster.query(f"CREATE CATALOG {name} '{home.http_url}/iceberg' WITH (user = 'admin', password = '{home.password}')")
     with closing(cluster.connect()) as connection:
-        connection.execute("BEGIN; CREATE TABLE copied AS SELECT * FROM second.public.t")
+        connection.execute("BEGIN; CREATE TEMP TABLE copied AS SELECT * FROM second.public.t")
         home.query("INSERT INTO t VALUES (2)")
         with pytest.raises(psycopg.errors.SerializationFailure):
             connection.execute(ending)
@@ -84,10 +84,7 @@ def test_a_rebuild_that_empties_the_table_first_notices_a_write(table, emptying)
         table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
         with pytest.raises(psycopg.Error) as failure:
             connection.execute(rebuild)
-    assert failure.value.sqlstate == ("40001" if table.name == "t" else "25001")
-    if table.name != "t":
-        version = failure.value.diag.message_hint.split(" FOR ")[1].rstrip(".")
-        table.cluster.query(REBUILDS["overwrite"].format(t=table.name, version=version))
+    assert failure.value.sqlstate == "40001"
     assert table.numbers() == [1, 2]
     let_time_pass(table.cluster)
     with closing(table.cluster.connect()) as connection:
@@ -126,24 +123,18 @@ def refill(condition="true"):
 
 
 def refused():
-    return pytest.raises((psycopg.errors.SerializationFailure, psycopg.errors.ActiveSqlTransaction))
-
-
-def source_after(failure, table):
-    """Where the rows are after a refused refill. A deletion from an attached table has committed, so the error names a version."""
-    return "t" if table.name == "t" else f"{table.name} FOR {failure.value.diag.message_hint.split(' FOR ')[1].rstrip('.')}"
+    return pytest.raises(psycopg.errors.SerializationFailure)
 
 
 @pytest.mark.parametrize("deletion", [*DELETIONS, "DELETE FROM {} WHERE n > 1"])
 def test_a_refill_that_is_refused_loses_no_row(lake, table, deletion):
     with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
         run(deletion)
-        with refused() as failure:
+        with refused():
             run(refill())
-    source = source_after(failure, table)
-    assert lake.our_numbers(source) == [1, 2]
+    assert table.numbers() == [1, 2]
     with transaction_before(table, "SELECT 1") as run:
-        run("TRUNCATE {0}; " + (refill() if source == "t" else "INSERT INTO {0} SELECT * FROM " + source) + "; COMMIT")
+        run("TRUNCATE {0}; " + refill() + "; COMMIT")
     assert table.numbers() == [1, 2]
 
 
@@ -165,17 +156,16 @@ def test_a_refill_that_is_refused_takes_no_later_write_with_it(lake, table, writ
     with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
         run("TRUNCATE {}")
         (run if writer == "itself" else lake.cluster.query)("INSERT INTO lake.sales.t VALUES (3)")
-        with refused() as failure:
+        with refused():
             run(refill())
-    assert table.numbers() == [3]
-    assert lake.our_numbers(source_after(failure, table)) == [1, 2]
+    assert table.numbers() == ([1, 2] if writer == "itself" else [1, 2, 3])
 
 
 def test_a_refill_brings_back_no_row_that_was_deleted_meanwhile(lake, table):
     table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
-    with transaction_before(table, "DELETE FROM {} WHERE n = 2") as run, refused() as failure:
+    with transaction_before(table, "DELETE FROM {} WHERE n = 2") as run, refused():
         run("DELETE FROM {0} WHERE n > 0; " + refill())
-    assert 2 not in table.numbers() and lake.our_numbers(source_after(failure, table)) == [1]
+    assert table.numbers() == [1]
 
 
 @pytest.mark.parametrize("rebuild", ["CREATE TEMP TABLE copied AS SELECT * FROM {0} FOR TIMESTAMP AS OF now(); DELETE FROM {0}",
@@ -195,6 +185,7 @@ def test_a_concurrent_row_is_known_after_the_transaction_has_moved_it(table, mov
             run("DELETE FROM {0} WHERE n > 1; " + refill("n > 1"))
 
 
+@pytest.mark.parametrize("table", ["t"], indirect=True)
 def test_older_rows_of_a_busy_table_can_be_repaired(table):
     with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
         for later in 3, 4:

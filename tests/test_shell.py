@@ -91,7 +91,7 @@ def test_a_script_fails_if_its_reader_leaves_before_its_last_statement(cluster, 
 
 
 def test_a_script_that_leaves_a_transaction_open_fails_and_warnings_are_shown(cluster, url, numbers):
-    done = cluster.command("sql", "--url", url, f"BEGIN; INSERT INTO {numbers} VALUES (6); CREATE ROLE {numbers}")
+    done = cluster.command("sql", "--url", url, f"BEGIN; INSERT INTO {numbers} VALUES (6); DROP CREDENTIAL IF EXISTS {numbers}")
     assert done.returncode == 1 and "warning:" in done.stderr and "rolled back" in done.stderr
     assert count(cluster, numbers) == 5
 

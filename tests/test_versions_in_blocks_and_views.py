@@ -12,38 +12,44 @@ def table(cluster, request):
     return name
 
 
+@pytest.mark.parametrize("call", ["rollback_to_version({}, 1)", "expire_versions({}, 1)"])
+def test_a_procedure_that_cannot_be_undone_is_refused_after_begin(cluster, table, call):
+    with cluster.connect() as session:
+        session.execute("BEGIN")
+        with pytest.raises(psycopg.errors.ActiveSqlTransaction, match="autocommit"):
+            session.execute(f"CALL {call.format(table)}")
+        session.execute("ROLLBACK")
+    assert cluster.query(f"SELECT (SELECT sum(n) FROM {table}), (SELECT sum(n) FROM {table} FOR VERSION AS OF 1)") == [(3, 1)]
+
+
 def test_for_update_protects_a_rollback(cluster, table):
     with cluster.connect() as session:
-        session.execute(f"BEGIN; SELECT * FROM {table} FOR UPDATE")
-        cluster.query(f"INSERT INTO {table} VALUES (3)")
-        with pytest.raises(psycopg.errors.SerializationFailure):
+        with pytest.raises(psycopg.errors.SerializationFailure), session.pipeline():
+            session.execute(f"SELECT * FROM {table} FOR UPDATE").fetchall()
+            cluster.query(f"INSERT INTO {table} VALUES (3)")
             session.execute(f"CALL rollback_to_version({table}, 1)")
         assert cluster.query(f"SELECT n FROM {table} ORDER BY n") == [(1,), (2,), (3,)]
-        session.execute(f"ROLLBACK; BEGIN; SELECT * FROM {table} FOR UPDATE; CALL rollback_to_version({table}, 1); COMMIT")
+        session.execute(f"SELECT * FROM {table} FOR UPDATE; CALL rollback_to_version({table}, 1)")
 
 
 @pytest.mark.parametrize("use", ["TABLE {}", "DELETE FROM {} WHERE n = 1", "CREATE TEMP TABLE copied AS TABLE {}"])
 def test_a_snapshot_that_lacks_its_own_rollback_is_not_read(cluster, table, use):
     with cluster.connect() as session:
-        session.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; CALL rollback_to_version({table}, 1)")
         with pytest.raises(psycopg.errors.FeatureNotSupported, match="older than its rollback"):
-            session.execute(use.format(table))
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="had already committed"):
-            session.execute("ROLLBACK")
+            session.execute(f"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; CALL rollback_to_version({table}, 1); {use.format(table)}")
         assert session.execute(f"TABLE {table}").fetchall() == [(1,)]
 
 
 def test_a_transaction_does_not_conflict_with_its_own_rollback(cluster, table):
-    with cluster.connect() as session:
-        session.execute(f"BEGIN; SELECT * FROM {table} FOR UPDATE; CALL rollback_to_version({table}, 1)")
-        session.execute(f"CALL rollback_to_version({table}, 2); CALL expire_versions({table}, 1); COMMIT")
+    cluster.query(f"""SELECT * FROM {table} FOR UPDATE; CALL rollback_to_version({table}, 1);
+                      CALL rollback_to_version({table}, 2); CALL expire_versions({table}, 1)""")
     assert cluster.query(f"SELECT n FROM {table} ORDER BY n") == [(1,), (2,)]
 
 
 def test_read_committed_sees_its_own_rollback(cluster, table):
     with cluster.connect() as session:
-        session.execute(f"BEGIN; CALL rollback_to_version({table}, 1)")
-        assert session.execute(f"TABLE {table}").fetchall() == [(1,)]
+        results = session.execute(f"CALL rollback_to_version({table}, 1); TABLE {table}")
+        assert results.nextset() and results.fetchall() == [(1,)]
 
 
 @pytest.mark.parametrize("moment", ["timestamp '{}'", "'{}'::timestamp + interval '0 s'", "'{}'", "'now'", "('now')"])

@@ -64,4 +64,6 @@ def test_incremental_models_snapshots_and_docs(request, dbt_program, tmp_path, d
     assert nodes["model.depot.as_view"]["metadata"]["comment"] == "What's on its way"
     assert nodes["model.depot.as_table"]["columns"]["id"]["comment"] == "Its number"
     assert nodes["model.depot.by_widening"]["columns"]["status"]["type"] == "character varying(9)"
+    dbt("build", "--full-refresh")
+    assert rows("parcels") == rows("as_view") == rows("by_merge") == rows("by_append") == now
     cluster.query("DROP SCHEMA IF EXISTS dbt CASCADE")

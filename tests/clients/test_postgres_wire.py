@@ -301,12 +301,12 @@ def test_transactions_promise_no_more_than_they_give(connection):
         connection.execute("BEGIN READ ONLY; CREATE USER in_a_block")
     warnings = []
     connection.add_notice_handler(lambda notice: warnings.append(notice.message_primary))
-    connection.execute("ROLLBACK; BEGIN; CREATE USER in_a_block")
+    connection.execute("ROLLBACK; BEGIN; CREATE CREDENTIAL in_a_block WITH (access_key_id = 'a', secret_access_key = 'b')")
     assert warnings == ["this statement has committed by itself, and ROLLBACK will not undo it"]
     with pytest.raises(errors.FeatureNotSupported, match="cannot roll back"):
         connection.execute("ROLLBACK")
     assert connection.info.transaction_status == TransactionStatus.IDLE
-    connection.execute("DROP USER in_a_block")
+    connection.execute("DROP CREDENTIAL in_a_block")
 
 
 def test_settings(cluster):

@@ -86,10 +86,3 @@ def test_a_filter_on_partitions_shortens_the_listing_of_a_folder_whose_columns_a
     assert bucket.cluster.value(f"SELECT sum(n) FROM '{bucket.events}' WHERE year = 2026 AND day = 17") == FILES_A_DAY
     listed_files = len(bucket.objects.keys() & listed)
     assert listed_files < len(bucket.objects) / 2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change to an attached table commits by itself")
-def test_a_failed_transaction_leaves_an_attached_table_as_it_was(lake):
-    lake.make([1])
-    error_of(lake.cluster, "BEGIN; DELETE FROM lake.sales.t; INSERT INTO lake.sales.t VALUES (1 / 0); COMMIT")
-    assert lake.their_numbers() == [1]

@@ -16,17 +16,6 @@ def is_open(bug, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=f"{bug} in journal/open-bugs.md")
 
 
-@is_open("k8b")
-@pytest.mark.parametrize("table", ["lake.sales.t"], indirect=True)
-@pytest.mark.parametrize("meanwhile", ["SELECT 1", "INSERT INTO lake.sales.t VALUES (3)"])
-def test_a_refused_refill_leaves_the_rows(table, meanwhile):  # noqa: F811
-    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run, suppress(psycopg.Error):
-        run("TRUNCATE {}")
-        table.cluster.query(meanwhile)
-        run(refill())
-    assert table.numbers()[:2] == [1, 2]
-
-
 @is_open("n1b", raises=psycopg.errors.UndefinedTable)
 def test_a_late_drop_of_a_table_that_could_not_be_loaded_spares_one_that_was_renamed_to_its_name(lake):
     held = []
