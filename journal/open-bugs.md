@@ -149,7 +149,6 @@ expected failure there, or none yet.
 | kn60 | After a coordinator's clock was ahead, Spark cannot expire versions, and times are refused. A clock that jumps expires tokens | Partly fixed. Left: several wrong clocks |
 | kn61 | Statements fail with 57P01 when one of several stores returns old or empty. If the first loses its disk after a withdrawal, only a restore starts the cluster. A result whose client has rows can fail with XX001. Workers' copies are not synced | Open |
 | kn62 | A cancel can overtake its statement, comes after buffered rows, and waits for a paused node. An administrator cannot cancel for others while the first store is away. A cancelled write can be resumed if the workers that recorded that are lost with the coordinator. Leases trust clocks across a suspend | Partly fixed. Left: all but the cancelled read that could be resumed |
-| kn70 | Inside a transaction, changes to attached tables and users, exports and `expire_versions` commit by themselves, so a `DELETE` stays if the `INSERT` after it fails. An erasure that fails after the commit gives only a warning | Open. [A fix was undone](bugs/statements-in-a-block-commit-by-themselves.md) |
 | kn63 | The judge excuses a Flight statement that fails with 28P01 in a handover to a clock that is a day ahead | Fixed |
 | kn64 | A standby had to write after "up to half" of the workers died with the coordinator, and now "under half". The check of promises mends the workers' fault after 10 s if a successor waits | `tests/test_needed_waits.py` demands the wait |
 | kn65 | Tests that a lost worker is given up were replaced by tests of `recover`. Tests of a store's outage now log in beforehand | `tests/test_needed_waits.py` demands the wait |
@@ -249,9 +248,7 @@ Worst first.
 |---|---|---|
 | j1f | A row that cannot be stored fails a later statement, and takes the transaction's other rows with it | Fixed |
 | j2a | A table that is rebuilt from its own version loses a later row | Fixed |
-| k5c | The same if `TRUNCATE` comes first | Partly fixed. The read fails, but an attached table's `TRUNCATE` has committed by then |
 | k8a | The same if `DELETE ... WHERE true` comes first | Fixed, but for n1c |
-| k8b | That refusal leaves an attached table empty, and names the version that has its rows (a regression of k5c's fix) | Open. The fix stays, since the row was lost in silence before |
 | j2b | A late `DROP` in an attached catalog drops the next table of that name | Partly fixed. Left: a table that its catalog cannot rename or load. `test_open_attached.py` |
 | j3b | `--restore-revision` that is left in place gives up later writes (a regression) | Fixed |
 | j3h | A restored job overwrites a newer export if the clock was ahead (with j3i) | Fixed, unless the destination was away at the submission |

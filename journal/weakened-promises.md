@@ -40,7 +40,7 @@ The ids are the review's. Those with B or U are the customer's own.
 | D56 | A dropped connection does not end a job | That is what a job is for. Other statements still end |
 | B11, D36 | A calm query's output stays on two machines, and not in the store | [Saving by risk](saving-by-risk.md). The loss of one machine recomputes nothing that a reader still needs |
 | D18, D19 | Appends that wait together share a version | [Shared commits](shared-commits.md). Each is still all or nothing |
-| D29 | In an attached catalog, each statement commits by itself | Not every catalog has a commit of several tables. Holding back the changes of one table is open, as kn70 |
+| D29 | A transaction changes one attached table, and `CREATE` and `RENAME` there commit by themselves | Not every catalog has a commit of several tables. See [the rule](blocks-destroy-nothing.md) |
 | D20 | There, `executemany` takes one row | It is refused, where it could not be all or nothing |
 | D64 | A user with fewer than four queries passes a full queue | One user's flood locks nobody else out |
 | D84 | `expire_versions` in a block waits for its commit | Expiry cannot be rolled back, and the block's own version must exist first |

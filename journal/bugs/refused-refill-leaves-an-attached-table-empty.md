@@ -16,6 +16,4 @@ A plain query undoes nothing. The error stays 25001, since the transaction may h
 | Add the removed files again, on top of later writes | Another engine's expiry deletes the files that an ancestor snapshot has removed |
 | Copy the rows back | Two rebuilds at once would double them |
 
-**Still open.** The rows stay only in the version that the error names.
-
-**Test.** The expected failures for k8b in `tests/known_issues/test_open_remainders.py`.
+**Fix.** [The deletion waits for `COMMIT`](../blocks-destroy-nothing.md).
