@@ -2,10 +2,11 @@
 import threading
 from contextlib import closing
 
+import adbc_driver_manager
 import psycopg
 import pytest
 from harness import wait_until
-from harness.clients import new_user
+from harness.clients import flight, new_user
 from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, lose_the_answer
 from psycopg import errors
@@ -91,6 +92,14 @@ def test_a_refill_that_is_refused_leaves_the_rows(lake, session, meanwhile):
     with pytest.raises((errors.SerializationFailure, errors.FeatureNotSupported)):
         session.execute(f"INSERT INTO {T} SELECT * FROM {T} FOR TIMESTAMP AS OF now(); COMMIT")
     assert lake.their_numbers() == [1, 2, 3, *meanwhile]
+
+
+def test_a_flight_statements_rows_of_parameters_commit_together(lake, session):
+    with flight(lake.cluster) as connection, connection.cursor() as cursor:
+        with pytest.raises(adbc_driver_manager.Error, match="division by zero"):
+            cursor.executemany(f"INSERT INTO {T} VALUES (12 / $1)", [(4,), (0,)])
+        cursor.executemany(f"INSERT INTO {T} VALUES (12 / $1)", [(3,), (2,)])
+    assert lake.their_numbers() == [1, 2, 4, 6]
 
 
 def test_rows_and_columns_are_sent_as_one_commit(lake, session):
