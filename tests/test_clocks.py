@@ -102,10 +102,9 @@ def with_a_table_dated_tomorrow(start_cluster, folder):
     """The table `t` holds 1, 2 and 2, and the cluster's clocks are right again."""
     clock, cluster = ShiftedClock(folder), start_cluster(workers=1)
     cluster.query("CREATE TABLE t AS SELECT 1::bigint AS n")
-    for node in cluster.coordinator, cluster.workers[0]:
+    for node in cluster.coordinator, cluster.stores[0]:
         node.environment |= clock.environment
-    cluster.workers[0].restart()
-    cluster.restore()
+        node.kill()
     for minutes in 24 * 60, 0:
         clock.move_to(minutes)
         cluster.coordinator.restart()
@@ -113,31 +112,106 @@ def with_a_table_dated_tomorrow(start_cluster, folder):
     return cluster
 
 
-@pytest.mark.parametrize("roles, restarts", [
-    ("coordinator", False), ("coordinator", True), ("store", False), ("store", True), ("coordinator store", False),
-    ("coordinator worker", True)])
-def test_a_clock_that_is_ahead_expires_no_version_early(start_cluster, tmp_path, roles, restarts):
+def start_beside_a_wrong_clock(cluster, clock, minutes):
+    """Starts the coordinator anew. It must wait until the clock is put right."""
+    cluster.coordinator.kill()
+    clock.move_to(minutes)
+    waits = lambda: cluster.coordinator.log().count("first store's agree")
+    before = waits()
+    cluster.coordinator.start()
+    wait_until(lambda: waits() > before, "the coordinator to name both clocks")
+    with pytest.raises(psycopg.OperationalError):
+        cluster.connect(connect_timeout=2)
+    clock.move_to(minutes=0)
+    return cluster.restore()
+
+
+def is_the_present(moment):
+    return abs(moment.timestamp() - time.time()) < 10
+
+
+@pytest.mark.parametrize("roles", ["coordinator", "store", "coordinator store", "coordinator worker"])
+def test_a_clock_that_is_ahead_expires_no_version_early(start_cluster, tmp_path, roles):
     clock, cluster = with_shifted_clock(start_cluster, tmp_path, roles)
     cluster.query("CREATE TABLE t WITH (keep_versions = 1, keep_seconds = 86400) AS SELECT 1 AS n")
     cluster.query("INSERT INTO t VALUES (2)")
     clock.move_to(minutes=5 * 24 * 60)
+    for _ in range(3):
+        cluster.query("INSERT INTO t VALUES (3)")
+    assert cluster.query("SELECT n FROM t FOR VERSION AS OF 1") == [(1,)]
+
+
+@pytest.mark.parametrize("days", [5, -5])
+@pytest.mark.parametrize("roles", ["coordinator", "store", "coordinator worker", "store worker"])
+def test_a_coordinator_does_not_start_beside_a_wrong_clock(start_cluster, tmp_path, roles, days):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, roles)
+    cluster.query("CREATE TABLE t WITH (keep_versions = 1, keep_seconds = 86400) AS SELECT 1 AS n")
+    then = cluster.value("SELECT now()")
+    start_beside_a_wrong_clock(cluster, clock, minutes=days * 24 * 60)
+    for _ in range(3):
+        cluster.query("INSERT INTO t VALUES (2)")
+    assert is_the_present(cluster.value("SELECT max(committed_at) FROM system.table_versions"))
+    assert cluster.query("SELECT n FROM t FOR TIMESTAMP AS OF %s", [then]) == [(1,)]
+
+
+def test_a_coordinator_that_waits_for_its_clock_keeps_out_no_standby(start_cluster, tmp_path):
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(start=False, workers=0, coordinator_options=["--standby"])
+    cluster.coordinator.environment |= clock.environment
+    cluster.restore().coordinator.kill()
+    clock.move_to(minutes=60)
+    cluster.coordinator.start()
+    wait_until(lambda: "first store's agree" in cluster.coordinator.log(), "the coordinator to name both clocks")
+    standby = cluster.add_node("coordinator", list(cluster.coordinator.options))
+    standby.start()
+    wait_until(lambda: "serving clients" in standby.log(), "the other coordinator")
+
+
+@pytest.mark.parametrize("roles, restarts", [("coordinator", False), ("coordinator", True), ("coordinator store", False), ("coordinator store", True)])
+def test_a_small_step_back_misdates_no_version(start_cluster, tmp_path, roles, restarts):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, roles)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    time.sleep(0.01)  # A later write would otherwise inherit a date that is late enough.
+    then = cluster.value("SELECT now()")
+    cluster.query("CREATE SCHEMA later")
+    clock.move_to(minutes=0, seconds=-40)
     if restarts:
         cluster.coordinator.restart()
-    for _ in range(3):
-        cluster.restore().query("INSERT INTO t VALUES (3)")
-    assert cluster.query("SELECT n FROM t FOR VERSION AS OF 1") == [(1,)]
+    cluster.restore().query("INSERT INTO t VALUES (2)")
+    assert cluster.value("SELECT now()") > then
+    assert cluster.value("SELECT count(*) FROM t FOR TIMESTAMP AS OF %s", [then]) == 1
 
 
-@pytest.mark.parametrize("roles", ["coordinator", "coordinator worker"])
-def test_versions_that_were_made_while_the_clock_was_behind_do_not_expire_early(start_cluster, tmp_path, roles):
+def test_a_small_step_ahead_misdates_no_change_of_columns(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator")
+    clock.move_to(minutes=0, seconds=40)
+    for statement in "CREATE TABLE t (n int)", "ALTER TABLE t ADD m int", "INSERT INTO t VALUES (1, 2)":
+        cluster.query(statement)
+    assert cluster.query("SELECT * FROM t FOR TIMESTAMP AS OF now()") == [(1, 2)]
+
+
+def run_job(cluster, name, sql):
+    cluster.query(f"SUBMIT JOB '{name}' AS {sql}")
+    cluster.query(f"WAIT FOR JOB '{name}'")
+
+
+def test_a_job_deletes_no_fresh_row_after_the_coordinators_clock_has_jumped(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator")
+    cluster.query("CREATE TABLE events AS SELECT now() AS at")
+    clock.move_to(minutes=2 * 24 * 60)
+    run_job(cluster, "purge", "DELETE FROM events WHERE at < now() - interval '1 day'")
+    assert cluster.value("SELECT count(*) FROM events") == 1
+
+
+@pytest.mark.parametrize("roles", ["coordinator", "coordinator store"])
+def test_a_jump_forgets_no_jobs_id(start_cluster, tmp_path, roles):
     clock, cluster = with_shifted_clock(start_cluster, tmp_path, roles)
-    for minutes in -5 * 24 * 60, 0:
-        cluster.coordinator.kill()
-        clock.move_to(minutes)
-        cluster.restore().query("CREATE TABLE IF NOT EXISTS t WITH (keep_versions = 1, keep_seconds = 86400) AS SELECT 1 AS n")
-        for _ in range(3):
-            cluster.query("INSERT INTO t VALUES (2)")
-    assert cluster.query("SELECT n FROM t FOR VERSION AS OF 1") == [(1,)]
+    cluster.query("CREATE TABLE payments (n int)")
+    run_job(cluster, "pay", "INSERT INTO payments SELECT 1")
+    clock.move_to(minutes=8 * 24 * 60)
+    for name in "first", "second":
+        run_job(cluster, name, f"CREATE TABLE {name} AS SELECT 1 AS n")
+    run_job(cluster, "pay", "INSERT INTO payments SELECT 1")
+    assert cluster.value("SELECT count(*) FROM payments") == 1
 
 
 def test_clocks_that_all_go_back_for_a_while_expire_no_version_and_shorten_no_hour(start_cluster, tmp_path):
@@ -199,16 +273,15 @@ def test_a_jump_of_the_coordinators_clock_misdates_no_version(start_cluster, tmp
         assert cluster.value(f"SELECT count(*) FROM {table} FOR TIMESTAMP AS OF now()") == rows
 
 
-@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("roles", ["coordinator", "store worker"])
 @pytest.mark.parametrize("days", [1, -1])
-def test_a_coordinator_whose_clock_alone_is_wrong_goes_by_the_other_nodes(start_cluster, tmp_path, days, restarts):
-    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator")
+def test_a_jump_of_one_side_changes_no_date(start_cluster, tmp_path, days, roles):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, roles)
     cluster.query("CREATE TABLE t AS SELECT 1 AS n")
     clock.move_to(minutes=days * 24 * 60)
-    if restarts:
-        cluster.coordinator.restart()
     began = time.time()
-    cluster.restore().query("INSERT INTO t VALUES (2)")
+    cluster.query("INSERT INTO t VALUES (2)")
+    assert is_the_present(cluster.value("SELECT query_start FROM pg_stat_activity WHERE pid = pg_backend_pid()"))
     dated = cluster.value("SELECT now()")
     assert began - 2 < dated.timestamp() < time.time() + 2
     assert cluster.value("SELECT count(*) FROM t FOR TIMESTAMP AS OF %s", [dated]) == 2
@@ -221,8 +294,12 @@ def test_a_time_is_refused_rather_than_judged_by_a_date_in_the_future(start_clus
     early = cluster.value("SELECT now()")
     cluster.query("INSERT INTO t VALUES (2)")
     clock.move_to(minutes=5 * 24 * 60)
+    cluster.query("CREATE SCHEMA confirmed")
     cluster.query("INSERT INTO t VALUES (3)")
     clock.move_to(minutes=0)
+    assert cluster.value("SELECT count(*) FROM t FOR TIMESTAMP AS OF now()") == 3
+    cluster.coordinator.restart()
+    assert is_the_present(cluster.restore().value("SELECT now()"))
     with pytest.raises(psycopg.errors.UndefinedObject, match="wrong clock"):
         cluster.query("SELECT count(*) FROM t FOR TIMESTAMP AS OF now()")
     assert cluster.value("SELECT count(*) FROM t FOR TIMESTAMP AS OF %s", [early]) == 1
@@ -279,7 +356,7 @@ def test_a_commit_that_waits_over_a_minute_after_a_jump_gives_its_tables_one_dat
 
 
 @pytest.mark.parametrize("wrong, days, from_the_start", [
-    ("standby", 3, False), ("standby", 3, True), ("serving", 3, False), ("serving", -3, True), ("store", 3, False)])
+    ("standby", 3, False), ("standby", 3, True), ("serving", 3, False), ("serving", -3, False), ("store", 3, False)])
 def test_a_token_outlasts_one_wrong_clock_and_a_handover(start_cluster, tmp_path, wrong, days, from_the_start):
     clock, cluster = ShiftedClock(tmp_path), start_cluster(start=False, workers=0, coordinator_options=["--standby"])
     clock.move_to(minutes=days * 24 * 60 * from_the_start)
@@ -307,9 +384,7 @@ def test_a_token_lasts_a_day_though_the_clock_was_wrong_before_the_login(start_c
     others, own = ShiftedClock(tmp_path), ShiftedClock(tmp_path / "own")
     cluster = start_cluster(start=False, workers=0, coordinator_options=["--standby"], environment=others.environment)
     cluster.coordinator.environment |= own.environment
-    own.move_to(minutes=days * 24 * 60)
-    cluster.restore()
-    own.move_to(minutes=0)  # From here on, every clock is right.
+    start_beside_a_wrong_clock(cluster.restore(), own, minutes=days * 24 * 60)
     cluster.query("CREATE SCHEMA today")
     token = http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]
     status = lambda: http(f"{cluster.http_url}/api/workers", headers={"Authorization": f"Bearer {token}"})[0]
@@ -323,14 +398,10 @@ def test_a_token_lasts_a_day_though_the_clock_was_wrong_before_the_login(start_c
     assert status() == 401, "it is two days old"
 
 
-@pytest.mark.parametrize("is_put_right", [True, False], ids=["put right", "outvoted"])
-def test_a_user_can_sign_in_though_the_clock_was_wrong_before_their_sign_outs(start_cluster, tmp_path, is_put_right):
-    clock, cluster = ShiftedClock(tmp_path), start_cluster(start=False, workers=0 if is_put_right else 1)
-    cluster.coordinator.environment |= clock.environment
+def test_a_user_can_sign_in_though_the_clock_was_wrong_during_their_sign_outs(start_cluster, tmp_path):
+    clock, cluster = with_shifted_clock(start_cluster, tmp_path, "coordinator")
+    start_beside_a_wrong_clock(cluster, clock, minutes=2 * 24 * 60)
     clock.move_to(minutes=2 * 24 * 60)
-    cluster.restore()
-    if is_put_right:
-        clock.move_to(minutes=0)
     cluster.query("CREATE SCHEMA today")
     sign_in = lambda: {"Authorization": "Bearer " + http(f"{cluster.http_url}/api/login", ("admin", cluster.password), "")[1]["token"]}
     for _ in range(16):

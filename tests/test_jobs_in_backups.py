@@ -183,7 +183,7 @@ def test_a_local_cluster_that_is_put_back_does_not_export_again(tmp_path):
 def with_a_wrong_clock(start_cluster, tmp_path, minutes):
     cluster = start_cluster(start=False, workers=1)
     clock = ShiftedClock(tmp_path)
-    clock.move_to(minutes=minutes)
+    clock.move_to(minutes=0, seconds=50 if minutes > 0 else -50)  # A coordinator that is further off does not start.
     cluster.coordinator.environment |= clock.environment
     return cluster.restore()
 

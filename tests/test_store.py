@@ -226,7 +226,8 @@ def test_the_upload_of_a_killed_coordinator_is_aborted_by_the_next_whatever_its_
     assert any((store.dir / "uploads").iterdir())
     cluster.coordinator.options[1] = cluster.store_urls[0]
     cluster.coordinator.environment |= clock.environment
-    clock.move_to(minutes=-600)
+    # A coordinator whose clock is further off does not start.
+    clock.move_to(minutes=0, seconds=-50)
     cluster.restore()
     assert not any((store.dir / "uploads").iterdir())
 

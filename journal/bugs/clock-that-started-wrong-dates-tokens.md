@@ -10,6 +10,6 @@ Broken promise (k4b), a regression of 189b63bb. Fixed.
 
 **Cost.** A token from before either keeps its wrong date, and so does its sign-out. While neither has happened, a standby takes the wrong time over, so that tokens outlast a handover.
 
-**Test.** The two tests in `tests/test_clocks.py` whose names have `the_clock_was_wrong_before`.
+**Test.** The two tests in `tests/test_clocks.py` whose names have `though_the_clock_was_wrong`.
 
 **Found by** the outside test of [that fix](wrong-clock-expires-tokens.md).

@@ -1,6 +1,6 @@
 # A coordinator that starts with a wrong clock misdates versions
 
-Wrong answers and needless refusals (kn25, kn60). Partly fixed.
+Wrong answers and needless refusals (kn25, kn60). The vote below has since given way to [one clock](../one-clock.md).
 
 **How it showed.** After one commit by a coordinator that had started a day ahead, times were refused and Spark could not expire versions, until that day. With a clock that was behind, `FOR TIMESTAMP AS OF now()` missed the latest rows.
 
@@ -12,7 +12,6 @@ Wrong answers and needless refusals (kn25, kn60). Partly fixed.
 
 **What is left.** A date is wrong if the stores or the workers were wrong too, or if no worker had joined. No node then knows better. Changes of columns by earlier builds have no date.
 
-**Test.** `tests/test_clocks.py::test_a_coordinator_whose_clock_alone_is_wrong_goes_by_the_other_nodes`. The tests that need a misdated table now shift the worker's clock too,
-as does `tests/known_issues/test_lake.py::test_spark_can_expire_versions_after_a_coordinator_whose_clock_was_ahead`.
+**Test.** `tests/test_clocks.py::test_a_coordinator_does_not_start_beside_a_wrong_clock`
 
 **Found by** the outside review of known issues at a3f88f76.

@@ -356,7 +356,7 @@ impl Catalog {
         crate::replaced_columns::keep_records(&update.before, &mut commit.updates);
         // The client dated its snapshots before it sent them, and reads have gone on since.
         let earliest_ms = date_ms.max(update.before.last_updated_ms());
-        let after = with_updates(update.builder(self)?, earliest_ms, commit.updates)?;
+        let after = with_updates(update.builder_at(earliest_ms, self)?, earliest_ms, commit.updates)?;
         if after.location() != update.before.location() {
             return Err(ErrorKind::Unsupported.with("a table cannot be moved"));
         }
@@ -380,7 +380,7 @@ impl Catalog {
 /// that was ahead. The log of snapshots is left out whole. A client would take a part of it, or other dates, for the
 /// truth, and find the wrong version for a time.
 fn hide_future_dates(metadata: &mut Value) {
-    let present = clock::latest_shown();
+    let present = clock::now();
     if metadata["last-updated-ms"].as_i64() <= Some(milliseconds_of(present + clock::TOLERANCE)) {
         return;
     }

@@ -12,7 +12,7 @@ use serde_json::Value;
 use crate::archive::Archive;
 use crate::files::loose_metadata_path;
 use crate::interruption::note_sent;
-use crate::layout::{built, changing, name_mapping, with_name_mapping};
+use crate::layout::{built, changing_at, name_mapping, with_name_mapping};
 use crate::ledger::TableTurn;
 use crate::metadata::{self, ancestors};
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
@@ -28,7 +28,7 @@ use crate::{Catalog, TableChange, Transaction};
 /// Gets a new value whenever the main branch is [rolled back, or forward again](is_rollback).
 /// The snapshots' parents cannot tell that later, since those in between may have expired.
 pub(crate) const LAST_ROLLBACK: &str = "crossdock.last-rollback";
-/// In the summary of a snapshot that was made while the coordinator's clock may have been well behind: the latest
+/// In the summary of a snapshot that an earlier build made while its clock may have been well behind: the latest
 /// that the time may have been, in milliseconds after 1970.
 pub(crate) const STORE_TIME: &str = "crossdock.store-time";
 
@@ -192,8 +192,13 @@ pub(crate) struct Update {
 }
 
 impl Update {
-    pub fn builder(&self, catalog: &Catalog) -> Result<TableMetadataBuilder> {
-        changing(self.before.clone(), Some(catalog.shared.files.storage.url_of(&self.pointer.metadata)))
+    fn builder(&self, catalog: &Catalog) -> Result<TableMetadataBuilder> {
+        self.builder_at(now_ms().max(self.before.last_updated_ms()), catalog)
+    }
+
+    pub fn builder_at(&self, date_ms: i64, catalog: &Catalog) -> Result<TableMetadataBuilder> {
+        let previous = catalog.shared.files.storage.url_of(&self.pointer.metadata);
+        changing_at(date_ms, self.before.clone(), Some(previous))
     }
 
     pub async fn write(&mut self, catalog: &Catalog, mut after: TableMetadata) -> Result<()> {

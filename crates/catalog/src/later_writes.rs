@@ -208,7 +208,7 @@ impl Transaction {
 impl Reads {
     fn concurrent_writes<'a>(&self, table: &'a Table, earliest_ms: i64) -> Vec<&'a LaterWrite> {
         // A date that has not come yet is from a wrong clock, and must not block a repair until it does.
-        let meanwhile = earliest_ms..=milliseconds_of(clock::latest_shown() + clock::TOLERANCE);
+        let meanwhile = earliest_ms..=milliseconds_of(clock::now() + clock::TOLERANCE);
         let is_own = |write: &LaterWrite| match write.snapshot_id {
             Some(_) => self.own_commit(table, write).is_some(),
             // Any commit moves the only date that a change of columns has.

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use arrow::datatypes::{DataType, Field};
 use crossdock_plan::{
@@ -10,7 +9,6 @@ use crossdock_plan::{
     is_numbered_struct,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_storage::clock;
 use iceberg::TableUpdate;
 use iceberg::spec::{
     FormatVersion, MappedField, NameMapping, NestedField, NestedFieldRef, Operation, PartitionSpec,
@@ -21,7 +19,7 @@ use iceberg::spec::{
 use crate::KEEP_VERSIONS;
 use crate::column_types::{self, NUMBERED_STRUCT};
 use crate::files::refused;
-use crate::history::{milliseconds_of, now_ms};
+use crate::history::now_ms;
 use crate::retention::USUAL_VERSIONS_KEPT;
 use crate::types::{from_iceberg, from_literal, refuse_nested_time_tz, to_iceberg};
 
@@ -182,11 +180,7 @@ pub(crate) fn partition_spec_by_ids<'a>(
 
 /// Begins a change to `metadata`, whose own URL is `previous`.
 pub(crate) fn changing(metadata: TableMetadata, previous: Option<String>) -> Result<TableMetadataBuilder> {
-    let date_ms = now_ms().max(metadata.last_updated_ms());
-    if is_own_clocks(date_ms) {
-        return Ok(metadata.into_builder(previous));
-    }
-    changing_at(date_ms, metadata, previous)
+    changing_at(now_ms().max(metadata.last_updated_ms()), metadata, previous)
 }
 
 pub(crate) fn changing_at(
@@ -200,17 +194,11 @@ pub(crate) fn changing_at(
 
 /// Dates a new table's first metadata.
 pub(crate) fn creating(builder: iceberg::Result<TableMetadataBuilder>) -> Result<TableMetadataBuilder> {
-    let (builder, date_ms) = (builder.map_err(refused)?, now_ms());
-    if is_own_clocks(date_ms) { Ok(builder) } else { dated(builder, date_ms, 0, 0) }
+    dated(builder.map_err(refused)?, now_ms(), 0, 0)
 }
 
-/// The `iceberg` crate dates a change by this machine's clock. That must be overruled if the clock has jumped, or is
-/// behind the table's last change: Iceberg lets no change be dated more than a minute before the one it follows.
-fn is_own_clocks(date_ms: i64) -> bool {
-    (0..clock::TOLERANCE.as_millis() as i64).contains(&(milliseconds_of(SystemTime::now()) - date_ms))
-}
-
-/// Adding a snapshot and removing it again is the only way to give the `iceberg` crate a date.
+/// The `iceberg` crate dates a change by this machine's clock. Adding a snapshot and removing it again is the only way
+/// to give it another date.
 fn dated(
     builder: TableMetadataBuilder,
     date_ms: i64,
@@ -227,20 +215,16 @@ fn dated(
     Ok(builder.add_snapshot(placeholder.build()).map_err(refused)?.remove_snapshots(&[i64::MAX]))
 }
 
-/// Applies another client's updates to a `builder` from [`changing`] or [`creating`], for a table that last changed at
-/// `last_updated_ms`. Like our own snapshots, the client's are dated no earlier than that, and not in the future.
+/// Applies another client's updates to a `builder` from [`changing_at`] or [`creating`]. Like our own snapshots, the
+/// client's get the commit's `date_ms`, whatever its own clock has shown.
 pub(crate) fn with_updates(
     mut builder: TableMetadataBuilder,
-    last_updated_ms: i64,
+    date_ms: i64,
     updates: Vec<TableUpdate>,
 ) -> Result<TableMetadata> {
-    let date_ms = now_ms().max(last_updated_ms);
-    let mut earliest_ms = if is_own_clocks(date_ms) { last_updated_ms } else { date_ms };
     for mut update in updates {
         if let TableUpdate::AddSnapshot { snapshot } = &mut update {
-            let is_ahead = snapshot.timestamp_ms() > milliseconds_of(clock::latest() + clock::TOLERANCE);
-            earliest_ms = earliest_ms.max(if is_ahead { date_ms } else { snapshot.timestamp_ms() });
-            *snapshot = with_date(snapshot, earliest_ms);
+            *snapshot = with_date(snapshot, date_ms);
         }
         builder = update.apply(builder).map_err(refused)?;
     }

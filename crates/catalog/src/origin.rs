@@ -58,7 +58,7 @@ pub(crate) fn after_foreign_commit(before: &TableMetadata, after: TableMetadata)
     if !has_written || !is_created_here(before) {
         return Ok(after);
     }
-    with_property(after, LAST_FOREIGN_WRITE, milliseconds_of(clock::latest()).to_string())
+    with_property(after, LAST_FOREIGN_WRITE, milliseconds_of(clock::now()).to_string())
 }
 
 fn with_property(metadata: TableMetadata, key: &str, value: String) -> Result<TableMetadata> {

@@ -129,7 +129,7 @@ impl Retention {
             archive = Archive::default();
             has_waste = true;
         }
-        let latest_ms = metadata.last_updated_ms().max(milliseconds_of(clock::latest()));
+        let latest_ms = metadata.last_updated_ms().max(milliseconds_of(clock::now()));
         archive.take_from(&mut json, files, folder, latest_ms).await?;
         archive.list_in(&mut json);
         Ok((json, has_waste))

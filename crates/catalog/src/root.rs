@@ -35,6 +35,9 @@ pub(crate) struct Root {
     pub head: Head,
     #[serde(flatten, skip_serializing)]
     unknown_members: BTreeMap<String, IgnoredAny>,
+    /// When this root was made, in milliseconds after 1970. A successor's clock starts no earlier.
+    #[serde(default)]
+    pub date_ms: u64,
     /// A store whose mark has reached this has all its files. Format 1 had neither this nor `location`.
     #[serde(default)]
     pub sequence: Option<Sequence>,
@@ -142,6 +145,7 @@ impl Root {
             upgrade_from: None,
             head: Head::first(cluster),
             unknown_members: BTreeMap::new(),
+            date_ms: 0,
             sequence: None,
             location: None,
             other_locations: Vec::new(),
@@ -166,7 +170,7 @@ impl Root {
     }
 
     pub fn with_head(&self, head: Head) -> Self {
-        Self { head, ..self.clone() }
+        Self { head, date_ms: crate::history::now_ms() as u64, ..self.clone() }
     }
 
     pub fn written_in(&self, incarnation: Option<u64>) -> Self {

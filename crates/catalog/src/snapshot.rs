@@ -4,7 +4,6 @@ use std::collections::HashMap;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
-use crossdock_storage::clock;
 use iceberg::spec::{
     FormatVersion, MAIN_BRANCH, ManifestContentType, ManifestFile, Operation, Snapshot, Summary,
     TableMetadata, TableMetadataBuilder,
@@ -13,7 +12,7 @@ use uuid::Uuid;
 
 use crate::file_changes::{BY_MAINTENANCE, NewFiles, Reading, Removals, concurrent_update};
 use crate::files::{Files, METADATA_SUFFIX, beside, path_of};
-use crate::history::{LAST_ROLLBACK, STORE_TIME, milliseconds_of};
+use crate::history::LAST_ROLLBACK;
 use crate::layout::built;
 use crate::manifest_schema::ManifestSchemas;
 use crate::outline;
@@ -256,9 +255,6 @@ fn add_own_marks(summary: &mut Summary, removals: &Removals, base: &TableMetadat
         marks.insert(EXCLUSIVE.to_owned(), "true".to_owned());
     } else {
         marks.insert(LAST_EXCLUSIVE.to_owned(), last_exclusive(base).to_string());
-    }
-    if clock::latest() > clock::now() + clock::TOLERANCE {
-        marks.insert(STORE_TIME.to_owned(), milliseconds_of(clock::latest()).to_string());
     }
 }
 

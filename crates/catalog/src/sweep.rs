@@ -105,7 +105,7 @@ impl Root {
         if grace.is_zero() {
             return self.note_drop(&pointer.folder, self.revision);
         }
-        let not_before = milliseconds_of(clock::latest() + grace);
+        let not_before = milliseconds_of(clock::now() + grace);
         self.chores
             .insert(pointer.folder.clone(), Chore::Unregistered { revision: self.revision, not_before });
     }
@@ -142,7 +142,7 @@ impl Root {
             table_folder: before.folder.clone(),
             successor: successor.to_owned(),
             revision: self.revision,
-            not_before: if grace.is_zero() { 0 } else { milliseconds_of(clock::latest() + grace) },
+            not_before: if grace.is_zero() { 0 } else { milliseconds_of(clock::now() + grace) },
         };
         self.chores.insert(before.metadata.clone(), chore);
     }

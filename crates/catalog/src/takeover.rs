@@ -2,7 +2,7 @@
 //! up. It goes on trying for as long as a try may succeed.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use crossdock_commit::errors::is_worth_repeating;
 use crossdock_commit::{
@@ -11,7 +11,7 @@ use crossdock_commit::{
 use crossdock_protocol::messages::Registration;
 use crossdock_protocol::{Checkpoint, Epoch, Error, ErrorKind, Result};
 use crossdock_resources::CheckpointFile;
-use crossdock_storage::{Storage, Version};
+use crossdock_storage::{Storage, Version, clock};
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::sync::watch;
@@ -87,13 +87,13 @@ struct Campaign<'a> {
 
 pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<Taken> {
     storage.store(0).check_conditional_writes().await?;
+    let roots = RootStore::new(storage);
+    start_clock(storage, &roots).await;
     let Takeover { remembered, origin, address, restore_revision, mut workers, workers_to_call, .. } =
         takeover;
     // No catalog commits once a microsecond, so no absent node remembers a revision as high as this.
-    let fresh_revision =
-        SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as u64);
+    let fresh_revision = clock::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as u64);
     let restore = restore_revision.map(|given_up| Restore { given_up, fresh_revision });
-    let roots = RootStore::new(storage);
     let candidate = Candidate::new(roots.layout, address, remembered, origin, restore);
     let began = Instant::now();
     let listening_since = workers.is_some().then_some(began);
@@ -142,6 +142,20 @@ pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<T
                 campaign.lost_races += 1;
             }
         }
+    }
+}
+
+/// Waits for as long as this machine's clock and the first store's disagree.
+async fn start_clock(storage: &Storage, roots: &RootStore) {
+    storage.tell_time();
+    loop {
+        // Any answer brings the store's time, and other faults are for the campaign to find.
+        let is_silent =
+            roots.read_first().await.is_err_and(|error| error.kind == ErrorKind::StoreUnavailable);
+        if !is_silent && clock::start() {
+            return;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -236,6 +250,7 @@ impl Campaign<'_> {
             // If this loses a race too, the next try asks again.
             stores::ask_to_yield(storage, last).await.ok();
         }
+        clock::catch_up_with(UNIX_EPOCH + Duration::from_millis(last.date_ms));
         let mut root = last.taken_over(claim.head);
         root.location = Some(location.clone());
         root.values.remove(EARLIER_ADDRESSES_KEY);

@@ -367,7 +367,7 @@ pub(crate) fn find_snapshot<'a>(metadata: &'a TableMetadata, as_of: &AsOf) -> Re
 fn snapshot_at(metadata: &TableMetadata, moment: i64) -> Result<Option<&SnapshotRef>> {
     let log = metadata.history();
     let next = log.iter().rposition(|entry| entry.timestamp_ms <= moment).map_or(0, |last| last + 1);
-    let present = milliseconds_of(clock::latest_shown() + clock::TOLERANCE);
+    let present = milliseconds_of(clock::now() + clock::TOLERANCE);
     if log.get(next).is_some_and(|entry| entry.timestamp_ms > present) {
         let message =
             "its version at that time is unknown, since a wrong clock has dated the next one in the future";

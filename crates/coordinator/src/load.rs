@@ -2,9 +2,10 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use crossdock_protocol::WorkerId;
+use crossdock_storage::clock;
 use parking_lot::Mutex;
 use serde::Serialize;
 
@@ -59,7 +60,7 @@ impl Load {
         now: &HashMap<WorkerId, WorkerStatus>,
         elapsed: Duration,
     ) {
-        let at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+        let at = clock::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
         let mut cpu = Duration::ZERO;
         for earlier in before.values() {
             match now.get(&earlier.id) {

@@ -10,6 +10,7 @@ use crossdock_protocol::{
     AttemptId, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, UserId, WorkerId,
 };
 use crossdock_scheduler::{AttemptCause, AttemptState};
+use crossdock_storage::clock;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -113,7 +114,7 @@ impl Record {
             cannot_fail: OnceLock::new(),
             has_small_plan: AtomicBool::new(false),
             sql: shortened(sql, MAX_TEXT_BYTES).into(),
-            submitted: (SystemTime::now(), Instant::now()),
+            submitted: (clock::now(), Instant::now()),
             ending: OnceLock::new(),
             late_failure: OnceLock::new(),
             failed: CancellationToken::new(),

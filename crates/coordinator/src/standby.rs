@@ -72,9 +72,9 @@ struct Document {
     /// Whether the holder has yet to take over the catalog.
     #[serde(default)]
     is_starting: bool,
-    /// See [`clock::steady`].
-    #[serde(default)]
-    steady_time: Option<SystemTime>,
+    /// What the holder's clock showed.
+    #[serde(default, rename = "steady_time")]
+    time: Option<SystemTime>,
 }
 
 /// What the holder says of itself at each renewal.
@@ -106,7 +106,7 @@ impl Document {
             is_cut_off: false,
             lacks_workers: false,
             is_starting: true,
-            steady_time: None,
+            time: None,
         }
     }
 
@@ -179,7 +179,7 @@ impl Lease {
         may_take: &AtomicBool,
     ) -> Result<Self> {
         let connect_to = |store: &[String]| Storage::connect_with_patience(store, secret, Duration::ZERO);
-        let connect = || connect_to(&stores[..stores.len().min(1)]);
+        let connect = || connect_to(&stores[..stores.len().min(1)]).inspect(Storage::tell_time);
         let other_stores = stores.chunks(1).skip(1).map(connect_to).collect::<Result<_>>()?;
         let document = Document::new(addresses);
         let mut lease = Self {
@@ -214,7 +214,8 @@ impl Lease {
                 let is_list_checked = may_take.load(Relaxed);
                 let is_taken = lease.may_take(found, gap, is_list_checked, &mut sighting).await?
                     || may_do_better && better_placed_for >= EXPIRY_AFTER_AN_OUTAGE;
-                if is_taken && is_list_checked {
+                // A holder that had to wait for its clock would keep out a standby whose clock is right.
+                if is_taken && is_list_checked && clock::start() {
                     lease.write().await?;
                     return Ok(true);
                 }
@@ -272,8 +273,8 @@ impl Lease {
             let is_renewed =
                 before.is_some_and(|(holder, renewals)| holder == seen.holder && renewals < seen.renewals);
             self.observed.has_seen_serving |= is_renewed && !seen.is_starting;
-            if let Some(time) = seen.steady_time.filter(|_| is_renewed && gap <= clock::TOLERANCE) {
-                clock::follow_steady(time);
+            if let Some(time) = seen.time.filter(|_| is_renewed && gap <= clock::TOLERANCE) {
+                clock::continue_from(time);
             }
             self.observed.released_by =
                 seen.checkpoint.filter(|_| seen.is_released).map(|last| last.coordinator);
@@ -397,7 +398,7 @@ impl Lease {
 
     async fn write(&mut self) -> Result<()> {
         self.document.renewals += 1;
-        self.document.steady_time = Some(clock::steady());
+        self.document.time = Some(clock::now());
         self.document.checkpoint = self.file.latest();
         self.document.checkpoint_hash = self.document.hash_checkpoint();
         let bytes = self.document.to_json().into();

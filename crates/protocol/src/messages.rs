@@ -9,7 +9,7 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -198,8 +198,6 @@ pub struct Registration {
     pub witness_address: Option<SocketAddr>,
     /// Random for each process, so that a reconnection replaces the registration before it.
     pub incarnation: u64,
-    /// What its clock shows.
-    pub time: SystemTime,
     pub cores: u32,
     /// The ceiling on resident memory.
     pub budget_bytes: u64,

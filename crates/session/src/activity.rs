@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use crossdock_coordinator::QueryControl;
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+use crossdock_storage::clock;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
@@ -72,7 +73,7 @@ impl Backends {
             pid,
             user,
             new_verifier: Mutex::default(),
-            started: SystemTime::now(),
+            started: clock::now(),
             status: Mutex::default(),
             canceller,
             termination: Notify::new(),
@@ -156,7 +157,7 @@ impl Backend {
     pub(crate) fn begin_statement(&self, sql: &str) {
         let mut status = self.status.lock();
         status.sql = sql[..sql.floor_char_boundary(SHOWN_SQL_BYTES)].to_owned();
-        status.statement_started = Some(SystemTime::now());
+        status.statement_started = Some(clock::now());
     }
 
     pub(crate) fn set_transaction(&self, transaction: TransactionState) {

@@ -22,12 +22,12 @@ pub(crate) struct SignIn {
 
 impl SignIn {
     pub fn now() -> Self {
-        let now = DateTime::<Utc>::from(clock::steady());
+        let now = DateTime::<Utc>::from(clock::now());
         Self { expiry: now.timestamp() + TOKEN_SECONDS, serial: now.timestamp_subsec_nanos() }
     }
 
     pub fn seconds_left(self) -> i64 {
-        self.expiry.saturating_sub(DateTime::<Utc>::from(clock::steady()).timestamp())
+        self.expiry.saturating_sub(DateTime::<Utc>::from(clock::now()).timestamp())
     }
 
     pub fn has_expired(self) -> bool {

@@ -8,6 +8,7 @@ use crossdock_catalog::Transaction;
 use crossdock_coordinator::{Allowance, Coordinator, QueryDetail, QueryStatus};
 use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
+use crossdock_storage::clock;
 
 use crate::activity::{Backends, Signal};
 use crate::jobs::Runner;
@@ -62,7 +63,7 @@ impl Database {
             _running_jobs: None,
             maintenance: Arc::default(),
             _maintaining: None,
-            started: SystemTime::now(),
+            started: clock::now(),
             takes_remote_passwords: false,
         };
         let _upgrading = crate::upgrade::start(database.clone()).await.map(Arc::new);

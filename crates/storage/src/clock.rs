@@ -1,10 +1,8 @@
-//! The time of day, for dates that are stored and for decisions that cannot be undone.
+//! The one time of day that a coordinator goes by.
 //!
-//! This machine's clock may be wrong, or may jump. There are two other opinions: the `Date` of the stores' answers,
-//! and an earlier reading plus the time that has passed since, which no jump changes.
+//! A machine's clock may be wrong, or may jump. So a coordinator reads the time once, as it takes over, and adds the
+//! time that passes. It checks its machine against the `Date` of the first store's answers, and asks nobody else.
 
-use std::collections::BTreeMap;
-use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use http::HeaderMap;
@@ -12,29 +10,116 @@ use parking_lot::Mutex;
 
 /// Clocks that differ by less than this agree. Iceberg allows as much between two writers.
 pub const TOLERANCE: Duration = Duration::from_secs(60);
-const MAX_WORKERS_HEARD: usize = 1000;
+/// A `Date` is cut to whole seconds.
+const DATE_PRECISION: Duration = Duration::from_secs(1);
+const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 
-static READINGS: LazyLock<Mutex<Readings>> = LazyLock::new(|| {
-    let at_start = Reading::of(SystemTime::now());
-    Mutex::new(Readings { at_start, confirmed: None, of_store: None, steady: at_start })
-});
+static CLOCK: Mutex<Clock> = Mutex::new(Clock::UNSET);
 
-static WORKERS: Mutex<Workers> = Mutex::new(Workers { clocks: BTreeMap::new(), majority: None });
-
-/// They decide between this machine and the stores, if those have never agreed.
-struct Workers {
-    /// By the worker's name.
-    clocks: BTreeMap<String, Reading>,
-    /// The stores' time, if more workers agree with that than with this machine.
-    majority: Option<Reading>,
+/// The time of day. Once the clock has [started](start), it never goes back. Until then, it is this machine's.
+pub fn now() -> SystemTime {
+    CLOCK.lock().running.map_or_else(of_machine, Reading::carried_forward)
 }
 
-struct Readings {
-    at_start: Reading,
-    /// This machine's clock when a store last agreed with it.
-    confirmed: Option<Reading>,
+/// A time that has surely come, whichever clock is wrong. Nothing is deleted for its age by any other.
+pub fn earliest() -> SystemTime {
+    CLOCK.lock().earliest(of_machine())
+}
+
+/// Sets the clock for a takeover, after the first store has answered. Returns false, and logs both times, if that store
+/// and this machine disagree, and no predecessor's time can be continued.
+#[must_use]
+pub fn start() -> bool {
+    let mut clock = CLOCK.lock();
+    let machine = of_machine();
+    let Err(store) = clock.start(machine) else { return true };
+    if clock.last_reminder.is_none_or(|last| last.elapsed() >= REMINDER_INTERVAL) {
+        clock.last_reminder = Some(Instant::now());
+        let [machine, store] = [machine, store].map(chrono::DateTime::<chrono::Utc>::from);
+        tracing::warn!(%machine, %store, "waiting until this machine's clock and the first store's agree. Set the one that is wrong");
+    }
+    false
+}
+
+/// Moves the clock on to a `date` that a predecessor has stored, unless that is too far ahead to be true.
+pub fn catch_up_with(date: SystemTime) {
+    CLOCK.lock().catch_up_with(date);
+}
+
+/// Has a standby continue the `time` that the serving coordinator has just shown.
+pub fn continue_from(time: SystemTime) {
+    CLOCK.lock().continue_from(time);
+}
+
+/// Takes the time from an answer of the first store.
+pub(crate) fn note_answer(of_store: Reading) {
+    CLOCK.lock().note_answer(of_machine(), of_store);
+}
+
+#[expect(clippy::disallowed_methods, reason = "everything else reads the machine's clock through this")]
+fn of_machine() -> SystemTime {
+    SystemTime::now()
+}
+
+struct Clock {
+    running: Option<Reading>,
+    /// What `running` showed at the takeover. It follows no jump.
+    at_takeover: Option<Reading>,
     of_store: Option<Reading>,
-    steady: Reading,
+    last_reminder: Option<Instant>,
+}
+
+impl Clock {
+    const UNSET: Self = Self { running: None, at_takeover: None, of_store: None, last_reminder: None };
+
+    /// Fails with the store's time.
+    fn start(&mut self, machine: SystemTime) -> Result<(), SystemTime> {
+        let inherited = self.running.map(Reading::carried_forward);
+        let store = self.of_store.map_or(machine, Reading::carried_forward);
+        let time = match agree(machine, store) {
+            true if machine >= store => machine,
+            true => store + DATE_PRECISION,
+            false => inherited.ok_or(store)?,
+        };
+        self.running = Some(Reading::of(time));
+        inherited.into_iter().for_each(|time| self.catch_up_with(time));
+        self.at_takeover = self.running;
+        Ok(())
+    }
+
+    /// If any date were believed, one wrong start would be kept for ever.
+    fn catch_up_with(&mut self, date: SystemTime) {
+        if self.running.is_some_and(|running| agree(date, running.carried_forward())) {
+            self.advance_to(date);
+        }
+    }
+
+    /// Each `time` is a little old, so the latest of those that agree is the best.
+    fn continue_from(&mut self, time: SystemTime) {
+        self.running.take_if(|running| !agree(time, running.carried_forward()));
+        self.running.get_or_insert(Reading::of(time));
+        self.advance_to(time);
+    }
+
+    /// Follows a jump that both clocks have made, as after the machine was suspended.
+    fn note_answer(&mut self, machine: SystemTime, of_store: Reading) {
+        self.of_store = Some(of_store);
+        if agree(machine, of_store.time) {
+            self.advance_to(machine.min(of_store.time + DATE_PRECISION));
+        }
+    }
+
+    fn advance_to(&mut self, time: SystemTime) {
+        let later = Reading::of(time);
+        if self.running.is_some_and(|running| running.at(later.taken) < time) {
+            self.running = Some(later);
+        }
+    }
+
+    fn earliest(&self, machine: SystemTime) -> SystemTime {
+        let others = [self.at_takeover, self.of_store].into_iter().flatten();
+        others.map(Reading::carried_forward).fold(machine, SystemTime::min)
+    }
 }
 
 /// What some clock showed at an instant.
@@ -63,88 +148,6 @@ impl Reading {
 
     fn carried_forward(self) -> SystemTime {
         self.at(Instant::now())
-    }
-}
-
-/// This machine's clock, unless the other two opinions both say that it has jumped, or the workers side with the stores.
-pub fn now() -> SystemTime {
-    let (own, readings) = (SystemTime::now(), READINGS.lock());
-    match [readings.confirmed, readings.of_store].map(|reading| reading.map(Reading::carried_forward)) {
-        [Some(confirmed), Some(store)] if agree(confirmed, store) && !agree(own, confirmed) => confirmed,
-        [None, _] => WORKERS.lock().majority.map_or(own, Reading::carried_forward),
-        _ => own,
-    }
-}
-
-/// Takes the time that a worker has shown as it joined.
-pub fn note_worker(name: &str, time: SystemTime) {
-    let mut readings = READINGS.lock();
-    let (None, Some(store)) = (readings.confirmed, readings.of_store) else { return };
-    let Workers { clocks, majority } = &mut *WORKERS.lock();
-    if clocks.len() < MAX_WORKERS_HEARD {
-        clocks.insert(name.to_owned(), Reading::of(time));
-    }
-    let agreeing =
-        |with| clocks.values().map(|clock| clock.carried_forward()).filter(move |&time| agree(time, with));
-    let store = store.carried_forward();
-    // Every reading is a little behind, having been delayed or cut to seconds.
-    let best = || Reading::of(agreeing(store).fold(store, SystemTime::max));
-    let is_outvoted = agreeing(store).count() > agreeing(SystemTime::now()).count();
-    if is_outvoted != majority.is_some() {
-        *majority = is_outvoted.then(best);
-        readings.steady = majority.unwrap_or(readings.at_start);
-    }
-}
-
-/// A time that has surely come, whichever clock is wrong. Nothing is deleted for its age by any other.
-pub fn earliest() -> SystemTime {
-    let (own, readings) = (SystemTime::now(), READINGS.lock());
-    let others = readings.of_store.into_iter().chain([readings.at_start]);
-    others.map(Reading::carried_forward).fold(own, SystemTime::min)
-}
-
-/// The time from which a thing's age is counted. [`earliest`] may jump ahead to it, once clocks that had all gone
-/// back are put right.
-pub fn latest() -> SystemTime {
-    let present = latest_shown();
-    present.max(READINGS.lock().at_start.carried_forward())
-}
-
-/// [`now`], but until a store has once agreed with this machine either may be behind, and it is the later of the two.
-pub fn latest_shown() -> SystemTime {
-    let present = now();
-    let readings = READINGS.lock();
-    let of_store = readings.of_store.filter(|_| readings.confirmed.is_none());
-    of_store.map_or(present, |store| store.carried_forward().max(present))
-}
-
-/// The time by which tokens age. It need not be the time of day, but it is the same on a coordinator and its standbys.
-/// It follows a jump of this machine's clock only if a store confirms it, as after the machine was suspended.
-/// A clock that was wrong from the start counts only until it is put right, or the workers side with the stores.
-pub fn steady() -> SystemTime {
-    READINGS.lock().steady.carried_forward()
-}
-
-/// Sets [`steady`] on a standby to what the serving coordinator has just shown.
-pub fn follow_steady(time: SystemTime) {
-    let mut readings = READINGS.lock();
-    if !agree(time, readings.steady.carried_forward()) {
-        readings.steady = Reading::of(time);
-    }
-}
-
-/// Takes the time from an answer of one of the cluster's stores.
-pub(crate) fn note_answer(of_store: Reading) {
-    let mut readings = READINGS.lock();
-    let own = Reading::of(SystemTime::now());
-    readings.of_store = Some(of_store);
-    if !agree(own.time, of_store.time) {
-        return;
-    }
-    match readings.confirmed.replace(own).map(|before| own.time.duration_since(before.at(own.taken))) {
-        Some(Ok(ahead)) => readings.steady.time += ahead,
-        Some(Err(behind)) => readings.steady.time -= behind.duration(),
-        None => readings.steady = own,
     }
 }
 

@@ -112,7 +112,6 @@ impl Shard {
             }
             _ => return Err(invalid(&"it is not an address of a known form")),
         };
-        let transport = transport.telling_time();
         // We retry for ourselves, because we must know whether a conditional write was sent twice.
         let no_retries = RetryConfig { max_retries: 0, ..RetryConfig::default() };
         let service = builder.with_bucket_name(bucket).with_allow_http(true).with_retry(no_retries);

@@ -5,6 +5,7 @@
 //! is TCP's, and the request's own is generous.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -48,7 +49,6 @@ pub(crate) struct Transport {
     hedger: Option<Arc<Hedger>>,
     /// Only another party's service has one, since ours send large reads over [`crate::bulk`] connections.
     paced: Option<Arc<PacedClient>>,
-    tells_time: bool,
 }
 
 impl Transport {
@@ -85,19 +85,7 @@ impl Transport {
         let builder = builder.tcp_user_timeout(UNACKNOWLEDGED_LIMIT);
         let failed = |error| ErrorKind::Configuration.with(format!("cannot make an HTTP client: {error}"));
         let paced = hedger.is_some().then(|| Arc::new(PacedClient::new()));
-        Ok(Self {
-            client: builder.build().map_err(failed)?,
-            identity,
-            contact,
-            hedger,
-            paced,
-            tells_time: false,
-        })
-    }
-
-    /// For a store that holds the cluster's own data, whose clock is a check on this machine's.
-    pub fn telling_time(self) -> Self {
-        Self { tells_time: true, ..self }
+        Ok(Self { client: builder.build().map_err(failed)?, identity, contact, hedger, paced })
     }
 }
 
@@ -156,7 +144,7 @@ impl Transport {
         }
         let reading = Reading::of_answer(response.headers());
         *self.contact.clock.lock() = reading;
-        if let Some(reading) = reading.filter(|_| self.tells_time) {
+        if let Some(reading) = reading.filter(|_| self.contact.tells_time.load(Relaxed)) {
             clock::note_answer(reading);
         }
         let status = response.status();

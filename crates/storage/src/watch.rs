@@ -47,6 +47,8 @@ pub(crate) struct Contact {
     lost_since: Mutex<Instant>,
     /// The store's clock, if its last answer had a date.
     pub clock: Mutex<Option<Reading>>,
+    /// See [`Storage::tell_time`].
+    pub tells_time: AtomicBool,
 }
 
 /// A request that expects to hear from the store soon.
@@ -55,6 +57,7 @@ pub(crate) struct Waiting<'a>(&'a Contact);
 impl Contact {
     pub fn new() -> Self {
         Self {
+            tells_time: AtomicBool::new(false),
             last_heard: Mutex::new(Instant::now()),
             last_throttled: Mutex::default(),
             is_address_trusted: false.into(),
@@ -154,6 +157,11 @@ impl Drop for Waiting<'_> {
 }
 
 impl Storage {
+    /// Makes the first store's answers the check on this machine's [clock](crate::clock).
+    pub fn tell_time(&self) {
+        self.shards[0].contact.tells_time.store(true, Relaxed);
+    }
+
     /// Whether every store answers, and accepts our credentials, within two seconds. No retries.
     pub async fn probe(&self) -> Result<()> {
         try_join_all(self.shards.iter().map(|shard| shard.in_time(shard.ask_for_nothing()))).await.map(drop)

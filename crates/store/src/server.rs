@@ -183,7 +183,11 @@ impl Server {
         response.headers_mut().insert(IDENTITY_HEADER, self.identity.clone());
         response.headers_mut().insert(ADDRESS_HEADER, self.address.clone());
         // The one that `hyper` would add stands still after the clock is put back.
-        if let Ok(date) = chrono::Utc::now().format("%a, %d %b %Y %H:%M:%S GMT").to_string().try_into() {
+        if let Ok(date) = chrono::DateTime::<chrono::Utc>::from(crossdock_storage::clock::now())
+            .format("%a, %d %b %Y %H:%M:%S GMT")
+            .to_string()
+            .try_into()
+        {
             response.headers_mut().insert(http::header::DATE, date);
         }
         Ok(response)

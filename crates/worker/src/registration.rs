@@ -134,7 +134,6 @@ impl<'a> Registrar<'a> {
             exchange_address: port.as_ref().map(|port| port.address),
             witness_address: self.witness_address,
             incarnation: self.worker.incarnation,
-            time: std::time::SystemTime::now(),
             cores: config.cores,
             budget_bytes: config.memory_bytes,
             grantable_bytes: budget.grantable_bytes,

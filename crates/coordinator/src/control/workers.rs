@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use crossdock_protocol::messages::{Heartbeat, Registration, ToWorker, Vitals, Welcome};
 use crossdock_protocol::{StageId, WinnerSet, WorkerId};
 use crossdock_scheduler::{Event, Health, REMEMBERED_DEATHS, WorkerSpec};
-use crossdock_storage::Storage;
+use crossdock_storage::{Storage, clock};
 use itertools::Itertools;
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -45,7 +45,6 @@ impl Control {
         expelled: CancellationToken,
         welcome: impl FnOnce(WorkerId) -> Welcome,
     ) -> WorkerId {
-        crossdock_storage::clock::note_worker(&registration.name, registration.time);
         self.orphans.cancelled_writes.lock().extend(&registration.cancelled_writes);
         let state = &mut *self.state.lock();
         let is_same = |peer: &Peer| peer.registration.incarnation == registration.incarnation;
@@ -69,7 +68,7 @@ impl Control {
         state.directory.add(id, machine, registration.exchange_address);
         let peer = Peer {
             registration,
-            joined: SystemTime::now(),
+            joined: clock::now(),
             vitals: Vitals::default(),
             kept_stages: Vec::new(),
             has_reported: false,

@@ -162,7 +162,6 @@ fn fresh_number() -> u64 {
 pub fn registration(checkpoint: Option<Checkpoint>) -> Registration {
     let bytes = 1 << 30;
     Registration {
-        time: std::time::SystemTime::now(),
         host: "puppet".into(),
         name: "puppet".into(),
         machine: "puppet".into(),

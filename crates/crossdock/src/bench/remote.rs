@@ -100,6 +100,7 @@ async fn reconcile(client: &mut Client, answer: &Answer) -> Result<usize> {
 /// Returns a new connection, the beat's Unix time, and the number of active workers.
 async fn wait_for_a_beat(config: &Config, options: &Options) -> Result<(Client, u64, usize)> {
     loop {
+        #[expect(clippy::disallowed_methods, reason = "a client has only its own clock")]
         let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
         let beat = (now.as_secs() + 1).next_multiple_of(options.every);
         tokio::time::sleep(Duration::from_secs(beat) - now).await;

@@ -55,10 +55,18 @@ pub(super) fn from_time_tz(array: &ArrayRef, target: &DataType, on_failure: OnFa
     convert(&(Arc::new(texts) as ArrayRef), target, on_failure)
 }
 
+#[expect(
+    clippy::disallowed_methods,
+    reason = "it only picks a zone's offset, and a worker has no other clock"
+)]
+pub(crate) fn today_microseconds() -> i64 {
+    DateTime::<Utc>::from(SystemTime::now()).timestamp_micros()
+}
+
 /// As in PostgreSQL, a time that names no offset gets the one that the session's zone has at that time today.
 pub(super) fn to_time_tz(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result<ArrayRef> {
     let zone = Zone::of(member_type(target));
-    let now = zone.local(DateTime::<Utc>::from(SystemTime::now()).timestamp_micros());
+    let now = zone.local(today_microseconds());
     let midnight = DateTime::UNIX_EPOCH.naive_utc() + TimeDelta::days(now.div_euclid(DAY_MICROSECONDS));
     let offset_of = |row: usize, microseconds: i64| {
         let today = midnight + TimeDelta::microseconds(microseconds);

@@ -1,11 +1,9 @@
 //! The steps from which the binder builds the operators and functions of `timetz`.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use arrow::array::{ArrayRef, TimestampMicrosecondArray};
 use arrow::datatypes::{DataType, Int64Type, Time64MicrosecondType};
-use chrono::{DateTime, Utc};
 use crossdock_plan::TimeTz;
 use crossdock_protocol::{ErrorKind, Result};
 
@@ -13,7 +11,7 @@ use super::arguments::Arguments;
 use super::calendar::zones_in;
 use super::signature::Parameter::{Any, Interval, Text, Time};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::time_tz::{from_packed, packed};
+use crate::cast::time_tz::{from_packed, packed, today_microseconds};
 use crate::kernels::temporal::DAY_MICROSECONDS;
 
 pub(super) fn all() -> Vec<Function> {
@@ -59,7 +57,7 @@ fn with_time(arguments: &Arguments) -> Result<ArrayRef> {
 
 /// `AT TIME ZONE`. As in PostgreSQL, a place stands for the offset that it has now.
 fn in_zone(arguments: &Arguments) -> Result<ArrayRef> {
-    let now = DateTime::<Utc>::from(SystemTime::now()).timestamp_micros();
+    let now = today_microseconds();
     let mut zone = zones_in(arguments);
     changed(arguments, |row, value| {
         let offset_seconds = (zone(row)?.local(now) - now) / 1_000_000;

@@ -113,7 +113,7 @@ impl PartedResults {
         allowance: &Allowance,
         connections: &PartConnections,
     ) -> Result<Vec<FlightEndpoint>> {
-        let began = crossdock_storage::clock::steady();
+        let began = crossdock_storage::clock::now();
         let schema = schema_of(rows.columns());
         let charge = allowance.charge(QUEUED_BYTES)?;
         let mut later = results::encode(rows, options, allowance)?.fuse();

@@ -25,6 +25,7 @@ use crossdock_catalog::{Object, Table, Transaction, may_have_landed};
 use crossdock_coordinator::{Coordinator, LastingText, QueryDetail, QuotedNames, StageStatus};
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
+use crossdock_storage::clock;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -139,7 +140,7 @@ impl Audit {
     /// For a login that failed, whose name may be nobody's.
     pub(crate) fn begin_as(&self, action: &'static str, name: &str, address: Option<IpAddr>) -> Entry {
         let event = Event {
-            started: SystemTime::now(),
+            started: clock::now(),
             elapsed: Duration::ZERO,
             action: action.into(),
             user: shortened(name),
@@ -331,7 +332,7 @@ impl Drop for Entry {
 impl Draft {
     fn finish(&self, coordinator: &Coordinator) -> Event {
         let mut event = self.event.clone();
-        event.elapsed = event.started.elapsed().unwrap_or_default();
+        event.elapsed = clock::now().duration_since(event.started).unwrap_or_default();
         event.objects.extend(names_of(&self.touched));
         let mut hides_values = self.has_hidden_values;
         let mut is_bound = !self.needs_binding;

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use crossdock_catalog::{DestinationState, ReadSet, Receipt};
 use crossdock_coordinator::QuotedNames;
 use crossdock_protocol::{Epoch, Error, ErrorKind, Result, UserId};
+use crossdock_storage::clock;
 use serde::{Deserialize, Serialize};
 
 pub(super) type Values = BTreeMap<String, String>;
@@ -153,9 +154,8 @@ impl Job {
 
         let mut jobs = Self::all(values);
         let retention = if jobs.len() > FEW_JOBS { SHORT_RETENTION } else { RETENTION };
-        for old in
-            jobs.extract_if(.., |job| job.ended.is_some_and(|ended| ended + retention < self.submitted))
-        {
+        let present = clock::earliest();
+        for old in jobs.extract_if(.., |job| job.ended.is_some_and(|ended| ended + retention < present)) {
             values.remove(&key_of(&old.id));
         }
         values.retain(|key, pins| !(key.starts_with(ReadSet::KEY_PREFIX) && pins.is_empty()));
@@ -212,7 +212,7 @@ impl Job {
         });
         Self {
             tag: outcome.ok(),
-            ended: Some(SystemTime::now()),
+            ended: Some(clock::now()),
             sql: shorten(&lasting.text),
             settings: BTreeMap::new(),
             epoch: None,

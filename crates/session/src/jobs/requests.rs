@@ -1,12 +1,13 @@
 //! What users ask about jobs, through SQL or HTTP. A user sees their own jobs, and an administrator sees all.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{DestinationState, TEMPORARY_SCHEMA, commit_unless};
 use crossdock_coordinator::QueryStatus;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{JobStatement, StatementKind};
+use crossdock_storage::clock;
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -160,7 +161,7 @@ impl Session {
             digest: format!("{:032x}", xxh3_128(sql.as_bytes())),
             settings: self.settings.chosen(),
             state: JobState::Running,
-            submitted: SystemTime::now(),
+            submitted: clock::now(),
             ended: None,
             tag: None,
             error: None,

@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 
 use crossdock_catalog::{Catalog, Table};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_storage::clock;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -238,7 +239,7 @@ impl Schedule {
         database.maintenance().update(table, |status| match &outcome {
             Ok(step) => {
                 status.state = "on";
-                status.last_compaction = Some(SystemTime::now());
+                status.last_compaction = Some(clock::now());
                 status.rewritten_files += step.rewritten_files;
             }
             Err(error) if matches!(error.kind, ErrorKind::Conflict | ErrorKind::Overloaded) => {

@@ -59,7 +59,8 @@ fn found(folder: &Path) -> Outcome<u64> {
 /// An object's tag is its file's time and inode, and inodes are used again. With coarser times than the
 /// microsecond that separates two writes, a later version could get the tag of an earlier one.
 fn check_times_are_exact(file: &File) -> Outcome<()> {
-    let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let seconds =
+        crossdock_storage::clock::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds) + Duration::from_micros(1);
     file.set_modified(time)?;
     if file.metadata()?.modified()? != time {

@@ -254,7 +254,11 @@ impl Disk {
         match ignore_missing(fs::metadata(self.objects.join(name))) {
             Err(error) if reading::is_of_one_file(&error) && is_of_a_table() => {
                 tracing::warn!(%error, key = name, "the disk cannot read a file");
-                Ok(Some(Stamp { bytes: 0, modified: SystemTime::now(), tag: "unreadable-1".into() }))
+                Ok(Some(Stamp {
+                    bytes: 0,
+                    modified: crossdock_storage::clock::now(),
+                    tag: "unreadable-1".into(),
+                }))
             }
             found => Ok(found?.filter(Metadata::is_file).as_ref().map(Stamp::of)),
         }
@@ -269,7 +273,7 @@ impl Disk {
 
     fn next_write_time(&self) -> SystemTime {
         let mut last = self.last_write.lock();
-        *last = SystemTime::now().max(*last + Duration::from_micros(1));
+        *last = crossdock_storage::clock::now().max(*last + Duration::from_micros(1));
         *last
     }
 

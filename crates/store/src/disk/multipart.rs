@@ -85,7 +85,7 @@ impl Disk {
         let bytes = parts.iter().map(|(number, _)| size_of(number)).sum::<Outcome<u64>>()?;
         let (mut draft, mut buffer) = (self.draft(key, bytes)?, vec![0; COPY_BYTES]);
         for (number, tag) in parts {
-            handle.set_modified(SystemTime::now())?;
+            handle.set_modified(crossdock_storage::clock::now())?;
             let mut part = ignore_missing(File::open(path_of(number)))?.ok_or(Failure::BadPart)?;
             let mut hash = Xxh3Default::new();
             while let length @ 1.. = part.read(&mut buffer)? {

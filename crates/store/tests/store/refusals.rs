@@ -35,7 +35,9 @@ async fn a_wrong_secret_is_refused() {
 
 /// Signed and sent by hand, since HTTP clients and signers tidy a path first.
 async fn send_signed(store: &TestStore, method: &str, target: &str) -> String {
-    let now = chrono::Utc::now().format("%Y%m%dT%H%M%SZ").to_string();
+    let now = chrono::DateTime::<chrono::Utc>::from(crossdock_storage::clock::now())
+        .format("%Y%m%dT%H%M%SZ")
+        .to_string();
     let (scope, names) =
         (format!("{}/here/s3/aws4_request", &now[..8]), "host;x-amz-content-sha256;x-amz-date");
     let headers =

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use crossdock_protocol::ErrorKind;
 use crossdock_storage::{Storage, Upload};
@@ -84,7 +84,10 @@ async fn an_upload_is_not_taken_for_abandoned_by_the_time_of_day() {
     let mut store = TestStore::start().await;
     let (upload, folder) = begin(&store).await;
     store.stop().await;
-    File::open(folder).unwrap().set_modified(SystemTime::now() - Duration::from_hours(1)).unwrap();
+    File::open(folder)
+        .unwrap()
+        .set_modified(crossdock_storage::clock::now() - Duration::from_hours(1))
+        .unwrap();
     store.restart().await;
     // More than one round of tidying.
     tokio::time::sleep(Duration::from_secs(6)).await;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_storage::clock;
 use tokio::time::sleep;
 
 use super::{COMPLETING_BATCH, COPY_INTERVAL, FIRST_CARRIED_BATCH, Files, Listed, RECOVERED_BATCH};
@@ -60,7 +61,9 @@ impl Files {
         let mut carried = self.tail.lock().inherited.clone();
         // The file that had an older event may have expired.
         carried.retain(|carried| {
-            carried.author == author && carried.event.started.elapsed().unwrap_or_default() < self.retention
+            carried.author == author
+                && clock::earliest().duration_since(carried.event.started).unwrap_or_default()
+                    < self.retention
         });
         let Some(least_batch) = carried.iter().map(|carried| carried.least_batch).min() else {
             return Ok(());

@@ -1,0 +1,39 @@
+# One clock
+
+## The problem
+
+A coordinator had five kinds of "now", and a vote among its workers to choose between them. A dozen places read the machine's clock directly.
+
+- A jump ahead moved a job's `now()`, so its `DELETE` took fresh rows (m1a). A jump of 8 days forgot job ids, and a repeated submission committed twice (m1b).
+- A step back of under a minute counted as agreement, and dated a version before a read that had missed it (m1d).
+- A store and a worker on one wrong machine outvoted a right coordinator (k3d). A tie expired tokens (m3e). System views disagreed with `now()` (k3e). Tokens kept a wrong start's date (k4b).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Mend the vote | No. Nodes that share a machine share its clock, so votes are not independent. Each fix had brought a regression |
+| The store's time alone | No. One wrong store would expire every token and version, and its `Date` has whole seconds |
+| Elapsed time since the cluster was founded | No. One wrong start would be kept for ever, and a suspended machine would fall behind |
+| **Read the time at takeover, and add elapsed time** | Yes |
+
+## The rule
+
+`storage/src/clock.rs` holds it, and Clippy forbids the other ways to read the time.
+
+- A takeover starts from the later of the machine's clock and the first store's `Date`. If they differ by a minute or more, the coordinator waits and logs both.
+- It moves on to the root's date and to its predecessor's time, unless those are a minute or more ahead. So a restart ends a time that was wrong.
+- A standby that has seen its predecessor's time in the lease continues that, and does not wait. Any other waits before it takes the lease, or it would keep out a standby whose clock is right.
+- The clock follows a jump only forwards, and only as far as both the machine and the store have come.
+- Things are deleted for their age only by `earliest()`, which follows no jump. Job ids are now among them.
+
+The `iceberg` crate dates changes by the machine's clock, and another tool dates its snapshots by its own. Both were let through when under a minute ahead.
+The next versions inherited such a date, so `FOR TIMESTAMP AS OF now()` missed them. Now every change gets the coordinator's date.
+
+## What it costs
+
+- A coordinator does not start beside a wrong clock.
+- If both clocks jump ahead and come back, the coordinator stays ahead until it restarts. Going back would misdate versions.
+- A `time with time zone` that names a place takes that place's present offset from the clock of the node that computes it. Only the season matters there.
+
+The tests are in `tests/test_clocks.py`.
