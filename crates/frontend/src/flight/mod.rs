@@ -135,12 +135,19 @@ impl Door {
     async fn identify(&self, path: &str, headers: &HeaderMap) -> Result<(User, bool)> {
         self.database.check_way_of_password(self.arrival.client.ip())?;
         let token = bearer_token(headers).filter(|_| path == DO_GET_PATH);
-        if let Some((user, expiry)) = token.and_then(|token| self.database.users().holder_of_expired(token))
-            && self.parted.has_one_from_before(user.id, expiry)
-        {
-            return self.database.confirm_token(Some(&user)).await.map(|()| (user, false));
-        }
-        Ok((authenticate(headers, self.arrival.client.ip(), &self.database).await?, true))
+        let late_reader = || {
+            let (user, expiry) = self.database.users().holder_of_expired(token?)?;
+            self.parted.has_one_from_before(user.id, expiry).then_some(user)
+        };
+        let user = match late_reader() {
+            Some(user) => user,
+            None => match authenticate(headers, self.arrival.client.ip(), &self.database).await {
+                Ok(user) => return Ok((user, true)),
+                // The login may have run out while it was being checked.
+                Err(error) => late_reader().ok_or(error)?,
+            },
+        };
+        self.database.confirm_token(Some(&user)).await.map(|()| (user, false))
     }
 
     async fn pass_on(&self, mut request: Request) -> Result<Response> {
