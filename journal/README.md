@@ -51,6 +51,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Clean-up](clean-up.md): a sweeper deletes whatever belongs to no live query.
 - [A standby coordinator](the-standby.md): a lease says when, and the epoch makes it safe.
 - [Surviving the coordinator](surviving-the-coordinator.md): pauses, adopted work and detached jobs.
+- [Jobs publish once](jobs-publish-once.md): a mark proves success, and nothing proves the opposite.
 - [Quorums instead of deadlines](quorums.md): no timer decides whether a disk is current.
 - [Timelines](timelines.md): the operator says what is a copy, and nothing guesses.
 - [One clock](one-clock.md): the time is read at takeover, and nobody votes on it.

@@ -13,7 +13,7 @@ RUNNING = "SELECT 1 FROM system.queries WHERE state = 'running' AND sql LIKE '%m
 @pytest.mark.parametrize("other", [
     "SUBMIT JOB AS UPDATE u SET n = ({endless})", "SUBMIT JOB AS INSERT OVERWRITE u {endless}",
     "SUBMIT JOB AS CREATE MATERIALIZED VIEW m AS {endless}", "SUBMIT JOB AS COPY ({endless}) TO '{folder}/out/' (FORMAT parquet)",
-    "BEGIN; INSERT INTO t VALUES (0)", "BEGIN; INSERT INTO t VALUES (0); SELECT count(*) FROM t"])
+    "SUBMIT JOB AS INSERT INTO t {endless}", "BEGIN; INSERT INTO t VALUES (0)", "BEGIN; INSERT INTO t VALUES (0); SELECT count(*) FROM t"])
 def test_only_a_tables_readers_put_its_erasure_off(start_cluster, tmp_path, other):
     cluster = start_cluster(workers=1)
     cluster.query(f"CREATE LOCATION files '{tmp_path}' WITH (writable)")

@@ -25,3 +25,16 @@ def test_a_job_obeys_result_cache_off(start_cluster, setting, versions):
         connection.execute("SUBMIT JOB 'j' AS REFRESH MATERIALIZED VIEW m")
         connection.execute("WAIT FOR JOB 'j'")
     assert cluster.value("SELECT count(*) FROM system.table_versions WHERE table_name = 'm'") == versions
+
+
+def test_an_id_and_a_text_are_one_job_only_under_the_same_settings(start_cluster):
+    cluster, submission = start_cluster(workers=1), "SUBMIT JOB 'j' AS INSERT INTO t SELECT 1"
+    cluster.query("CREATE SCHEMA a; CREATE TABLE a.t (n int); CREATE SCHEMA b; CREATE TABLE b.t (n int)")
+    with cluster.connect() as connection:
+        for change in "search_path = a", "application_name = other", "result_cache = off", "TimeZone = 'UTC'":
+            for sql in f"SET {change}", submission, "WAIT FOR JOB 'j'":
+                connection.execute(sql)
+        connection.execute("SET search_path = b")
+        with pytest.raises(psycopg.errors.DuplicateTable):
+            connection.execute(submission)
+    assert (cluster.query("TABLE a.t"), cluster.query("TABLE b.t")) == ([(1,)], [])

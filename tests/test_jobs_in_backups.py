@@ -1,4 +1,4 @@
-"""A cluster that starts from a backup runs no job that writes outside, since the original may have finished it."""
+"""A cluster that starts from a backup, or has been down as a whole, runs no job that writes outside: it may have finished."""
 import os
 import shutil
 import subprocess
@@ -34,8 +34,12 @@ def wait_for_jobs(cluster):
         cluster.query(f"WAIT FOR JOB '{job}'")
 
 
-def assert_only_own_job_runs(cluster):
+def assert_only_own_job_runs(cluster, marked=()):
+    """The jobs whose destinations are still `marked` succeed without running."""
     for job, in cluster.query("SELECT job_id FROM system.jobs WHERE job_id <> 'own'"):
+        if job in marked:
+            cluster.query(f"WAIT FOR JOB '{job}'")
+            continue
         with pytest.raises(psycopg.errors.IoError, match="not run again after a restore"):
             cluster.query(f"WAIT FOR JOB '{job}'")
     cluster.query("WAIT FOR JOB 'own'")
@@ -50,7 +54,7 @@ def test_a_backups_jobs_write_nothing_outside_the_cluster(start_cluster, lake, t
     backup = back_up(live, tmp_path / "backup")
     wait_for_jobs(live)
     live.query(f"COPY (SELECT 'tuesday' AS day) TO '{folder}/report.csv'")
-    assert_only_own_job_runs(copy := start_drill(start_cluster, live, backup) if way == "drill" else restore(live, backup))
+    assert_only_own_job_runs(copy := start_drill(start_cluster, live, backup) if way == "drill" else restore(live, backup), ["folder", "attached"])
     assert "tuesday" in (folder / "report.csv").read_text()
     assert live.value(f"SELECT count(*) FROM '{folder}/rows'") == 3
     assert lake.their_numbers() == [0, 1, 2, 3]
@@ -66,13 +70,9 @@ def test_recover_stops_those_jobs_on_a_bucket_too(start_cluster, moto, tmp_path)
     assert_only_own_job_runs(cluster.restore())
 
 
-@pytest.mark.parametrize("moves_store", [False, True], ids=["power cut", "new disk"])
-def test_jobs_go_on_if_the_workers_vouch_for_a_store_that_has_restarted(start_cluster, tmp_path, moves_store):
+def test_jobs_go_on_after_a_restart_of_only_the_coordinator(start_cluster, tmp_path):
     cluster = with_waiting_jobs(start_cluster(workers=1), folder := tmp_path / "exports")
-    for node in cluster.coordinator, *cluster.stores:
-        node.kill()
-    for store in cluster.stores * moves_store:
-        store.swap_disk(shutil.copytree(store.dir, tmp_path / f"copy-of-{store.name}"))
+    cluster.coordinator.kill()
     wait_for_jobs(cluster.restore())
     assert cluster.value(f"SELECT count(*) FROM '{folder}/rows'") == 3
 
@@ -85,27 +85,37 @@ def put_back_in_place(backup, folder):
     subprocess.run(["cp", "-a", f"{backup}/.", folder], check=True)
 
 
-def assert_nothing_is_exported_twice(cluster, folder):
-    for job, in cluster.query("SELECT job_id FROM system.jobs WHERE job_id <> 'own'"):
-        with pytest.raises(psycopg.errors.IoError, match="not run again after what may be a restore"):
-            cluster.query(f"WAIT FOR JOB '{job}'")
-    cluster.query("WAIT FOR JOB 'own'")
+def assert_nothing_is_exported_twice(cluster, folder, marked=()):
+    assert_only_own_job_runs(cluster, ["folder", *marked])
     assert "tuesday" in (folder / "report.csv").read_text()
     assert cluster.value(f"SELECT count(*) FROM '{folder}/rows'") == 3
 
 
-def run_jobs_and_roll_back(cluster, folder, meanwhile=lambda: None):
-    """Every node's volume goes back to before the jobs ran."""
-    for node in cluster.coordinator, *cluster.stores:
-        node.kill()
-    snapshots = {node: node.copy_disk(folder.with_name(f"snapshot-of-{node.name}")) for node in cluster.nodes}
-    wait_for_jobs(cluster.restore())
-    cluster.query(f"COPY (SELECT 'tuesday' AS day) TO '{folder}/report.csv'")
-    meanwhile()
-    for node in cluster.nodes:
+def snapshot_while_paused(cluster, folder):
+    """Stopping every node instead would be a cold start, after which the jobs would not run at all."""
+    running = [node for node in cluster.nodes if node.is_running()]
+    for node in running:
+        node.pause()
+    snapshots = {node: node.copy_disk(folder / f"snapshot-of-{node.name}") for node in cluster.nodes}
+    for node in running:
+        node.resume()
+    return snapshots
+
+
+def roll_back(snapshots):
+    for node in snapshots:
         node.kill()
     for node, snapshot in snapshots.items():
         put_back_in_place(snapshot, node.dir)
+
+
+def run_jobs_and_roll_back(cluster, folder, meanwhile=lambda: None):
+    """Every node's volume goes back to before the jobs ran."""
+    snapshots = snapshot_while_paused(cluster, folder.parent)
+    wait_for_jobs(cluster.restore())
+    cluster.query(f"COPY (SELECT 'tuesday' AS day) TO '{folder}/report.csv'")
+    meanwhile()
+    roll_back(snapshots)
 
 
 @pytest.mark.parametrize("expires", [False, True], ids=["its snapshot stays", "its snapshot has expired"])
@@ -123,15 +133,16 @@ def test_no_job_writes_outside_again_after_every_volume_has_gone_back(lake, tmp_
             table.refresh().maintenance.expire_snapshots().by_id(of_the_job).commit()
 
     run_jobs_and_roll_back(cluster, folder, write_more)
-    assert_nothing_is_exported_twice(cluster.restore(), folder)
+    assert_nothing_is_exported_twice(cluster.restore(), folder, [] if expires else ["attached"])
     assert lake.their_numbers() == [0, 1, 2, 3, 4]
 
 
 def test_no_job_exports_again_after_the_bucket_has_gone_back_with_every_volume(start_cluster, moto, tmp_path):
     bucket = (service := Service(moto)).new_bucket()
     cluster = start_cluster(workers=1, store_urls=[f"s3://{bucket}/c"], environment=service.environment)
-    stop(with_waiting_jobs(cluster, folder := tmp_path / "exports").coordinator)
+    with_waiting_jobs(cluster, folder := tmp_path / "exports").coordinator.pause()
     backup = download(service, bucket)
+    cluster.coordinator.resume()
     run_jobs_and_roll_back(cluster, folder)
     for key in service.keys(bucket):
         service.client.delete_object(Bucket=bucket, Key=key)
@@ -146,22 +157,21 @@ def test_a_job_whose_keys_may_not_list_exports_once(start_cluster, seaweedfs, bu
     place.proxy.always(lambda request: "list-type" in request.path, lambda _: s3_error(403, "AccessDenied"))
     place.proxy.always(lambda request: ".parquet" in request.path and not may_write, lambda _: s3_error(503, "SlowDown"))
     cluster.query(f"SUBMIT JOB 'out' AS COPY ({ROWS}) TO '{place.url}/out' (APPEND)")
-    for node in cluster.coordinator, *cluster.stores:
-        node.kill()
-    may_write.append(True)
     if goes_back:
-        snapshots = {node: node.copy_disk(tmp_path / f"snapshot-of-{node.name}") for node in cluster.nodes}
-        wait_for_jobs(cluster.restore())
-        for node, snapshot in snapshots.items():
-            node.kill()
-            put_back_in_place(snapshot, node.dir)
+        snapshots = snapshot_while_paused(cluster, tmp_path)
+        may_write.append(True)
+        wait_for_jobs(cluster)
+        roll_back(snapshots)
+    else:
+        cluster.coordinator.kill()
+        may_write.append(True)
     error = error_of(cluster.restore(), "WAIT FOR JOB 'out'")
-    assert "may not list" in str(error) if goes_back else not error
+    assert "not run again" in str(error) if goes_back else not error
     assert len(place.visible()) == 1
     place.proxy.stop()
 
 
-def test_a_local_cluster_that_is_put_back_does_not_export_again(tmp_path):
+def test_a_local_cluster_that_is_restarted_or_put_back_runs_no_unfinished_export(tmp_path):
     home, backup, out = tmp_path / "home", tmp_path / "backup", tmp_path / "exports"
     out.mkdir()
 
@@ -170,14 +180,13 @@ def test_a_local_cluster_that_is_put_back_does_not_export_again(tmp_path):
 
     with up(home):
         sql(f"CREATE LOCATION exports '{out}' WITH (writable)")
-        sql(f"SUBMIT JOB 'j' AS COPY (SELECT max(md5(repeat(n::text, 4000))) FROM generate_series(1, 500000) s(n)) TO '{out}/o' (APPEND)")
+        sql(f"SUBMIT JOB 'j' AS COPY (SELECT max(md5(repeat(n::text, 4000))) FROM generate_series(1, 50000000000) s(n)) TO '{out}/o' (APPEND)")
     subprocess.run(["cp", "-a", home, backup], check=True)
-    with up(home):
-        assert sql("WAIT FOR JOB 'j'").returncode == 0
-    put_back_in_place(backup, home)
-    with up(home):
-        sql("WAIT FOR JOB 'j'")
-    assert len(list(out.glob("o/*.parquet"))) == 1
+    for _ in "restart", "restore":
+        with up(home):
+            assert "not run again" in sql("WAIT FOR JOB 'j'").stderr
+        put_back_in_place(backup, home)
+    assert not list(out.glob("o/*.parquet"))
 
 
 def with_a_wrong_clock(start_cluster, tmp_path, minutes):
@@ -194,42 +203,41 @@ def test_a_restored_job_overwrites_no_later_export_though_the_clock_is_ahead(sta
     assert_nothing_is_exported_twice(cluster.restore(), folder)
 
 
-def test_a_restarted_job_overwrites_an_earlier_export_though_the_clock_is_behind(start_cluster, tmp_path):
-    cluster = with_waiting_jobs(with_a_wrong_clock(start_cluster, tmp_path, -10), folder := tmp_path / "exports")
-    (folder / "day.csv").write_text("day\nsunday\n")
-    cluster.query(f"SUBMIT JOB 'j' AS COPY (SELECT 'monday' AS day) TO '{folder}/day.csv'")
-    stop(cluster.coordinator)
-    stop(*cluster.stores)
-    cluster.restore().query("WAIT FOR JOB 'j'")
-    assert "monday" in (folder / "day.csv").read_text()
+def test_a_restored_job_spares_a_later_export_though_its_destination_was_away_at_first(start_cluster, seaweedfs, tmp_path, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster, is_away = start_cluster(workers=1), True
+    place = Place(cluster, seaweedfs.client, seaweedfs.url)
+    with_waiting_jobs(cluster, folder := tmp_path / "exports")
+    place.proxy.always(lambda _: is_away, lambda _: s3_error(503, "ServiceUnavailable"))
+    cluster.query(f"SUBMIT JOB 'away' AS COPY (SELECT 'monday' AS day) TO '{place.url}/day.csv'")
+    is_away = False
+    run_jobs_and_roll_back(cluster, folder, lambda: place.put("day.csv", b"day\ntuesday\n"))
+    assert_nothing_is_exported_twice(cluster.restore(), folder)
+    assert b"tuesday" in place.get("day.csv")
+    place.proxy.stop()
 
 
-def test_a_job_outlasts_a_restart_though_its_table_once_had_a_branch(lake):
-    """Nothing happens to the table once the job is submitted, and nothing is restored."""
-    table, cluster = lake.make([0]), lake.cluster
-    table.manage_snapshots().create_branch(table.current_snapshot().snapshot_id, "trial").commit()
-    lake.append([7], branch="trial")
-    given_up = table.refresh().refs()["trial"].snapshot_id
-    table.manage_snapshots().remove_branch("trial").commit()
-    table.maintenance.expire_snapshots().by_id(given_up).commit()
-    stop(cluster.workers[0])
-    cluster.query("SUBMIT JOB 'j' AS INSERT INTO lake.sales.t SELECT n::bigint FROM generate_series(1, 3) AS s(n)")
-    stop(cluster.coordinator)
-    stop(*cluster.stores)
-    cluster.restore().query("WAIT FOR JOB 'j'")
-    assert lake.their_numbers() == [0, 1, 2, 3]
+def test_an_export_that_was_taken_away_is_not_repeated_after_a_restore_in_place(start_cluster, tmp_path):
+    cluster = with_waiting_jobs(start_cluster(workers=1), folder := tmp_path / "exports")
+    cluster.query(f"SUBMIT JOB 'kept' AS COPY ({ROWS}) TO '{folder}/kept.csv'")
+    run_jobs_and_roll_back(cluster, folder)
+    shutil.rmtree(folder / "rows")
+    kept = (folder / "kept.csv").stat()
+    assert_only_own_job_runs(cluster.restore(), ["kept"])
+    assert not list(folder.glob("rows/*.parquet"))
+    assert (folder / "kept.csv").stat().st_ino == kept.st_ino
 
 
-@pytest.mark.parametrize("version", [2, 1], ids=["control", "format 1"])
-def test_a_job_goes_on_though_its_table_got_its_first_snapshot_meanwhile(lake, version):
-    lake.theirs.create_table("sales.t", pa.schema([("n", pa.int64())]), properties={"format-version": str(version)})
-    cluster = lake.cluster
-    stop(cluster.workers[0])
-    cluster.query("SUBMIT JOB 'j' AS INSERT INTO lake.sales.t SELECT n::bigint FROM generate_series(1, 3) AS s(n)")
-    lake.append([0])
+def test_jobs_that_write_outside_must_be_submitted_again_after_a_power_cut(lake, tmp_path):
+    lake.make([0])
+    cluster = with_waiting_jobs(lake.cluster, folder := tmp_path / "exports")
+    cluster.query(f"SUBMIT JOB 'attached' AS INSERT INTO lake.sales.t {ROWS}")
     for node in cluster.coordinator, *cluster.stores:
         node.kill()
-    cluster.restore().query("WAIT FOR JOB 'j'")
+    assert_only_own_job_runs(cluster.restore())
+    assert lake.their_numbers() == [0] and not list(folder.rglob("*.csv")) + list(folder.rglob("*.parquet"))
+    cluster.query(f"SUBMIT JOB 'again' AS INSERT INTO lake.sales.t {ROWS}")
+    cluster.query("WAIT FOR JOB 'again'")
     assert lake.their_numbers() == [0, 1, 2, 3]
 
 

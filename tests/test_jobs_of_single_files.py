@@ -1,9 +1,11 @@
 """A job's single file appears once, even if its owner takes it away before the job has ended."""
 # ruff: noqa: F811
-import threading
+from contextlib import closing, suppress
 
+import psycopg
 import pytest
 from harness import wait_until
+from harness.clients import new_user
 from harness.cluster import preloading
 from lake.parties import Place, error_of
 from lake.proxy import lose_the_answer, s3_error
@@ -22,16 +24,52 @@ def shows_the_file(request):
     return shows("out.csv", request.method, request.path)
 
 
-def is_part(request):
-    return request.is_copy and "partNumber" in request.path
-
-
 def uploads(place):
     return place.client.list_multipart_uploads(Bucket=place.bucket).get("Uploads")
 
 
 def wait_for_cleaning(place):
     wait_until(lambda: not uploads(place) and place.keys() == place.visible(), "the waste to be deleted")
+
+
+def assert_outcome_is_unknown(cluster):
+    error = error_of(cluster, WAIT)
+    assert error.sqlstate == "58030" and "no longer shows whether" in str(error)
+
+
+def crash_and_lose_the_request_that_shows_the_file(place, user=()):
+    def lose(_):
+        place.cluster.coordinator.kill()
+        lost.append(True)
+        return 503, {}, b""
+
+    lost = []
+    place.proxy.once(shows_the_file, lose)
+    with suppress(psycopg.OperationalError), closing(place.cluster.connect(*user)) as connection:
+        connection.execute(submission(place.url))
+    wait_until(lambda: lost, "the request that shows the file")
+
+
+def test_a_job_publishes_nothing_once_its_user_has_been_dropped(place):
+    is_away = True
+    crash_and_lose_the_request_that_shows_the_file(place, user := new_user(place.cluster, "write"))
+    place.proxy.always(lambda _: is_away, lambda _: (503, {}, b""))
+    place.cluster.restore().query(f"DROP USER {user[0]}")
+    is_away = False
+    assert error_of(place.cluster, WAIT)
+    assert not place.visible()
+
+
+@pytest.mark.parametrize("writer", ["another program", "another job"])
+def test_a_job_does_not_take_another_writers_file_of_the_same_size_for_its_export(place, writer):
+    place.cluster.query(f"SUBMIT JOB 'other' AS COPY (SELECT n + 3 AS n FROM ({ROWS}) AS r ORDER BY n) TO '{place.url}/out.csv' (HEADER)")
+    place.cluster.query("WAIT FOR JOB 'other'")
+    crash_and_lose_the_request_that_shows_the_file(place)
+    if writer == "another program":
+        place.put("out.csv", b"n\n4\n5\n6\n")
+    assert_outcome_is_unknown(place.cluster.restore())
+    wait_for_cleaning(place)
+    assert place.get("out.csv") == b"n\n4\n5\n6\n"
 
 
 def test_a_file_that_is_taken_away_during_the_failover_is_not_written_again(place):
@@ -42,10 +80,11 @@ def test_a_file_that_is_taken_away_during_the_failover_is_not_written_again(plac
     assert not place.visible()
 
 
+@pytest.mark.parametrize("answer", [(504, {}, b"{}"), (503, {}, b"")], ids=lambda answer: answer[0])
 @pytest.mark.parametrize("is_taken", [False, True])
-def test_a_file_is_not_written_again_after_a_lost_answer(place, is_taken):
+def test_a_file_is_not_written_again_after_a_lost_answer(place, is_taken, answer):
     def lose(request):
-        answer = lose_the_answer(request)
+        lose_the_answer(request)
         if is_taken:
             place.client.delete_object(Bucket=place.bucket, Key="out.csv")
         return answer
@@ -75,59 +114,47 @@ int rename(const char *from, const char *to) {
 """
 
 
-@pytest.mark.parametrize("has_appeared", [False, True])
-def test_a_local_file_appears_once(start_cluster, tmp_path, has_appeared):
+@pytest.mark.parametrize("fate", ["never appears", "stays", "is taken away"])
+def test_a_local_file_appears_once(start_cluster, tmp_path, fate):
     cluster = start_cluster(start=False, workers=1)
-    cluster.coordinator.environment |= preloading(tmp_path, DIES_AT_RENAMING % has_appeared)
+    cluster.coordinator.environment |= preloading(tmp_path, DIES_AT_RENAMING % (fate != "never appears"))
     (folder := tmp_path / "exports").mkdir()
     cluster.restore().query(f"CREATE LOCATION exports '{folder}' WITH (writable)")
     cluster.coordinator.should_run = False
     error_of(cluster, submission(folder))
     cluster.coordinator.wait()
     del cluster.coordinator.environment["LD_PRELOAD"]
-    if has_appeared:
+    if fate == "is taken away":
         (folder / "out.csv").unlink()
-        assert "no longer shows whether" in str(error_of(cluster.restore(), WAIT))
-        assert not (folder / "out.csv").exists()
-    else:
+    if fate == "stays":
         cluster.restore().query(WAIT)
         assert (folder / "out.csv").read_bytes() == CONTENT
+    else:
+        assert_outcome_is_unknown(cluster.restore())
+        assert not (folder / "out.csv").exists()
     wait_until(lambda: not list(folder.glob("_temporary*")), "the hidden folder to be deleted")
 
 
-def test_a_crash_before_the_receipt_leaves_no_upload(place):
-    assert Crash(place.cluster, [place.proxy], is_part).during([submission(place.url), WAIT])
-    assert uploads(place)
-    place.cluster.restore().query(WAIT)
-    wait_for_cleaning(place)
-    assert place.get("out.csv") == CONTENT
-
-
-@pytest.mark.parametrize("answer", [s3_error(403, "AccessDenied"), s3_error(501, "NotImplemented"), (200, {}, b"")], ids=lambda answer: answer[0])
-def test_a_bucket_that_does_not_copy_into_a_part_gets_a_plain_copy(place, answer):
-    place.proxy.always(is_part, lambda _: answer)
+def test_a_throttled_job_shows_its_file_in_one_plain_copy(place):
+    place.proxy.once(shows_the_file, lambda _: s3_error(503, "SlowDown"))
     place.cluster.query(submission(place.url))
     place.cluster.query(WAIT)
-    assert "by a plain copy" in place.cluster.coordinator.log()
+    assert not place.proxy.rules
+    assert not [path for _, path, _ in place.proxy.seen if "/out.csv?upload" in path]
     wait_for_cleaning(place)
     assert place.get("out.csv") == CONTENT
+
+
+def test_an_export_to_a_key_with_a_backslash_is_refused_and_leaves_nothing(place):
+    place.cluster.query(submission(place.url, "a\\b/out.csv"))
+    assert error_of(place.cluster, WAIT).sqlstate == "22023"
+    assert not place.keys()
 
 
 def test_a_job_fails_and_leaves_nothing_if_the_bucket_refuses_to_show_its_file(place):
     place.proxy.always(shows_the_file, lambda _: s3_error(403, "AccessDenied"))
     place.cluster.query(submission(place.url))
     assert "AccessDenied" in str(error_of(place.cluster, WAIT))
-    wait_for_cleaning(place)
-    assert not place.keys()
-
-
-def test_a_job_can_be_cancelled_while_the_bucket_copies_its_file(place):
-    is_copying, is_cancelled = threading.Event(), threading.Event()
-    place.proxy.always(is_part, lambda _: is_copying.set() or is_cancelled.wait(120) and s3_error(500, "InternalError"))
-    place.cluster.query(submission(place.url))
-    wait_until(is_copying.is_set, "the copy")
-    place.cluster.query("CANCEL JOB 'out'")
-    is_cancelled.set()
     wait_for_cleaning(place)
     assert not place.keys()
 
@@ -147,4 +174,4 @@ def test_a_jobs_file_has_the_same_bytes_as_a_statements(start_cluster, request, 
             place.cluster.query(sql)
         content = place.get(f"{folder}/job.csv")
         assert content.count(b"\n") == rows and content == place.get(f"{folder}/plain.csv")
-    assert "by a plain copy" not in place.cluster.coordinator.log()
+        assert "crossdock-job" in {name.lower() for name in client.head_object(Bucket=place.bucket, Key=f"{folder}/job.csv")["Metadata"]}

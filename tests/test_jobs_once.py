@@ -131,22 +131,31 @@ def test_a_job_takes_effect_once_after_a_crash_at_any_step_on_our_own_stores(sta
 
 def crash_at_each_step(place, stores, seaweedfs, kind):
     cluster, lake = place.cluster, Lake(place.cluster, seaweedfs)
+    failed_steps = []
     for step in itertools.count():
         name = f"t{step}"
         prepare, statement, result = (text.format(t=name, url=place.url) for text in JOBS[kind])
         cluster.query(prepare)
         job = [f"SUBMIT JOB '{name}' AS {statement}", f"WAIT FOR JOB '{name}'"]
         has_crashed = Crash(cluster, [*stores, place.proxy, lake.catalog, lake.files], is_step, step).during(job)
-        for sql in job:
-            cluster.restore().query(sql)
-        assert cluster.query(f"SELECT n FROM {result} ORDER BY n") == [(1,), (2,), (3,)], f"after a crash at step {step}"
+        cluster.restore().query(job[0])
+        error = error_of(cluster, job[1])
         if kind == "file":
             statuses = [status for method, path, status in place.proxy.seen if shows(f"{name}.parquet", method, path)]
-            assert statuses.count(200) == 1, f"after a crash at step {step}"
+            assert statuses.count(200) == (error is None), f"after a crash at step {step}"
+        if error:
+            # Only a crash between a single file's receipt and its copy may fail a job.
+            assert kind == "file" and has_crashed and error.sqlstate == "58030" and "no longer shows" in str(error), error
+            assert f"{name}.parquet" not in place.keys()
+            failed_steps.append(step)
+        else:
+            assert cluster.query(f"SELECT n FROM {result} ORDER BY n") == [(1,), (2,), (3,)], f"after a crash at step {step}"
         if not has_crashed:
             break
     lake.stop()
     assert step >= 2
+    # The receipt is written to each of the root's two slots.
+    assert len(failed_steps) <= 2, failed_steps
 
 
 def test_a_successor_does_not_mark_an_emptied_folder_as_a_complete_export(place):

@@ -63,6 +63,33 @@ def test_a_statement_is_not_resumed_if_a_name_leads_elsewhere(start_cluster, com
         cluster.query(f"RESUME QUERY '{query}'")
 
 
+def test_an_insert_is_resumed_after_a_version_of_its_target_has_expired(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1::bigint AS n")
+    first_metadata = [path for path in cluster.table_files() if path.name.endswith("metadata.json")]
+    Running(cluster, f"INSERT INTO t {ENDLESS}")
+    query = long_query(cluster)
+    cluster.query("INSERT INTO t VALUES (2)")
+    cluster.query("CALL expire_versions(t, 1)")
+    wait_until(lambda: not all(path.exists() for path in first_metadata), "the version to expire")
+    resumed = Running(fail_over(cluster), f"RESUME QUERY '{query}'")
+    running = "SELECT 1 FROM system.queries JOIN system.stages USING (query_id) WHERE sql LIKE 'INSERT%%' AND query_id <> %s"
+    wait_until(lambda: resumed.is_done() or cluster.query(running, [query]), "the statement to go on")
+    wait_until(lambda: resumed.is_done() or resumed.cancel(), "the cancel", interval_s=0.5)
+    assert resumed.error.sqlstate == "57014"
+
+
+@pytest.mark.parametrize("change", ["DROP TABLE t; CREATE TABLE t (id int, card text)", "ALTER TABLE t DROP COLUMN card, ADD COLUMN note text"])
+def test_an_insert_is_not_resumed_if_its_target_was_replaced(start_cluster, change):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (id int, card text); CREATE TABLE staged AS SELECT 1 AS id, '4111' AS card")
+    query = crash_before_any_task(cluster, "INSERT INTO t SELECT id, upper(card) FROM staged")
+    cluster.query(change)
+    with pytest.raises(psycopg.errors.SerializationFailure):
+        cluster.query(f"RESUME QUERY '{query}'")
+    assert cluster.query("TABLE t") == []
+
+
 def test_a_resumed_query_is_described_with_the_columns_that_it_had_pinned(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query(TABLES)

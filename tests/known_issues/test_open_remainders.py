@@ -3,11 +3,9 @@ from contextlib import suppress
 
 import psycopg
 import pytest
-from harness.clock import ShiftedClock
-from lake.proxy import is_commit, s3_error
+from lake.proxy import is_commit
 from test_attached_names import DROP, error_of, is_drop
 from test_exports import place  # noqa: F401
-from test_jobs_in_backups import run_jobs_and_roll_back, with_waiting_jobs
 from test_old_clusters import unpack  # noqa: F401
 from test_rebuilds_from_versions import let_time_pass, refill, table, transaction_before  # noqa: F401
 
@@ -68,20 +66,3 @@ def test_an_attached_tables_partition_column_frees_its_name(lake):
     lake.cluster.query("CREATE TABLE lake.sales.t (n int, region text) PARTITION BY (region)")
     lake.cluster.query("ALTER TABLE lake.sales.t RENAME region TO old_region")
     lake.cluster.query("ALTER TABLE lake.sales.t ADD region text")
-
-
-@is_open("j3h")
-def test_a_restored_job_spares_a_later_export_though_its_destination_was_away_at_first(place, tmp_path):  # noqa: F811
-    cluster, clock, is_away = place.cluster, ShiftedClock(tmp_path), True
-    clock.move_to(minutes=10)
-    for node in cluster.nodes:
-        node.kill()
-        node.environment = node.environment | clock.environment
-    with_waiting_jobs(cluster.restore(), folder := tmp_path / "exports")
-    place.proxy.always(lambda _: is_away, lambda _: s3_error(503, "ServiceUnavailable"))
-    cluster.query(f"SUBMIT JOB 'away' AS COPY (SELECT 'monday' AS day) TO '{place.url}/day.csv'")
-    is_away = False
-    run_jobs_and_roll_back(cluster, folder, lambda: place.put("day.csv", b"day\ntuesday\n"))
-    with suppress(psycopg.errors.IoError):
-        cluster.restore().query("WAIT FOR JOB 'away'")
-    assert b"tuesday" in place.get("day.csv")

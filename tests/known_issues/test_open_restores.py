@@ -1,25 +1,13 @@
 """What is left of the bugs of restores and of copied stores. Each test asserts what should hold."""
-import shutil
 
 import pytest
-from lake.parties import error_of
 from test_bucket_restores import download, steps_two_and_three, upload
-from test_jobs_in_backups import run_jobs_and_roll_back, with_waiting_jobs
 from test_sound_copies import READ, ROWS, start_with_a_flipped_bit_and_no_checksums, with_a_foreign_file
 from test_store_upkeep import NO_CACHE, Service, comes_true, rows_or_error, stop
 
 
 def is_open(bug):
     return pytest.mark.xfail(strict=True, reason=f"{bug} in journal/open-bugs.md")
-
-
-@is_open("op1")
-def test_op1_an_export_that_was_taken_away_is_not_repeated_after_a_restore_in_place(start_cluster, tmp_path):
-    cluster = with_waiting_jobs(start_cluster(workers=1), folder := tmp_path / "exports")
-    run_jobs_and_roll_back(cluster, folder)
-    shutil.rmtree(folder / "rows")
-    error_of(cluster.restore(), "WAIT FOR JOB 'folder'")
-    assert not list(folder.glob("rows/*.parquet"))
 
 
 @is_open("h3d")

@@ -284,7 +284,7 @@ impl Catalog {
     pub async fn has_landed(&self, receipt: &Receipt, job: JobOrigin) -> Result<Option<bool>> {
         match receipt {
             Receipt::Commit(commit) => self.has_commit_landed(commit).await,
-            Receipt::Export(export) => export.has_landed(&self.shared, !job.is_from_backup).await,
+            Receipt::Export(export) => export.has_landed(&self.shared, job).await,
         }
     }
 

@@ -162,7 +162,7 @@ pub use sources::connections::{Connection, ConnectionKind};
 pub use sources::export::Export;
 pub use sources::folder::options::{format_to_read, usual_dialect};
 pub use sources::folder::{Format1Reading, ParquetSchema, Survey, hive, is_hidden, refuse_table_formats};
-pub use sources::job_traces::{DestinationState, JobOrigin};
+pub use sources::job_traces::JobOrigin;
 pub use sources::rest::{AttachedCatalog, AttachedWrite, OpenTable};
 pub use store_list::find_fault_in_store_list;
 pub use subset::{DataFile, RowsToSkip};

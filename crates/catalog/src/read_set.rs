@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crossdock_plan::TableRef;
+use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -23,7 +23,7 @@ use crate::{Milestone, StatementScope, Table, Transaction, View};
 #[serde(default)]
 pub struct ReadSet {
     pub(crate) tables: Vec<Arc<Pointer>>,
-    /// The name under which the statement first found each of `tables`, by its folder.
+    /// The name under which the statement first found each of `tables`, and the target of its `INSERT`, by its folder.
     names: BTreeMap<String, TableRef>,
     /// Each with a digest of its definition.
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -31,8 +31,8 @@ pub struct ReadSet {
     #[serde(skip_serializing_if = "Vec::is_empty")]
     attached_tables: Vec<(TableRef, AttachedVersion)>,
     /// Any other write reads its target, and so has it among the tables above.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    attached_target: Option<InsertTarget>,
+    #[serde(rename = "attached_target", skip_serializing_if = "Option::is_none")]
+    insert_target: Option<InsertTarget>,
     /// Earlier versions stored only the snapshot's id of an attached table, which is too little to return to.
     #[serde(skip_serializing)]
     attached: Vec<(TableRef, i64)>,
@@ -48,7 +48,7 @@ pub(crate) struct AttachedVersion {
     columns_digest: u64,
 }
 
-/// Where an `INSERT` into another catalog puts its values. The table's rows are free to change.
+/// Where an `INSERT` puts its values. The table's rows are free to change, and its versions to expire.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct InsertTarget {
     uuid: Uuid,
@@ -159,10 +159,11 @@ impl Transaction {
             return Err(earlier_state_is_gone());
         }
         let mut root = Root::clone(&self.root());
+        if earlier.names.iter().any(|(folder, name)| root.folder_of(name) != Some(folder.as_str())) {
+            return Err(earlier_state_is_gone());
+        }
         for pointer in &earlier.tables {
-            let is_unchanged = |name: &&TableRef| root.folder_of(name) == Some(pointer.folder.as_str());
-            let name =
-                earlier.names.get(&pointer.folder).filter(is_unchanged).ok_or_else(earlier_state_is_gone)?;
+            let name = earlier.names.get(&pointer.folder).ok_or_else(earlier_state_is_gone)?;
             root.schema_mut(&name.schema)?.insert(name.name.clone(), Entry::Table(pointer.clone()));
         }
         self.snapshot = Some(Arc::new(root));
@@ -187,7 +188,7 @@ impl Transaction {
 
     pub(crate) fn track_table(&self, name: &TableRef, pointer: &Pointer) {
         self.track(|ReadSet { tables, names, .. }| {
-            let is_new = !names.contains_key(&pointer.folder);
+            let is_new = tables.iter().all(|known| known.folder != pointer.folder);
             if is_new {
                 names.insert(pointer.folder.clone(), TableRef::current(&name.schema, &name.name));
                 tables.push(Arc::new(pointer.clone()));
@@ -206,15 +207,22 @@ impl Transaction {
         });
     }
 
-    /// Call it before binding an `INSERT` into an attached `table`. `given` has the position of each value's column.
-    pub fn track_attached_target(&self, table: &Table, given: &[usize]) {
+    /// Call it before binding an `INSERT` into `table`. `given` has the position of each value's column.
+    pub fn track_insert_target(&self, name: &TableRef, table: &Table, given: &[usize]) {
         let field_ids = given.iter().map(|&position| table.columns()[position].field_id).collect();
         let target = InsertTarget { uuid: table.uuid(), field_ids };
-        self.track(|read_set| match &read_set.attached_target {
+        let folder =
+            self.root().folder_of(name).filter(|_| name.origin == Origin::Cluster).map(str::to_owned);
+        self.track(|read_set| match &read_set.insert_target {
             // A column that has been added at the end gets no value.
             Some(known) => target.uuid != known.uuid || !target.field_ids.starts_with(&known.field_ids),
+            // A version of the table fixes its columns too.
+            None if read_set.tables.iter().any(|read| Some(&read.folder) == folder.as_ref()) => false,
             None => {
-                read_set.attached_target = Some(target);
+                read_set
+                    .names
+                    .extend(folder.map(|folder| (folder, TableRef::current(&name.schema, &name.name))));
+                read_set.insert_target = Some(target);
                 true
             }
         });

@@ -307,7 +307,6 @@ impl Candidate {
         let mut head = Head { incarnation: survey.first.incarnation, ..last.succeeded_by(id) };
         let lineage = Arc::make_mut(head.lineage.get_or_insert_default());
         let is_unbroken = restore.is_none() && self.follows_directly(survey, last);
-        lineage.unbroken_takeovers = if is_unbroken { lineage.unbroken_takeovers + 1 } else { 0 };
         if !is_unbroken && self.origin != Origin::Standby && !self.has_running_worker_of(last) {
             lineage.last_cold_start = head.epoch.0;
         }

@@ -162,12 +162,6 @@ impl Head {
         self.predecessors.clear();
     }
 
-    /// Whether the stores are proved not to have been put back since the coordinator of `epoch` served.
-    pub fn is_unbroken_since(&self, epoch: Epoch) -> bool {
-        let takeovers = self.lineage.as_ref().map_or(0, |lineage| lineage.unbroken_takeovers);
-        self.epoch.0 <= epoch.0 + takeovers as u64
-    }
-
     /// Whether there has been a takeover since `epoch` that no running process could vouch for.
     pub fn has_started_cold_since(&self, epoch: Epoch) -> bool {
         self.lineage.as_ref().is_some_and(|lineage| lineage.last_cold_start > epoch.0)

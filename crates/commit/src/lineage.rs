@@ -24,9 +24,6 @@ pub struct Lineage {
     given_up: Option<u64>,
     /// The earlier coordinators, oldest first, each with its last revision.
     terms: VecDeque<(Uuid, u64)>,
-    /// How many of the latest takeovers were by a node that knew its predecessor, on stores that had kept running.
-    #[serde(default)]
-    pub unbroken_takeovers: usize,
     /// The latest epoch that began after the stores, the coordinators and the listed workers may all have been down.
     #[serde(default)]
     pub last_cold_start: u64,

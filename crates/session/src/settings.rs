@@ -129,6 +129,20 @@ impl Settings {
         relevant.map(|(&name, value)| (name.to_owned(), value.clone())).collect()
     }
 
+    /// Tells whether two sessions mean the same by one statement. Drivers differ in which defaults they spell out, and
+    /// in the settings that have only one meaning here, so neither counts.
+    pub fn digest(&self) -> u64 {
+        let chosen = self.chosen();
+        let may_matter = |setting: &&Definition| {
+            setting.name != "result_cache" && !matches!(setting.accepts, Accepts::Only(_))
+        };
+        let changed = DEFINITIONS.iter().filter(may_matter).filter_map(|setting| {
+            let value = chosen.get(setting.name).filter(|&value| value != setting.default)?;
+            Some(format!("{}\0{value}\0", setting.name))
+        });
+        xxhash_rust::xxh3::xxh3_64(changed.collect::<String>().as_bytes())
+    }
+
     /// Returns the settings of a new session of `user` that has `chosen` these. Those that this version lacks are left out.
     pub fn with_chosen(&self, user: &User, chosen: &BTreeMap<String, String>) -> Self {
         let mut settings = Self::new(user, self.reuses_results());

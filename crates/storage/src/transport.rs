@@ -38,7 +38,7 @@ pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 pub(crate) const IDLE_LIMIT: Duration = Duration::from_secs(10);
 pub(crate) const MAX_IDLE_CONNECTIONS: usize = 32;
 pub(crate) const COPY_SOURCE_HEADER: &str = "x-amz-copy-source";
-const COPY_RESULT: &str = "CopyObjectResult";
+pub(crate) const COPY_RESULT: &str = "CopyObjectResult";
 
 #[derive(Clone, Debug)]
 pub(crate) struct Transport {
@@ -157,10 +157,14 @@ impl Transport {
         }
         let (head, body) = response.into_parts();
         let body = body.bytes().await?;
-        let Some(error) = refusal(status, &String::from_utf8_lossy(&body), is_ours) else {
+        let Some(mut error) = refusal(status, &String::from_utf8_lossy(&body), is_ours) else {
             self.contact.hear();
             return Ok(HttpResponse::from_parts(head, body.into()));
         };
+        // A gateway may say this after it has passed a copy on, and throttling must prove that no copy was made.
+        if expected == Some(COPY_RESULT) && status == StatusCode::SERVICE_UNAVAILABLE && body.is_empty() {
+            error.kind = ErrorKind::StoreUnavailable;
+        }
         if error.kind == ErrorKind::Overloaded {
             self.contact.hear();
             self.hedger.iter().for_each(|hedger| hedger.hold_back());
@@ -176,10 +180,7 @@ fn expected_result(request: &HttpRequest) -> Option<&'static str> {
     let has = |name: &str| query.split('&').any(|pair| pair.split('=').next() == Some(name));
     match *request.method() {
         Method::GET if has("list-type") => Some("ListBucketResult"),
-        // The caller reads the result of a copy into a part, and does without it if there is none.
-        Method::PUT if request.headers().contains_key(COPY_SOURCE_HEADER) && !has("uploadId") => {
-            Some(COPY_RESULT)
-        }
+        Method::PUT if request.headers().contains_key(COPY_SOURCE_HEADER) => Some(COPY_RESULT),
         // Some services end this element's name in `Response`.
         Method::POST if has("uploadId") => Some("CompleteMultipartUploadRes"),
         Method::POST if has("delete") => Some("DeleteResult"),

@@ -81,7 +81,7 @@ impl Storage {
         self.abort_upload_at(&self.shards[upload.store], &upload.path, &upload.id).await
     }
 
-    pub(crate) async fn abort_upload_at(&self, shard: &Shard, path: &str, id: &MultipartId) -> Result<()> {
+    async fn abort_upload_at(&self, shard: &Shard, path: &str, id: &MultipartId) -> Result<()> {
         let location = parse(path)?;
         let abort = || async {
             match shard.objects.abort_multipart(&location, id).await {

@@ -4,6 +4,7 @@
 //! write to a hidden folder, and once the query has succeeded the store is asked to copy the winners' files out.
 //! They appear one by one, so our own queries pass over them until the root says that the export is complete.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -13,25 +14,25 @@ use crossdock_plan::{
 };
 use crossdock_protocol::{Access, ErrorKind, Result};
 use crossdock_resources::AbortOnDropHandle;
-use crossdock_storage::{ListedFile, PreparedCopy, Storage};
+use crossdock_storage::{ListedFile, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::connections::Options;
-use super::export_receipt::{ExportReceipt, FileStamp};
+use super::export_receipt::ExportReceipt;
 use super::folder::options::{Given, format_of_name};
 use super::folder::{absolute_url, hive, is_hidden};
-use super::job_traces::DestinationState;
-use super::publication::{Publication, delete_hidden, put_empty};
+use super::job_traces::JobOrigin;
+use super::publication::{Progress, Publication, delete_hidden, put_empty};
 use super::staging::{Leftovers, Staging};
-use super::{in_doubt, job_traces, lease};
+use super::{in_doubt, lease};
 use crate::foreign_snapshots::is_in;
 use crate::interruption::note_sent;
 use crate::root::Root;
 use crate::types::refuse_nested_time_tz;
 use crate::version::CONCURRENT_READS;
-use crate::{Catalog, Milestone, Receipt, StatementScope, Transaction};
+use crate::{Catalog, Milestone, Receipt, Transaction};
 
 const OPTIONS: &[&str] =
     &["format", "header", "delimiter", "quote", "escape", "null", "compression", "partition_by", "append"];
@@ -52,28 +53,44 @@ fn names_one_file(url: &str, destination: &str) -> bool {
     format_of_name(destination).is_some() && !url.ends_with('/')
 }
 
+fn hidden_folder(parent: &str, write: Uuid) -> String {
+    format!("{parent}/_temporary-{write}")
+}
+
 /// No request can write under an odd key, or clean up there, so an export to one must leave no record.
+/// Some services store a backslash as a slash, and then no listing finds what the export has written.
 fn check_key(destination: &str) -> Result<()> {
     match crossdock_storage::split_url(destination).filter(|_| !destination.starts_with("file://")) {
-        Some((_, key)) if crossdock_storage::odd_keys::marked(key) != key => Err(ErrorKind::InvalidArgument
-            .with(format!("the key {key:?} has an empty segment, a segment of dots or a control character"))),
+        Some((_, key)) if crossdock_storage::odd_keys::marked(key) != key || key.contains('\\') => {
+            Err(ErrorKind::InvalidArgument.with(format!(
+                "the key {key:?} has an empty segment, a segment of dots or a control character, or holds a backslash"
+            )))
+        }
         _ => Ok(()),
     }
 }
 
 impl Catalog {
-    /// Returns `None` if an export to `url` would write a folder.
-    pub async fn state_of_exported_file(
-        &self,
-        url: &str,
-        is_administrator: bool,
-    ) -> Result<Option<DestinationState>> {
-        let destination = absolute_url(url)?;
-        if !names_one_file(url, &destination) {
-            return Ok(None);
+    /// Whether `url` has a complete export of the job's.
+    pub async fn has_export_of(&self, job: JobOrigin, url: &str, is_administrator: bool) -> Result<bool> {
+        let destination = &absolute_url(url)?;
+        let storage = &self.storage_for_export(destination, is_administrator)?;
+        if names_one_file(url, destination) {
+            return storage.has_mark(destination, &job.file_mark()).await;
         }
-        let storage = self.storage_for_export(&destination, is_administrator)?;
-        Ok(Some(DestinationState::File(FileStamp::of(&storage, &destination).await?)))
+        let exports = Exports::now(self);
+        let files = storage.list_files(destination, usize::MAX).await?;
+        let finished = files.iter().filter(|file| !exports.is_unfinished(file));
+        let writes: BTreeSet<_> = finished.filter_map(|file| author_of(&file.id.url)).collect();
+        for id in writes.into_iter().filter(|&id| job.has_begun(id)) {
+            let hidden_folder = &hidden_folder(destination, id);
+            if (Publication { storage, id, hidden_folder, destination }).progress().await?
+                == Progress::AllOrNothing
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub async fn begin_export(
@@ -114,13 +131,9 @@ impl Catalog {
 
         let mut staging = Staging::inherited_or_new(&self.shared)?;
         staging.storage = Some(storage.clone());
-        match is_one_file {
-            true => job_traces::check_file(&storage, &destination).await?,
-            false => job_traces::check_folder(self, &storage, &destination).await?,
-        }
         let parent =
             destination.rsplit_once('/').filter(|_| is_one_file).map_or(&*destination, |(parent, _)| parent);
-        let folder = format!("{parent}/_temporary-{}", staging.id);
+        let folder = hidden_folder(parent, staging.id);
         let leftovers = Leftovers {
             folder: Some(folder.clone()),
             destination: (!is_one_file).then(|| destination.clone()),
@@ -311,53 +324,39 @@ impl Export {
                 ErrorKind::OutOfMemory.with("a task has too little memory to write these rows as one file")
             );
         }
+        let rows = files.iter().map(|file| file.rows).sum();
+        if self.target.is_one_file {
+            return self.publish_file(&files[0], transaction).await;
+        }
         let names = files.iter().enumerate().map(|(number, file)| self.name_of(number, file));
         let names = names.collect::<Result<Vec<_>>>()?;
-        let publication = (!self.target.is_one_file).then(|| Publication {
-            storage: &self.storage,
-            id: self.staging.id,
-            hidden_folder: &self.target.folder,
-            destination: &self.destination,
+        let (id, hidden_folder, destination) = (self.staging.id, &self.target.folder, &self.destination);
+        let receipt = Receipt::Export(ExportReceipt::Folder {
+            id,
+            hidden_folder: hidden_folder.clone(),
+            destination: destination.clone(),
+            file_count: files.len(),
         });
-        let rows = files.iter().map(|file| file.rows).sum();
-        let is_job = StatementScope::current().is_some_and(|scope| scope.hook.is_some());
-        let copy = if is_job && self.target.is_one_file { self.prepare_copy(&files[0]).await? } else { None };
-        let receipt = Receipt::Export(self.receipt(&files, is_job, copy.clone()).await?);
         self.staging.begin_publishing(Milestone::Publishing { rows, receipt }).await?;
         // In this order, any successor finds that the export has begun.
-        if let Some(publication) = &publication {
-            publication.begin(files.len()).await?;
-        }
+        let publication = Publication { storage: &self.storage, id, hidden_folder, destination };
+        publication.begin(files.len()).await?;
         transaction.catalog.confirm_epoch().await?;
         // An export of no rows changes its folder too.
-        let marker = (!self.target.is_one_file).then(|| success_marker(&self.destination));
-        transaction.note_export(&self.destination, names.iter().cloned().chain(marker));
-        if self.target.is_one_file {
-            note_sent();
-        }
-        if let Some(copy) = copy {
-            return self.complete_copy(&copy).await;
-        }
+        transaction.note_export(destination, names.iter().cloned().chain([success_marker(destination)]));
         let copies: Vec<_> = files
             .iter()
             .zip(&names)
-            .map(|(file, name)| self.storage.publish_file(&file.url, name, self.target.is_one_file))
+            .map(|(file, name)| self.storage.publish_file(&file.url, name, false))
             .collect();
-        let copied = stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await;
-        // One file may have replaced another, and that cannot be undone.
-        copied.map_err(|error| if self.target.is_one_file { in_doubt(error) } else { error })?;
+        stream::iter(copies).buffer_unordered(CONCURRENT_READS).try_collect::<()>().await?;
         // From here on, a successor may find the export complete.
         note_sent();
-        if let Some(publication) = &publication {
-            publication.complete(files.len()).await.map_err(in_doubt)?;
-        }
+        publication.complete(files.len()).await.map_err(in_doubt)?;
         self.lease.abort();
         // Local copies are links, whose ETags change when the originals go. So this comes before anyone reads
         // them. If it fails, it is tried again in the background.
-        delete_hidden(&self.storage, &self.target.folder).await.ok();
-        if self.target.is_one_file {
-            return Ok(());
-        }
+        delete_hidden(&self.storage, hidden_folder).await.ok();
         let leftovers = self.hidden_leftovers();
         let unmarked = Some(self.destination.clone());
         self.staging
@@ -374,59 +373,32 @@ impl Export {
         Leftovers { folder: Some(self.target.folder.clone()), has_lease: true, ..Leftovers::default() }
     }
 
-    /// It runs while the job can still be cancelled. Returns `None` if the service does not copy into a part, so that a
-    /// plain copy has to do.
-    async fn prepare_copy(&self, file: &WrittenFile) -> Result<Option<PreparedCopy>> {
-        let mut copy = PreparedCopy::begin(&self.storage, &file.url, &self.destination).await;
-        if let Ok(begun) = copy {
-            self.staging.record(&Leftovers { copy: Some(begun.clone()), ..self.hidden_leftovers() }).await?;
-            copy = begun.fill(&self.storage).await;
-        }
-        Ok(copy.inspect_err(|error| tracing::warn!(%error, "placing a job's file by a plain copy")).ok())
-    }
-
-    async fn complete_copy(&self, copy: &PreparedCopy) -> Result<()> {
-        // Our own request may have used it up, and then have been sent again for want of an answer.
-        if !copy.complete(&self.storage).await.map_err(in_doubt)? {
-            return Err(in_doubt(ErrorKind::Io.with(format!("the upload of {} is gone", self.destination))));
+    async fn publish_file(&self, file: &WrittenFile, transaction: &Transaction) -> Result<()> {
+        let Self { destination, storage, staging, .. } = self;
+        let receipt = Receipt::Export(ExportReceipt::File { destination: destination.clone() });
+        staging.begin_publishing(Milestone::Publishing { rows: file.rows, receipt }).await?;
+        transaction.catalog.confirm_epoch().await?;
+        transaction.note_export(destination, [destination.clone()].into_iter());
+        note_sent();
+        let job = JobOrigin::current();
+        // The file may have replaced another, and that cannot be undone.
+        match job {
+            None => storage.publish_file(&file.url, destination, true).await.map_err(in_doubt)?,
+            Some(job) => match storage.publish_marked_file(&file.url, destination, &job.file_mark()).await {
+                Err(refusal) if refusal.kind == ErrorKind::Configuration => return Err(refusal),
+                outcome => outcome.map_err(in_doubt)?,
+            },
         }
         self.lease.abort();
         // If either of these fails, the cleaner and the job's runner make up for it.
-        delete_hidden(&self.storage, &self.target.folder).await.ok();
-        self.staging.record_completion(&self.hidden_leftovers()).await.ok();
+        if job.is_some() {
+            staging.record_completion(&self.hidden_leftovers()).await.ok();
+        }
+        delete_hidden(storage, &self.target.folder).await.ok();
         Ok(())
     }
 
-    /// Only a job keeps its receipt, so no other export looks at the file that it replaces.
-    async fn receipt(
-        &self,
-        files: &[WrittenFile],
-        is_job: bool,
-        copy: Option<PreparedCopy>,
-    ) -> Result<ExportReceipt> {
-        let destination = self.destination.clone();
-        if !self.target.is_one_file {
-            let hidden_folder = self.target.folder.clone();
-            return Ok(ExportReceipt::Folder {
-                id: self.staging.id,
-                hidden_folder,
-                destination,
-                file_count: files.len(),
-            });
-        }
-        let replaces = if is_job { FileStamp::of(&self.storage, &destination).await? } else { None };
-        Ok(ExportReceipt::File {
-            destination,
-            bytes: files.iter().map(|file| file.bytes).sum(),
-            replaces,
-            copy,
-        })
-    }
-
     fn name_of(&self, number: usize, file: &WrittenFile) -> Result<String> {
-        if self.target.is_one_file {
-            return Ok(self.destination.clone());
-        }
         let mut folders = String::new();
         for (key, value) in self.target.partitioning.iter().zip(&file.partition) {
             folders =

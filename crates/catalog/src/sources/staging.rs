@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Access, ErrorKind, FileVersion, Result};
-use crossdock_storage::{PreparedCopy, Storage};
+use crossdock_storage::Storage;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -58,9 +58,6 @@ pub(crate) struct Leftovers {
     /// How many files that export has, if it is known.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub file_count: Option<usize>,
-    /// The copy that is to show a job's single file. It and the `folder` are not waste while the job's receipt names them.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub copy: Option<PreparedCopy>,
     /// The table in another catalog whose credentials reach the files. Without one, a location's do.
     pub table: Option<TableRef>,
     /// That table's state when the write began. While it lasts, the write has not committed.
@@ -217,10 +214,6 @@ impl Staging {
             .leftovers
             .get(&id)
             .filter(|record| record.folder.is_some() || record.table_state.is_some())?;
-        // A new record would forget the copy, which has to be aborted.
-        if record.copy.is_some() {
-            return None;
-        }
         let may_be_from_a_backup = record.may_be_complete || record.may_be_alive;
         let is_taken = shared.stagings.live.lock().contains(&id);
         let is_free = !(record.has_ended || record.is_publishing || may_be_from_a_backup || is_taken);
@@ -250,7 +243,7 @@ impl Staging {
         commit.await
     }
 
-    /// Replaces the record of an export once it has its `_SUCCESS` file, and ends its job.
+    /// Replaces the record of an export once it is complete, and ends its job.
     pub async fn record_completion(&self, leftovers: &Leftovers) -> Result<()> {
         let scope = StatementScope::current();
         let hook = scope.as_ref().and_then(|scope| scope.hook.as_ref());
@@ -490,9 +483,6 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
         record = settle(shared, id, &record).await?;
     }
     let record = &record;
-    if record.copy.is_some() && is_named_by_a_receipt(&shared.ledger.root(), id) {
-        return Ok(());
-    }
     if let Some(folder) = &record.folder {
         // It is put back only if it works, since its credentials may have expired.
         let remembered = shared.stagings.storages.lock().remove(&id);
@@ -506,7 +496,7 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
                 mark_once(shared, &publication, record.file_count).await?;
             }
             delete_waste(shared, &storage, id, record, folder).await?;
-            if let Err(error) = abort_uploads(&storage, record, folder).await {
+            if let Err(error) = abort_uploads(&storage, folder).await {
                 tracing::warn!(%error, folder, "cannot abort unfinished uploads");
             }
             Ok(())
@@ -528,12 +518,6 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
         None if record.drops_table => shared.attached(catalog)?.drop_if_exists(table).await.map(drop),
         None => Ok(()),
     }
-}
-
-/// Jobs keep their receipts among the root's values, whose form this crate does not know.
-fn is_named_by_a_receipt(root: &Root, id: Uuid) -> bool {
-    let id = id.to_string();
-    root.values.values().any(|value| value.contains(&id))
 }
 
 /// The folder's owner may have seen an earlier mark, and taken the files away. It must not get another then.
@@ -599,10 +583,7 @@ async fn delete_waste(
 }
 
 /// A killed worker leaves them behind. The credentials may lack the right to list them.
-async fn abort_uploads(storage: &Storage, record: &Leftovers, folder: &str) -> Result<()> {
-    if let Some(copy) = &record.copy {
-        copy.abort(storage).await?;
-    }
+async fn abort_uploads(storage: &Storage, folder: &str) -> Result<()> {
     let (store, path) = storage.resolve(folder)?;
     for upload in store.unfinished_uploads(path).await? {
         store.abort_upload(&upload).await?;

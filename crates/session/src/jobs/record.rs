@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
-use crossdock_catalog::{DestinationState, ReadSet, Receipt};
+use crossdock_catalog::{ReadSet, Receipt};
 use crossdock_coordinator::QuotedNames;
 use crossdock_protocol::{Epoch, Error, ErrorKind, Result, UserId};
 use crossdock_storage::clock;
@@ -45,6 +45,8 @@ pub struct Job {
     pub sql: String,
     /// A digest of the whole text.
     pub(super) digest: String,
+    /// See [`crate::settings::Settings::digest`]. Jobs of 084df81f and earlier have none.
+    pub(super) settings_digest: Option<u64>,
     pub(super) settings: BTreeMap<String, String>,
     pub state: JobState,
     /// This is also what `now()` gives in the statement.
@@ -55,9 +57,6 @@ pub struct Job {
     pub(super) error: Option<StoredError>,
     /// That of the coordinator to which it was submitted. Earlier versions kept none.
     pub(super) epoch: Option<Epoch>,
-    /// It is missing if the destination did not answer, and in the jobs of earlier versions.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(super) destination: Option<DestinationState>,
     /// Set once its rows may have become visible outside the cluster. Earlier versions kept none for an export.
     pub(super) receipt: Option<Receipt>,
 }
@@ -143,11 +142,15 @@ impl Job {
     pub(super) fn submit(&self, values: &mut Values) -> Result<()> {
         if values.contains_key(&key_of(&self.id)) {
             let earlier = Self::find(values, &self.id)?;
-            if earlier.user_id == self.user_id && earlier.digest == self.digest {
+            let has_same_settings =
+                earlier.settings_digest.is_none_or(|digest| Some(digest) == self.settings_digest);
+            if earlier.user_id == self.user_id && earlier.digest == self.digest && has_same_settings {
                 return Ok(());
             }
-            return Err(ErrorKind::AlreadyExists
-                .with(format!("job \"{}\" already exists, with another statement or user", self.id)));
+            return Err(ErrorKind::AlreadyExists.with(format!(
+                "job \"{}\" already exists, with another statement or user or settings",
+                self.id
+            )));
         }
         self.save(values)?;
         values.insert(pins_key_of(&self.id), to_json(&ReadSet::default())?);
@@ -216,7 +219,6 @@ impl Job {
             sql: shorten(&lasting.text),
             settings: BTreeMap::new(),
             epoch: None,
-            destination: None,
             receipt: None,
             ..self
         }

@@ -1,9 +1,7 @@
 //! What users ask about jobs, through SQL or HTTP. A user sees their own jobs, and an administrator sees all.
 
-use std::time::Duration;
-
 use arrow::array::RecordBatch;
-use crossdock_catalog::{DestinationState, TEMPORARY_SCHEMA, commit_unless};
+use crossdock_catalog::{TEMPORARY_SCHEMA, commit_unless};
 use crossdock_coordinator::QueryStatus;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{JobStatement, StatementKind};
@@ -19,8 +17,6 @@ use crate::{Database, Outcome, Role, Rows, Session, Statement, TransactionState,
 
 const MAX_ID_BYTES: usize = 128;
 const MAX_SQL_BYTES: usize = 256 << 10;
-/// A job is accepted even if its destination is away.
-const DESTINATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct JobStatus {
     pub job: Job,
@@ -139,19 +135,13 @@ impl Session {
                 .with_hint("A job runs in a session of its own, and would not see this one's changes."));
         }
         check_id(id)?;
-        let statement = self.parse_detachable(sql).await?;
+        self.check_detachable(sql).await?;
         // Even a job that fails takes room in the root. Its statement's own rights are checked each time that it runs.
         if !self.catalog.may_write_something() {
             return Err(ErrorKind::Forbidden
                 .with("permission denied to submit a job")
                 .with_hint(format!("A job writes, and {} has no right to write anything.", self.user.name)));
         }
-        let look = Box::pin(self.state_of_destination(statement.as_ref()));
-        // The other half of the statement's time is for the commit.
-        let patience = self
-            .time_left(self.limits().time_left)
-            .map_or(DESTINATION_TIMEOUT, |left| DESTINATION_TIMEOUT.min(left / 2));
-        let destination = crossdock_resources::timeout_unpaused(patience, look).await.flatten();
         let job = Job {
             id: id.to_owned(),
             user: self.user.name.to_string(),
@@ -159,6 +149,7 @@ impl Session {
             login: Some(self.user.login_mark()),
             sql: sql.to_owned(),
             digest: format!("{:032x}", xxh3_128(sql.as_bytes())),
+            settings_digest: Some(self.settings.digest()),
             settings: self.settings.chosen(),
             state: JobState::Running,
             submitted: clock::now(),
@@ -166,7 +157,6 @@ impl Session {
             tag: None,
             error: None,
             epoch: Some(self.catalog.outside().epoch()),
-            destination,
             receipt: None,
         };
         self.catalog.outside().change_values(|values| job.submit(values)).await?;
@@ -174,27 +164,14 @@ impl Session {
         Ok(())
     }
 
-    /// An error here is left for the job to meet and report.
-    async fn state_of_destination(&self, statement: Option<&Statement>) -> Option<DestinationState> {
-        let statement = statement?;
-        let catalog = self.database.coordinator().catalog();
-        let state = match &statement.parsed.kind {
-            StatementKind::Export(export) => {
-                catalog.state_of_exported_file(&export.url, self.is_administrator()).await
-            }
-            _ => catalog.state_of_attached_table(&self.attached_target(statement)?).await,
-        };
-        state.ok()?
-    }
-
-    async fn parse_detachable(&self, sql: &str) -> Result<Option<Statement>> {
+    async fn check_detachable(&self, sql: &str) -> Result<()> {
         if sql.len() > MAX_SQL_BYTES {
             return Err(ErrorKind::TooComplex
                 .with(format!("a job's statement may have at most {MAX_SQL_BYTES} bytes")));
         }
         // A position would count from the start of the job's statement, and not from that of the client's text.
         let parsed = self.parse_afresh(sql.to_owned()).await;
-        let mut statements = parsed.map_err(|error| crossdock_protocol::Error { position: None, ..error })?;
+        let statements = parsed.map_err(|error| crossdock_protocol::Error { position: None, ..error })?;
         for statement in &statements {
             self.check_lasting(statement)?;
             if statement.parameter_count() > 0 || statement.has_masked_secrets() {
@@ -202,7 +179,7 @@ impl Session {
                     .with("a job's statement is stored, so it cannot have parameters or secrets"));
             }
         }
-        Ok(statements.pop())
+        Ok(())
     }
 
     /// Fails unless the statement's effect outlasts the session. The schemas of the search path may come and go, so a

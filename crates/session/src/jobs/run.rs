@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crossdock_catalog::{JobOrigin, Milestone, ReadSet, Receipt, StatementScope};
 use crossdock_protocol::Result;
-use crossdock_sql::ast;
+use crossdock_sql::{StatementKind, ast};
 
 use super::record::{Job, JobState, Values, key_of, pins_key_of, to_json};
 use crate::resumption::Source;
@@ -19,19 +19,24 @@ pub(crate) struct JobRun {
     pub read_set: ReadSet,
 }
 
+/// The statement's command tag, without its count of rows.
+fn command_of(statement: &Statement) -> &'static str {
+    match statement.syntax() {
+        Some(ast::Statement::Insert(_)) => "INSERT 0",
+        Some(ast::Statement::Update(_)) => "UPDATE",
+        Some(ast::Statement::Delete(_)) => "DELETE",
+        Some(ast::Statement::Merge(_)) => "MERGE",
+        Some(_) => "SELECT",
+        None if statement.changes_tables() => "OPTIMIZE",
+        None => "COPY",
+    }
+}
+
 impl JobRun {
     /// Returns a scope in which the statement keeps the job's record up to date.
     pub fn scope(&self, statement: &Statement) -> StatementScope {
         let id = self.id.clone();
-        let command = match statement.syntax() {
-            Some(ast::Statement::Insert(_)) => "INSERT 0",
-            Some(ast::Statement::Update(_)) => "UPDATE",
-            Some(ast::Statement::Delete(_)) => "DELETE",
-            Some(ast::Statement::Merge(_)) => "MERGE",
-            Some(_) => "SELECT",
-            None if statement.changes_tables() => "OPTIMIZE",
-            None => "COPY",
-        };
+        let command = command_of(statement);
         let hook = move |milestone: &Milestone, values: &mut Values| {
             let job = Job::find(values, &id)?.unless_ended()?;
             let job = match milestone {
@@ -62,6 +67,19 @@ impl Session {
             Source::Job(job) => Some(job),
             Source::Query(_) => None,
         }
+    }
+
+    /// For a job that may no longer write outside the cluster. Returns its command tag if the destination bears its mark.
+    /// The count of its rows went with the root that recorded its end.
+    pub(super) async fn find_published(&self, job: JobOrigin, statement: &Statement) -> Option<&'static str> {
+        let catalog = self.database.coordinator().catalog();
+        let has_mark = match &statement.parsed.kind {
+            StatementKind::Export(export) => {
+                catalog.has_export_of(job, &export.url, self.is_administrator()).await
+            }
+            _ => catalog.has_commit_of(job, &self.attached_target(statement)?).await,
+        };
+        command_of(statement).split(' ').next().filter(|_| has_mark == Ok(true))
     }
 
     /// Makes a job succeed if, and only if, the session's transaction commits.

@@ -111,7 +111,7 @@ impl Runner {
         let catalog = database.coordinator().catalog();
         catalog.settle().await?;
         let job = catalog.with_values(|values| Job::find(values, id))?.unless_ended()?;
-        let origin = catalog.origin_of_job(id, job.submitted, job.epoch.unwrap_or(Epoch(0)), job.destination);
+        let origin = catalog.origin_of_job(id, job.submitted, job.epoch.unwrap_or(Epoch(0)));
         let has_landed = match &job.receipt {
             Some(receipt) => catalog.has_landed(receipt, origin).await?,
             None => (job.state == JobState::Running).then_some(false),
@@ -137,7 +137,7 @@ impl Runner {
         let pins = catalog.value(&pins_key_of(id)).filter(|_| keeps_versions);
         let resumption = Resumption {
             parameters: Vec::new(),
-            settings: job.settings,
+            settings: job.settings.clone(),
             times: (job.submitted.into(), job.submitted.into()),
             source: Source::Job(Box::new(JobRun {
                 id: job.id,
@@ -149,6 +149,12 @@ impl Runner {
             })),
         };
         let statement = session.parse_resumed(job.sql, resumption).await?;
+        if origin.has_had_cold_start {
+            session.settings = session.settings.with_chosen(&session.user, &job.settings);
+            if let Some(tag) = session.find_published(origin, &statement).await {
+                return Ok(tag.to_owned());
+            }
+        }
         match (session.execute(&statement, Vec::new()).await, &job.receipt) {
             (Ok(Outcome::Done(tag)), _) => Ok(tag),
             // The earlier commit may have landed late, and taken the new table's name.

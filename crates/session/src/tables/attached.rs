@@ -256,10 +256,10 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<u64> {
         let plan = handle.attend(async {
-            self.table_of(insert)?;
+            let name = self.table_of(insert)?;
             let table = target.layout()?;
             let Insertion { statement, given, types } = self.insertion(statement, insert, &table).await?;
-            self.catalog.track_attached_target(&table, &given);
+            self.catalog.track_insert_target(&name, &table, &given);
             let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
             Ok((given, bound.query, pinned))
         });

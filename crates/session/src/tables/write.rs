@@ -49,15 +49,16 @@ impl Session {
         let name = self.table_of(insert)?;
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
-            let mut table = self.writable_table(&name).await?;
+            let mut table = self.insert_target(&name, insert).await?;
             // Another session may have changed the table, or given its name to another, since rows were gathered.
             let is_outdated =
                 self.ingestions.get(&name).is_some_and(|rows| !rows.table.is_written_like(&table));
             if is_outdated || self.ingestions.len() >= MAX_INGESTIONS {
                 self.finish_ingestions().await?;
-                table = self.writable_table(&name).await?;
+                table = self.insert_target(&name, insert).await?;
             }
             let Insertion { statement, given, types } = self.insertion(statement, insert, &table).await?;
+            self.catalog.track_insert_target(&name, &table, &given);
             let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
             Ok((if insert.overwrite { table } else { table.without_hold() }, given, bound.query, pinned))
         });
@@ -78,6 +79,12 @@ impl Session {
         }
         let append = self.write(handle, &name, &table, &given, query, pinned).await?;
         self.overwrite(statement, &name, &table, append).await
+    }
+
+    /// An append reads none of its target's rows, so a statement that goes on after a failure needs no version of it.
+    async fn insert_target(&self, name: &TableRef, insert: &ast::Insert) -> Result<Arc<Table>> {
+        let table = self.writable_table(name);
+        if insert.overwrite { table.await } else { crossdock_catalog::outside_read_set(table).await }
     }
 
     /// Rows that the statement itself holds are gathered with those of the statements around it.

@@ -23,7 +23,6 @@ use crate::layout::{built, changing};
 use crate::manifest_writer::added_entries;
 use crate::names::{changed_meanwhile, missing, quoted};
 use crate::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
-use crate::sources::job_traces;
 use crate::sources::pins::Moment;
 use crate::sources::staging::{Leftovers, Staging};
 use crate::sources::write_traces::WriteStart;
@@ -119,10 +118,6 @@ impl AttachedWrite {
                     quoted(&name)
                 ))
                 .with_hint("It may have committed. Look before you send it again."));
-        }
-        // A receipt tells more, and has been looked at.
-        if earlier_commit().is_none() {
-            job_traces::check_table(&planned)?;
         }
         if !properties.is_empty() {
             planned = built(changing(planned, None)?.set_properties(properties))?;

@@ -1,0 +1,41 @@
+# A job that may have published never writes again
+
+**Decision.** A job may have published if it has stored the receipt of a single file, or if the cluster has had a cold start or a restore since it was submitted.
+It then writes nothing outside the cluster. It succeeds if its destination bears its mark, and otherwise fails with 58030.
+
+## The problem
+
+A job must take effect once, but an export or a commit to another catalog cannot be a part of the commit that ends the job. We tried to work out from the
+destination whether the write had happened, and each inference had a case that it got wrong:
+
+| We went by | It failed when |
+|---|---|
+| The file's size | Another program wrote a file of the same size. The job succeeded, and its rows were nowhere |
+| The file's absence | Its owner had taken it away. It was delivered twice |
+| The file's date, against the submission's | A clock was ahead. A later export was overwritten |
+| The destination's state at the submission | The destination was away then |
+| A multipart upload, which can be completed only once | The service lacked `UploadPartCopy`, or the answer to the upload's start was lost. A successor also completed it for a user who had been dropped |
+
+Absence proves nothing, since the destination is not ours. Only presence can, and only if the thing that is present is surely the job's.
+
+## The rule's parts
+
+- **The mark** is a hash of the cluster's id, the job's id and its time of submission. It was already in the ids of a folder's files and of snapshots. A single
+  file now has it in its object's metadata, set by the copy that shows the file, or in an extended attribute if it is local. A file system without attributes
+  only makes a crash in the last step fail the job.
+- **That copy is sent once.** It is repeated only if the bucket throttles in so many words. A bare 503 may come from a gateway that has passed the request on.
+- **A cold start** is a takeover that no standby, running worker or running store vouches for. We first thought of using "the stores may have gone back", which
+  the code already had. But a bucket can never prove that it has not, so every failover on S3 would have failed its jobs.
+- **Folders and attached tables keep their receipts.** Those can prove that a write has not landed and never will, so after a plain failover such a job goes on.
+- **The same id and text are the same job only under the same settings.** Defaults that a driver spells out do not count, or a job that psql had submitted could not be repeated over HTTP.
+  Jobs of earlier builds kept no digest of their settings, and are compared by text.
+- **An `INSERT` records its target's identity and columns, and not its version.** Holding the version put off erasure for as long as the job ran, and a resumed
+  statement failed with XX001 once the version had expired.
+
+We weighed marking `_SUCCESS` too, which keys that may not list could read. But the next export with `APPEND` replaces that file, and the names of the data files outlast it.
+We also weighed having the worker mark the hidden file, since a copy keeps metadata. That would have put the mark into every plan of a write.
+
+## The cost
+
+After a power cut, or a restart of `crossdock up`, unfinished jobs that write outside must be submitted again. So must one whose coordinator crashed between the receipt of its single file
+and the copy, or whose copy got an error that may have followed its success. A job that is found to have succeeded after a restore has no count of rows in its result.
