@@ -41,6 +41,9 @@ two counters of takeovers, and calls to the old addresses. Each guess failed whe
 - **A standby learns nothing from a lease of another timeline, or with no memory of its own, until its list is checked.** It exits if its memory is a stray.
 - **`up` always says `--moved`,** since its store's port changes whenever another program has taken it. It first gives the coordinator the latest memory of any
   folder in its home, because it may start fewer workers than last time.
+- **A fork never deletes an export that was under way in its parent.** That replaces the lease that every export renewed, and the 15 s for which every
+  takeover on S3 waited before it cleaned up. Forgetting the export instead would let queries read a part of it. The markers of `publication.rs` stay,
+  since a restore in place must still find out whether an export was completed.
 - **Marks without addresses** pass in a takeover, unless only some look like copies, by their inodes or by the list that 084df81f recorded. `recover` demands a choice.
 
 `commit/src/branch.rs`, the proofs in `lineage.rs` and the calls to old addresses are gone.
@@ -52,9 +55,11 @@ Two planted faults show that it sees what it should: a copy that keeps its timel
 
 ## Cost, and what is left
 
+If the original is gone, the files of an export that it left unfinished stay until they are deleted by hand. The log names them.
 Moving a store takes a command. A second drill on the same machines needs empty folders for its coordinator and workers.
 
-- A clone of whole machines with the same addresses is no copy to this rule. It cannot reach the original either.
+- A clone of whole machines with the same addresses is no copy to this rule. It cannot reach the original's nodes, but it can make an export
+  that was under way fail. So can a copy of a home of `up`.
 - If only earlier versions have served both sides, and snapshots hide the copy from the inode test, a coordinator cannot tell a mixed list from an upgrade in place.
   `recover` refuses it until it is given a choice, which it then believes.
 - A standby with an empty folder and another cluster's whole list is simply that cluster's standby.

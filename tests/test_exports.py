@@ -620,21 +620,23 @@ def test_a_restore_keeps_a_complete_export_whose_hidden_files_all_landed_late(pl
     assert len(place.visible()) == 4
 
 
-def start_drill(place, start_cluster):
-    """Starts a snapshot of the cluster's store on new machines, beside the cluster."""
+def start_drill(place, start_cluster, is_forked=True):
+    """Starts a snapshot of the cluster's store on new machines, beside the cluster. Unforked, it is like a clone of the machines."""
     drill = start_cluster(start=False, workers=1)
     place.cluster.stores[0].copy_disk(drill.stores[0].dir)
     drill.password = place.cluster.password
     for node in drill.nodes:
         node.environment = place.cluster.environment
     drill.environment = place.cluster.environment
+    if not is_forked:
+        drill.recover("--moved")
     drill.recover()
     return drill.restore()
 
 
 @pytest.mark.parametrize("export", [EXPORT, "COPY (SELECT generate_series(1, 100) AS n) TO '{}/out/k=3/all.parquet'"], ids=["folder", "file"])
 def test_a_restore_drill_leaves_an_export_of_the_live_cluster_alone(place, start_cluster, export):
-    """The last copy waits until the drill has had the time to give the export up."""
+    """The last copy waits until the drill has judged the export."""
     is_held, may_copy = threading.Event(), threading.Event()
     place.proxy.always(is_copy_to("k=3"), lambda _: is_held.set() or may_copy.wait(120) and None)
     with ThreadPoolExecutor(1) as threads, ExitStack() as ending:
@@ -642,7 +644,11 @@ def test_a_restore_drill_leaves_an_export_of_the_live_cluster_alone(place, start
         outcome = threads.submit(error_of, place.cluster, export.format(place.url))
         wait_until(is_held.is_set, "the last copy")
         drill = start_drill(place, start_cluster)
-        wait_until(lambda: "still writing this export" in drill.coordinator.log(), "the drill to judge the export")
+        root = drill.stores[0].dir / "objects/catalog/root.json"
+        wait_until(lambda: '"has_ended":true' in root.read_text(), "the drill to judge the export")
+        if export == EXPORT:
+            wait_until(lambda: drill.coordinator.log().count("may still be exporting") > 1, "the drill to look twice")
+            assert place.visible() and error_of(drill, f"SELECT count(*) FROM '{place.url}/out'")
         may_copy.set()
         assert outcome.result() is None
     count = f"SELECT count(*) FROM '{place.url}/out'"
@@ -651,9 +657,8 @@ def test_a_restore_drill_leaves_an_export_of_the_live_cluster_alone(place, start
 
 
 @pytest.mark.parametrize("drill_has", ["deleted all", "only begun to delete", "begun, and a request is refused", "not yet given it up"])
-def test_a_restore_drill_deletes_no_export_that_the_live_cluster_acknowledges(place, start_cluster, drill_has):
-    """The last copy has been made when the drill starts, but the live cluster has not been told. It cannot show that it is alive."""
-    place.proxy.always(is_put_of("_lease"), lambda _: s3_error(403, "AccessDenied"))
+def test_an_unforked_copy_deletes_no_export_that_the_live_cluster_acknowledges(place, start_cluster, drill_has):
+    """The last copy has been made when the drill starts, but the live cluster has not been told."""
     is_copied, may_answer, is_drill_held, may_drill_go_on = (threading.Event() for _ in range(4))
 
     def answer_late(request):
@@ -676,7 +681,7 @@ def test_a_restore_drill_deletes_no_export_that_the_live_cluster_acknowledges(pl
             place.proxy.once(is_put_of("_abandoned") if drill_has == "not yet given it up" else is_deletion, hold_drill)
         if drill_has == "begun, and a request is refused":
             place.proxy.always(lambda request: request.method == "HEAD" and "_abandoned" in request.path, lambda _: (403, {}, b""))
-        drill = start_drill(place, start_cluster)
+        drill = start_drill(place, start_cluster, is_forked=False)
         wait_until(lambda: is_drill_held.is_set() or not objects_in(place, "out/"), "the drill to clean up")
         may_answer.set()
         error = export.result()

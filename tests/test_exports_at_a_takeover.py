@@ -9,7 +9,8 @@ def test_a_successor_on_a_bucket_lets_workers_join_before_it_settles_an_export(s
     cluster, [first, standby] = pair.cluster, pair.coordinators
     cluster.query(f"CREATE LOCATION files '{tmp_path}' WITH (writable)")
     cluster.query(f"SUBMIT JOB 'out' AS COPY ({ENDLESS}) TO '{tmp_path}/out/'")
-    wait_until(lambda: list(tmp_path.glob("out/_temporary-*")), "the export to be under way")
+    root = {"Bucket": bucket.name, "Key": "crossdock/catalog/root.json"}
+    wait_until(lambda: b"/out/_temporary-" in bucket.client.get_object(**root)["Body"].read(), "the export to be under way")
     first.kill()
     wait_until(lambda: "serving clients" in standby.log(), "the takeover", timeout_s=90)
     assert pair.serving() is standby

@@ -275,6 +275,9 @@ impl Campaign<'_> {
             // A store that was not put back has deleted files that this root names.
             marks.cast_doubt(storage, last).await?;
         }
+        if root.timeline != last.timeline {
+            root.leftovers.values_mut().for_each(Leftovers::fork);
+        }
         if claim.is_from_backup {
             root.leftovers.values_mut().for_each(Leftovers::restore);
             root.note_start_from_backup();

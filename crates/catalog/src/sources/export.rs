@@ -13,7 +13,6 @@ use crossdock_plan::{
     CsvDialect, FileFormat, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget, type_name,
 };
 use crossdock_protocol::{Access, ErrorKind, Result};
-use crossdock_resources::AbortOnDropHandle;
 use crossdock_storage::{ListedFile, Storage};
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
@@ -23,10 +22,10 @@ use super::connections::Options;
 use super::export_receipt::ExportReceipt;
 use super::folder::options::{Given, format_of_name};
 use super::folder::{absolute_url, hive, is_hidden};
+use super::in_doubt;
 use super::job_traces::JobOrigin;
 use super::publication::{Progress, Publication, delete_hidden, put_empty};
 use super::staging::{Leftovers, Staging};
-use super::{in_doubt, lease};
 use crate::foreign_snapshots::is_in;
 use crate::interruption::note_sent;
 use crate::root::Root;
@@ -44,7 +43,6 @@ pub struct Export {
     destination: String,
     storage: Storage,
     target: WriteTarget,
-    lease: AbortOnDropHandle<()>,
     staging: Staging,
 }
 
@@ -137,7 +135,6 @@ impl Catalog {
         let leftovers = Leftovers {
             folder: Some(folder.clone()),
             destination: (!is_one_file).then(|| destination.clone()),
-            has_lease: true,
             ..Leftovers::default()
         };
         // An export that is under way is found here, and one that has finished by the listing that follows.
@@ -149,7 +146,6 @@ impl Catalog {
             _ => Ok(()),
         };
         staging.record_unless(&leftovers, check).await?;
-        let lease = lease::hold(&storage, &folder)?;
         if needs_empty_folder {
             self.check_empty(&storage, &destination).await?;
         }
@@ -160,7 +156,7 @@ impl Catalog {
             columns,
             partitioning,
         };
-        Ok(Export { destination, storage, target, lease, staging })
+        Ok(Export { destination, storage, target, staging })
     }
 
     fn storage_for_export(&self, destination: &str, is_administrator: bool) -> Result<Storage> {
@@ -353,7 +349,6 @@ impl Export {
         // From here on, a successor may find the export complete.
         note_sent();
         publication.complete(files.len()).await.map_err(in_doubt)?;
-        self.lease.abort();
         // Local copies are links, whose ETags change when the originals go. So this comes before anyone reads
         // them. If it fails, it is tried again in the background.
         delete_hidden(&self.storage, hidden_folder).await.ok();
@@ -370,7 +365,7 @@ impl Export {
     }
 
     fn hidden_leftovers(&self) -> Leftovers {
-        Leftovers { folder: Some(self.target.folder.clone()), has_lease: true, ..Leftovers::default() }
+        Leftovers { folder: Some(self.target.folder.clone()), ..Leftovers::default() }
     }
 
     async fn publish_file(&self, file: &WrittenFile, transaction: &Transaction) -> Result<()> {
@@ -389,7 +384,6 @@ impl Export {
                 outcome => outcome.map_err(in_doubt)?,
             },
         }
-        self.lease.abort();
         // If either of these fails, the cleaner and the job's runner make up for it.
         if job.is_some() {
             staging.record_completion(&self.hidden_leftovers()).await.ok();

@@ -11,7 +11,6 @@ pub(crate) mod export;
 pub(crate) mod export_receipt;
 pub(crate) mod folder;
 pub(crate) mod job_traces;
-mod lease;
 pub(crate) mod pins;
 mod publication;
 pub(crate) mod rest;

@@ -1,12 +1,12 @@
 //! Decides whether an export to a folder was completed, where the root cannot say.
 //!
 //! A coordinator whose root may be from a backup finds exports that were under way. Each may have failed, may have
-//! been acknowledged since, or may still go on in the cluster that the backup was taken from. So the two agree
-//! through small objects in the export's own folder:
+//! been acknowledged since, or may still go on in a cluster that this one does not know to be its original. So
+//! the two agree through small objects in the export's own folder:
 //!
 //! 1. Before it copies its first file into place, the export writes `_publishing-N`, where N counts its files.
 //! 2. After the last, it writes `_published`. It succeeds only if it then finds no `_abandoned`.
-//! 3. Once the [lease](super::lease) has expired, the other coordinator writes `_abandoned`.
+//! 3. The other coordinator writes `_abandoned`.
 //!    It deletes the files only if it then finds no `_published`.
 //!
 //! Each writes before it reads, so at most one of them goes ahead. Those two objects are deleted only after the
@@ -131,7 +131,7 @@ impl Publication<'_> {
     }
 }
 
-pub(super) fn outcome_folder(hidden_folder: &str) -> String {
+fn outcome_folder(hidden_folder: &str) -> String {
     format!("{hidden_folder}-outcome")
 }
 

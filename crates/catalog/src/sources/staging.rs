@@ -23,7 +23,7 @@ use uuid::Uuid;
 
 use super::publication::{Progress, Publication, delete_hidden};
 use super::write_traces::WriteStart;
-use super::{export, job_traces, lease};
+use super::{export, job_traces};
 use crate::Shared;
 use crate::continuity::{self, Milestone, StatementScope};
 use crate::expiry::unless_gone;
@@ -86,12 +86,12 @@ pub(crate) struct Leftovers {
     /// its files, which must not be deleted until it has been abandoned.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_go_on: bool,
-    /// The record may be from a backup, and its export's writer may be alive. Nothing is touched until the [`lease`] expires.
+    /// The record is of an export that was under way in a root which may be a backup, so no successor may inherit it.
+    #[serde(rename = "may_be_alive", skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_from_backup: bool,
+    /// The export was under way on the timeline from which this one was forked. See [`leave_to_parent`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub may_be_alive: bool,
-    /// Whether the writer renews that lease. Earlier versions did not.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub has_lease: bool,
+    pub is_of_parent: bool,
     /// The write may have made rows visible, or was cancelled, so no successor may inherit it. Only writes that could be
     /// inherited say so.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -105,12 +105,17 @@ impl Leftovers {
         self.allow_for_completion();
     }
 
+    /// For the first root of a new timeline.
+    pub fn fork(&mut self) {
+        self.is_of_parent |= !self.has_ended && self.table.is_none();
+    }
+
     /// For a root that may be from a backup. A write that was under way then may have finished since, and is not
     /// ours to give up. What stays is waste either way: a hidden folder, losing attempts and a temporary name.
     pub fn allow_for_completion(&mut self) {
         if !self.has_ended {
             self.may_be_complete = self.destination.is_some();
-            self.may_be_alive = self.table.is_none();
+            self.may_be_from_backup = self.table.is_none();
             self.files.clear();
             self.folder.take_if(|_| self.table.is_some() && self.manifests.is_empty());
         }
@@ -214,7 +219,7 @@ impl Staging {
             .leftovers
             .get(&id)
             .filter(|record| record.folder.is_some() || record.table_state.is_some())?;
-        let may_be_from_a_backup = record.may_be_complete || record.may_be_alive;
+        let may_be_from_a_backup = record.may_be_complete || record.may_be_from_backup;
         let is_taken = shared.stagings.live.lock().contains(&id);
         let is_free = !(record.has_ended || record.is_publishing || may_be_from_a_backup || is_taken);
         let mut staging = is_free.then(|| Self::with_id(shared, id))?;
@@ -337,7 +342,7 @@ async fn settle(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<Le
     let commit = shared.ledger.commit(|root| {
         let Some(current) = root.leftovers.get_mut(&id) else { return Ok(Leftovers::default()) };
         if current.may_be_complete == record.may_be_complete && current.may_go_on == record.may_go_on {
-            *current = Leftovers { may_be_alive: current.may_be_alive, ..settled.clone() };
+            *current = Leftovers { may_go_on: settled.may_go_on && !settled.is_of_parent, ..settled.clone() };
         }
         Ok(current.clone())
     });
@@ -475,9 +480,8 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
     if record.may_be_complete {
         record = settle(shared, id, &record).await?;
     }
-    if let Some(folder) = record.folder.as_ref().filter(|_| record.may_be_alive) {
-        lease::expiry(&location_of(shared, folder, false)?, folder, record.has_lease).await?;
-        amend(shared, id, |record| record.may_be_alive = false).await?;
+    if record.is_of_parent {
+        return leave_to_parent(shared, id, &record).await;
     }
     if record.may_go_on {
         record = settle(shared, id, &record).await?;
@@ -517,6 +521,22 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
         Some(_) => shared.attached(catalog)?.settle(id, record).await,
         None if record.drops_table => shared.attached(catalog)?.drop_if_exists(table).await.map(drop),
         None => Ok(()),
+    }
+}
+
+/// The original may still be writing the export, so nothing of it is ever deleted. This fails for as long as the export
+/// is unfinished, which keeps the record by which queries pass over its files.
+async fn leave_to_parent(shared: &Shared, id: Uuid, record: &Leftovers) -> Result<()> {
+    let Some((hidden_folder, destination)) = record.folder.as_ref().zip(record.destination.as_ref()) else {
+        return Ok(());
+    };
+    let storage = &location_of(shared, hidden_folder, false)?;
+    match (Publication { storage, id, hidden_folder, destination }).progress().await? {
+        Progress::NotBegun | Progress::Unfinished => Err(ErrorKind::Io.with(format!(
+            "the original of this cluster may still be exporting to {destination}. If it is gone, delete the files \
+             and folders there that have {id} in their names"
+        ))),
+        Progress::Unmarked | Progress::AllOrNothing => amend(shared, id, |record| record.destination = None).await,
     }
 }
 
