@@ -9,7 +9,7 @@ import psycopg
 import pytest
 from harness import wait_until
 from harness.clients import new_user
-from lake.parties import error_of, kill_coordinator
+from lake.parties import TABLE_ENDPOINTS, error_of, kill_coordinator
 from test_attached_drops import is_drop, is_rename, names
 
 DROP = "DROP TABLE lake.sales.t"
@@ -39,13 +39,56 @@ def test_a_late_request_spares_the_next_table_of_that_name(lake, statement, is_l
     assert lake.our_numbers() == [5]
 
 
-def test_a_catalog_that_cannot_rename_can_still_drop(lake):
+def refusal(status):
+    return status, {}, b'{"error": {"message": "cannot rename", "type": "RuntimeException"}}'
+
+
+def assert_is_refused(lake, *statements):
+    """Nothing may be sent that could drop a table, or give it a lasting name."""
+    sent = []
+    lake.catalog.always(is_last_step, sent.append)
+    for statement in statements:
+        error = error_of(lake.cluster, statement)
+        assert isinstance(error, psycopg.errors.FeatureNotSupported) and "catalog's own tools" in error.diag.message_hint, statement
+    assert (sent, names(lake), lake.their_numbers()) == ([], ["t"], [1])
+
+
+EVERY_FORM = DROP, "DROP TABLE IF EXISTS lake.sales.t", f"BEGIN; {DROP}; COMMIT", RENAME
+
+
+@pytest.mark.parametrize("answer", [*map(refusal, [403, 404, 406, 409, 500, 501]), (404, {}, b"Not Found")], ids=lambda answer: answer[0])
+def test_a_table_that_cannot_be_set_aside_is_neither_dropped_nor_renamed(lake, answer):
     lake.make([1])
-    lake.catalog.always(is_rename, lambda _: (404, {}, b'{"error": {"message": "no route", "type": "NotFoundException"}}'))
-    with pytest.raises(psycopg.errors.FeatureNotSupported), closing(lake.cluster.connect()) as connection:
-        connection.execute("BEGIN; TABLE lake.sales.t; DROP TABLE IF EXISTS lake.sales.t; COMMIT")
-    lake.cluster.query("DROP TABLE IF EXISTS lake.sales.t")
-    assert names(lake) == []
+    lake.list_endpoints(None)
+    lake.catalog.always(lambda request: is_rename(request) and not is_last_step(request), lambda _: answer)
+    assert_is_refused(lake, *EVERY_FORM)
+
+
+@pytest.mark.parametrize("status", [400, 403, 500])
+def test_a_table_that_cannot_be_loaded_is_neither_dropped_nor_renamed(lake, status):
+    lake.make([1])
+    lake.catalog.always(lambda request: request.method == "GET" and request.path.endswith("/tables/t"), lambda _: refusal(status))
+    assert_is_refused(lake, *EVERY_FORM)
+
+
+@either_statement
+def test_a_catalog_that_is_away_is_sent_no_change(lake, statement):
+    lake.make([1])
+    sent = []
+    lake.catalog.always(is_first_step, sent.append)
+    lake.catalog.always(lambda request: request.path.endswith("/tables/t"), lambda _: (503, {}, b"{}"))
+    assert "answered 503" in str(error_of(lake.cluster, statement))
+    assert (sent, names(lake)) == ([], ["t"])
+
+
+@pytest.mark.parametrize("lacking, statements", [("POST /v1/{prefix}/tables/rename", EVERY_FORM),
+                                                 ("DELETE /v1/{prefix}/namespaces/{namespace}/tables/{table}", EVERY_FORM[:3])], ids=["rename", "drop"])
+def test_a_route_that_the_catalog_does_not_list_counts_as_refused(lake, lacking, statements):
+    lake.make([1])
+    lake.list_endpoints([endpoint for endpoint in TABLE_ENDPOINTS if endpoint != lacking])
+    assert_is_refused(lake, *statements)
+    assert not any(path.endswith("/rename") for _, path, _ in lake.catalog.seen)
+    lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
 
 
 @either_statement
@@ -185,10 +228,6 @@ def test_a_table_that_has_lost_its_name_does_not_follow_its_successor(lake, stat
     assert aside in names(lake)
 
 
-def refusal(status):
-    return status, {}, b'{"error": {"message": "cannot rename", "type": "RuntimeException"}}'
-
-
 def test_a_table_that_goes_away_during_its_rename_counts_as_missing(lake):
     lake.make([1])
     lake.catalog.once(is_rename, lambda _: lake.theirs.drop_table("sales.t") or refusal(409))
@@ -205,17 +244,7 @@ def test_several_sessions_can_drop_a_table_if_it_exists(lake):
 
 
 @pytest.mark.parametrize("status", [409, 500])
-def test_a_table_whose_rename_always_fails_is_dropped_unless_it_was_read(lake, status):
-    lake.make([1])
-    lake.catalog.always(is_rename, lambda _: refusal(status))
-    assert error_of(lake.cluster, f"BEGIN; TABLE lake.sales.t; {DROP}; COMMIT")
-    assert names(lake) == ["t"]
-    lake.cluster.query(DROP)
-    assert names(lake) == []
-
-
-@pytest.mark.parametrize("status", [409, 500])
-def test_one_failed_rename_does_not_make_a_drop_go_by_name(lake, status):
+def test_a_drop_outlasts_one_failed_rename(lake, status):
     lake.make([1])
     paths = []
     lake.catalog.once(is_rename, lambda _: refusal(status))
@@ -248,22 +277,16 @@ def test_a_revoke_on_all_tables_reaches_one_that_is_being_renamed(lake):
     assert not may_read(lake, user, "u")
 
 
-def test_a_drop_by_name_that_is_in_doubt_keeps_our_rows_away_from_the_name(lake):
+def test_a_late_drop_spares_a_table_that_was_renamed_to_its_name(lake):
+    lake.make([1])
+    lake.make([2], "sales.u")
     held = []
-    lake.catalog.always(is_rename, lambda _: (501, {}, b"{}"))
-    for sql in "CREATE TABLE lake.sales.t (n bigint)", DROP, "CREATE TABLE lake.sales.t (n bigint)", "CREATE TABLE lake.sales.u (n bigint)":
-        lake.cluster.query(sql)
     lake.catalog.once(is_drop, lambda request: held.append(request) or (504, {}, b"{}"))
-    assert "may have been saved" in str(error_of(lake.cluster, DROP)) and held
-    lake.cluster.query(DROP)
-    lake.cluster.coordinator.restart()
-    lake.cluster.restore()
-    for sql in "CREATE TABLE lake.sales.t (n bigint)", "ALTER TABLE lake.sales.u RENAME TO t":
-        assert "may still reach the catalog" in str(error_of(lake.cluster, sql))
-    lake.make([5])
-    assert "may still reach the catalog" in str(error_of(lake.cluster, "INSERT INTO lake.sales.t VALUES (6)"))
-    lake.cluster.query("INSERT INTO lake.sales.u TABLE lake.sales.t")
-    assert lake.our_numbers("lake.sales.u") == [5]
+    assert error_of(lake.cluster, DROP) and held
+    for sql in DROP, "ALTER TABLE lake.sales.u RENAME TO t", "INSERT INTO lake.sales.t VALUES (3)":
+        lake.cluster.query(sql)
+    held[0].forward()
+    assert lake.our_numbers() == [2, 3]
 
 
 @either_statement

@@ -3,6 +3,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import psycopg
 import pytest
 from harness import wait_until
 from harness.clients import new_user
@@ -56,3 +57,40 @@ def test_a_grant_goes_with_what_its_transaction_drops(lake, kind):
                           f"DROP {kind} lake.sales.old", create, "COMMIT"):
             connection.execute(statement)
     assert may_read(lake, reader, "t") and may_read(lake, owner, "old") and not may_read(lake, reader, "old")
+
+
+@pytest.mark.parametrize("grant", ["GRANT SELECT ON lake.sales.t TO", "GRANT SELECT ON ALL TABLES IN SCHEMA lake.sales TO",
+                                   "ALTER TABLE lake.sales.t OWNER TO"])
+@pytest.mark.parametrize("free", [
+    lambda lake: lake.cluster.query("DROP TABLE lake.sales.t"), lambda lake: lake.theirs.drop_table("sales.t"),
+    lambda lake: lake.cluster.query("ALTER TABLE lake.sales.t RENAME TO u")], ids=["our drop", "their drop", "our rename"])
+def test_a_pending_grant_does_not_reach_the_next_table_of_that_name(lake, grant, free):
+    lake.make([1])
+    user = new_user(lake.cluster, "none")
+    with closing(lake.cluster.connect()) as connection:
+        connection.execute(f"BEGIN; {grant} {user[0]}")
+        free(lake)
+        lake.make([7])
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("COMMIT")
+        assert not may_read(lake, user, "t")
+        connection.execute(f"BEGIN; {grant} {user[0]}; COMMIT")
+    assert may_read(lake, user, "t")
+
+
+def test_a_grant_fails_if_its_table_is_dropped_after_the_commit_has_found_it(lake):
+    lake.make([1])
+    user = new_user(lake.cluster, "none")
+
+    def answer_and_replace(request):
+        answer = request.forward()
+        lake.cluster.query("DROP TABLE lake.sales.t")
+        lake.make([7])
+        return answer
+
+    with closing(lake.cluster.connect()) as connection:
+        connection.execute(f"BEGIN; GRANT SELECT ON lake.sales.t TO {user[0]}")
+        lake.catalog.once(lambda request: request.path.endswith("/tables/t"), answer_and_replace)
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("COMMIT")
+    assert lake.our_numbers() == [7] and not may_read(lake, user, "t")

@@ -339,6 +339,7 @@ def test_a_view_outlives_its_table_and_so_is_no_dependency_of_it(run):
     with pytest.raises(psycopg.errors.DependentObjectsStillExist, match=r"view \w+\.v"):
         run("DROP TABLE t RESTRICT")
     assert run("DROP TABLE t CASCADE", "CREATE TABLE t AS SELECT 1 AS n", "TABLE v") == [(1,)]
+    assert run("CREATE MATERIALIZED VIEW kept AS TABLE t", "DROP TABLE t CASCADE", "TABLE kept") == [(1,)]
 
 
 def test_a_view_has_no_earlier_versions(run):

@@ -4,7 +4,6 @@ from contextlib import suppress
 import psycopg
 import pytest
 from lake.proxy import is_commit
-from test_attached_names import DROP, error_of, is_drop
 from test_exports import place  # noqa: F401
 from test_old_clusters import unpack  # noqa: F401
 from test_rebuilds_from_versions import let_time_pass, refill, table, transaction_before  # noqa: F401
@@ -12,22 +11,6 @@ from test_rebuilds_from_versions import let_time_pass, refill, table, transactio
 
 def is_open(bug, raises=AssertionError):
     return pytest.mark.xfail(strict=True, raises=raises, reason=f"{bug} in journal/open-bugs.md")
-
-
-@is_open("n1b", raises=psycopg.errors.UndefinedTable)
-def test_a_late_drop_of_a_table_that_could_not_be_loaded_spares_one_that_was_renamed_to_its_name(lake):
-    held = []
-    lake.cluster.query("CREATE TABLE lake.sales.t AS SELECT 1 AS n")
-    lake.cluster.query("CREATE TABLE lake.sales.u AS SELECT 2 AS n")
-    lake.catalog.always(lambda request: request.method == "GET" and "/tables/t" in request.path, lambda _: (503, {}, b"{}"))
-    lake.catalog.once(is_drop, lambda request: held.append(request) or (504, {}, b"{}"))
-    assert error_of(lake.cluster, DROP) and held
-    lake.catalog.rules.clear()
-    assert not error_of(lake.cluster, DROP)
-    name = "lake.sales.u" if error_of(lake.cluster, "ALTER TABLE lake.sales.u RENAME TO t") else "lake.sales.t"
-    assert not error_of(lake.cluster, f"INSERT INTO {name} VALUES (3)")
-    held[0].forward()
-    assert lake.our_numbers(name) == [2, 3]
 
 
 @is_open("n1c")

@@ -1,4 +1,5 @@
 """Another party's catalog and bucket, which a cluster reaches through proxies."""
+import json
 import re
 import secrets
 
@@ -10,6 +11,11 @@ from pyiceberg.catalog.rest import RestCatalog
 
 from .catalogs import KEYS, Warehouse
 from .proxy import Proxy
+
+TABLE_ENDPOINTS = [f"{method} /v1/{{prefix}}/{route}" for method, route in [
+    ("GET", "namespaces"), ("POST", "namespaces"), ("GET", "namespaces/{namespace}"), ("POST", "tables/rename"),
+    ("GET", "namespaces/{namespace}/tables"), ("POST", "namespaces/{namespace}/tables"),
+    *((method, "namespaces/{namespace}/tables/{table}") for method in ("GET", "POST", "DELETE"))]]
 
 
 class Lake:
@@ -26,6 +32,25 @@ class Lake:
         endpoint = f"endpoint = '{self.files.url}'"
         self.cluster.query(f"""CREATE OR REPLACE CATALOG lake '{self.catalog.url}' WITH (warehouse = 's3://{self.bucket}', {KEYS},
                                client_id = '{ACCESS_KEY}', client_secret = '{SECRET_KEY}', {', '.join([endpoint, *options])})""")
+
+    def edit_answers(self, matches, edit):
+        """Has `edit` change the catalog's documents on their way."""
+        def act(request):
+            status, headers, body = request.forward()
+            if status != 200:
+                return status, headers, body
+            edit(document := json.loads(body))
+            return status, {}, json.dumps(document).encode()
+
+        self.catalog.always(matches, act)
+
+    def configure(self, edit):
+        """Has `edit` change the catalog's configuration. Another scope makes the cluster read that anew."""
+        self.edit_answers(lambda request: "/v1/config" in request.path, edit)
+        self.attach(f"scope = '{secrets.token_hex(4)}'")
+
+    def list_endpoints(self, endpoints):
+        self.configure(lambda configuration: configuration.update(endpoints=endpoints))
 
     def stop(self):
         self.catalog.stop()

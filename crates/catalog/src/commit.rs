@@ -196,6 +196,7 @@ impl Catalog {
             changes.check_reads(root, reads)?;
             changes.apply_to(root, &tables)?;
             changes.check_revocations(root)?;
+            changes.check_granted_names(root)?;
             root.apply_acls(&changes.acls)?;
             root.apply_vacancies(&changes.vacancies);
             permission.map(|()| fixed)
@@ -352,6 +353,7 @@ impl Changes {
             }
         }
         self.check_revocations(latest)?;
+        self.check_granted_names(latest)?;
         let mut lists = self.acls.iter().filter(|(object, _)| !created.contains(object));
         lists.try_for_each(|(object, change)| {
             if object.is_attached() { latest } else { root }.check_acl(object, change)

@@ -3,7 +3,9 @@
 //! A change may wait long for a store, or behind other commits, and can be dropped meanwhile. Once it has joined
 //! a write of the root, only that write's outcome says whether it happened, so it is seen through.
 
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
 
 use crossdock_protocol::{Error, Result};
 use parking_lot::Mutex;
@@ -46,16 +48,35 @@ pub async fn commit_unless<T>(
     // An enclosing call must learn of the commit too.
     let progress = Progress::of_this_task();
     let mut change = std::pin::pin!(PROGRESS.scope(progress.clone(), change));
+    let reason = tokio::select! {
+        biased;
+        reason = interruption => reason,
+        outcome = &mut change => return outcome,
+    };
+    if progress.try_to_interrupt() {
+        return Err(reason);
+    }
+    // Its request may yet be turned away. Only the change itself can note that, so this needs no waker.
+    let turned_away = poll_fn(|_| if progress.try_to_interrupt() { Poll::Ready(()) } else { Poll::Pending });
     tokio::select! {
         biased;
-        reason = interruption => if progress.try_to_interrupt() { Err(reason) } else { change.await },
-        outcome = &mut change => outcome,
+        outcome = change => outcome,
+        () = turned_away => Err(reason),
     }
 }
 
 /// Runs a `step` whose landing changes no row, so that the change around it can still be interrupted.
 pub(crate) async fn staying_interruptible<T>(step: impl Future<Output = T>) -> T {
     PROGRESS.scope(Arc::default(), step).await
+}
+
+pub(crate) fn has_sent() -> bool {
+    PROGRESS.try_with(|progress| *progress.0.lock() == Some(Fate::Sent)).unwrap_or(false)
+}
+
+/// Lets a change be interrupted again, once the only request that it has sent has been turned away.
+pub(crate) fn note_turned_away() {
+    PROGRESS.try_with(|progress| *progress.0.lock() = None).ok();
 }
 
 /// Every change that a client asks for calls this as it is applied to the root.

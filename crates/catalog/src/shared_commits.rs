@@ -75,6 +75,7 @@ impl Changes {
             dropped_at_commit: _,
             is_maintenance: _,
             is_repair: _,
+            granted_on: _,
             revoked_on: _,
             drop_grace: _,
         } = self;

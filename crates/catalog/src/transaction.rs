@@ -86,6 +86,8 @@ pub(crate) struct Changes {
     pub attached: PendingAttached,
     pub values: Vec<(String, ValueChange)>,
     pub acls: BTreeMap<Object, Change<Acl>>,
+    /// Those of `acls` that are attached tables, and on which a block has given a right.
+    pub granted_on: BTreeMap<Object, crate::rights::GrantedTable>,
     /// Those of `acls` that are in an attached catalog, and on which a right was revoked.
     pub revoked_on: BTreeSet<Object>,
     pub vacancies: BTreeMap<Object, VacancyChange>,
@@ -179,7 +181,7 @@ impl Transaction {
     /// Call it once the drop of an attached table or view has committed by itself. Changes to its rights go with it.
     pub fn discard_pending_rights(&mut self, relation: &Object) {
         if self.changes.acls.contains_key(relation) {
-            Arc::make_mut(&mut self.changes).acls.remove(relation);
+            Arc::make_mut(&mut self.changes).discard_rights_on(relation);
         }
         self.forget_reliances_on(relation);
         self.forget_ownership_of(relation);

@@ -14,6 +14,7 @@ use crossdock_sql::{
     Context, DATABASE_NAME, ObjectKind, ReadRights, RightsChange, StatementKind, ast, identifier,
 };
 
+use crate::canceller::unless;
 use crate::table_builder::TableBuilder;
 use crate::view_rights::{Read, reads_of};
 use crate::{Session, Statement, audit, pg_catalog, system};
@@ -36,10 +37,14 @@ impl Session {
                 let users = self.users();
                 let grantees = roles.iter().map(|name| users.role_id(name)).collect::<Result<Vec<_>>>()?;
                 for name in objects {
-                    for object in self.objects_named(*kind, name).await? {
+                    let objects = self.objects_named(*kind, name).await?;
+                    for object in &objects {
                         for &grantee in &grantees {
-                            self.catalog.set_grants(&object, grantee, &privileges, *is_grant)?;
+                            self.catalog.set_grants(object, grantee, &privileges, *is_grant)?;
                         }
+                    }
+                    if *is_grant {
+                        self.tie_grants(&objects).await?;
                     }
                 }
                 Ok(if *is_grant { "GRANT" } else { "REVOKE" }.into())
@@ -60,6 +65,7 @@ impl Session {
                     self.check_kind(&self.resolve(object), *view).await?;
                 }
                 objects.iter().try_for_each(|object| self.catalog.set_owner(object, owner))?;
+                self.tie_grants(&objects).await?;
                 let otherwise = if *kind == ObjectKind::Schema {
                     ast::ObjectType::Schema
                 } else {
@@ -68,6 +74,14 @@ impl Session {
                 Ok(format!("ALTER {}", kind_of_view.unwrap_or(otherwise)))
             }
         }
+    }
+
+    /// A statement that stands alone commits at once, and so need not depend on another party's catalog.
+    async fn tie_grants(&mut self, objects: &[Object]) -> Result<()> {
+        if self.block.is_none() {
+            return Ok(());
+        }
+        unless(self.interruption(), Box::pin(self.catalog.tie_grants(objects))).await
     }
 
     fn privileges_named(

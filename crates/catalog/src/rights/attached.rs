@@ -6,8 +6,7 @@ use uuid::Uuid;
 
 use super::acl::{Acl, Object};
 use crate::interruption::staying_interruptible;
-use crate::names::{already_exists, check_name, missing};
-use crate::sources::staging::Staging;
+use crate::names::{already_exists, check_name};
 use crate::succession::Predecessor;
 use crate::transaction::Change;
 use crate::{Catalog, Transaction};
@@ -36,27 +35,19 @@ impl Transaction {
         let catalog = self.catalog.catalog_of(name)?;
         let _freeing = catalog.begin_freeing(name).await;
         catalog.settle_earlier_holders(name).await?;
-        let found = catalog.uuid_of(name).await;
-        let uuid = found.clone().ok().flatten();
-        let read = self.branches_read(name, uuid.unwrap_or_default());
-        let staging = match found {
-            Ok(None) => return Err(missing(name)),
-            Ok(Some(uuid)) => {
-                self.forget_rights_if_replaced(name, uuid).await?;
-                self.tie_rights(&table, uuid, None).await?;
-                Some(catalog.drop_or_rename(name, uuid, read.as_ref(), None).await?)
-            }
-            // A table that the catalog cannot load may still be dropped.
-            Err(_) if read.is_none() => catalog.drop_by_name(name, None).await.map(|()| None)?,
-            Err(error) => return Err(error),
-        };
-        self.forget_attached(name, uuid).await?;
-        staging.into_iter().for_each(Staging::complete);
+        let uuid = catalog.uuid_to_free(name, catalog.uuid_of(name).await)?;
+        catalog.check_can_free(name, None).await?;
+        let read = self.branches_read(name, uuid);
+        self.forget_rights_if_replaced(name, uuid).await?;
+        self.tie_rights(&table, uuid, None).await?;
+        let staging = catalog.drop_or_rename(name, uuid, read.as_ref(), None).await?;
+        self.forget_attached(name, Some(uuid)).await?;
+        staging.complete();
         Ok(())
     }
 
     /// For a table that has gone from an attached catalog. The next one of its name must not inherit its rights.
-    /// `dropped` is its UUID, if it was there and could be loaded.
+    /// `dropped` is its UUID, if it was there.
     pub async fn forget_attached(&self, name: &TableRef, dropped: Option<Uuid>) -> Result<()> {
         let table = Object::relation(name);
         self.unpin(name);
@@ -115,11 +106,12 @@ impl Transaction {
         let _freeing = catalog.begin_freeing(from).await;
         catalog.settle_earlier_holders(from).await?;
         catalog.settle_renames_to(from).await?;
-        let uuid = catalog.uuid_of(from).await?.ok_or_else(|| missing(from))?;
+        let uuid = catalog.uuid_to_free(from, catalog.uuid_of(from).await)?;
         if self.contains(to) || catalog.uuid_of(to).await?.is_some() {
             return Err(already_exists(to));
         }
-        catalog.check_no_drop_is_in_doubt(to, Some(uuid)).await?;
+        catalog.check_no_foreign_view_has(to).await?;
+        catalog.check_can_free(from, Some(to)).await?;
         self.forget_rights_if_replaced(from, uuid).await?;
         self.note_placer(&new).await?;
         let are_tied = self.tie_rights(&old, uuid, Some(&new)).await?;

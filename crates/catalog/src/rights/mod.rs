@@ -8,6 +8,7 @@
 
 mod acl;
 mod attached;
+mod granted_tables;
 mod grants;
 mod pending;
 
@@ -20,6 +21,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::acl::Acls;
 pub use self::acl::{Acl, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
+pub(crate) use self::granted_tables::GrantedTable;
 use crate::requester::Right;
 use crate::root::Root;
 use crate::{Requester, Transaction};

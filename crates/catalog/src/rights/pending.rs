@@ -5,7 +5,7 @@ use crossdock_protocol::Result;
 use uuid::Uuid;
 
 use super::acl::{Acl, Object};
-use crate::names::{check_name, missing};
+use crate::names::check_name;
 use crate::sources::rest::pending::Replacement;
 use crate::{AttachedWrite, Transaction};
 
@@ -13,16 +13,15 @@ impl Transaction {
     /// Has the commit drop an attached table. That, or this, fails with `Conflict` if it has changed since it was read.
     pub async fn defer_drop(&mut self, name: &TableRef) -> Result<()> {
         let table = Object::relation(name);
-        let uuid = self.uuid_of_attached(name).await?.ok_or_else(|| missing(name))?;
+        let catalog = self.catalog.catalog_of(name)?;
+        let uuid = catalog.uuid_to_free(name, self.uuid_of_attached(name).await)?;
+        catalog.check_can_free(name, None).await?;
         self.check_is_not_moving(name)?;
         self.forget_rights_if_replaced(name, uuid).await?;
         self.check_rights_again()?;
-        self.catalog
-            .catalog_of(name)?
-            .check_unchanged(name, name, self.branches_read(name, uuid).as_ref())
-            .await?;
+        catalog.check_unchanged(name, name, self.branches_read(name, uuid).as_ref()).await?;
         self.tie_rights(&table, uuid, None).await?;
-        self.changes_mut()?.acls.remove(&table);
+        self.changes_mut()?.discard_rights_on(&table);
         self.note_drop(name, uuid)
     }
 
@@ -38,7 +37,10 @@ impl Transaction {
         check_name(&to.name)?;
         let (old, new) = (Object::relation(from), Object::relation(to));
         self.require_renaming(&old, &new)?;
-        self.catalog.catalog_of(from)?.settle_renames_to(from).await?;
+        let catalog = self.catalog.catalog_of(from)?;
+        catalog.settle_renames_to(from).await?;
+        catalog.check_no_foreign_view_has(to).await?;
+        catalog.check_can_free(from, Some(to)).await?;
         let uuid = self.open_pending(from).await?.uuid();
         self.check_is_not_moving(from)?;
         self.check_rights_can_follow(from)?;

@@ -74,9 +74,6 @@ pub(crate) struct Leftovers {
     /// The name that it was to get. If it has, its rights are to follow.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub new_name: Option<TableRef>,
-    /// A table that is dropped under its own name, and its UUID if that is known. The request may still be on its way.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub dropped_by_name: Option<(TableRef, Option<Uuid>)>,
     /// Set once the writer has gone. Any change of the record that it sent has then landed, or never will.
     pub has_ended: bool,
     /// The record may be from a backup, and its export may have been completed since. See [`settle_restored`].
@@ -139,6 +136,10 @@ pub(crate) struct Stagings {
 }
 
 impl Stagings {
+    pub fn is_live(&self, id: Uuid) -> bool {
+        self.live.lock().contains(&id)
+    }
+
     pub fn is_complete(&self, id: Uuid) -> bool {
         self.complete.lock().contains(&id)
     }
@@ -636,4 +637,18 @@ pub(super) async fn delete_all(storage: &Storage, urls: &[String]) -> Result<()>
         store.delete(path).await
     });
     stream::iter(deletions.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_READS).try_collect().await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_builds_record_of_a_drop_by_name_leaves_nothing_to_do() {
+        let stored = serde_json::json!({
+            "dropped_by_name": [TableRef::current("sales", "t"), Uuid::new_v4()], "has_ended": true,
+        });
+        let record: Leftovers = serde_json::from_value(stored).unwrap();
+        assert!(record == Leftovers { has_ended: true, ..Leftovers::default() });
+    }
 }

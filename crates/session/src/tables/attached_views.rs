@@ -49,15 +49,24 @@ impl Session {
             }
             Some(CreateView(create)) => {
                 let is_taken = self.catalog.has_attached_view(name);
-                let free = if is_taken { Ok(()) } else { self.check_no_table_has(name).await };
+                let free = if is_taken {
+                    // Another engine may have made its view since, which replacing ours would go on hiding.
+                    self.check_no_foreign_view_has(name).await
+                } else {
+                    self.check_no_table_has(name).await
+                };
                 if self.unless_it_exists(create.if_not_exists, free)?.is_none() {
                     return Outcome::done("CREATE VIEW");
                 }
             }
             syntax => {
                 self.require_to_alter_attached(name).await?;
-                if !self.catalog.has_attached_view(name) && self.has_attached_table(name).await? {
-                    return Err(wrong_kind(name, ObjectType::Table, ObjectType::View));
+                if !self.catalog.has_attached_view(name) {
+                    if self.has_attached_table(name).await? {
+                        return Err(wrong_kind(name, ObjectType::Table, ObjectType::View));
+                    }
+                    let catalog = self.catalog.outside().catalog_of(name)?;
+                    unless(self.interruption(), catalog.refuse_foreign_view(name)).await?;
                 }
                 if new_name.is_none() && !matches!(syntax, Some(Drop { .. } | Comment { .. })) {
                     return Err(wrong_kind(name, ObjectType::View, ObjectType::Table));
@@ -105,7 +114,7 @@ impl Session {
         Ok(unless(self.interruption(), self.catalog.uuid_of_attached(name)).await?.is_some())
     }
 
-    /// Fails unless the user may give a view this name, its schema exists, and no table has it.
+    /// Fails unless the user may give a view this name, its schema exists, and neither a table nor another engine's view has it.
     async fn check_no_table_has(&self, name: &TableRef) -> Result<()> {
         let relation = Object::relation(name);
         self.catalog.require_creation(&relation)?;
@@ -117,7 +126,19 @@ impl Session {
         if self.has_attached_table(name).await? {
             return Err(already_exists(name));
         }
+        self.check_no_foreign_view_has(name).await?;
         self.catalog.check_is_not_moving(name)
+    }
+
+    async fn check_no_foreign_view_has(&self, name: &TableRef) -> Result<()> {
+        // Those who may not take the name are refused later, and learn nothing here.
+        if !self.catalog.may(Privilege::Create, &Object::relation(name).parent())
+            && !self.catalog.may_see(name)
+        {
+            return Ok(());
+        }
+        let catalog = self.catalog.outside().catalog_of(name)?;
+        unless(self.interruption(), catalog.check_no_foreign_view_has(name)).await
     }
 }
 

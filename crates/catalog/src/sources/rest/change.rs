@@ -19,7 +19,7 @@ use crate::file_changes::{NewFiles, concurrent_update};
 use crate::files::Files;
 use crate::history::now_ms;
 use crate::layout::columns_of;
-use crate::names::{changed_meanwhile, missing, quoted};
+use crate::names::{changed_meanwhile, quoted};
 use crate::snapshot::new_snapshot_id;
 use crate::snapshot_manifests::Destination;
 use crate::version::Version;
@@ -45,7 +45,7 @@ impl Transaction {
     /// Opens an attached table for changes, for as long as the result is held.
     pub async fn open_attached(&mut self, name: &TableRef) -> Result<AttachedWrite> {
         let catalog = self.catalog.catalog_of(name)?;
-        let mut loaded = catalog.load_settled(name).await?.ok_or_else(|| missing(name))?;
+        let mut loaded = catalog.load_for_change(name).await?;
         (loaded.metadata, loaded.metadata_location) =
             self.observations().first_metadata(name, (loaded.metadata, loaded.metadata_location));
         let write = catalog.begin_write(name, loaded).await?;

@@ -17,6 +17,7 @@ use serde_json::Value;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
+use super::failure::{Backoff, Failure, retry_after};
 use super::rewind::OwnCommits;
 use crate::sources::connections::{Connection, Options, storage_settings};
 
@@ -24,16 +25,16 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the catalog may say nothing to a request that reads, and to one that changes something.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A read that fails quickly is tried again for this long.
-const READ_PATIENCE: Duration = Duration::from_secs(2);
-/// A catalog that throttles is alive, and its limits are mostly by the second or the minute.
-const THROTTLED_PATIENCE: Duration = Duration::from_secs(70);
-const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const LARGEST_ANSWER_BYTES: usize = 256 << 20;
 const USUAL_TOKEN_LIFETIME_S: u64 = 3600;
 /// Ends the message of a request for which no connection could be made.
 const NOT_SENT: &str = ", so the request was not sent";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
+
+/// Routes that some catalogs lack, as a catalog's `endpoints` spell them.
+pub(super) const RENAME_TABLE: &str = "POST /v1/{prefix}/tables/rename";
+pub(super) const DROP_TABLE: &str = "DELETE /v1/{prefix}/namespaces/{namespace}/tables/{table}";
+pub(super) const LOAD_VIEW: &str = "GET /v1/{prefix}/namespaces/{namespace}/views/{view}";
 
 pub(crate) struct Client {
     pub name: String,
@@ -45,7 +46,7 @@ pub(crate) struct Client {
     signer: Option<AwsSigner>,
     /// From an OAuth2 login, with the time at which to get the next.
     token: Mutex<Option<(String, Instant)>>,
-    configuration: OnceCell<Options>,
+    configuration: OnceCell<Configured>,
     clock: parking_lot::Mutex<Option<Reading>>,
 }
 
@@ -54,6 +55,13 @@ pub(crate) struct Client {
 struct Configuration {
     defaults: Options,
     overrides: Options,
+    endpoints: Option<Vec<String>>,
+}
+
+struct Configured {
+    settings: Options,
+    /// It is empty if the catalog does not list its routes.
+    endpoints: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -108,11 +116,24 @@ impl Client {
 
     /// What the catalog tells all its clients.
     pub async fn configuration(&self) -> Result<&Options> {
+        Ok(&self.configured().await?.settings)
+    }
+
+    /// Fails with `Unsupported` if the catalog lists its routes, and `endpoint` is not among them.
+    pub(super) async fn require_route(&self, endpoint: &str) -> Result<()> {
+        let listed = &self.configured().await?.endpoints;
+        if listed.is_empty() || listed.iter().any(|route| route == endpoint) {
+            return Ok(());
+        }
+        Err(self.error(ErrorKind::Unsupported, &format!("its endpoints lack {endpoint}")))
+    }
+
+    async fn configured(&self) -> Result<&Configured> {
         let load = || async {
             let query =
                 self.options.get("warehouse").map(|warehouse| format!("?warehouse={}", escaped(warehouse)));
             let url = format!("{}/v1/config{}", self.url, query.unwrap_or_default());
-            let Configuration { mut defaults, overrides } =
+            let Configuration { mut defaults, overrides, endpoints } =
                 self.read(&url).await.map_err(|error| match error.kind {
                     ErrorKind::UndefinedTable | ErrorKind::UndefinedObject => {
                         Error { kind: ErrorKind::Configuration, ..error }
@@ -121,7 +142,7 @@ impl Client {
                     _ => error,
                 })?;
             defaults.extend(overrides);
-            Ok(defaults)
+            Ok(Configured { settings: defaults, endpoints: endpoints.unwrap_or_default() })
         };
         self.configuration.get_or_try_init(load).await
     }
@@ -137,14 +158,14 @@ impl Client {
     }
 
     /// It is sent once, unless the login has to be renewed first.
-    pub async fn change<T: DeserializeOwned + Send + 'static>(
+    pub(super) async fn change<T: DeserializeOwned + Send + 'static>(
         &self,
         method: Method,
         route: &str,
         body: Option<&Value>,
-    ) -> Result<T> {
+    ) -> Result<T, Failure> {
         let body = body.map(Value::to_string).unwrap_or_default();
-        self.parse(self.send(method, &self.url_of(route).await?, body.into()).await?).await
+        Ok(self.parse(self.send(method, &self.url_of(route).await?, body.into()).await?).await?)
     }
 
     async fn url_of(&self, route: &str) -> Result<String> {
@@ -155,20 +176,11 @@ impl Client {
     }
 
     async fn read<T: DeserializeOwned + Send + 'static>(&self, url: &str) -> Result<T> {
-        let began = Instant::now();
-        let mut pause = Duration::from_millis(50);
+        let mut backoff = Backoff::new();
         loop {
-            let is_worth_repeating = |error: &Error| match error.kind {
-                ErrorKind::StoreUnavailable => began.elapsed() + pause < READ_PATIENCE,
-                ErrorKind::Overloaded => began.elapsed() + pause < THROTTLED_PATIENCE,
-                _ => false,
-            };
             match self.send(Method::GET, url, Bytes::new()).await {
-                Err(error) if is_worth_repeating(&error) => {
-                    tokio::time::sleep(pause).await;
-                    pause = LONGEST_PAUSE.min(pause * 2);
-                }
-                outcome => return self.parse(outcome?).await,
+                Ok(answer) => return self.parse(answer).await,
+                Err(failure) => tokio::time::sleep(backoff.pause_after(&failure).ok_or(failure)?).await,
             }
         }
     }
@@ -183,11 +195,11 @@ impl Client {
     }
 
     /// A catalog that cannot vend credentials for a table may call a request for them a bad one, as Polaris does.
-    async fn send(&self, method: Method, url: &str, body: Bytes) -> Result<Vec<u8>> {
+    async fn send(&self, method: Method, url: &str, body: Bytes) -> Result<Vec<u8>, Failure> {
         let gives_table = method == Method::GET && url.contains("/tables/")
             || method == Method::POST && url.ends_with("/tables");
         match self.send_logged_in(method.clone(), url, body.clone(), true).await {
-            Err(refusal) if refusal.kind == ErrorKind::InvalidArgument && gives_table => {
+            Err(refusal) if refusal.error.kind == ErrorKind::InvalidArgument && gives_table => {
                 self.send_logged_in(method, url, body, false).await
             }
             outcome => outcome,
@@ -200,14 +212,14 @@ impl Client {
         url: &str,
         body: Bytes,
         wants_credentials: bool,
-    ) -> Result<Vec<u8>> {
+    ) -> Result<Vec<u8>, Failure> {
         let is_change = method != Method::GET;
         match self
             .exchange(self.request(method.clone(), url, body.clone(), wants_credentials).await?, is_change)
             .await
         {
             // A token may have been revoked, or the catalog restarted.
-            Err(error)
+            Err(Failure { error, .. })
                 if error.kind == ErrorKind::Authentication && self.options.contains_key("client_secret") =>
             {
                 *self.token.lock().await = None;
@@ -216,9 +228,9 @@ impl Client {
             outcome => outcome,
         }
         // To a client, that kind would mean that its own password was wrong.
-        .map_err(|error| match error.kind {
-            ErrorKind::Authentication => Error { kind: ErrorKind::Configuration, ..error },
-            _ => error,
+        .map_err(|failure| match failure.error.kind {
+            ErrorKind::Authentication => Error { kind: ErrorKind::Configuration, ..failure.error }.into(),
+            _ => failure,
         })
     }
 
@@ -228,7 +240,7 @@ impl Client {
         url: &str,
         body: Bytes,
         wants_credentials: bool,
-    ) -> Result<RequestBuilder> {
+    ) -> Result<RequestBuilder, Failure> {
         let mut request = self.http.request(method.clone(), url);
         if wants_credentials {
             request = request.header("X-Iceberg-Access-Delegation", "vended-credentials");
@@ -250,7 +262,7 @@ impl Client {
     }
 
     /// By the client credentials flow. A token is replaced when half its life has passed.
-    async fn oauth2_token(&self, secret: &str) -> Result<String> {
+    async fn oauth2_token(&self, secret: &str) -> Result<String, Failure> {
         let mut current = self.token.lock().await;
         if let Some((token, _)) = current.as_ref().filter(|(_, renew_at)| Instant::now() < *renew_at) {
             return Ok(token.clone());
@@ -268,9 +280,9 @@ impl Client {
         }
         let request =
             self.http.post(url).header(CONTENT_TYPE, "application/x-www-form-urlencoded").body(form);
-        let answer = self.exchange(request, false).await.map_err(|error| match error.kind {
-            ErrorKind::StoreUnavailable | ErrorKind::Overloaded => error,
-            _ => ErrorKind::Configuration.with(format!("cannot log in: {error}")),
+        let answer = self.exchange(request, false).await.map_err(|failure| match failure.error.kind {
+            ErrorKind::StoreUnavailable | ErrorKind::Overloaded => failure,
+            _ => ErrorKind::Configuration.with(format!("cannot log in: {}", failure.error)).into(),
         })?;
         let Token { access_token, expires_in } = self.parse(answer).await?;
         let lifetime = Duration::from_secs(
@@ -280,7 +292,7 @@ impl Client {
         Ok(access_token)
     }
 
-    async fn exchange(&self, request: RequestBuilder, is_change: bool) -> Result<Vec<u8>> {
+    async fn exchange(&self, request: RequestBuilder, is_change: bool) -> Result<Vec<u8>, Failure> {
         let timeout = if is_change { CHANGE_TIMEOUT } else { READ_TIMEOUT };
         let silent = |_| {
             self.error(
@@ -305,14 +317,14 @@ impl Client {
             tokio::time::timeout(timeout, response.chunk()).await.map_err(silent)?.map_err(broken)?
         {
             if body.len() > LARGEST_ANSWER_BYTES {
-                return Err(self.error(ErrorKind::StoreUnavailable, "its answer is too large"));
+                return Err(self.error(ErrorKind::StoreUnavailable, "its answer is too large").into());
             }
             body.extend(chunk);
         }
         if response.status().is_success() { Ok(body) } else { Err(self.refusal(&response, &body, is_change)) }
     }
 
-    fn refusal(&self, response: &Response, body: &[u8], is_change: bool) -> Error {
+    fn refusal(&self, response: &Response, body: &[u8], is_change: bool) -> Failure {
         let status = response.status();
         let body: Value = serde_json::from_slice(body).unwrap_or_default();
         let exception = body["error"]["type"].as_str().unwrap_or_default();
@@ -320,6 +332,8 @@ impl Client {
         let kind = match status.as_u16() {
             401 | 419 => ErrorKind::Authentication,
             403 => ErrorKind::Forbidden,
+            // Only its list of routes can tell a catalog that lacks one from a gateway that has lost the catalog.
+            404 if !body["error"].is_object() && self.may_lack_route_of(response) => ErrorKind::Unsupported,
             // A gateway says this while it has no route to the catalog, and the table may well exist.
             404 if !body["error"].is_object() && self.configuration.initialized() => {
                 ErrorKind::StoreUnavailable
@@ -343,7 +357,20 @@ impl Client {
         let said = secrets
             .filter(|secret| !secret.is_empty())
             .fold(said, |said, secret| said.replace(secret, "..."));
-        self.error(kind, format!("it answered {status}: {said}").trim_end_matches([':', ' ']))
+        Failure {
+            error: self.error(kind, format!("it answered {status}: {said}").trim_end_matches([':', ' '])),
+            retry_after: retry_after(response.headers()).unwrap_or_default(),
+        }
+    }
+
+    /// Whether the catalog does not list its routes, and `response` is from that for renames or for views.
+    fn may_lack_route_of(&self, response: &Response) -> bool {
+        let steps: Vec<_> = response.url().path().rsplit('/').collect();
+        self.configuration.get().is_some_and(|configured| configured.endpoints.is_empty())
+            && match steps[..] {
+                [_, kind, _, "namespaces", ..] => kind == "views",
+                _ => steps.starts_with(&["rename", "tables"]),
+            }
     }
 
     /// Whether the catalog answered 500. Unlike a gateway's error or a timeout, that may be its answer every time.

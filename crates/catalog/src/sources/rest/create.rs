@@ -14,6 +14,7 @@ use iceberg::spec::TableMetadata;
 use reqwest::Method;
 use serde_json::{Value, json};
 
+use super::client::RENAME_TABLE;
 use super::write::Creation;
 use super::{AttachedCatalog, AttachedWrite, BranchesRead, Loaded, in_doubt, is_missing};
 use crate::layout::TableDefinition;
@@ -53,7 +54,7 @@ impl AttachedCatalog {
         if self.uuid_of(name).await?.is_some() {
             return Err(already_exists(name));
         }
-        self.check_no_drop_is_in_doubt(name, None).await?;
+        self.check_no_foreign_view_has(name).await?;
         crate::sources::job_traces::permit_outside_write()?;
         let staged = match self.stage(name, &layout).await? {
             Staged::Pending(staged) => Some(staged),
@@ -76,6 +77,7 @@ impl AttachedCatalog {
         renumber: fn(&Properties, &[i32]) -> Properties,
     ) -> Result<AttachedWrite> {
         check_properties(&definition.properties)?;
+        self.check_no_foreign_view_has(name).await?;
         self.begin_filling(name, definition, None, renumber).await
     }
 
@@ -150,7 +152,7 @@ impl AttachedCatalog {
             ErrorKind::Conflict => already_exists(name),
             ErrorKind::Unsupported => error.with_hint(
                 "This catalog can neither stage nor rename a table. It has created an empty one without defaults. \
-                 INSERT into that, or drop it.",
+                 INSERT into that, or drop it with the catalog's own tools.",
             ),
             _ => in_doubt(error),
         })
@@ -184,8 +186,7 @@ impl AttachedCatalog {
             "name": name.name, "schema": layout.current_schema(), "partition-spec": layout.default_partition_spec(),
             "write-order": layout.default_sort_order(), "properties": {}, "stage-create": is_staged,
         });
-        self.permit_change().await?;
-        let outcome = self.client.change::<Loaded>(Method::POST, &route, Some(&request)).await;
+        let outcome = self.request_change::<Loaded>(Method::POST, &route, Some(&request)).await?;
         let created = outcome.map_err(|error| match error.kind {
             ErrorKind::StoreUnavailable => in_doubt(error),
             ErrorKind::Conflict => Error { kind: ErrorKind::AlreadyExists, ..error },
@@ -200,23 +201,29 @@ impl AttachedCatalog {
 
     pub(super) async fn rename_table(&self, from: &TableRef, to: &TableRef, uuid: uuid::Uuid) -> Result<()> {
         self.route_of(to).await?;
-        self.permit_change().await?;
-        self.rename(from, to, uuid)
+        let outcome = self.request_rename(from, to).await?;
+        self.confirm_rename(from, to, uuid, outcome)
             .await
             .map_err(in_doubt)?
             .map_err(|refusal| Error { hint: None, ..refusal })
     }
 
-    /// Gives the table that has `uuid` its final name. The outer error means that it may have happened.
-    pub(super) async fn rename(
+    /// The outer error means that nothing was carried out.
+    pub(super) async fn request_rename(&self, from: &TableRef, to: &TableRef) -> Result<Result<Value>> {
+        self.client.require_route(RENAME_TABLE).await?;
+        let request =
+            json!({"source": self.identifier(from).await?, "destination": self.identifier(to).await?});
+        self.request_change(Method::POST, "tables/rename", Some(&request)).await
+    }
+
+    /// Finds out whether the table that has `uuid` has its new name. The outer error means that it may have.
+    pub(super) async fn confirm_rename(
         &self,
         from: &TableRef,
         to: &TableRef,
         uuid: uuid::Uuid,
+        outcome: Result<Value>,
     ) -> Result<Result<()>> {
-        let request =
-            json!({"source": self.identifier(from).await?, "destination": self.identifier(to).await?});
-        let outcome = self.client.change::<Value>(Method::POST, "tables/rename", Some(&request)).await;
         if self.uuid_under(to).await? == Some(uuid) {
             return Ok(Ok(()));
         }
@@ -242,11 +249,10 @@ impl AttachedCatalog {
         if self.has_namespace(&levels).await? {
             return Err(ErrorKind::AlreadyExists.with(format!("schema \"{namespace}\" already exists")));
         }
-        self.permit_change().await?;
         let mark = is_marked.then(uuid::Uuid::new_v4);
         let properties = mark.map_or(json!({}), |mark| json!({super::NAMESPACE_UUID: mark}));
         let request = json!({"namespace": levels, "properties": properties});
-        let outcome = self.client.change::<Value>(Method::POST, "namespaces", Some(&request)).await;
+        let outcome = self.request_change::<Value>(Method::POST, "namespaces", Some(&request)).await?;
         if outcome.as_ref().is_ok_and(|answer| answer["namespace"] == request["namespace"]) {
             return Ok(mark);
         }

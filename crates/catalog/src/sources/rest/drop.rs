@@ -5,7 +5,7 @@
 //!
 //! So the table is first set aside, under a name that no other table ever has and that writers do not know. What it holds
 //! there is final. It is then dropped or renamed, or gets its name back. Whoever finds a table aside after a failure
-//! gives the name back, and never drops it.
+//! gives the name back, and never drops it. A table that cannot be loaded and set aside is neither dropped nor renamed.
 
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use reqwest::Method;
 use serde_json::Value;
 use uuid::Uuid;
 
+use super::client::{DROP_TABLE, RENAME_TABLE};
 use super::create::unconfirmed;
 use super::{AttachedCatalog, BranchesRead, in_doubt, is_missing};
 use crate::names::{changed_meanwhile, missing, quoted};
@@ -25,13 +26,6 @@ const DROPPING_PREFIX: &str = "crossdock_dropping_";
 const RENAMING_PREFIX: &str = "crossdock_renaming_";
 /// A rename that is answered with 409 or 500 is sent again after each of these. Then the answer counts as a refusal.
 const RENAME_PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(500)];
-
-/// How a table has given up its name.
-pub(super) enum Freed {
-    Aside(Box<TableAside>),
-    /// The catalog would not set it aside, so it has been dropped or renamed already.
-    ByName(Staging),
-}
 
 /// A table under its temporary name, which holds what was read of it. If this is dropped, the cleaner gives the name back.
 pub(super) struct TableAside {
@@ -78,20 +72,43 @@ impl AttachedCatalog {
         read: Option<&BranchesRead>,
         new_name: Option<&TableRef>,
     ) -> Result<Staging> {
-        match self.put_aside(name, uuid, read, new_name).await? {
-            Freed::Aside(table) => table.finish().await,
-            Freed::ByName(staging) => Ok(staging),
+        self.put_aside(name, uuid, read, new_name).await?.finish().await
+    }
+
+    /// Whether a failure to load a table is the catalog's answer about that table, and no outage.
+    pub(crate) fn is_unloadable(&self, error: &Error) -> bool {
+        matches!(error.kind, ErrorKind::Forbidden | ErrorKind::InvalidArgument | ErrorKind::Unsupported)
+            || self.client.is_internal_error(error)
+    }
+
+    /// The UUID of a table that is to be dropped or renamed, from the outcome of asking for it.
+    pub(crate) fn uuid_to_free(&self, name: &TableRef, found: Result<Option<Uuid>>) -> Result<Uuid> {
+        match found {
+            Err(error) if self.is_unloadable(&error) => Err(cannot_be_freed(name, "load it", error)),
+            found => found?.ok_or_else(|| missing(name)),
         }
     }
 
-    /// The part of [`Self::drop_or_rename`] that can be undone, if the table has been `read`.
+    /// Fails if the catalog says that it lacks a route by which to rename a table to `new_name`, or else to drop it.
+    pub(crate) async fn check_can_free(&self, name: &TableRef, new_name: Option<&TableRef>) -> Result<()> {
+        for route in [RENAME_TABLE].into_iter().chain(new_name.is_none().then_some(DROP_TABLE)) {
+            self.client.require_route(route).await.map_err(|error| match error.kind {
+                ErrorKind::Unsupported => cannot_be_freed(name, "offer that", error),
+                _ => error,
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The part of [`Self::drop_or_rename`] that can be undone.
     pub(super) async fn put_aside(
         &self,
         name: &TableRef,
         uuid: Uuid,
         read: Option<&BranchesRead>,
         new_name: Option<&TableRef>,
-    ) -> Result<Freed> {
+    ) -> Result<TableAside> {
+        self.check_can_free(name, new_name).await?;
         self.check_unchanged(name, name, read).await?;
         let staging = Staging::new(&self.shared)?;
         let prefix = if new_name.is_some() { RENAMING_PREFIX } else { DROPPING_PREFIX };
@@ -122,23 +139,7 @@ impl AttachedCatalog {
                 return Err(if has_come_back { changed_meanwhile(name) } else { missing(name) });
             }
             Err(error) => return Err(error),
-            // Where tables cannot be renamed, there is no other way to drop one.
-            Ok(Err(_)) if read.is_none() => {
-                match new_name {
-                    Some(new_name) => self.rename_table(name, new_name, uuid).await?,
-                    None => self.drop_by_name(name, Some(uuid)).await?,
-                }
-                // The name is also free if a rename that seemed to fail has landed since.
-                if self.uuid_under(&aside).await != Ok(Some(uuid)) {
-                    return Ok(Freed::ByName(staging));
-                }
-            }
-            Ok(Err(refusal)) => {
-                return Err(refusal.with_hint(
-                    "A table that the transaction has read first gets a temporary name, so that no write is lost. \
-                     Stop its writers, and run the statement in a transaction of its own.",
-                ));
-            }
+            Ok(Err(refusal)) => return Err(cannot_be_freed(name, "rename it", refusal)),
         }
 
         if let Err(failure) = self.check_unchanged(name, &aside, read).await {
@@ -146,14 +147,14 @@ impl AttachedCatalog {
             self.give_name_back(&aside, name).await.map_err(stays_aside)?;
             return Err(failure);
         }
-        Ok(Freed::Aside(Box::new(TableAside {
+        Ok(TableAside {
             catalog: self.clone(),
             staging,
             name: name.clone(),
             aside,
             uuid,
             new_name: new_name.cloned(),
-        })))
+        })
     }
 
     /// The inner error means that the catalog does not rename this table.
@@ -166,8 +167,8 @@ impl AttachedCatalog {
     ) -> Result<Result<()>> {
         let mut pauses = RENAME_PAUSES.into_iter();
         loop {
-            self.permit_change().await?;
-            let failure = match self.rename(name, aside, uuid).await {
+            let outcome = self.request_rename(name, aside).await?;
+            let failure = match self.confirm_rename(name, aside, uuid, outcome).await {
                 // The table went away during the request.
                 Err(error) if error.kind == ErrorKind::Conflict => return Err(missing(name)),
                 Err(error) if self.client.is_internal_error(&error) => error,
@@ -224,27 +225,12 @@ impl AttachedCatalog {
         Self { requester: None, ..self.clone() }.rename_table(aside, name, uuid).await.map(|()| true)
     }
 
-    /// For a table that cannot be set aside. If the outcome stays unknown, so does a record, which keeps the name vacant.
-    pub(crate) async fn drop_by_name(&self, name: &TableRef, uuid: Option<Uuid>) -> Result<()> {
-        let staging = Staging::new(&self.shared)?;
-        staging
-            .record(&Leftovers { dropped_by_name: Some((name.clone(), uuid)), ..Leftovers::default() })
-            .await?;
-        let outcome = self.drop_table(name).await;
-        if !outcome.as_ref().is_err_and(crate::may_have_landed)
-            && let Err(error) = staging.record(&Leftovers::default()).await
-        {
-            tracing::warn!(%error, table = %name, "cannot note that a drop has ended");
-        }
-        outcome
-    }
-
     /// Whether its files are deleted too is up to the catalog. We never ask for that.
     async fn drop_table(&self, name: &TableRef) -> Result<()> {
         if self.drop_if_exists(name).await? { Ok(()) } else { Err(missing(name)) }
     }
 
-    /// Returns whether there was such a table.
+    /// Returns whether there was such a table. The `name` must be a temporary one of ours, which no other table ever has.
     pub(crate) async fn drop_if_exists(&self, name: &TableRef) -> Result<bool> {
         // A table that the catalog cannot load may still be dropped.
         let before = self.uuid_under(name).await;
@@ -252,8 +238,7 @@ impl AttachedCatalog {
             return Ok(false);
         }
         let route = self.route_of(name).await?;
-        self.permit_change().await?;
-        let outcome = self.client.change::<Value>(Method::DELETE, &route, None).await;
+        let outcome = self.request_change::<Value>(Method::DELETE, &route, None).await?;
         let after = self.uuid_under(name).await;
         if after.as_ref().is_ok_and(|after| after.is_none() || before.is_ok_and(|before| before != *after)) {
             return Ok(true);
@@ -266,6 +251,18 @@ impl AttachedCatalog {
             outcome => Err(in_doubt(after.and(outcome).err().unwrap_or_else(|| unconfirmed(&quoted(name))))),
         }
     }
+}
+
+fn cannot_be_freed(name: &TableRef, step: &str, cause: Error) -> Error {
+    let message = format!(
+        "table {} cannot be dropped or renamed here, since its catalog does not {step}: {}",
+        quoted(name),
+        cause.message
+    );
+    ErrorKind::Unsupported.with(message).with_hint(
+        "Use the catalog's own tools. A table must first get a temporary name, \
+         since a request that arrives late would hit the next table of its own.",
+    )
 }
 
 fn may_stay_aside(error: Error, aside: &TableRef) -> Error {

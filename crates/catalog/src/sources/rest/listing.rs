@@ -14,7 +14,7 @@ use super::create::TEMPORARY_PREFIX;
 use super::{AttachedCatalog, is_missing, with_structs_unmarked};
 use crate::snapshot::TOTAL_POSITION_DELETES;
 use crate::version::Version;
-use crate::{Table, TableStatistics};
+use crate::{Table, TableStatistics, metadata};
 
 /// Of namespaces, and of tables, in one listing.
 const MAX_LISTED: usize = 100_000;
@@ -86,9 +86,13 @@ impl AttachedCatalog {
 
     /// A table's columns and properties, with the sizes that its latest snapshot states. It cannot be scanned.
     pub async fn describe(&self, name: &TableRef) -> Result<Option<Arc<Table>>> {
-        let Some(metadata) = self.current_metadata(name).await? else { return Ok(None) };
+        let Some(loaded) = self.load(name).await? else { return Ok(None) };
+        let metadata = metadata::parse(&loaded.metadata)?;
+        // A size would tell of the rows that the catalog hides.
+        let may_measure = self.restriction_of(&loaded).await?.is_none();
         let total = |name: &str| {
-            let summary = &metadata.current_snapshot()?.summary().additional_properties;
+            let summary =
+                &metadata.current_snapshot().filter(|_| may_measure)?.summary().additional_properties;
             summary.get(name)?.parse::<u64>().ok()
         };
         let [rows, deleted, files, bytes] =

@@ -8,11 +8,13 @@ mod change;
 mod client;
 mod create;
 mod drop;
+mod failure;
 mod listing;
 mod passed_names;
 pub(crate) mod pending;
 mod pending_commit;
 pub(super) mod receipt;
+mod restrictions;
 mod rewind;
 mod settle;
 mod updates;
@@ -30,10 +32,13 @@ pub(crate) use client::Client;
 use client::escaped;
 use crossdock_plan::{Origin, TableRef, has_part, is_numbered_struct};
 use crossdock_protocol::{ErrorKind, FileVersion, Result};
+use failure::Backoff;
 use futures::future::BoxFuture;
 use iceberg::spec::TableMetadata;
+use reqwest::Method;
 use rewind::{Rewound, rewind};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use uuid::Uuid;
 use vending::{Purpose, Renewal, StageRequest, Vended, Vendor};
@@ -46,7 +51,7 @@ use crate::files::Files;
 use crate::names::{missing, quoted};
 use crate::read_set::{AttachedVersion, earlier_state_is_gone};
 use crate::version::Version;
-use crate::{Catalog, Shared, Table, metadata};
+use crate::{Catalog, Shared, Table, interruption, metadata};
 
 /// Iceberg gives a namespace no identity, so one that must be told from a later one of its name gets this property.
 const NAMESPACE_UUID: &str = "crossdock_uuid";
@@ -68,6 +73,8 @@ pub struct AttachedCatalog {
 struct Loaded {
     metadata: Value,
     metadata_location: Option<String>,
+    #[serde(default)]
+    read_restrictions: Value,
     #[serde(flatten)]
     vended: Vended,
     #[serde(skip)]
@@ -110,7 +117,10 @@ impl AttachedCatalog {
         observations: &'a Observations,
     ) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
         Box::pin(async move {
-            let Some(mut loaded) = self.load_settled(name).await? else { return Ok(None) };
+            let Some(mut loaded) = self.load_settled(name).await? else {
+                return self.refuse_foreign_view(name).await.map(|()| None);
+            };
+            self.check_unrestricted(name, &loaded).await?;
             (loaded.metadata, loaded.metadata_location) =
                 observations.first_metadata(name, (loaded.metadata, loaded.metadata_location));
             let (files, renewal) = self.files_of(name, &mut loaded, Purpose::Reading).await?;
@@ -147,11 +157,16 @@ impl AttachedCatalog {
     }
 
     async fn route_of(&self, name: &TableRef) -> Result<String> {
+        self.route_among("tables", name).await
+    }
+
+    /// `kind` is `tables` or `views`.
+    async fn route_among(&self, kind: &str, name: &TableRef) -> Result<String> {
         // A client library would take these for steps in the URL's path.
         if matches!(name.name.as_str(), "" | "." | "..") || name.schema.split('.').any(str::is_empty) {
             return Err(missing(name));
         }
-        Ok(format!("namespaces/{}/tables/{}", self.namespace_route(&name.schema).await?, escaped(&name.name)))
+        Ok(format!("namespaces/{}/{kind}/{}", self.namespace_route(&name.schema).await?, escaped(&name.name)))
     }
 
     async fn namespace_route(&self, namespace: &str) -> Result<String> {
@@ -219,14 +234,42 @@ impl AttachedCatalog {
             .ok_or_else(silent)?
     }
 
-    /// Comes just before each request that creates, drops or renames something. The statement is seen through from here on.
+    /// Sends a request that creates, drops or renames something, and again for as long as the catalog throttles it. The
+    /// statement is seen through once one may have been carried out. The outer error means that none was.
+    async fn request_change<T: DeserializeOwned + Send + 'static>(
+        &self,
+        method: Method,
+        route: &str,
+        body: Option<&Value>,
+    ) -> Result<Result<T>> {
+        let is_first_change = !interruption::has_sent();
+        let mut backoff = Backoff::new();
+        loop {
+            self.permit_change().await?;
+            interruption::note_sent();
+            let failure = match self.client.change(method.clone(), route, body).await {
+                Err(failure) if failure.error.kind == ErrorKind::Overloaded => failure,
+                outcome => return Ok(outcome.map_err(Into::into)),
+            };
+            let Some(pause) = backoff.pause_after(&failure) else { return Ok(Err(failure.error)) };
+            if is_first_change {
+                interruption::note_turned_away();
+            }
+            tokio::time::sleep(pause).await;
+        }
+    }
+
     async fn permit_change(&self) -> Result<()> {
         self.confirm_epoch().await?;
-        if let Some(requester) = &self.requester {
-            requester.check_requester(&self.shared.ledger.root())?;
+        self.requester.iter().try_for_each(|requester| requester.check_requester(&self.shared.ledger.root()))
+    }
+
+    /// For a statement that changes a table's rows or columns.
+    async fn load_for_change(&self, name: &TableRef) -> Result<Loaded> {
+        match self.load_settled(name).await? {
+            Some(loaded) => Ok(loaded),
+            None => self.refuse_foreign_view(name).await.and(Err(missing(name))),
         }
-        crate::interruption::note_sent();
-        Ok(())
     }
 
     async fn load(&self, name: &TableRef) -> Result<Option<Loaded>> {
@@ -245,6 +288,7 @@ impl AttachedCatalog {
         let unknown = || Loaded {
             metadata: json!({"location": folder}),
             metadata_location: None,
+            read_restrictions: Value::Null,
             vended: Vended::default(),
             stage_request: StageRequest::default(),
         };

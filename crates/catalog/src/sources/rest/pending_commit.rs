@@ -20,7 +20,7 @@ use tokio::sync::OwnedRwLockReadGuard;
 use uuid::Uuid;
 
 use super::AttachedWrite;
-use super::drop::{Freed, TableAside};
+use super::drop::TableAside;
 use super::pending::{PendingAttached, Replacement};
 use crate::interruption::{commit_unless, note_sent};
 use crate::names::changed_meanwhile;
@@ -50,6 +50,10 @@ impl Transaction {
         outage_patience: Duration,
         interruption: impl Future<Output = Error> + Send + 'static,
     ) -> Result<()> {
+        let mut interruption = Box::pin(interruption);
+        if !self.changes.granted_on.is_empty() {
+            commit_unless(&mut interruption, Box::pin(self.check_granted_tables())).await?;
+        }
         if self.changes.attached.is_empty() {
             return self.commit_unless(interruption).await;
         }
@@ -117,9 +121,8 @@ impl Commit {
             }
             let read = transaction.branches_read(name, uuid).unwrap_or_default();
             match catalog.put_aside(name, uuid, Some(&read), new_name).await {
-                Ok(Freed::Aside(table)) if new_name.is_some() => self.renaming = Some(*table),
-                Ok(Freed::Aside(table)) => self.dropping.push(*table),
-                Ok(Freed::ByName(_)) => unreachable!("a table that has been read is never dropped by name"),
+                Ok(table) if new_name.is_some() => self.renaming = Some(table),
+                Ok(table) => self.dropping.push(table),
                 Err(error) if error.kind == ErrorKind::UndefinedTable => return Err(changed_meanwhile(name)),
                 Err(error) => return Err(error),
             }

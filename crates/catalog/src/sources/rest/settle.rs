@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 
 use crossdock_plan::{Origin, TableRef};
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::Result;
 use tokio::sync::OwnedRwLockReadGuard;
 use uuid::Uuid;
 
@@ -81,33 +81,6 @@ impl AttachedCatalog {
 
     pub(super) fn lock_key(&self, namespace: &str) -> String {
         format!("{} {namespace}", self.client.url)
-    }
-
-    /// Fails if a late request to drop another table of this `name` could take the `holder` with it. `None` is a new table.
-    pub(crate) async fn check_no_drop_is_in_doubt(
-        &self,
-        name: &TableRef,
-        holder: Option<Uuid>,
-    ) -> Result<()> {
-        let threatens = |record: &Leftovers| {
-            record.dropped_by_name.as_ref().is_some_and(|(dropped, uuid)| {
-                let may_be_meant = holder.is_some() && (uuid.is_none() || *uuid == holder);
-                !may_be_meant && self.is_same_table(Some(dropped), name)
-            })
-        };
-        for (id, _) in self.records(threatens) {
-            self.shared.stagings.until_ended(id).await;
-            if self.shared.ledger.root().leftovers.contains_key(&id) {
-                return Err(ErrorKind::Io
-                    .with(format!(
-                        "an earlier DROP of {name} may still reach the catalog, and would drop this table"
-                    ))
-                    .with_hint(
-                        "Use another name. This one is free again about an hour after that statement.",
-                    ));
-            }
-        }
-        Ok(())
     }
 
     /// Call it before freeing `name`. A table that was set aside from it earlier must not take it then.

@@ -278,6 +278,10 @@ fn with_encryption(mut grant: Grant, purpose: Purpose) -> Result<Grant> {
 }
 
 impl Vended {
+    pub fn setting(&self, name: &str) -> Option<&String> {
+        self.config.as_ref()?.get(name)
+    }
+
     fn half_life(&self) -> Option<Duration> {
         let configs =
             self.config.iter().chain(self.storage_credentials.iter().flatten().map(|scoped| &scoped.config));

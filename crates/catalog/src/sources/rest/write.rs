@@ -21,7 +21,7 @@ use crate::continuity::{CommitReceipt, Milestone, Receipt, StatementScope};
 use crate::draft::Draft;
 use crate::layout::{built, changing};
 use crate::manifest_writer::added_entries;
-use crate::names::{changed_meanwhile, missing, quoted};
+use crate::names::{changed_meanwhile, quoted};
 use crate::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
 use crate::sources::pins::Moment;
 use crate::sources::staging::{Leftovers, Staging};
@@ -67,12 +67,11 @@ pub(super) enum Creation {
 
 impl AttachedCatalog {
     pub async fn begin_append(&self, name: &TableRef) -> Result<AttachedWrite> {
-        let loaded = self.load_settled(name).await?.ok_or_else(|| missing(name))?;
+        let loaded = self.load_for_change(name).await?;
         self.begin_write(name, loaded).await
     }
 
     pub(super) async fn begin_write(&self, name: &TableRef, loaded: Loaded) -> Result<AttachedWrite> {
-        self.check_no_drop_is_in_doubt(name, Some(loaded.uuid())).await?;
         let staging = Staging::inherited_or_new(&self.shared)?;
         AttachedWrite::begin(self, name.clone(), loaded, Creation::None, HashMap::new(), staging).await
     }
@@ -106,6 +105,7 @@ impl AttachedWrite {
         properties: HashMap<String, String>,
         mut staging: Staging,
     ) -> Result<Self> {
+        catalog.check_unrestricted(&name, &loaded).await?;
         let mut planned = metadata::parse(&loaded.metadata)?;
         let table_state = (creation == Creation::None).then(|| state_of(&planned));
         let is_uncommitted = staging.required_state.is_none()
@@ -198,7 +198,11 @@ impl AttachedWrite {
             // It stays safe to drop whatever has the temporary name, but not to delete its files.
             self.staging.record(&self.of_losing_attempts()).await?;
             self.is_renaming = true;
-            let outcome = self.catalog.rename(&self.table.name, name, self.table.base.uuid()).await?;
+            let (from, uuid) = (&self.table.name, self.table.base.uuid());
+            let outcome = match self.catalog.request_rename(from, name).await {
+                Ok(answer) => self.catalog.confirm_rename(from, name, uuid, answer).await?,
+                Err(unsent) => Err(unsent),
+            };
             self.is_renaming = false;
             outcome?;
         } else if !self.lost_files.is_empty() {

@@ -21,6 +21,7 @@ use super::{AttachedWrite, Creation};
 use crate::metadata;
 use crate::names::{already_exists, missing, quoted};
 use crate::sources::rest::create::unconfirmed;
+use crate::sources::rest::failure::Failure;
 use crate::sources::rest::passed_names;
 use crate::sources::rest::updates::{alteration, creation_of, marker_of, marking};
 use crate::sources::staging::{delete_all, file_name};
@@ -45,12 +46,12 @@ pub(super) struct Try {
 enum Setback {
     /// No further try may be made, as when the change conflicts with another writer's.
     Final(Error),
-    Failed(Error),
+    Failed(Failure),
 }
 
 impl From<Error> for Setback {
     fn from(error: Error) -> Self {
-        Self::Failed(error)
+        Self::Failed(error.into())
     }
 }
 
@@ -69,7 +70,7 @@ impl AttachedWrite {
         let began = Instant::now();
         let mut pause = Duration::from_millis(20);
         loop {
-            let failure = match self.try_commit().await {
+            let Failure { error: failure, retry_after } = match self.try_commit().await {
                 Ok(()) => return Ok(()),
                 Err(Setback::Final(failure)) => return Err(failure),
                 Err(Setback::Failed(failure)) => failure,
@@ -87,10 +88,10 @@ impl AttachedWrite {
                     Err(error) => return Err(error),
                 }
             }
-            if !tries_again || began.elapsed() > COMMIT_PATIENCE {
+            if !tries_again || began.elapsed().saturating_add(retry_after) > COMMIT_PATIENCE {
                 return Err(failure);
             }
-            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            tokio::time::sleep(retry_after.max(pause.mul_f64(rand::random_range(0.5..1.5)))).await;
             pause = (pause * 2).min(LONGEST_PAUSE);
         }
     }
@@ -226,8 +227,8 @@ impl AttachedWrite {
             Ok(_) => Err(unconfirmed(&quoted(&self.table.name)).into()),
             Err(failure) => {
                 self.undecided[number].refusal =
-                    Some(failure.kind).filter(|&kind| kind != ErrorKind::StoreUnavailable);
-                Err(failure.into())
+                    Some(failure.error.kind).filter(|&kind| kind != ErrorKind::StoreUnavailable);
+                Err(Setback::Failed(failure))
             }
         }
     }

@@ -1,0 +1,82 @@
+//! Refuses what another party's catalog has, and this engine cannot honour: restricted tables, and other engines' views.
+
+use crossdock_plan::TableRef;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use serde_json::Value;
+
+use super::client::LOAD_VIEW;
+use super::{AttachedCatalog, Loaded, is_missing};
+use crate::names::quoted;
+
+const PLANNING_MODE: &str = "scan-planning-mode";
+
+impl AttachedCatalog {
+    /// Comes before any of a table's files is read or written. A change would read the hidden rows, or overwrite them.
+    pub(super) async fn check_unrestricted(&self, name: &TableRef, loaded: &Loaded) -> Result<()> {
+        let Some(restriction) = self.restriction_of(loaded).await? else { return Ok(()) };
+        Err(ErrorKind::Unsupported
+            .with(format!("table {} has {restriction}, which is not supported", quoted(name)))
+            .with_hint("Attach the catalog with a login that may read all of the table's files."))
+    }
+
+    pub(super) async fn restriction_of(&self, loaded: &Loaded) -> Result<Option<&'static str>> {
+        if restricts(&loaded.read_restrictions) {
+            return Ok(Some("read-restrictions"));
+        }
+        let of_catalog = self.client.configuration().await?.get(PLANNING_MODE);
+        let mode = loaded.vended.setting(PLANNING_MODE).or(of_catalog);
+        Ok(mode
+            .is_some_and(|mode| mode.eq_ignore_ascii_case("server"))
+            .then_some("scan-planning-mode = server"))
+    }
+
+    /// Call it where no table has the `name`, so that another engine's view is not said to be missing.
+    pub async fn refuse_foreign_view(&self, name: &TableRef) -> Result<()> {
+        if !self.has_foreign_view(name).await? {
+            return Ok(());
+        }
+        Err(foreign_view(ErrorKind::Unsupported, name, "is not supported")
+            .with_hint("Use that engine, or create a view of the same query under another name."))
+    }
+
+    /// Comes before a table or a view of ours takes the `name`. It would mean something else in each engine.
+    pub async fn check_no_foreign_view_has(&self, name: &TableRef) -> Result<()> {
+        if !self.has_foreign_view(name).await? {
+            return Ok(());
+        }
+        Err(foreign_view(ErrorKind::AlreadyExists, name, "already exists")
+            .with_hint("Use another name, or drop it with that engine."))
+    }
+
+    async fn has_foreign_view(&self, name: &TableRef) -> Result<bool> {
+        use ErrorKind::{Forbidden, InvalidArgument, Unsupported};
+        let load = async {
+            self.client.require_route(LOAD_VIEW).await?;
+            self.client.get::<Value>(&self.route_among("views", name).await?).await
+        };
+        match load.await {
+            Ok(view) => Ok(view["metadata"].is_object()),
+            // The catalog has no views, or none that our login may know of.
+            Err(error)
+                if is_missing(&error) || matches!(error.kind, Unsupported | InvalidArgument | Forbidden) =>
+            {
+                Ok(false)
+            }
+            Err(error) => Err(error),
+        }
+    }
+}
+
+fn foreign_view(kind: ErrorKind, name: &TableRef, predicate: &str) -> Error {
+    kind.with(format!("another engine's view {} {predicate}", quoted(name)))
+}
+
+/// An empty object or list restricts nothing. Anything else does, whether we know it or not.
+fn restricts(restrictions: &Value) -> bool {
+    match restrictions {
+        Value::Null => false,
+        Value::Array(items) => !items.is_empty(),
+        Value::Object(members) => members.values().any(restricts),
+        _ => true,
+    }
+}
