@@ -133,6 +133,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Data in place](data-in-place.md): folders, other parties' catalogs, and delete files.
 - [Browsing attached catalogs](browsing-attached-catalogs.md): a catalog as a database, and loading only the tables that a tool asks about.
 - [A block destroys nothing before COMMIT](blocks-destroy-nothing.md): one attached draft, drops that come last, and users that wait.
+- [Never drop by name](never-drop-by-name.md): a table that cannot be set aside is refused, and a pending grant knows its table.
 - [Changing attached tables](changing-attached-tables.md): one draft for two catalogs, conflicts with other engines, and commits in doubt.
 - [One reader of files](one-reader-of-files.md): loads and queries infer and parse alike.
 - [What the input does not prove, the user must say](first-lines-of-csv.md): the first lines of CSV, and old definitions.

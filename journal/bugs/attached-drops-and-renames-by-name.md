@@ -1,6 +1,6 @@
 # Drops and renames in an attached catalog hit the wrong table, or skip checks
 
-Lost data, security and wrong acknowledgements (j2b, j2c, j2d, j2e, j2h, j2i). Fixed, except j2b where the catalog cannot rename or load the table.
+Lost data, security and wrong acknowledgements (j2b, j2c, j2d, j2e, j2h, j2i). Fixed.
 
 | Id | How it showed | Cause | Fix |
 |---|---|---|---|
@@ -15,10 +15,7 @@ Lost data, security and wrong acknowledgements (j2b, j2c, j2d, j2e, j2h, j2i). F
 Other engines can find a renamed table under neither name for a moment. A catalog that keeps dropped tables keeps them under the temporary name.
 After a drop that failed, the grants stay tied to the table, and end if another engine replaces it.
 
-**What is left.** A table that cannot be renamed or loaded is dropped by name, and the protocol cannot recall that request. Refusing would leave no way to drop it.
-So such a drop is recorded first, and the record stays if its outcome is unknown. For the hour that it is watched, the cluster puts no table and no row under that name.
-That costs the name for an hour after a lost answer or a crash, counted anew by each coordinator. The record ends sooner after 256 later writes outside the cluster.
-A table that another engine makes can still be dropped, and so can any by a request that is later than that. A rename by name, after the catalog refused the temporary one, has no such record.
+A table that cannot be renamed or loaded is [no longer dropped](../never-drop-by-name.md).
 
 **Test.** `tests/test_attached_names.py`. The first case of j2c interrupted the first request, which now leaves the table in place. Ours matches `is_last_step` instead, and also checks that the grant follows a rename.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The rename is sent three times, while the name still has the same table. Three such answers count as a refusal. A gateway's error or a timeout never does, since its request may be on its way.
 
-**Cost.** Such a drop takes 0.6 s longer, and has the risk of any drop by name.
+**Reversed.** Such a drop could take the next table of that name, so [it is now refused](../never-drop-by-name.md).
 
-**Test.** `tests/test_attached_names.py::test_a_table_whose_rename_always_fails_is_dropped_unless_it_was_read`.
+**Test.** `tests/test_attached_names.py::test_a_table_that_cannot_be_set_aside_is_neither_dropped_nor_renamed`.
