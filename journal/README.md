@@ -114,6 +114,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [JSON in one pass](json-in-one-pass.md): all of a value's members are found together.
 - [The worst kind first](the-worst-kind-first.md): days, quotients, sliding totals and duplicates in joins, beside the fastest peers.
 - [Subqueries within a row](subqueries-within-a-row.md): no join for a row's own arrays.
+- [Lambdas](lambdas.md): the same closed queries, built by the binder.
 - [Sketches](sketches.md): estimates that do not depend on the plan.
 - [Fast on data that we did not choose](fast-on-other-data.md): text, regular expressions, shared hash tables, Bloom filters, top-N and CSV.
 

@@ -48,6 +48,7 @@ against a naive oracle, against its own unspilled self, and against DuckDB throu
 | S3 server and client | `s3s` 0.14, `object_store` | Our own back end: the sample one checks, then writes, without a lock. |
 | Client protocols | `pgwire`, `arrow-flight`, `axum` | |
 | Messages between nodes | `postcard` over `rustls` | One ordered connection is what the lease relies on. No `protoc` is needed. |
+| H3 cells, geohashes | `h3o`, `geohash` | Without their default features. `geohash` wraps latitude 90 and longitude 180 around, so we stay just inside them. |
 | Allocator | `jemalloc` | |
 
 Leaving out DataFusion's physical half also keeps the build short: all dependencies compiled in 112 s on 32 cores.

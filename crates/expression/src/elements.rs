@@ -5,8 +5,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, ListArray, UInt32Array};
-use arrow::datatypes::DataType;
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, ListArray, UInt32Array, new_null_array};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::compute::interleave;
+use arrow::datatypes::{DataType, Field};
 use crossdock_batch::{Batch, Column, Entries, flatten_all, set_rows, take, take_values};
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::{BATCH_ROWS, ElementQuery, ElementResult, ElementStep, Expression, SortKey, schema_of};
@@ -62,7 +64,10 @@ impl CompiledQuery {
         }
         inputs.push(Inputs::new(&match &query.result {
             ElementResult::Aggregate(call) => aggregate::inputs(call, &types),
-            &ElementResult::Only(column) => vec![Expression::column(column, types[column].clone())],
+            &ElementResult::Only(column) | &ElementResult::List(column) => {
+                vec![Expression::column(column, types[column].clone())]
+            }
+            ElementResult::Fold(next) => vec![next.clone()],
         })?);
         Ok(Self { query: query.clone(), inputs })
     }
@@ -70,22 +75,87 @@ impl CompiledQuery {
     pub fn run(&self, operands: &[Column], rows: usize, room: &Room) -> Result<Column> {
         let scratch = room.for_scratch();
         let (lists, repeated) = operands.split_at(self.query.lists);
-        let mut elements = Elements::unnest(lists, repeated, rows, &scratch)?;
-        for (step, inputs) in self.query.steps.iter().zip(&self.inputs) {
-            elements.apply(step, elements.evaluate(inputs)?)?;
-        }
-        let inputs = elements.evaluate(&self.inputs[self.query.steps.len()])?;
+        let encoded = lists.iter().filter(|list| !matches!(list, Column::Flat(_)));
+        scratch.take(encoded.map(Column::flat_bytes).sum(), "unnest")?;
+        let arrays = flatten_all(lists)?;
+        let arrays = arrays.iter().map(|lists| lists.as_list::<i32>()).collect_vec();
         let result = match &self.query.result {
             ElementResult::Aggregate(call) => {
+                let (elements, inputs) =
+                    self.run_steps(Elements::unnest(&arrays, None, repeated, &scratch)?)?;
                 aggregate::of_runs(call, inputs, &elements.owners, rows, &scratch)?
             }
-            ElementResult::Only(_) => elements.only(&inputs[0], rows)?,
+            ElementResult::Only(_) => {
+                let (elements, inputs) =
+                    self.run_steps(Elements::unnest(&arrays, None, repeated, &scratch)?)?;
+                elements.only(&inputs[0], rows)?
+            }
+            ElementResult::List(_) => {
+                let nulls =
+                    arrays.iter().fold(None, |nulls, lists| NullBuffer::union(nulls.as_ref(), lists.nulls()));
+                let elements = Elements::unnest(&arrays, nulls.as_ref(), repeated, &scratch)?;
+                let (elements, inputs) = self.run_steps(elements)?;
+                elements.lists(&inputs[0], rows, nulls)?
+            }
+            ElementResult::Fold(_) => fold(arrays[0], repeated, &self.inputs[0], &scratch)?,
         };
         if !result.data_type().is_primitive() {
             let given_bytes: usize = lists.iter().map(Column::flat_bytes).sum();
             room.take(unshared_bytes(&result).saturating_sub(given_bytes), "a subquery")?;
         }
         Ok(Column::Flat(result))
+    }
+
+    /// Gives the elements that are left, and what the result reads of them.
+    fn run_steps<'a>(&self, mut elements: Elements<'a>) -> Result<(Elements<'a>, Vec<Column>)> {
+        for (step, inputs) in self.query.steps.iter().zip(&self.inputs) {
+            elements.apply(step, elements.evaluate(inputs)?)?;
+        }
+        let inputs = elements.evaluate(&self.inputs[self.query.steps.len()])?;
+        Ok((elements, inputs))
+    }
+}
+
+/// Takes the first elements of all rows in one batch, then the second ones, and so on. `columns` begins with the states.
+fn fold(lists: &ListArray, columns: &[Column], next: &Inputs, room: &Room) -> Result<ArrayRef> {
+    let mut owners = (0..lists.len() as u32).filter(|&row| lists.is_valid(row as usize)).collect_vec();
+    let mut columns = columns.iter().map(|column| repeat(column, &owners)).collect::<Result<Vec<_>>>()?;
+    let mut last_states = vec![new_null_array(columns[0].data_type(), 1)];
+    let mut places = vec![(0, 0); lists.len()];
+    for position in 0.. {
+        let has_ended = |place: &u32| span(lists, owners[*place as usize] as usize).len() == position;
+        let (ended, going): (Vec<_>, Vec<_>) = (0..owners.len() as u32).partition(has_ended);
+        if !ended.is_empty() {
+            for (index, &place) in ended.iter().enumerate() {
+                places[owners[place as usize] as usize] = (last_states.len(), index);
+            }
+            let states = columns[0].take(&ended)?;
+            room.take(states.flat_bytes(), "reduce")?;
+            last_states.push(states.flatten()?);
+            columns = columns.iter().map(|column| column.take(&going)).collect::<Result<_>>()?;
+            owners = take_values(&owners, &going);
+        }
+        if owners.is_empty() {
+            break;
+        }
+        let indices = owners.iter().map(|&row| span(lists, row as usize).start + position as u32);
+        columns.insert(0, take(lists.values(), &UInt32Array::from_iter_values(indices))?.into());
+        let scratch = room.for_scratch();
+        let elements = Elements { columns, owners, room: &scratch };
+        let states = elements.evaluate(next)?.swap_remove(0);
+        Elements { columns, owners, .. } = elements;
+        columns.splice(..2, [states]);
+    }
+    Ok(interleave(&last_states.iter().map(AsRef::as_ref).collect_vec(), &places)?)
+}
+
+/// A nested value is copied only for the few elements at a time that an expression is given.
+fn repeat(column: &Column, owners: &[u32]) -> Result<Column> {
+    match column {
+        Column::Flat(array) if array.data_type().is_nested() => {
+            Ok(Column::dictionary(Entries::new(column.clone()), owners.to_vec().into(), None))
+        }
+        _ => column.take(owners),
     }
 }
 
@@ -104,18 +174,23 @@ fn span(lists: &ListArray, row: usize) -> Range<u32> {
 }
 
 impl<'a> Elements<'a> {
-    /// A list that is shorter than another of its row is padded with nulls.
-    fn unnest(lists: &[Column], repeated: &[Column], rows: usize, room: &'a Room) -> Result<Self> {
-        let encoded = lists.iter().filter(|list| !matches!(list, Column::Flat(_)));
-        room.take(encoded.map(Column::flat_bytes).sum(), "unnest")?;
-        let lists = flatten_all(lists)?;
-        let lists = lists.iter().map(|lists| lists.as_list::<i32>()).collect_vec();
+    /// A list that is shorter than another of its row is padded with nulls. The rows in `skipped` get no elements.
+    fn unnest(
+        lists: &[&ListArray],
+        skipped: Option<&NullBuffer>,
+        repeated: &[Column],
+        room: &'a Room,
+    ) -> Result<Self> {
+        let rows = lists[0].len();
         let mut lengths = vec![0; rows];
-        for lists in &lists {
+        for lists in lists {
             lengths
                 .iter_mut()
                 .enumerate()
                 .for_each(|(row, length)| *length = span(lists, row).len().max(*length));
+        }
+        if let Some(skipped) = skipped {
+            (!skipped.inner()).set_indices().for_each(|row| lengths[row] = 0);
         }
         let count: usize = lengths.iter().sum();
         room.take(
@@ -128,17 +203,12 @@ impl<'a> Elements<'a> {
             if end - first == count && (0..rows).all(|row| span(lists, row).len() == lengths[row]) {
                 return Ok(lists.values().slice(first, count).into());
             }
-            let padded = |row| span(lists, row).map(Some).pad_using(lengths[row], |_| None);
+            let padded =
+                |row| span(lists, row).map(Some).pad_using(lengths[row], |_| None).take(lengths[row]);
             Ok(take(lists.values(), &(0..rows).flat_map(padded).collect::<UInt32Array>())?.into())
         };
-        // A nested value is copied only for the few elements at a time that an expression is given.
-        let repeat = |column: &Column| match column {
-            Column::Flat(array) if array.data_type().is_nested() => {
-                Ok(Column::dictionary(Entries::new(column.clone()), owners.clone().into(), None))
-            }
-            _ => column.take(&owners),
-        };
-        let columns = lists.iter().map(unnested).chain(repeated.iter().map(repeat)).collect::<Result<_>>()?;
+        let repeated = repeated.iter().map(|column| repeat(column, &owners));
+        let columns = lists.iter().map(unnested).chain(repeated).collect::<Result<_>>()?;
         Ok(Self { columns, owners, room })
     }
 
@@ -231,6 +301,15 @@ impl<'a> Elements<'a> {
         let whole =
             |index: usize| Column::concat(&parts.iter().map(|part| part[index].clone()).collect_vec());
         (0..parts[0].len()).map(whole).collect()
+    }
+
+    fn lists(&self, values: &Column, rows: usize, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let mut lengths = vec![0; rows];
+        self.owners.iter().for_each(|&owner| lengths[owner as usize] += 1);
+        let offsets = OffsetBuffer::try_from_lengths(lengths)
+            .map_err(|_| ErrorKind::OutOfMemory.with("arrays are too long"))?;
+        let field = Arc::new(Field::new_list_field(values.data_type().clone(), true));
+        Ok(Arc::new(ListArray::try_new(field, offsets, values.flatten()?, nulls)?))
     }
 
     fn only(&self, values: &Column, rows: usize) -> Result<ArrayRef> {

@@ -29,9 +29,6 @@ use crate::value::{Value, valid_rows};
 /// Even a cheap branch is run on its own rows when fewer than one in this many reach it.
 const SPARSE: usize = 16;
 
-/// The class of SQLSTATEs for values that do not suit an expression.
-const DATA_EXCEPTION: &str = "22";
-
 /// Fewer rows than this are not worth a table of days.
 const MIN_TABULATED_ROWS: usize = 64;
 
@@ -169,11 +166,8 @@ impl<'a> Evaluation<'a> {
             Operation::Connective { decisive } => self.connective(&node.operands, *decisive),
             Operation::Case => self.case(node),
             Operation::Coalesce => self.coalesce(node),
-            Operation::HoldsOrFails => {
-                let mut verdicts = BooleanBufferBuilder::new(self.rows);
-                self.holds_or_fails(node.operands[0], 0..self.rows as u32, &mut verdicts)?;
-                Ok(booleans(verdicts.finish(), None))
-            }
+            Operation::HoldsOrFails => self.holds_or_fails(node.operands[0]),
+            Operation::Try => self.value_or_null(node.operands[0]),
             _ => {
                 let mut operands = Vec::with_capacity(node.operands.len());
                 for &id in &node.operands {
@@ -345,25 +339,59 @@ impl<'a> Evaluation<'a> {
         Value::null(&node.data_type).into_column(self.rows)
     }
 
-    /// Halves `rows` until each one that fails is alone.
-    fn holds_or_fails(
+    #[inline(never)]
+    fn holds_or_fails(&self, condition: NodeId) -> Result<Column> {
+        let mut verdicts = BooleanBufferBuilder::new(self.rows);
+        self.around_failures(condition, 0..self.rows as u32, &mut |rows, value| {
+            match value {
+                Some(value) => verdicts.append_buffer(&value.rows_that_are(true)?),
+                None => verdicts.append_n(rows, true),
+            }
+            Ok(())
+        })?;
+        Ok(booleans(verdicts.finish(), None))
+    }
+
+    #[inline(never)]
+    fn value_or_null(&self, id: NodeId) -> Result<Column> {
+        let (null, mut parts) = (Value::null(&self.program.nodes[id.0].data_type), Vec::new());
+        self.around_failures(id, 0..self.rows as u32, &mut |rows, value| {
+            parts.push(value.unwrap_or_else(|| null.clone().into_column(rows)));
+            Ok(())
+        })?;
+        if parts.len() == 1 {
+            return Ok(parts.remove(0));
+        }
+        for part in &parts {
+            self.room.take_for_repeating(part, part.len())?;
+        }
+        Column::concat(&parts)
+    }
+
+    /// Halves `rows` until each one that fails is alone. `visit` is given the length of each run of rows in turn,
+    /// with the node's values there unless they failed.
+    fn around_failures(
         &self,
-        condition: NodeId,
+        id: NodeId,
         rows: Range<u32>,
-        verdicts: &mut BooleanBufferBuilder,
+        visit: &mut impl FnMut(usize, Option<Column>) -> Result<()>,
     ) -> Result<()> {
         let numbers: Vec<_> = rows.clone().collect();
-        match (Evaluation { speculating: false, ..self.subset(&numbers) }).value(condition) {
-            Ok(value) => verdicts.append_buffer(&value.rows_that_are(true)?),
-            Err(error) if !error.kind.sqlstate().starts_with(DATA_EXCEPTION) => return Err(error),
-            Err(_) if rows.len() <= 1 => verdicts.append_n(rows.len(), true),
-            Err(_) => {
-                let middle = rows.start.midpoint(rows.end);
-                self.holds_or_fails(condition, rows.start..middle, verdicts)?;
-                self.holds_or_fails(condition, middle..rows.end, verdicts)?;
-            }
+        let used_bytes = self.room.used_bytes();
+        let error = match (Evaluation { speculating: false, ..self.subset(&numbers) }).value(id) {
+            Ok(value) => return visit(rows.len(), Some(value)),
+            Err(error) => error,
+        };
+        if !is_caused_by_a_value(&error) {
+            return Err(error);
         }
-        Ok(())
+        self.room.free_down_to(used_bytes);
+        if rows.len() <= 1 || self.program.nodes[id.0].inputs == Inputs::None {
+            return visit(rows.len(), None);
+        }
+        let middle = rows.start.midpoint(rows.end);
+        self.around_failures(id, rows.start..middle, visit)?;
+        self.around_failures(id, middle..rows.end, visit)
     }
 
     fn connective(&mut self, operands: &[NodeId], decisive: bool) -> Result<Column> {
@@ -426,6 +454,11 @@ impl<'a> Evaluation<'a> {
         self.room.take_for_repeating(&result, rows.len() - count)?;
         choose(rows, &value, &result)
     }
+}
+
+/// Whether an error is in the class of SQLSTATEs for values that do not suit an expression.
+pub fn is_caused_by_a_value(error: &Error) -> bool {
+    error.kind.sqlstate().starts_with("22")
 }
 
 fn is_narrow(column: &Column) -> bool {

@@ -32,18 +32,19 @@ pub use cast::{
     type_with_uuids, unwrapped, write_date, write_timestamp, zone_abbreviation, zone_label, zone_spelling,
 };
 pub use crossdock_batch::{take, trimmed};
+pub use evaluation::is_caused_by_a_value;
 pub use evaluator::{Evaluator, Projection, fold, only_value};
 pub use functions::seed_draws;
 pub use functions::{
     AS_CHAR, AS_NAME, AS_OID, AS_VARCHAR, BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_CAST, EXACT_FORM,
-    FROM_STORED_NUMERIC, FROM_STORED_QUOTIENT, Function, Functions, NEAR_FRACTION, ORDER_BUCKET,
+    Example, FROM_STORED_NUMERIC, FROM_STORED_QUOTIENT, Function, Functions, NEAR_FRACTION, ORDER_BUCKET,
     PART_WITH_SECOND_DIGITS, PART_WITHIN_LENGTH, QUOTIENT_CAST, RANK_MARGIN, Resolved, SERIES_PART,
-    SERIES_PART_VALUES, TEXT_FILE_CAST, TO_CHAR_IN_FIXED_ZONE, WITH_PADDING, WITH_SECOND_DIGITS,
-    WITHIN_LIMIT, functions, within, within_part,
+    SERIES_PART_VALUES, TEXT_FILE_CAST, TO_CHAR_IN_FIXED_ZONE, TRY_DATE_PARSE, WITH_PADDING,
+    WITH_SECOND_DIGITS, WITHIN_LIMIT, functions, within, within_part,
 };
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;
 pub use kernels::temporal::{add_interval, interval_length};
 pub use kernels::text::unshared_bytes;
-pub use program::HOLDS_OR_FAILS;
+pub use program::{HOLDS_OR_FAILS, TRY};
 pub use stop::{StopCheck, check as check_for_stop, stoppable};

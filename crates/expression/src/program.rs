@@ -23,6 +23,9 @@ use crate::value::Value;
 /// `(condition)`: whether the condition is true, or fails on the row's values.
 pub const HOLDS_OR_FAILS: &str = "_holds_or_fails";
 
+/// `(value)`: the value, or null in the rows whose values make it fail.
+pub const TRY: &str = "try";
+
 /// Up to this many constants, comparing with each is faster than a hash lookup.
 const SHORT_LIST: usize = 6;
 
@@ -76,6 +79,7 @@ pub(crate) enum Operation {
     Case,
     Coalesce,
     HoldsOrFails,
+    Try,
     /// `greatest` or `least`: the operand that has this relation to the others, apart from nulls.
     Extreme(BinaryOperator),
     Unary(UnaryOperator),
@@ -267,7 +271,7 @@ impl<'a> Compiler<'a> {
                 operands[1..].iter().all(|id| self.nodes[id.0].inputs == Inputs::None)
             }
             Operation::InSet(_) | Operation::Like { .. } | Operation::Call(_) => false,
-            Operation::HoldsOrFails | Operation::OverElements(_) => false,
+            Operation::HoldsOrFails | Operation::Try | Operation::OverElements(_) => false,
             Operation::Cast { .. } => {
                 data_type.is_primitive()
                     && operands.iter().all(|id| self.nodes[id.0].data_type.is_primitive())
@@ -349,6 +353,7 @@ fn operation(expression: &Expression) -> Result<Operation> {
         ExpressionKind::Call { function, .. } => match function.as_str() {
             "coalesce" => Operation::Coalesce,
             HOLDS_OR_FAILS => Operation::HoldsOrFails,
+            TRY => Operation::Try,
             "greatest" => Operation::Extreme(BinaryOperator::Greater),
             "least" => Operation::Extreme(BinaryOperator::Less),
             _ => {

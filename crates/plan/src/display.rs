@@ -340,6 +340,11 @@ impl Names {
         let result = match &query.result {
             ElementResult::Aggregate(call) => names.call(call),
             ElementResult::Only(column) => names.column(*column),
+            ElementResult::List(column) => format!("list({})", names.column(*column)),
+            ElementResult::Fold(next) => {
+                let first = names.0[1].replace("state".to_owned()).unwrap_or_default();
+                format!("reduce({first}, {})", names.expression(next))
+            }
         };
         format!("(SELECT {result} FROM unnest({}){clauses})", self.list(lists))
     }

@@ -1,4 +1,4 @@
-//! A subquery over the elements of a row's own lists, which is computed within that row.
+//! A subquery or a lambda over the elements of a row's own lists, which is computed within that row.
 
 use serde::{Deserialize, Serialize};
 
@@ -36,4 +36,9 @@ pub enum ElementResult {
     Aggregate(Box<AggregateCall>),
     /// A column of the one element that is left. It is null if there is none, and an error if there are two.
     Only(usize),
+    /// A column of the elements that are left, as a list. A row in which any list is null has no elements, and gives a null.
+    List(usize),
+    /// The state that is left once this has been computed for each element in turn, or null if the list is. The query has
+    /// one list and no steps. Its second column is the state, whose first value is the second operand.
+    Fold(Expression),
 }

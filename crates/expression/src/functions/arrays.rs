@@ -26,7 +26,7 @@ use crate::value::Value;
 
 const COUNT: Returns = Returns::Always(DataType::Int32);
 const SAME: Returns = Returns::SameAs(0);
-const ELEMENT: Returns = Returns::Computed(element_type);
+pub(super) const ELEMENT: Returns = Returns::Computed(element_type);
 const TEST: Returns = Returns::Always(DataType::Boolean);
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const LIST_OF_FIRST: Returns =
@@ -45,7 +45,10 @@ pub(super) fn all() -> Vec<Function> {
             "array_extract",
             [overload(&[List, Integer], ELEMENT, |arguments| element(arguments, from_either_end))],
         ),
-        builtin("element_at", [overload(&[List, Integer], ELEMENT, element_at)]),
+        builtin("element_at", [overload(&[List, Integer], ELEMENT, element_at)]).example(
+            "element_at(array[10, 20], -1)",
+            "Null past either end, and an error for 0. It also gives a map's value",
+        ),
         builtin(
             "array_slice",
             [overload(&[List, Integer, Integer], SAME, |arguments| slice(arguments, from_start))],
@@ -53,10 +56,14 @@ pub(super) fn all() -> Vec<Function> {
         builtin(
             "array_signed_slice",
             [overload(&[List, Integer, Integer], SAME, |arguments| slice(arguments, from_either_end))],
+        )
+        .example(
+            "array_slice(array[1, 2, 3], -2, -1)",
+            "From one position to another. Unlike `a[-1]`, it and `array_extract` count back from the end",
         ),
         builtin("trim_array", [overload(&[List, Integer], SAME, trim)]),
         builtin("array_sort", [overload(&[List], SAME, sort)]),
-        builtin("array_reverse", [overload(&[List], SAME, reverse)]),
+        builtin("array_reverse", [overload(&[List], SAME, reverse)]).example("reverse(array[1, 2, 3])", ""),
         builtin("array_flatten", [overload(&[List], ELEMENT, flatten)]),
         builtin("array_cat", [overload(&[Any, Any], SAME, concatenate)]),
         builtin("array_remove", [overload(&[List, Any], SAME, substitute)]),
@@ -85,7 +92,7 @@ fn element_type(types: &[DataType], _: &[Option<&ScalarValue>]) -> DataType {
     }
 }
 
-fn elements(lists: &Value) -> &ArrayRef {
+pub(super) fn elements(lists: &Value) -> &ArrayRef {
     lists.array.as_list::<i32>().values()
 }
 
@@ -95,18 +102,18 @@ fn span_at(lists: &ListArray, index: usize) -> Range<usize> {
 }
 
 /// Where a row's list lies among the [`elements`]. A null has none.
-fn span(lists: &Value, row: usize) -> Range<usize> {
+pub(super) fn span(lists: &Value, row: usize) -> Range<usize> {
     span_at(lists.array.as_list(), lists.index(row))
 }
 
 /// Orders values of two arrays by their indices. A null equals a null, and follows all else.
-fn order(left: &ArrayRef, right: &ArrayRef) -> Result<impl Fn(usize, usize) -> Ordering + use<>> {
+pub(super) fn order(left: &ArrayRef, right: &ArrayRef) -> Result<impl Fn(usize, usize) -> Ordering + use<>> {
     let options = SortOptions { descending: false, nulls_first: false };
     Ok(make_comparator(&crossdock_keys::normalize(left), &crossdock_keys::normalize(right), options)?)
 }
 
 /// `pick` adds a row's elements, each as a source and an index in it. It returns `false` for a null.
-fn assemble(
+pub(super) fn assemble(
     arguments: &Arguments,
     sources: &[&ArrayRef],
     mut pick: impl FnMut(usize, &mut Vec<(usize, usize)>) -> Result<bool>,
@@ -118,7 +125,7 @@ fn assemble(
 }
 
 /// Each result is some of its list's own elements.
-fn assemble_own<Indices: Iterator<Item = usize>>(
+pub(super) fn assemble_own<Indices: Iterator<Item = usize>>(
     arguments: &Arguments,
     choose: impl Fn(usize) -> Result<Indices>,
 ) -> Result<ArrayRef> {
@@ -255,7 +262,7 @@ fn substitute(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 /// Calls `visit` with the row and the position of each element that equals the second argument, in their order.
-fn search(arguments: &Arguments, mut visit: impl FnMut(usize, i32)) -> Result<()> {
+pub(super) fn search(arguments: &Arguments, mut visit: impl FnMut(usize, i32)) -> Result<()> {
     let (lists, wanted) = (&arguments.values[0], &arguments.values[1]);
     if lists.constant || !wanted.constant || wanted.data_type().is_nested() {
         let order = order(elements(lists), &wanted.array)?;

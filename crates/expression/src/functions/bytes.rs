@@ -1,8 +1,9 @@
 //! Functions between `bytea` and text.
 
 use std::fmt::Write;
+use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryViewArray};
+use arrow::array::{ArrayRef, AsArray, BinaryViewArray, StringViewArray};
 use arrow::datatypes::DataType;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
@@ -10,7 +11,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::arguments::{Arguments, Compiled};
 use super::signature::Parameter::{Bytes, Text};
-use super::signature::{Function, Returns, builtin, overload};
+use super::signature::{Function, Returns, builtin, overload, restated};
 use crate::cast::{parse_escaped_bytes, parse_hex, write_hex};
 
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
@@ -24,11 +25,37 @@ pub(super) fn all() -> Vec<Function> {
         builtin("decode", [overload(&[Text, Text], BYTES, decode)]),
         builtin("convert_from", [overload(&[Bytes, Text], TEXT, convert_from)]),
         builtin("convert_to", [overload(&[Text, Text], BYTES, convert_to)]),
+        builtin("to_utf8", [overload(&[Text], BYTES, to_utf8)]).example("to_utf8('abc')", ""),
+        builtin("from_utf8", [overload(&[Bytes], TEXT, from_utf8)])
+            .example(r"from_utf8('\x4b69656c')", "Invalid and zero bytes become U+FFFD"),
+        builtin("to_base64", [overload(&[Bytes], TEXT, to_base64)])
+            .example("to_base64(to_utf8('abc'))", "On one line"),
+        restated("from_base64").example("from_base64('YWJj')", ""),
+        restated("from_hex").example("from_hex('4B')", "`to_hex` of bytes is the reverse"),
     ]
 }
 
 fn bytes(arguments: &Arguments, row: usize) -> &[u8] {
     arguments.values[0].array.as_binary_view().value(arguments.values[0].index(row))
+}
+
+fn to_utf8(arguments: &Arguments) -> Result<ArrayRef> {
+    Ok(Arc::new(arguments.first()?.as_string_view().clone().to_binary_view()))
+}
+
+fn from_utf8(arguments: &Arguments) -> Result<ArrayRef> {
+    arguments.collect::<_, StringViewArray>(|row| {
+        let text = String::from_utf8_lossy(bytes(arguments, row));
+        // Text cannot hold a zero byte.
+        Ok(Some(if text.contains('\0') { text.replace('\0', "\u{fffd}").into() } else { text }))
+    })
+}
+
+fn to_base64(arguments: &Arguments) -> Result<ArrayRef> {
+    arguments.map_text(|row, text| {
+        STANDARD.encode_string(bytes(arguments, row), text);
+        Ok(true)
+    })
 }
 
 fn unknown_format(name: &str) -> Error {

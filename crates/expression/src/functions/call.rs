@@ -12,6 +12,7 @@ use datafusion_expr::type_coercion::functions::fields_with_udf;
 use datafusion_expr::{ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF};
 
 use super::arguments::Arguments;
+use super::moment_patterns::{Language, Part};
 use super::signature::{Function, Kernel, Overload, Parameter};
 use super::{effort, fields, functions, growth};
 use crate::day_tables::Grain;
@@ -67,6 +68,9 @@ impl Call {
         };
         match self.name() {
             "to_char" => shows_only_dates().then_some(Grain::Day),
+            name if let Some(language) = Language::of_function(name) => {
+                language.parts(text).ok()?.into_iter().all(Part::needs_only_the_date).then_some(Grain::Day)
+            }
             name => fields::grain(name, text),
         }
     }

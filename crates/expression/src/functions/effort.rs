@@ -4,6 +4,7 @@
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::growth::{length, total};
+use super::moment_patterns::Language;
 use crate::kernels::text::variable_bytes;
 use crate::value::Value;
 
@@ -46,6 +47,12 @@ fn comparisons(function: &str, arguments: &[Value], rows: usize) -> usize {
         ) => {
             total(if template.constant { 1 } else { rows }, &|row| length(template, row))
                 * TEMPLATE_BYTE_STEPS
+        }
+        ("regexp_extract" | "regexp_extract_all" | "regexp_split", [text, pattern, ..]) => {
+            pairs(text, pattern)
+        }
+        (_, [_, pattern]) if Language::of_function(function).is_some() => {
+            total(if pattern.constant { 1 } else { rows }, &|row| length(pattern, row)) * TEMPLATE_BYTE_STEPS
         }
         _ => 0,
     };

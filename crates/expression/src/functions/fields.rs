@@ -60,6 +60,10 @@ pub(super) fn all() -> Vec<Function> {
         builtin(
             "date_diff datediff",
             [overload(&[Text, Timestamp, Timestamp], Returns::Always(DataType::Int64), difference)],
+        )
+        .example(
+            "date_diff('month', date '2024-01-31', date '2024-02-01')",
+            "Counts boundaries as DuckDB does, where Trino counts whole units",
         ),
         builtin(
             "date_trunc datetrunc",

@@ -7,10 +7,11 @@ use crossdock_plan::number::Numbers;
 use crossdock_plan::{Extension, Numeric};
 use crossdock_protocol::Result;
 
+use super::geography::MAX_DISK_RADIUS;
 use super::{SERIES_PART, SERIES_PART_VALUES};
 use crate::cast::{cast_bytes, try_cast};
 use crate::json;
-use crate::kernels::temporal::{TIMESTAMP, interval_length};
+use crate::kernels::temporal::{DAY_MICROSECONDS, TIMESTAMP, interval_length};
 use crate::kernels::text::variable_bytes;
 use crate::stop;
 use crate::value::Value;
@@ -87,6 +88,11 @@ pub(super) fn result_bytes(
                 + super::strings::format_padding(string(template, row))
         }),
         ("encode" | "json.of" | "json.build_array" | "json.build_object", _) => all_arguments() * 4,
+        ("to_base64" | "from_utf8" | "url_encode", _) => all_arguments() * 3,
+        // One letter of a pattern may stand for a whole word.
+        ("date_format" | "format_datetime" | "strftime", [_, pattern]) => {
+            total(&|row| length(pattern, row) * 7)
+        }
         // Each character is first kept with whether it was escaped.
         ("like_escape", _) => all_arguments() * ELEMENT_BYTES,
         ("json.pretty", [value]) => total(&|row| json::pretty_bytes(string(value, row)) as i128),
@@ -106,6 +112,10 @@ pub(super) fn result_bytes(
             | "make_array"
             | "struct"
             | "map"
+            | "map_concat"
+            | "map_entries"
+            | "map_from_entries"
+            | "slice"
             | "json.concat"
             | "json.set",
             _,
@@ -157,7 +167,16 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
             let largest = (0..counts.array.len()).map(numbers(&counts)?).max().unwrap_or(0);
             total(&|row| (2 * ELEMENT_BYTES + length(element, row)) * largest)
         }
-        ("generate_series" | SERIES_PART, [start, stop, step]) => {
+        ("sequence", [start, stop]) => {
+            let step = if start.data_type().is_temporal() { DAY_MICROSECONDS.into() } else { 1 };
+            let (start, stop) = (numbers(start)?, numbers(stop)?);
+            total(&|row| ELEMENT_BYTES * ((stop(row) - start(row)).abs() / step))
+        }
+        ("h3_grid_disk", [_, radius]) => {
+            let radius = numbers(radius)?;
+            total(&|row| 3 * ELEMENT_BYTES * (radius(row).clamp(0, MAX_DISK_RADIUS.into()) + 1).pow(2))
+        }
+        ("generate_series" | "sequence" | SERIES_PART, [start, stop, step]) => {
             let steps = series_steps([start, stop, step])?;
             let values = |row| match function {
                 SERIES_PART => steps(row).min(SERIES_PART_VALUES as i128),
@@ -177,9 +196,16 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
             let count = |row| i128::from(list.array.as_list::<i32>().value_length(list.index(row)));
             total_of_arguments(arguments, rows) + total(&|row| count(row) * length(new, row))
         }
-        ("string_to_array" | "regexp_split_to_array" | "parse_ident", [text, ..]) => {
-            total(&|row| length(text, row) * (1 + ELEMENT_BYTES))
-        }
+        (
+            "string_to_array"
+            | "regexp_split_to_array"
+            | "parse_ident"
+            | "split"
+            | "split_to_map"
+            | "regexp_split"
+            | "regexp_extract_all",
+            [text, ..],
+        ) => total(&|row| length(text, row) * (1 + ELEMENT_BYTES)),
         // Every row may pick the constant's largest element.
         ("array_element" | "array_extract" | "element_at", [list, _])
             if list.constant && rows > 1 && matches!(list.data_type(), DataType::List(_)) =>
@@ -190,7 +216,7 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
         }
         (
             "array_element" | "array_extract" | "element_at" | "array_length" | "array_position"
-            | "array_has_all" | "array_has_any" | "array_bucket",
+            | "array_has_all" | "array_has_any" | "array_bucket" | "array.contains",
             _,
         ) => 0,
         _ if function.starts_with("array_") => total_of_arguments(arguments, rows),

@@ -208,7 +208,7 @@ fn groups<'a>(pattern: &mut Pattern, text: &'a str) -> Result<Vec<Option<&'a str
         .collect()
 }
 
-fn lists_of_text<'a>(
+pub(super) fn lists_of_text<'a>(
     arguments: &Arguments,
     add: impl FnMut(usize, &mut Vec<Option<&'a str>>) -> Result<bool>,
 ) -> Result<ArrayRef> {

@@ -2,30 +2,39 @@
 
 mod aggregates;
 mod arguments;
+mod array_sets;
 mod arrays;
 mod automaton;
 mod borrowed;
 mod bytes;
 mod calendar;
 mod call;
+mod conditions;
 mod conversions;
 mod date_format;
 mod date_reading;
 mod dissection;
 mod draws;
 mod effort;
+mod extraction;
 mod fields;
 mod fractions;
+mod geography;
 mod greed;
 mod growth;
 mod internal;
 mod json;
 mod json_members;
+mod json_paths;
+mod maps;
 mod matching;
 mod math;
+mod moment_formats;
+mod moment_patterns;
 mod number_format;
 mod numeric;
 mod pattern;
+mod periods;
 pub(crate) mod piecewise;
 mod powers;
 mod series;
@@ -34,6 +43,7 @@ mod small_powers;
 mod strings;
 mod structs;
 mod time_tz;
+mod urls;
 mod words;
 
 use std::collections::HashMap;
@@ -51,53 +61,56 @@ pub use fractions::{NEAR_FRACTION, RANK_MARGIN};
 pub(crate) use growth::measured_bytes;
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
 pub(crate) use json_members::{JSON_MEMBERS, JSON_MEMBERS_OF_TEXT, JSONB_MEMBERS_OF_TEXT, members_type};
+pub use moment_formats::TRY_DATE_PARSE;
 pub(crate) use pattern::Pattern;
 pub use series::{SERIES_PART, SERIES_PART_VALUES};
 pub(crate) use strings::{in_case, to_lowercase};
 
-pub use signature::{Function, Resolved};
+pub use signature::{Example, Function, Resolved};
 
 /// Functions by their names and their aliases, in lower case.
 pub struct Functions {
     pub scalar: HashMap<String, Arc<Function>>,
     pub aggregate: HashMap<String, Arc<Function>>,
     pub window: HashMap<String, Arc<Function>>,
+    /// The scalar functions under the headings of the manual.
+    pub topics: Vec<(&'static str, Vec<Arc<Function>>)>,
 }
+
+type Module = fn() -> Vec<Function>;
+
+const TOPICS: [(&str, &[Module]); 9] = [
+    ("Conditions and numbers", &[conditions::all, math::all, draws::all]),
+    ("Text", &[strings::all, borrowed::all, matching::all, extraction::all, bytes::all, urls::all]),
+    (
+        "Dates and times",
+        &[periods::all, calendar::all, fields::all, date_format::all, moment_formats::all, time_tz::all],
+    ),
+    ("Arrays", &[arrays::all, array_sets::all, series::all]),
+    ("Maps", &[structs::all, maps::all]),
+    ("Lambdas", &[array_sets::with_lambdas]),
+    ("JSON", &[json::all, json_members::all, json_paths::all]),
+    ("Places", &[geography::all]),
+    ("Only in plans", &[conversions::all, fractions::all, internal::all]),
+];
 
 pub fn functions() -> &'static Functions {
     static FUNCTIONS: LazyLock<Functions> = LazyLock::new(|| {
-        let scalar = [
-            arrays::all,
-            borrowed::all,
-            bytes::all,
-            calendar::all,
-            date_format::all,
-            draws::all,
-            fields::all,
-            conversions::all,
-            fractions::all,
-            internal::all,
-            json::all,
-            json_members::all,
-            matching::all,
-            math::all,
-            series::all,
-            strings::all,
-            structs::all,
-            time_tz::all,
-        ];
+        let functions_in = |modules: &[Module]| modules.iter().flat_map(|all| all()).map(Arc::new).collect();
+        let topics: Vec<(_, Vec<_>)> = TOPICS.map(|(title, modules)| (title, functions_in(modules))).into();
         Functions {
-            scalar: by_name(scalar.into_iter().flat_map(|all| all())),
-            aggregate: by_name(aggregates::aggregates()),
-            window: by_name(aggregates::windows()),
+            scalar: by_name(topics.iter().flat_map(|(_, functions)| functions).cloned()),
+            aggregate: by_name(aggregates::aggregates().map(Arc::new)),
+            window: by_name(aggregates::windows().map(Arc::new)),
+            topics,
         }
     });
     &FUNCTIONS
 }
 
-fn by_name(functions: impl Iterator<Item = Function>) -> HashMap<String, Arc<Function>> {
+fn by_name(functions: impl Iterator<Item = Arc<Function>>) -> HashMap<String, Arc<Function>> {
     let mut registry = HashMap::new();
-    for function in functions.map(Arc::new) {
+    for function in functions {
         for name in function.names.split(' ') {
             let earlier = registry.insert(name.to_owned(), function.clone());
             assert!(earlier.is_none(), "two functions are called {name}");

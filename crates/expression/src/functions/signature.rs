@@ -21,6 +21,16 @@ pub struct Function {
     overloads: Vec<Overload>,
     /// It may give another result each time that it is called.
     pub is_volatile: bool,
+    /// Its entry in `docs/functions.md`, which has the functions that PostgreSQL lacks.
+    pub example: Option<Example>,
+}
+
+#[derive(Debug)]
+pub struct Example {
+    /// An expression, which a test runs to find the result that the manual shows.
+    pub call: &'static str,
+    /// What the example does not show.
+    pub note: &'static str,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -100,12 +110,25 @@ pub(super) fn declared(parameters: &'static [Parameter], returns: Returns) -> Ov
 }
 
 pub(super) fn builtin(names: &'static str, overloads: impl Into<Vec<Overload>>) -> Function {
-    Function { names, overloads: overloads.into(), is_volatile: false }
+    Function { names, overloads: overloads.into(), is_volatile: false, example: None }
+}
+
+/// A function that the binder restates by others, so that no plan names it.
+pub(super) fn restated(names: &'static str) -> Function {
+    builtin(names, [])
 }
 
 impl Function {
     pub fn name(&self) -> &'static str {
         self.names.split(' ').next().unwrap_or_default()
+    }
+
+    pub fn aliases(&self) -> impl Iterator<Item = &'static str> {
+        self.names.split(' ').skip(1)
+    }
+
+    pub(super) fn example(self, call: &'static str, note: &'static str) -> Self {
+        Self { example: Some(Example { call, note }), ..self }
     }
 
     pub(super) fn volatile(self) -> Self {

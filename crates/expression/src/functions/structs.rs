@@ -24,11 +24,13 @@ pub(super) fn all() -> Vec<Function> {
         // The binder gives this call its type. It takes stored text or bytes, or an array of them, for that type, unchecked.
         builtin("extension", [overload(&[Any], Returns::SameAs(0), extension)]),
         // The binder gives this call its type too. It is a cast that fails where another would round.
-        builtin("map", [overload(&[List, List], Returns::Computed(map_type), make_map)]),
+        builtin("map", [overload(&[List, List], Returns::Computed(map_type), make_map)])
+            .example("map(array['a'], array[1])", "From keys and values. `m['a']` reads a value"),
         builtin(
             "map_keys",
             [overload(&[Map], Returns::Computed(|types, _| part_list(types, 0)), |map| map_part(map, 0))],
-        ),
+        )
+        .example("map_keys(map(array['a'], array[1]))", "Likewise `map_values`"),
         builtin(
             "map_values",
             [overload(&[Map], Returns::Computed(|types, _| part_list(types, 1)), |map| map_part(map, 1))],

@@ -71,7 +71,7 @@ fn value_length(text: &[u8]) -> usize {
 }
 
 #[inline(always)]
-fn string_length(text: &[u8]) -> usize {
+pub(crate) fn string_length(text: &[u8]) -> usize {
     let mut index = plain_text_end(text, 1);
     while let Some(&byte) = text.get(index) {
         if byte == b'"' {

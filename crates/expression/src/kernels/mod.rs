@@ -52,6 +52,11 @@ impl Room {
         self.used_bytes.get()
     }
 
+    /// Gives back what was taken since [`Self::used_bytes`] was this, for values that have been dropped.
+    pub fn free_down_to(&self, used_bytes: usize) {
+        self.used_bytes.set(used_bytes);
+    }
+
     /// Room for the values that one kernel frees before it returns.
     pub fn for_scratch(&self) -> Self {
         Self::new(self.limit_bytes.max(UNRESERVED_BYTES))

@@ -17,7 +17,7 @@ use super::{Binder, hypothetical, refuse, unsupported};
 use crate::identifier;
 use crate::references::name_parts;
 use crate::sugar::subqueries;
-use crate::syntax::unbracketed;
+use crate::syntax::{first_lambda, unbracketed};
 use crate::tree::{Scalar, scalar};
 use crate::typing::extensions::finish_aggregate;
 use crate::typing::{self, arrays::element_type, calls, calls::scalar_call, operators};
@@ -162,6 +162,13 @@ impl Binder<'_> {
         }
         call.check_is_plain()?;
         match (call.name.as_str(), &call.arguments[..]) {
+            ("if", [condition, then, otherwise @ ..]) if otherwise.len() <= 1 => {
+                return self.if_call(condition, then, otherwise.first().copied());
+            }
+            ("try", [value]) => return self.try_call(value),
+            (name, arguments) if let Some(first) = first_lambda(name) => {
+                return self.lambda_call(name, arguments, first);
+            }
             ("pg_typeof", [value])
                 if let Expr::Cast { data_type, .. } = unbracketed(value)
                     && typing::names::is_alias_of_text(data_type) =>

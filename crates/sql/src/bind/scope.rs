@@ -87,6 +87,8 @@ pub enum Clause {
 impl Clause {
     /// It allows set-returning functions too.
     pub const GROUP_BY: Self = Self::Plain("GROUP BY");
+    /// The fields of its level are the lambda's parameters.
+    pub const LAMBDA: Self = Self::Plain("a lambda");
 }
 
 impl Field {
@@ -204,7 +206,11 @@ impl Binder<'_> {
         let has_table = |length: &usize| {
             self.levels.iter().flat_map(|level| &level.fields).any(|field| field.is_in(&names[..*length]))
         };
-        let (table, rest) = names.split_at((1..names.len()).rev().find(has_table).unwrap_or(0));
+        // A lambda's parameter hides a table of its name.
+        let lambdas = self.levels.iter().rev().take_while(|level| level.clause == Clause::LAMBDA);
+        let is_parameter = lambdas.flat_map(|level| &level.fields).any(|field| field.name == names[0]);
+        let table_length = (1..names.len()).rev().find(has_table).filter(|_| !is_parameter);
+        let (table, rest) = names.split_at(table_length.unwrap_or(0));
         let found = match table {
             [] => self.unqualified(&rest[0])?,
             _ => only(self.fields_of(table)?, &rest[0])?.map(|field| (field.value.clone(), field.modifier)),

@@ -262,7 +262,7 @@ impl Binder<'_> {
         Ok(scalar::chain(operator, terms.try_collect()?))
     }
 
-    fn case(
+    pub(super) fn case(
         &mut self,
         operand: Option<&Expr>,
         branches: &[ast::CaseWhen],

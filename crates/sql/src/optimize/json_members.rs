@@ -2,6 +2,7 @@
 //!
 //! One operator's expressions read a value once, however many members they take. Two operators would read it twice.
 
+use crossdock_expression::{HOLDS_OR_FAILS, TRY};
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind};
 use itertools::Itertools;
 
@@ -64,7 +65,7 @@ fn always_read(value: &Expression) -> Option<&Expression> {
         ExpressionKind::Binary(operator) if !matches!(operator, BinaryOperator::And | BinaryOperator::Or) => {
             2
         }
-        ExpressionKind::Call { function, .. } if function == crossdock_expression::HOLDS_OR_FAILS => 0,
+        ExpressionKind::Call { function, .. } if [HOLDS_OR_FAILS, TRY].contains(&function.as_str()) => 0,
         _ => 1,
     };
     value.operands.iter().take(unconditional).find_map(always_read).or_else(|| object_of(value))

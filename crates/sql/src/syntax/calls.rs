@@ -10,6 +10,7 @@ use sqlparser::tokenizer::{Span, Token};
 use super::grammar::Grammar;
 use super::modifiers::Modifier;
 use super::operators::Precedence;
+use crate::references::name_parts;
 
 pub fn function(name: ObjectName, args: FunctionArguments) -> ast::Function {
     ast::Function {
@@ -33,10 +34,22 @@ pub fn call(name: &str, span: Span, arguments: Vec<Expr>) -> Expr {
     Expr::Function(function(name, FunctionArguments::List(list)))
 }
 
+/// The position from which a function's arguments are lambdas. Anywhere else, `->` is JSON's operator.
+pub fn first_lambda(function: &str) -> Option<usize> {
+    match function {
+        "transform" | "list_transform" | "filter" | "list_filter" | "any_match" | "all_match"
+        | "none_match" | "map_filter" | "transform_keys" | "transform_values" => Some(1),
+        "zip_with" | "reduce" => Some(2),
+        _ => None,
+    }
+}
+
 impl Grammar {
     /// Everything after a function's name.
     pub fn call(&mut self, name: ObjectName) -> Result<ast::Function> {
-        let mut call = function(name, FunctionArguments::List(self.bracketed(Self::arguments)?));
+        let first_lambda = name_parts(&name).pop().and_then(|name| first_lambda(&name));
+        let arguments = self.bracketed(|grammar| grammar.arguments(first_lambda))?;
+        let mut call = function(name, FunctionArguments::List(arguments));
         let within_group = self.after("within group", |grammar| grammar.bracketed(Self::order_by))?;
         call.within_group = within_group.unwrap_or_default();
         if self.eat("filter (") {
@@ -55,10 +68,15 @@ impl Grammar {
         Ok(call)
     }
 
-    fn arguments(&mut self) -> Result<ast::FunctionArgumentList> {
+    fn arguments(&mut self, first_lambda: Option<usize>) -> Result<ast::FunctionArgumentList> {
         let duplicate_treatment =
             self.choose([("distinct", DuplicateTreatment::Distinct), ("all", DuplicateTreatment::All)]);
-        let args = if self.at(")") { Vec::new() } else { self.list(Self::argument)? };
+        let mut positions = 0..;
+        let argument = |grammar: &mut Self| match first_lambda.is_some() && positions.next() >= first_lambda {
+            true if grammar.at_lambda() => Ok(FunctionArg::Unnamed(FunctionArgExpr::Expr(grammar.lambda()?))),
+            _ => grammar.argument(),
+        };
+        let args = if self.at(")") { Vec::new() } else { self.list(argument)? };
         let mut clauses =
             Vec::from_iter(self.null_treatment().map(FunctionArgumentClause::IgnoreOrRespectNulls));
         if self.at("order") {
@@ -81,6 +99,22 @@ impl Grammar {
             Expr::QualifiedWildcard(table, _) => FunctionArgExpr::QualifiedWildcard(table),
             value => FunctionArgExpr::Expr(value),
         }))
+    }
+
+    fn at_lambda(&self) -> bool {
+        self.at_offset(if self.at("(") { self.after_bracket(0) } else { 1 }, "->")
+    }
+
+    fn lambda(&mut self) -> Result<Expr> {
+        let parameter =
+            |grammar: &mut Self| Ok(ast::LambdaFunctionParameter { name: grammar.name()?, data_type: None });
+        let params = match self.at("(") {
+            true => ast::OneOrManyWithParens::Many(self.bracketed_list(parameter)?),
+            false => ast::OneOrManyWithParens::One(parameter(self)?),
+        };
+        self.expect("->")?;
+        let body = Box::new(self.expression()?);
+        Ok(Expr::Lambda(ast::LambdaFunction { params, body, syntax: ast::LambdaSyntax::Arrow }))
     }
 
     fn null_treatment(&mut self) -> Option<NullTreatment> {

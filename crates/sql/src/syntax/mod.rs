@@ -30,6 +30,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
 use crate::limits::too_deep;
+pub use calls::first_lambda;
 use grammar::{Grammar, MAX_NESTING, is};
 pub use jobs::{JobStatement, job_literal, submission};
 pub use lake::{ConnectionChange, ConnectionStatement, Export};

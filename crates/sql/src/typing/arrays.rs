@@ -76,6 +76,11 @@ pub fn resolve(name: &str, mut arguments: Vec<Expression>) -> Result<(&str, Vec<
         ("array_has_all" | "array_has_any", [_, _]) => {
             arguments = arrays(arguments.into_iter().map(flattened).collect::<Result<_>>()?)?
         }
+        ("array_union" | "array_intersect" | "array_except" | "arrays_overlap", [left, right])
+            if is_array(left) && is_array(right) =>
+        {
+            arguments = arrays(arguments)?
+        }
         ("array_append", [list, _]) if is_array(list) => {
             let [list, value] = with_elements(arguments)?.try_into().expect("there are two");
             return Ok(("array_cat", vec![list, alone(value)?]));
@@ -92,7 +97,9 @@ pub fn resolve(name: &str, mut arguments: Vec<Expression>) -> Result<(&str, Vec<
             let start = arguments.split_off(2);
             arguments = [with_elements(arguments)?, start].concat();
         }
-        ("array_positions" | "array_remove" | "array_replace", [list, ..]) if is_array(list) => {
+        ("array_positions" | "array_remove" | "array_replace" | "array.contains", [list, ..])
+            if is_array(list) =>
+        {
             arguments = with_elements(arguments)?
         }
         ("cardinality", [map]) if matches!(map.data_type, DataType::Map(..)) => {

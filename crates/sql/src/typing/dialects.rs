@@ -12,6 +12,9 @@ use super::operators;
 use crate::tree::scalar;
 
 pub fn written_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {
+    if let Some(call) = super::restated::call(name, &arguments)? {
+        return Ok(call);
+    }
     match (name, arguments.as_slice()) {
         ("array_element", _) => scalar_call("array_extract", arguments),
         ("array_slice", [_, _, _]) => scalar_call("array_signed_slice", arguments),

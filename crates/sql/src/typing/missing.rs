@@ -23,6 +23,9 @@ pub fn is_missing_form(name: &str, arguments: &[Expression]) -> bool {
         "generate_series" => has(DataType::is_floating),
         "gcd" | "lcm" => has(is_decimal_or_numeric),
         "array_fill" | "generate_subscripts" | "bpchar" | "varchar" => arguments.len() == 3,
+        "date_add" => {
+            arguments.len() == 2 || arguments.first().is_some_and(|first| first.data_type.is_temporal())
+        }
         "similar_to_escape" => arguments.len() == 1,
         "timestamptz" => arguments.len() == 2,
         "struct" => arguments.is_empty(),

@@ -12,6 +12,7 @@ mod missing;
 pub mod names;
 pub mod numeric;
 pub mod operators;
+mod restated;
 pub mod strings;
 pub mod time_tz;
 pub mod zone;

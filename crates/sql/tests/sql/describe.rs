@@ -37,6 +37,16 @@ fn literals_and_arithmetic_are_typed_as_in_postgresql() {
 }
 
 #[test]
+fn a_parameter_in_a_lambda_takes_its_type_there() {
+    let sql =
+        "SELECT filter(ARRAY[id], x -> x > $1), transform(ARRAY[at], x -> date_add($2, $3, x)) FROM sales";
+    assert_eq!(
+        described(sql).parameter_types.iter().map(type_name).collect_vec(),
+        ["bigint", "text", "bigint"]
+    );
+}
+
+#[test]
 fn parameters_take_their_types_from_their_surroundings() {
     let description =
         described("SELECT $1, $2 + 1 FROM sales WHERE at > $3 AND name LIKE $4 AND id = ANY ($6) LIMIT $7");

@@ -8,6 +8,7 @@ use crossdock_protocol::ErrorKind;
 use crossdock_sql::{Table, bind, parse};
 use itertools::Itertools;
 
+use crate::engine::Engine;
 use crate::{context, public, try_plan};
 
 #[test]
@@ -161,5 +162,22 @@ fn long_lists_that_programs_write_are_planned() {
         (0..1500).map(|id| format!("SELECT {id}")).join(" UNION ALL "),
     ] {
         assert!(try_plan(&sql).is_ok(), "{sql:.80}");
+    }
+}
+
+#[test]
+fn a_stop_reaches_the_inside_of_lambdas_and_of_try() {
+    for value in [
+        "reduce(sequence(n, 20000), 0, (s, x) -> s + x)",
+        "transform(sequence(n, 20000), x -> try(x / (x - x)))",
+    ] {
+        let checks = AtomicUsize::new(0);
+        let stop_midway: StopCheck = Arc::new(move || match checks.fetch_add(1, Relaxed) {
+            ..10_000 => Ok(()),
+            _ => Err(ErrorKind::Cancelled.with("stopped")),
+        });
+        let sql = format!("SELECT {value} FROM generate_series(1, 2) g(n)");
+        let outcome = stoppable(&stop_midway, || Engine::default().run(&sql));
+        assert_eq!(outcome.unwrap_err().kind, ErrorKind::Cancelled, "{value}");
     }
 }

@@ -8,6 +8,7 @@ mod grammar;
 mod groupings;
 mod logic;
 mod plans;
+mod reference;
 mod shortcuts;
 
 use std::sync::Arc;

@@ -311,3 +311,11 @@ fn a_filter_and_the_select_list_read_json_in_one_operator() {
     let reads_both = |node: &Relation| matches!(node, Relation::Project { columns, .. } if columns.iter().filter(is_member).count() == 2);
     assert!(query.nodes().any(reads_both), "{}", query.root);
 }
+
+#[test]
+fn a_lambda_is_computed_within_its_row() {
+    let query =
+        plan("SELECT reduce(filter(sequence(1, id), x -> x > item), store, (s, x) -> s + x) FROM sales");
+    assert!(joins(&query).is_empty() && aggregations(&query).is_empty(), "{}", query.root);
+    assert!(query.root.to_string().contains("reduce(store, state + "), "{}", query.root);
+}

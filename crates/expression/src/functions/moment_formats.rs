@@ -1,0 +1,307 @@
+//! Writes and reads timestamps by the patterns of Trino and DuckDB. PostgreSQL's templates are in `date_format`.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, TimestampMicrosecondArray};
+use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use chrono::{Datelike, NaiveDate};
+use crossdock_protocol::{ErrorKind, Result};
+
+use super::arguments::{Arguments, Compiled};
+use super::calendar::{date_of, midnight, zoned_timestamp};
+use super::moment_patterns::Language::{self, C, Joda, MySql};
+use super::moment_patterns::{Name, Part, Unit};
+use super::signature::Parameter::{Text, Timestamp};
+use super::signature::{Function, Returns, builtin, overload};
+use crate::cast::{Zone, is_infinite_timestamp};
+use crate::kernels::temporal::{DAY_MICROSECONDS, TIMESTAMP, infinite_moment};
+
+/// `try(date_parse(..))`, which need not search for the rows that fail.
+pub const TRY_DATE_PARSE: &str = "_try_date_parse";
+
+const SECOND: i64 = 1_000_000;
+const MONTHS: [&str; 12] = [
+    "January",
+    "February",
+    "March",
+    "April",
+    "May",
+    "June",
+    "July",
+    "August",
+    "September",
+    "October",
+    "November",
+    "December",
+];
+const DAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
+
+/// What text that does not fit its pattern gives.
+#[derive(Clone, Copy)]
+enum Mismatch {
+    Error,
+    Null,
+}
+
+pub(super) fn all() -> Vec<Function> {
+    let writer = |kernel| [overload(&[Timestamp, Text], Returns::Always(DataType::Utf8View), kernel)];
+    let reader = |result, kernel| [overload(&[Text, Text], Returns::Always(result), kernel)];
+    vec![
+        builtin("date_format", writer(|arguments| format(arguments, MySql)))
+            .example("date_format(timestamp '2024-03-05 14:07', '%e %b %Y, %H:%i')", "With MySQL's codes"),
+        builtin("date_parse", reader(TIMESTAMP, |arguments| parse(arguments, MySql, Mismatch::Error)))
+            .example("date_parse('05/03/2024 14:07', '%d/%m/%Y %H:%i')", "With MySQL's codes"),
+        builtin(TRY_DATE_PARSE, reader(TIMESTAMP, |arguments| parse(arguments, MySql, Mismatch::Null))),
+        builtin("format_datetime", writer(|arguments| format(arguments, Joda)))
+            .example("format_datetime(timestamp '2024-03-05 14:07', 'EEE HH:mm')", "With Joda's letters"),
+        builtin(
+            "parse_datetime",
+            reader(zoned_timestamp(), |arguments| parse(arguments, Joda, Mismatch::Error)),
+        )
+        .example("parse_datetime('2024-03-05 14 +01:00', 'yyyy-MM-dd HH ZZ')", "With Joda's letters"),
+        builtin("strftime", writer(|arguments| format(arguments, C)))
+            .example("strftime(timestamp '2024-03-05 14:07', '%-d %B, %H:%M')", "With C's codes"),
+        builtin("strptime", reader(TIMESTAMP, |arguments| parse(arguments, C, Mismatch::Error)))
+            .example("strptime('5.3.2024', '%d.%m.%Y')", "With C's codes"),
+        builtin("try_strptime", reader(TIMESTAMP, |arguments| parse(arguments, C, Mismatch::Null)))
+            .example("try_strptime('31.2.2024', '%d.%m.%Y')", "Null for text that does not fit"),
+    ]
+}
+
+impl Name {
+    fn of(self, full: &'static str) -> &'static str {
+        if self == Self::Short { &full[..3] } else { full }
+    }
+}
+
+fn format(arguments: &Arguments, language: Language) -> Result<ArrayRef> {
+    let instant = arguments.read::<TimestampMicrosecondType>(0);
+    let zone = Zone::of(arguments.values[0].data_type());
+    let (pattern, mut compiled) = (arguments.text(1), Compiled::new());
+    arguments.map_text(|row, text| {
+        if is_infinite_timestamp(instant(row)) {
+            return Err(infinite_moment());
+        }
+        let parts = compiled.get(pattern(row), |pattern| language.parts(pattern))?;
+        write(parts, instant(row), zone, text).map(|()| true)
+    })
+}
+
+fn write(parts: &[Part], instant: i64, zone: Zone, text: &mut String) -> Result<()> {
+    let local = zone.local(instant);
+    let (date, time) = (date_of(local)?, local.rem_euclid(DAY_MICROSECONDS));
+    let (seconds, hour) = (time / SECOND, time / SECOND / 3600);
+    for &part in parts {
+        match part {
+            Part::Letter(letter) => text.push(letter),
+            Part::Number(unit, width) => {
+                let number = match unit {
+                    Unit::Year => date.year().into(),
+                    Unit::YearOfCentury => (date.year().abs() % 100).into(),
+                    Unit::Month => date.month().into(),
+                    Unit::Day => date.day().into(),
+                    Unit::DayOfYear => date.ordinal().into(),
+                    Unit::Hour => hour,
+                    Unit::ClockHour => (hour + 11) % 12 + 1,
+                    Unit::Minute => seconds / 60 % 60,
+                    Unit::Second => seconds % 60,
+                    Unit::IsoYear => date.iso_week().year().into(),
+                    Unit::IsoWeek => date.iso_week().week().into(),
+                    Unit::IsoWeekday => date.weekday().number_from_monday().into(),
+                };
+                write_number(number, width, text);
+            }
+            Part::Fraction(digits) => {
+                write_number(time % SECOND * 1000 / 10_i64.pow(9 - digits as u32), digits, text)
+            }
+            Part::MonthName(name) => text.push_str(name.of(MONTHS[date.month0() as usize])),
+            Part::DayName(name) => {
+                text.push_str(name.of(DAYS[date.weekday().num_days_from_monday() as usize]))
+            }
+            Part::Meridiem => text.push_str(if hour < 12 { "AM" } else { "PM" }),
+            Part::Offset(separator) => {
+                let minutes = (local - instant) / SECOND / 60;
+                text.push(if minutes < 0 { '-' } else { '+' });
+                write_number(minutes.abs() / 60, 2, text);
+                text.push_str(separator);
+                write_number(minutes.abs() % 60, 2, text);
+            }
+        }
+    }
+    Ok(())
+}
+
+#[inline]
+fn write_number(number: i64, width: usize, text: &mut String) {
+    if width == 2
+        && let Ok(small @ ..100) = u8::try_from(number)
+    {
+        return text.extend([small / 10, small % 10].map(|digit| char::from(b'0' + digit)));
+    }
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(number.unsigned_abs());
+    text.extend((number < 0).then_some('-'));
+    text.extend(std::iter::repeat_n('0', width.saturating_sub(digits.len())));
+    text.push_str(digits);
+}
+
+fn parse(arguments: &Arguments, language: Language, mismatch: Mismatch) -> Result<ArrayRef> {
+    let ([text, pattern], zone) = ([0, 1].map(|index| arguments.text(index)), Zone::of(&arguments.result));
+    let mut compiled = Compiled::new();
+    let read = |row| {
+        if arguments.is_null(row) {
+            return Ok(None);
+        }
+        let parts = compiled.get(pattern(row), |pattern| readable_parts(language, pattern))?;
+        let moment = Reading::of(text(row), parts, language);
+        match (moment.and_then(|moment| moment.instant(zone)), mismatch) {
+            (None, Mismatch::Error) => Err(ErrorKind::InvalidArgument
+                .with(format!("\"{:.200}\" is not a time of the format \"{:.200}\"", text(row), pattern(row)))
+                .with_hint("try(..) gives a null for such text.")),
+            (instant, _) => Ok(instant),
+        }
+    };
+    let instants = (0..arguments.rows).map(read).collect::<Result<TimestampMicrosecondArray>>()?;
+    Ok(Arc::new(instants.with_data_type(arguments.result.clone())))
+}
+
+fn readable_parts(language: Language, pattern: &str) -> Result<Vec<Part>> {
+    let parts = language.parts(pattern)?;
+    let refuse =
+        |what| Err(ErrorKind::Unsupported.with(format!("reading {what} is not supported in this format")));
+    for part in &parts {
+        match part {
+            Part::Number(Unit::IsoYear | Unit::IsoWeek | Unit::IsoWeekday, _) => {
+                return refuse("an ISO week date");
+            }
+            // Joda chooses the century by today's date.
+            Part::Number(Unit::YearOfCentury, _) if language == Joda => {
+                return refuse("a year of two digits");
+            }
+            _ => {}
+        }
+    }
+    Ok(parts)
+}
+
+/// The fields that a text has given so far.
+#[derive(Default)]
+struct Reading {
+    year: u32,
+    month: u32,
+    day: u32,
+    day_of_year: Option<u32>,
+    hour: u32,
+    clock_hour: Option<u32>,
+    is_afternoon: bool,
+    minute: u32,
+    second: u32,
+    microsecond: u32,
+    offset_minutes: Option<i64>,
+}
+
+impl Reading {
+    fn of(text: &str, parts: &[Part], language: Language) -> Option<Self> {
+        let year = if language == C { 1900 } else { 1970 };
+        let mut reading = Self { year, month: 1, day: 1, ..Self::default() };
+        // DuckDB takes any run of white space for another, and ignores it at either end.
+        let mut rest = if language == C { text.trim_ascii() } else { text };
+        for &part in parts {
+            match part {
+                Part::Letter(' ') if language == C => rest = rest.trim_ascii_start(),
+                Part::Letter(letter) => {
+                    rest = rest.strip_prefix(|found: char| {
+                        found == letter || language != C && found.eq_ignore_ascii_case(&letter)
+                    })?
+                }
+                Part::Number(unit, _) => reading.read_number(unit, &mut rest, language)?,
+                Part::Fraction(width) => {
+                    let (number, digits) = take_digits(&mut rest, if language == MySql { 9 } else { width })?;
+                    reading.microsecond = number * 10_u32.pow(9 - digits as u32) / 1000;
+                }
+                Part::MonthName(_) => reading.month = take_name(&mut rest, &MONTHS)? + 1,
+                Part::DayName(_) => _ = take_name(&mut rest, &DAYS)?,
+                Part::Meridiem => reading.is_afternoon = take_name(&mut rest, &["AM", "PM"])? == 1,
+                Part::Offset(_) => reading.offset_minutes = Some(take_offset(&mut rest)?),
+            }
+        }
+        rest.is_empty().then_some(reading)
+    }
+
+    fn read_number(&mut self, unit: Unit, rest: &mut &str, language: Language) -> Option<()> {
+        let most = match unit {
+            Unit::Year => 4,
+            Unit::DayOfYear => 3,
+            _ => 2,
+        };
+        let (number, _) = take_digits(rest, most)?;
+        match unit {
+            Unit::Year => self.year = number,
+            Unit::YearOfCentury => {
+                let first = if language == C { 69 } else { 70 };
+                self.year = number + if number < first { 2000 } else { 1900 };
+            }
+            Unit::Month => self.month = number,
+            Unit::Day => self.day = number,
+            Unit::DayOfYear => self.day_of_year = Some(number),
+            Unit::Hour => self.hour = number,
+            Unit::ClockHour => self.clock_hour = Some(Some(number).filter(|hour| (1..=12).contains(hour))?),
+            Unit::Minute => self.minute = number,
+            Unit::Second => self.second = number,
+            Unit::IsoYear | Unit::IsoWeek | Unit::IsoWeekday => return None,
+        }
+        Some(())
+    }
+
+    fn instant(self, zone: Zone) -> Option<i64> {
+        let date = match self.day_of_year {
+            Some(day) => NaiveDate::from_yo_opt(self.year as i32, day)?,
+            None => NaiveDate::from_ymd_opt(self.year as i32, self.month, self.day)?,
+        };
+        let hour = self.clock_hour.map_or(self.hour, |hour| hour % 12 + 12 * u32::from(self.is_afternoon));
+        if hour > 23 || self.minute > 59 || self.second > 59 {
+            return None;
+        }
+        let seconds = i64::from((hour * 60 + self.minute) * 60 + self.second);
+        let local = midnight(date) + seconds * SECOND + i64::from(self.microsecond);
+        Some(self.offset_minutes.map_or_else(|| zone.instant(local), |minutes| local - minutes * 60 * SECOND))
+    }
+}
+
+/// Gives the number, and how many digits it had. That is from one to `most`, which is at most nine.
+#[inline]
+fn take_digits(rest: &mut &str, most: usize) -> Option<(u32, usize)> {
+    let digits = rest.bytes().take(most).take_while(u8::is_ascii_digit);
+    let (number, count) =
+        digits.fold((0, 0), |(number, count), digit| (number * 10 + u32::from(digit - b'0'), count + 1));
+    *rest = &rest[count..];
+    (count > 0).then_some((number, count))
+}
+
+/// Gives the place of the name that comes next, whole or as its first three letters.
+fn take_name(rest: &mut &str, names: &[&str]) -> Option<u32> {
+    let begins_with =
+        |name: &&str| rest.get(..name.len()).is_some_and(|start| start.eq_ignore_ascii_case(name));
+    let (place, name) = (0..).zip(names).find_map(|(place, &name)| {
+        Some((place, [name, &name[..name.len().min(3)]].into_iter().find(begins_with)?))
+    })?;
+    *rest = &rest[name.len()..];
+    Some(place)
+}
+
+/// `Z`, `+01`, `+0100` or `+01:00`, in minutes.
+fn take_offset(rest: &mut &str) -> Option<i64> {
+    let (sign, after) = rest.split_at_checked(1)?;
+    *rest = after;
+    let sign = match sign {
+        "Z" | "z" => return Some(0),
+        "+" => 1,
+        "-" => -1,
+        _ => return None,
+    };
+    let (hours @ ..24, 2) = take_digits(rest, 2)? else { return None };
+    let mut after = rest.strip_prefix(':').unwrap_or(rest);
+    let Some(minutes) = take_digits(&mut after, 2) else { return Some(sign * i64::from(hours * 60)) };
+    *rest = after;
+    matches!(minutes, (..60, 2)).then_some(sign * i64::from(hours * 60 + minutes.0))
+}

@@ -1,0 +1,282 @@
+//! The functions that take a lambda. Each becomes an [`ElementQuery`], which computes it for a whole batch's elements.
+//!
+//! A lambda's parameters are the fields of a level of their own. Once its body is bound, they become the query's first
+//! columns, and whatever else the body reads becomes the query's further operands.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use crossdock_expression::fold;
+use crossdock_plan::{
+    ElementQuery, ElementResult, ElementStep, Expression, ExpressionKind, Numeric, PLAIN_SCALE,
+    is_decimal_or_numeric, type_name, with_parts_replaced,
+};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use itertools::Itertools;
+use sqlparser::ast::{self, Expr};
+
+use super::scope::{Clause, Field, Level};
+use super::{Binder, refuse};
+use crate::tree::safety::cannot_fail;
+use crate::tree::{Column, Scalar, scalar};
+use crate::typing::arrays::element_type;
+use crate::typing::calls::{scalar_call, undefined};
+use crate::typing::{self, TEXT, list_of};
+use crate::{identifier, limits};
+
+/// An element query hides its body from the limits on expressions, so bodies have limits of their own.
+const MAX_BODY_SIZE: usize = 10_000;
+const MAX_BODY_HEIGHT: usize = 200;
+const MAX_NESTED_LAMBDAS: usize = 6;
+/// How often the type of the state of `reduce` may be tried. `NULL` may become an integer, that an exact number, and that a quotient.
+const MAX_STATE_TYPES: usize = 4;
+
+struct Lambda {
+    parameters: Vec<Column>,
+    body: Expression,
+}
+
+impl Binder<'_> {
+    /// `first_lambda` is the position from which the arguments must be lambdas.
+    pub(super) fn lambda_call<'a>(
+        &mut self,
+        name: &str,
+        arguments: &[&'a Expr],
+        first_lambda: usize,
+    ) -> Result<Expression> {
+        let (values, lambdas) = arguments.split_at_checked(first_lambda).ok_or_else(|| misused(name))?;
+        let as_lambda = |argument: &'a Expr| match argument {
+            Expr::Lambda(lambda) => Ok(lambda),
+            _ => Err(misused(name)),
+        };
+        let lambdas: Vec<_> = lambdas.iter().copied().map(as_lambda).try_collect()?;
+        let values = self.values(values.iter().copied())?;
+        let list = |index: usize| match &values[index] {
+            list if matches!(list.data_type, DataType::List(_)) => Ok(list.clone()),
+            list if typing::is_untyped(list) => typing::convert(list.clone(), &list_of(TEXT)),
+            _ => Err(undefined(name, &values)),
+        };
+        match (name, &lambdas[..]) {
+            ("transform" | "list_transform", [lambda]) => self.transform(vec![list(0)?], lambda),
+            ("zip_with", [lambda]) => self.transform(vec![list(0)?, list(1)?], lambda),
+            ("filter" | "list_filter", [lambda]) => {
+                let lists = vec![list(0)?];
+                let test = self.lambda_over(&lists, lambda)?.into_condition(name)?;
+                Ok(test.filter(lists.clone(), Expression::column(0, element_type(&lists[0]))))
+            }
+            ("any_match" | "all_match" | "none_match", [lambda]) => {
+                let lists = vec![list(0)?];
+                scalar_call(
+                    name,
+                    vec![self.lambda_over(&lists, lambda)?.into_condition(name)?.transform(lists)],
+                )
+            }
+            ("reduce", [next]) => self.reduce(list(0)?, values[1].clone(), next),
+            ("reduce", [next, finish]) => {
+                let list = self.repeatable(vec![list(0)?]).remove(0);
+                let state = self.reduce(list.clone(), values[1].clone(), next)?;
+                let state = self.repeatable(vec![state]);
+                let result = typed(self.lambda_body(finish, state)?)?;
+                Ok(scalar::when(scalar::is_null(list), scalar::null(&result.data_type), result))
+            }
+            ("map_filter" | "transform_keys" | "transform_values", [lambda]) => match values[0].data_type {
+                DataType::Map(..) | DataType::Null => self.over_entries(name, values[0].clone(), lambda),
+                _ => Err(undefined(name, &values)),
+            },
+            _ => Err(misused(name)),
+        }
+    }
+
+    fn transform(&mut self, lists: Vec<Expression>, syntax: &ast::LambdaFunction) -> Result<Expression> {
+        let lambda = self.lambda_over(&lists, syntax)?;
+        Ok(Lambda { body: typed(lambda.body)?, ..lambda }.transform(lists))
+    }
+
+    fn over_entries(
+        &mut self,
+        name: &str,
+        map: Expression,
+        syntax: &ast::LambdaFunction,
+    ) -> Result<Expression> {
+        let map = self.repeatable(vec![map]);
+        let mut parts = vec![scalar_call("map_keys", map.clone())?, scalar_call("map_values", map)?];
+        if name == "map_filter" {
+            let entry =
+                parts.iter().enumerate().map(|(index, part)| Expression::column(index, element_type(part)));
+            let entry = scalar_call("struct", entry.collect())?;
+            let entries = self.lambda_over(&parts, syntax)?.into_condition(name)?.filter(parts, entry);
+            return scalar_call("map_from_entries", vec![entries]);
+        }
+        parts[usize::from(name == "transform_values")] = self.transform(parts.clone(), syntax)?;
+        scalar_call("map", parts)
+    }
+
+    /// The state has the narrowest type that holds both its first value and what the lambda makes of it.
+    fn reduce(
+        &mut self,
+        list: Expression,
+        first: Expression,
+        syntax: &ast::LambdaFunction,
+    ) -> Result<Expression> {
+        let mut state = first.data_type.clone();
+        for _ in 0..MAX_STATE_TYPES {
+            let Lambda { mut parameters, body } =
+                self.lambda(syntax, vec![state.clone(), element_type(&list)])?;
+            let Some(wider) = typing::common_type(&state, &body.data_type) else {
+                let (state, next) = (type_name(&state), type_name(&body.data_type));
+                return Err(ErrorKind::TypeMismatch
+                    .with(format!("the state of reduce is {state}, but its lambda gives {next}")));
+            };
+            if wider == state || unbounded(&wider) == state {
+                parameters.reverse();
+                let mut operands = vec![list, typing::convert(first, &state)?];
+                let next = Lambda { parameters, body: typing::convert(body, &state)? }.close(&mut operands);
+                let query = ElementQuery { lists: 1, steps: Vec::new(), result: ElementResult::Fold(next) };
+                return Ok(over_elements(query, operands, state));
+            }
+            state = unbounded(&wider);
+        }
+        Err(ErrorKind::TypeMismatch
+            .with("the state of reduce has another type after each step")
+            .with_hint("Cast the first state and the lambda's result to one type."))
+    }
+
+    fn lambda_over(&mut self, lists: &[Expression], syntax: &ast::LambdaFunction) -> Result<Lambda> {
+        self.lambda(syntax, lists.iter().map(element_type).collect())
+    }
+
+    fn lambda(&mut self, syntax: &ast::LambdaFunction, types: Vec<DataType>) -> Result<Lambda> {
+        let parameters = types.into_iter().map(|data_type| self.tree.columns.add(data_type)).collect_vec();
+        let body = self.lambda_body(syntax, self.tree.columns.values(&parameters))?;
+        if body.size() > MAX_BODY_SIZE || body.height() > MAX_BODY_HEIGHT {
+            return Err(ErrorKind::TooComplex.with("a lambda is too large"));
+        }
+        Ok(Lambda { parameters, body })
+    }
+
+    /// Binds a lambda's body, in which its parameters stand for `arguments`.
+    fn lambda_body(
+        &mut self,
+        syntax: &ast::LambdaFunction,
+        arguments: Vec<Expression>,
+    ) -> Result<Expression> {
+        let names = syntax.params.iter().map(|parameter| identifier(&parameter.name)).collect_vec();
+        if names.len() != arguments.len() {
+            let (wanted, found) = (arguments.len(), names.len());
+            return Err(
+                ErrorKind::Syntax.with(format!("this lambda has {found} parameters, and must have {wanted}"))
+            );
+        }
+        if let Some(name) = names.iter().duplicates().next() {
+            return Err(
+                ErrorKind::DuplicateColumn.with(format!("parameter \"{name}\" specified more than once"))
+            );
+        }
+        if self.levels.iter().filter(|level| level.clause == Clause::LAMBDA).count() >= MAX_NESTED_LAMBDAS {
+            return Err(limits::too_deep());
+        }
+        limits::check_width(&self.tree.columns)?;
+        let fields = names.into_iter().zip(arguments).map(|(name, value)| Field::new(name, value)).collect();
+        let (body, level) =
+            self.in_level(Level::new(fields, Clause::LAMBDA), |binder| binder.value(&syntax.body))?;
+        refuse([(
+            level.pending.count() > 0,
+            "in a lambda, a subquery or a random value that is read twice",
+        )])?;
+        Ok(body)
+    }
+}
+
+impl Lambda {
+    fn into_condition(self, function: &str) -> Result<Self> {
+        Ok(Self { body: typing::condition(self.body, function)?, ..self })
+    }
+
+    /// The list of the body's values.
+    fn transform(self, mut operands: Vec<Expression>) -> Expression {
+        let (lists, data_type) = (operands.len(), list_of(self.body.data_type.clone()));
+        let steps = vec![ElementStep::Compute(self.close(&mut operands))];
+        over_elements(
+            ElementQuery { lists, steps, result: ElementResult::List(operands.len()) },
+            operands,
+            data_type,
+        )
+    }
+
+    /// The list of `item` for the elements that make the body true. `item` reads them by their positions.
+    fn filter(self, mut operands: Vec<Expression>, item: Expression) -> Expression {
+        let (lists, data_type) = (operands.len(), list_of(item.data_type.clone()));
+        let steps = vec![ElementStep::Filter(self.close(&mut operands)), ElementStep::Compute(item)];
+        over_elements(
+            ElementQuery { lists, steps, result: ElementResult::List(operands.len()) },
+            operands,
+            data_type,
+        )
+    }
+
+    /// The body over the columns of an element query. `operands` has one for each parameter, and gets the others.
+    fn close(&self, operands: &mut Vec<Expression>) -> Expression {
+        let body = fold(&self.placed(&self.body, operands));
+        // Rewrites see only the operands, so one of them must show that the result may be neither folded nor shared.
+        if body.is_volatile() {
+            let kind = ExpressionKind::Call { function: "random".to_owned(), volatile: true };
+            operands.push(Expression { kind, operands: Vec::new(), data_type: DataType::Float64 });
+        }
+        body
+    }
+
+    /// A part that reads no parameter is computed once for its row, unless it could fail where no element needs it.
+    fn placed(&self, part: &Expression, operands: &mut Vec<Expression>) -> Expression {
+        let count = self.parameters.len();
+        let position = match self.parameters.iter().position(|&parameter| part.identity() == Some(parameter))
+        {
+            Some(position) => position,
+            None if part.reads_nothing()
+                || part.reads_any(&|column| self.parameters.contains(&column))
+                || !cannot_fail(part) =>
+            {
+                let placed = part.operands.iter().map(|operand| self.placed(operand, operands)).collect();
+                return Expression {
+                    kind: part.kind.clone(),
+                    operands: placed,
+                    data_type: part.data_type.clone(),
+                };
+            }
+            None if let Some(known) = operands[count..].iter().position(|operand| operand == part) => {
+                count + known
+            }
+            None => {
+                operands.push(part.clone());
+                operands.len() - 1
+            }
+        };
+        Expression::column(position, part.data_type.clone())
+    }
+}
+
+fn over_elements(query: ElementQuery, operands: Vec<Expression>, data_type: DataType) -> Expression {
+    Expression { kind: ExpressionKind::OverElements(Arc::new(query)), operands, data_type }
+}
+
+/// A sum or a product of decimals has more digits after each step, so each becomes a plain `numeric`.
+fn unbounded(state: &DataType) -> DataType {
+    with_parts_replaced(state, &|part| {
+        let plain = || Numeric::new(PLAIN_SCALE, Numeric::of_operand(part).exactness).data_type();
+        is_decimal_or_numeric(part).then(plain)
+    })
+}
+
+/// A bare `NULL` is text.
+fn typed(value: Expression) -> Result<Expression> {
+    if value.data_type.is_null() { typing::convert(value, &TEXT) } else { Ok(value) }
+}
+
+fn misused(name: &str) -> Error {
+    let example =
+        crossdock_expression::functions().scalar.get(name).and_then(|function| function.example.as_ref());
+    let error =
+        ErrorKind::UndefinedFunction.with(format!("function {name} does not exist with these arguments"));
+    example
+        .into_iter()
+        .fold(error, |error, example| error.with_hint(format!("Call it as in {}.", example.call)))
+}
