@@ -40,6 +40,7 @@ const OF_A_LOCATION: &[&str] = &[
     "writable",
     "administrators_only",
     "except",
+    PLAIN_OPTION,
     TRUST_OPTION,
 ];
 const OF_A_CATALOG: &[&str] = &[
@@ -57,7 +58,10 @@ const OF_A_CATALOG: &[&str] = &[
 // for a folder that is meant for them. See journal/data-in-place.md. `administrators_only` shuts out other
 // users, for whom locations are mostly made: turn it on for files that they must not read. See
 // journal/bugs/closed-location-is-open-inside-another.md.
-const FLAGS: &[&str] = &["anonymous", "writable", "administrators_only", TRUST_OPTION];
+const FLAGS: &[&str] = &["anonymous", "writable", "administrators_only", PLAIN_OPTION, TRUST_OPTION];
+/// The user's word that a folder is no part of a table whose log is out of sight. It is off because such a table's files
+/// hold deleted rows. Turn it on for keys that may list only a folder of plain files. See journal/unproven-input.md.
+pub(super) const PLAIN_OPTION: &str = "plain_folder";
 /// See [`crossdock_plan::TableFiles::trusts_statistics`].
 const TRUST_OPTION: &str = "trust_statistics";
 /// The options that the storage client takes as they are.
@@ -271,10 +275,19 @@ impl Connections {
 
     /// Whether the most specific location that holds `url` has `trust_statistics`.
     pub fn trusts_statistics_at(&self, url: &str) -> bool {
+        self.location_of(url).is_some_and(Connection::trusts_statistics)
+    }
+
+    /// Whether the most specific location that holds `url` has `plain_folder`.
+    pub fn has_plain_folders_at(&self, url: &str) -> bool {
+        self.location_of(url).is_some_and(|location| location.has_flag(PLAIN_OPTION))
+    }
+
+    fn location_of(&self, url: &str) -> Option<&Connection> {
         let as_folder = format!("{}/", canonical_url(url));
         let locations = self.all.iter().filter(|connection| connection.kind == ConnectionKind::Location);
         let holders = locations.filter(|location| as_folder.starts_with(&location.url));
-        holders.max_by_key(|location| location.url.len()).is_some_and(Connection::trusts_statistics)
+        holders.max_by_key(|location| location.url.len())
     }
 
     /// Its own options, and those of the credential that it names.

@@ -39,6 +39,7 @@ use shape::Shape;
 pub use survey::Survey;
 pub use table_formats::refuse_table_formats;
 
+use super::connections::PLAIN_OPTION;
 use super::export::{Exports, is_partitioned_by};
 use super::pins::{Observations, Past, changed_since_snapshot};
 use crate::files::Files;
@@ -63,7 +64,7 @@ const OPTIONS: &[&str] = &[
     "null",
     "multiline",
     "all_varchar",
-    "plain_folder",
+    PLAIN_OPTION,
 ];
 /// The column that the option of the same name adds.
 const FILENAME: &str = "filename";
@@ -90,18 +91,21 @@ impl Folder {
             let given = Given::check(&self.set.options, OPTIONS)?;
             let (files, listed) = self.list(past.as_ref(), observations).await?;
             // A file that is named in full is read as what it is.
-            let named: HashSet<_> = self.roots()?.into_iter().collect();
+            let roots = self.roots()?;
+            let named: HashSet<_> = roots.iter().map(String::as_str).collect();
             let found = listed.iter().map(|file| &*file.id.url).filter(|url| !named.contains(*url)).collect();
             // The search for a table format's log takes a round trip, which the sample of the files hides.
-            let check = table_formats::check_listed(
-                found,
-                &files.storage,
-                &observations.listings,
-                given.flag("plain_folder", false)?,
-            );
+            let is_plain = self.is_plain(&given)?;
+            let check = table_formats::check_listed(found, &roots, &files.storage, &observations.listings, is_plain);
             let (check, table) = tokio::join!(check, self.table_of(files.clone(), listed.clone(), given));
             check.and(table)
         })
+    }
+
+    /// Whether the query, or else the location of each pattern, says that the files belong to no table format.
+    fn is_plain(&self, given: &Given) -> Result<bool> {
+        let connections = self.catalog.connections();
+        given.flag(PLAIN_OPTION, self.roots()?.iter().all(|root| connections.has_plain_folders_at(root)))
     }
 
     async fn table_of(&self, files: Files, listed: Vec<ListedFile>, given: Given) -> Result<Arc<Table>> {
@@ -114,7 +118,7 @@ impl Folder {
             check_one_format(&listed)?;
         }
         let mut shape = Shape::of(&files, &listed, format, &given, !self.set.columns.is_empty()).await?;
-        if !given.flag("plain_folder", false)? && !self.roots()?.iter().any(|root| **root == **first) {
+        if !self.is_plain(&given)? && !self.roots()?.iter().any(|root| **root == **first) {
             table_formats::check_columns(&self.set.patterns[0], &shape.columns)?;
         }
         let mut from_paths = self.path_columns(&listed, &shape, &given)?;

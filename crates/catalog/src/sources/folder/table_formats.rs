@@ -2,9 +2,9 @@
 //!
 //! Only the format's log says which files are current and which of their rows are deleted. Read as a plain folder,
 //! such a table gives deleted, outdated and uncommitted rows too. A format is known by its log, in any folder above
-//! a file, or by the names that it gives to its files.
+//! a file, or by the names that it gives to its files. Where a log could lie unseen, the user must say that none does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
@@ -59,15 +59,17 @@ static DELETION_VECTOR: LazyLock<Regex> = LazyLock::new(|| regex(r"/deletion_vec
 /// A log is known by the first page of its listing.
 const PROBED_FILES: usize = 1000;
 
-/// Fails if any of `files` belongs to a table format. They were found through `listings`.
+/// Fails if any of `files` belongs to a table format. They were found under `roots`, through `listings`.
 /// `is_plain` is the user's word for the folders that may not be listed.
 pub(super) async fn check_listed(
     files: Vec<&str>,
+    roots: &[String],
     storage: &Storage,
     listings: &Listings,
     is_plain: bool,
 ) -> Result<()> {
     let mut probes = Vec::new();
+    let parents: HashSet<_> = roots.iter().filter_map(|root| folders_above(root).next()).collect();
     // A location may itself be a link into a table.
     if let Some(local) = files.first().and_then(|url| url.strip_prefix("file://")).map(PathBuf::from) {
         crossdock_resources::blocking(move || refuse_table_formats([local.as_path()])).await?;
@@ -80,6 +82,7 @@ pub(super) async fn check_listed(
         if known.is_some_and(|known| known.files.iter().any(|file| DELETION_VECTOR.is_match(&*file.id.url))) {
             return Err(refusal(folder, DELTA));
         }
+        let must_be_seen = !is_plain && (parents.contains(folder) || leads_into_table(folder, file));
         for (format, log_name, proof) in &*LOGS {
             let log = format!("{folder}/{log_name}");
             let check =
@@ -94,20 +97,7 @@ pub(super) async fn check_listed(
                     probes.push(async move {
                         match probe(&storage, &log).await? {
                             Some(found) => check(&found),
-                            None if !is_plain && *log_name == DELTA_LOG && leads_into_table(folder, file) => {
-                                Err(doubt_about(folder))
-                            }
-                            None if *log_name == DELTA_LOG => {
-                                match delta_files_by_name(&storage, &log).await? {
-                                    Some(found) => check(&found),
-                                    None if !is_plain
-                                        && may_have_random_prefix(&storage, folder, file).await? =>
-                                    {
-                                        Err(doubt_about(folder))
-                                    }
-                                    None => Ok(()),
-                                }
-                            }
+                            None if must_be_seen && *log_name == DELTA_LOG => Err(doubt_about(folder)),
                             None => Ok(()),
                         }
                     });
@@ -158,40 +148,13 @@ fn folders_of<'a>(files: impl Iterator<Item = &'a str>) -> Result<BTreeMap<&'a s
 /// The keys of the location that holds `file`, for its whole bucket. They serve only to look for a log.
 fn with_whole_bucket(storage: &Storage, file: &str) -> Storage {
     let whole = storage.access().grant_for(file).zip(folders_above(file).last());
-    let whole = whole.map(|(grant, bucket)| Grant { prefix: format!("{bucket}/"), ..Grant::clone(&grant) });
+    let whole = whole.map(|(grant, bucket)| Grant { prefix: format!("{bucket}/"), exceptions: Vec::new(), ..Grant::clone(&grant) });
     storage.with_access(&Access::to(Vec::from_iter(whole)))
 }
 
 /// `None` if the folder may not be listed.
 async fn probe(storage: &Storage, folder: &str) -> Result<Option<Vec<ListedFile>>> {
-    unless_denied(storage.list_files(folder, PROBED_FILES).await)
-}
-
-/// Keys that may not list a log may still read it. It has its first commit, or else a checkpoint.
-/// `None` if both requests are denied.
-async fn delta_files_by_name(storage: &Storage, log: &str) -> Result<Option<Vec<ListedFile>>> {
-    let find = |name| async move { unless_denied(storage.find_file(&format!("{log}/{name}")).await) };
-    let (first, checkpoint) = tokio::try_join!(find("00000000000000000000.json"), find("_last_checkpoint"))?;
-    let is_answered = first.is_some() || checkpoint.is_some();
-    Ok(is_answered.then(|| first.into_iter().chain(checkpoint).flatten().collect()))
-}
-
-/// Delta Lake can spread a table's files over folders of two random characters. Spark gives the files of a plain folder
-/// the same names, but leaves `_SUCCESS` beside those.
-async fn may_have_random_prefix(storage: &Storage, folder: &str, file: &str) -> Result<bool> {
-    static WAY: LazyLock<Regex> = LazyLock::new(|| {
-        regex(r"^/[0-9A-Za-z]{2}/part-\d{5}-[0-9a-f-]{36}[-.]c\d{3}(\.[a-z0-9]+)?\.parquet$")
-    });
-    match file.rsplit_once('/') {
-        Some((prefix, _)) if WAY.is_match(&file[folder.len()..]) => {
-            Ok(unless_denied(storage.find_file(&format!("{prefix}/_SUCCESS")).await)?.flatten().is_none())
-        }
-        _ => Ok(false),
-    }
-}
-
-fn unless_denied<T>(answer: Result<T>) -> Result<Option<T>> {
-    match answer {
+    match storage.list_files(folder, PROBED_FILES).await {
         Err(error) if matches!(error.kind, ErrorKind::Forbidden | ErrorKind::Configuration) => Ok(None),
         answer => answer.map(Some),
     }
@@ -219,7 +182,7 @@ fn doubt_about(folder: &str) -> Error {
         format!("{folder} may not be listed, so it could be a table whose files also hold deleted rows");
     ErrorKind::Unsupported
         .with(message)
-        .with_hint("If it is no Delta Lake table or the like, give plain_folder => true.")
+        .with_hint("If it is no Delta Lake table or the like, give plain_folder => true, or give its location plain_folder = true.")
 }
 
 fn refusal(path: &str, format: &str) -> Error {
