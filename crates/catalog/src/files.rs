@@ -463,6 +463,21 @@ impl Files {
         Ok((header, entries))
     }
 
+    /// Returns `listed` with the summary of partitions that its manifest's entries give.
+    pub async fn summarized(
+        &self,
+        listed: &ManifestFile,
+        schema: SchemaRef,
+        spec: Vec<PartitionField>,
+    ) -> Result<ManifestFile> {
+        let stated = listed.clone();
+        let summarize = move |bytes: &[u8]| {
+            let (header, _) = manifest_writer::existing_entries(bytes, &stated, &schema, spec)?;
+            Ok(ManifestFile { partitions: header.summaries(bytes)?, ..stated })
+        };
+        self.decode(&listed.manifest_path, summarize).await
+    }
+
     pub async fn write_manifest(
         &self,
         url: String,

@@ -378,10 +378,20 @@ impl Header {
         // Describing what a reader finds in the bytes also proves that they can be read.
         let container = Container::decode(&bytes)?;
         let written = crate::entry::entries(&container, &[])?;
-        let fields = self.spec.iter().zip(partition_places(&container, &self.spec)?);
-        // Readers take a summary without bounds to mean that all values are null, so it is all or none.
-        let partitions = fields.map(|(field, place)| self.summarize(&written, field, place)).collect();
+        let partitions = self.summaries_of(&container, &written)?;
         Ok((ManifestFile { partitions, ..self.describe(&written, url, snapshot_id) }, bytes))
+    }
+
+    /// The summary of each partition field of the manifest in `bytes`, which has this header.
+    pub fn summaries(&self, bytes: &[u8]) -> Result<Option<Vec<FieldSummary>>> {
+        let container = Container::decode(bytes)?;
+        self.summaries_of(&container, &entries(&container, &[])?)
+    }
+
+    fn summaries_of(&self, container: &Container, entries: &[RawEntry]) -> Result<Option<Vec<FieldSummary>>> {
+        let fields = self.spec.iter().zip(partition_places(container, &self.spec)?);
+        // Readers take a summary without bounds to mean that all values are null, so it is all or none.
+        Ok(fields.map(|(field, place)| self.summarize(entries, field, place)).collect())
     }
 
     fn describe(&self, entries: &[RawEntry], url: String, snapshot_id: i64) -> ManifestFile {

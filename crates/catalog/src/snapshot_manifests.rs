@@ -11,7 +11,7 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::{
-    FormatVersion, ManifestContentType, ManifestFile, ManifestStatus, PartitionField, TableMetadata,
+    FormatVersion, ManifestContentType, ManifestFile, ManifestStatus, PartitionField, Snapshot, TableMetadata,
 };
 use uuid::Uuid;
 
@@ -91,7 +91,16 @@ impl ManifestWriter<'_> {
         Ok(Manifests { kept, added, dropped: Dropped::from(data.iter().chain(&deletes)) })
     }
 
-    async fn inherit(&self, listed: ManifestFile) -> Result<Inherited> {
+    async fn inherit(&self, mut listed: ManifestFile) -> Result<Inherited> {
+        // The new list will be believed, so it cannot take over what another program's says of one of our manifests.
+        let is_from_other_list = self.base.current_snapshot().is_some_and(|parent| !has_own_list(parent));
+        if is_from_other_list && !self.destination.is_attached && is_named_by_us(&listed.manifest_path) {
+            let spec = self.schemas.of(&listed)?.spec.clone();
+            if !spec.is_empty() {
+                let schema = schema_with_sources(self.base, self.base.current_schema(), &spec).clone();
+                listed = self.files.summarized(&listed, schema, spec).await?;
+            }
+        }
         let mut decoded = None;
         if !self.removals.touched.is_empty() {
             let schema = self.schemas.of(&listed)?;
@@ -339,4 +348,10 @@ pub(crate) fn live_files(manifest: &ManifestFile) -> u64 {
 pub(crate) fn is_named_by_us(url: &str) -> bool {
     let id = url.rsplit_once("/manifest-").and_then(|(_, name)| name.strip_suffix(".avro"));
     id.is_some_and(|id| Uuid::try_parse(id).is_ok())
+}
+
+/// Whether the snapshot's manifest list has a name such as Crossdock gives in the cluster's own tables.
+pub(crate) fn has_own_list(snapshot: &Snapshot) -> bool {
+    let id = snapshot.manifest_list().rsplit_once("/snapshot-").and_then(|(_, name)| name.strip_suffix(".avro"));
+    id.is_some_and(|id| id.parse::<i64>().is_ok())
 }

@@ -25,7 +25,7 @@ use crate::outline::{self, Outline};
 use crate::partitions::{self, PartitionBounds};
 use crate::past_types::{self, DatedColumns};
 use crate::snapshot::TOTAL_POSITION_DELETES;
-use crate::snapshot_manifests::is_named_by_us;
+use crate::snapshot_manifests::{has_own_list, is_named_by_us};
 use crate::types::sql_literal;
 use crate::{ColumnStatistics, TableStatistics};
 
@@ -88,7 +88,7 @@ pub(crate) struct ListedManifest {
     pub in_memory: Option<Arc<Manifest>>,
     pub schema: Arc<ManifestSchema>,
     pub counts: LiveCounts,
-    /// Whether the list's summary of its partitions is one that Crossdock has computed.
+    /// Whether the list's summary of its partitions is one that Crossdock has computed: both it and the list are ours.
     pub has_checked_summary: bool,
     /// How many of its files' rows are sure not to have been deleted.
     pub surviving_rows: u64,
@@ -147,7 +147,14 @@ impl Version {
         let (data, deletes): (Vec<_>, Vec<_>) =
             manifests.into_iter().partition(|manifest| manifest.content == ManifestContentType::Data);
         let schemas = ManifestSchemas::new(metadata, schema);
-        let list_of = |manifests: &[ManifestFile]| ManifestList::of(manifests, metadata, schema, &schemas);
+        let is_own_list = snapshot.is_some_and(|snapshot| has_own_list(snapshot));
+        let list_of = |manifests: &[ManifestFile]| -> Result<_> {
+            let mut list = ManifestList::of(manifests, metadata, schema, &schemas)?;
+            for listed in &mut list.manifests {
+                listed.has_checked_summary = is_own_list && is_named_by_us(&listed.url);
+            }
+            Ok(list)
+        };
         let outlines = match snapshot {
             Some(snapshot) => outline::of_snapshot(files, metadata, snapshot, &data, &schemas).await?,
             None => Vec::new(),
@@ -295,7 +302,7 @@ impl ListedManifest {
             in_memory: None,
             schema: schemas.of(listed)?.clone(),
             counts: LiveCounts::of(listed),
-            has_checked_summary: is_named_by_us(&listed.manifest_path),
+            has_checked_summary: false,
             surviving_rows: 0,
             spec_id: listed.partition_spec_id,
             sequence: listed.sequence_number,

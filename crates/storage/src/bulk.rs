@@ -117,6 +117,17 @@ impl Bulk {
         exchange.await.map_err(|failure| self.explain(failure))
     }
 
+    pub async fn confirm(&self, path: &str, hash: &str) -> Result<()> {
+        let exchange = async {
+            let mut connection = self.connection().await?;
+            let request = BulkRequest::Confirm { path: path.to_owned(), hash: hash.to_owned() };
+            send(&mut connection, &request, &[]).await?;
+            let verdict = receive(&mut connection.socket).await?;
+            self.conclude(connection, verdict)
+        };
+        exchange.await.map_err(|failure| self.explain(failure))
+    }
+
     pub async fn write(&self, path: &str, chunks: &[Bytes]) -> Result<()> {
         let exchange = async {
             let mut connection = self.connection().await?;

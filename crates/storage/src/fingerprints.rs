@@ -1,9 +1,10 @@
 //! Passes over a copy that was damaged before its store took its checksums.
 //!
 //! A store that has lost a file's checksums takes them again from what it finds. Another tool's file has none inside,
-//! so only another store's can show the damage.
+//! so only another store's can show the damage. Such a copy is served only once it has been compared with that twin.
+//! If they agree, both stores record it, and from then on each can serve the file alone.
 
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::future::{BoxFuture, join};
 use object_store::{Attribute, GetOptions};
 
@@ -14,7 +15,7 @@ use crate::{Storage, TABLES_FOLDER, may_be_reused};
 /// Identifies the bytes of which a store has taken its checksums, whatever has become of them since.
 pub struct Fingerprint {
     pub hash: String,
-    /// Whether they were taken from the disk, and not as the file arrived.
+    /// Whether they were taken from the disk, and not as the file arrived, and no other copy has confirmed them.
     pub is_late: bool,
 }
 
@@ -57,7 +58,8 @@ impl Storage {
         }
     }
 
-    /// Reads the copy at `position`, and fails with `Corrupt` if nothing vouches for it and another contradicts it.
+    /// Reads the copy at `position`. If its checksums are late, it fails with `Corrupt` if the twin differs, and with
+    /// `StoreUnavailable` if the twin's store is away.
     pub(crate) async fn read_unless_contradicted<'a, T>(
         &self,
         position: usize,
@@ -66,25 +68,53 @@ impl Storage {
     ) -> Result<Option<T>> {
         let (found, own) = join(read(position), self.fingerprint_in(position, path)).await;
         let (Some(found), own) = (found?, own?) else { return Ok(None) };
-        let other =
-            self.holders_of(path).find(|&other| other != position && self.relies_on_store(other, path));
-        let Some(other) = other.filter(|_| own.as_ref().is_none_or(|own| own.is_late)) else {
+        // An excluded store counts, since it may hold the only sound copy.
+        let mut places = self.places_of(path).into_iter();
+        let Some(twin) = places.find(|&other| other != position && self.relies_on_store(other, path)) else {
             return Ok(Some(found));
         };
-        let better = async {
-            match (own, self.fingerprint_in(other, path).await.ok().flatten()) {
-                (Some(own), Some(theirs)) if own != theirs => {
-                    let error = ErrorKind::Corrupt.with(format!("the two copies of {path} differ"));
-                    Err(error.with_hint("Delete the damaged one from its store's folder."))
+        let twin_is_away = || self.shards[twin].until_away(Direction::Read);
+        match own {
+            Some(own) if own.is_late => tokio::select! {
+                biased;
+                () = twin_is_away() => Err(uncompared(path)),
+                compared = self.compare(path, position, twin, &own) => compared.map(|()| Some(found)),
+            },
+            Some(_) => Ok(Some(found)),
+            // This store can take no checksums of the file, so a copy that has them is better.
+            None => {
+                let checked = async {
+                    self.fingerprint_in(twin, path).await.ok()??;
+                    read(twin).await.ok()?
+                };
+                tokio::select! {
+                    biased;
+                    () = twin_is_away() => Ok(Some(found)),
+                    checked = checked => Ok(checked.or(Some(found))),
                 }
-                (None, Some(_)) => Ok(read(other).await.ok().flatten()),
-                _ => Ok(None),
             }
-        };
-        tokio::select! {
-            biased;
-            () = self.shards[other].until_away(Direction::Read) => Ok(Some(found)),
-            better = better => Ok(better?.or(Some(found))),
         }
     }
+
+    /// Compares the late checksums of the copy at `position` with those of its `twin`, if that store has any.
+    async fn compare(&self, path: &str, position: usize, twin: usize, own: &Fingerprint) -> Result<()> {
+        let Some(theirs) = self.fingerprint_in(twin, path).await.map_err(|_| uncompared(path))? else {
+            return Ok(());
+        };
+        if *own != theirs {
+            let error = ErrorKind::Corrupt.with(format!("the two copies of {path} differ"));
+            return Err(error.with_hint("Delete the damaged one from its store's folder."));
+        }
+        for bulk in [position, twin].into_iter().filter_map(|holder| self.shards[holder].bulk.as_ref()) {
+            // A store that cannot record it, as on a full disk, has its copy compared at the next read too.
+            bulk.confirm(path, &own.hash).await.ok();
+        }
+        Ok(())
+    }
+}
+
+fn uncompared(path: &str) -> Error {
+    ErrorKind::StoreUnavailable
+        .with(format!("{path} had lost its checksums, and the store with its other copy is away"))
+        .with_hint("Start that store again, so that the two can be compared. If its disk is lost, start it empty.")
 }

@@ -129,6 +129,11 @@ fn converse(disk: &Disk, traffic: &Traffic, channel: &mut Channel, mut sealer: S
         let (request, _) = sealed.ok_or_else(|| io::Error::other("a request has a wrong seal"))?;
         match wire::decode(request)? {
             BulkRequest::Read(ranges) => read(disk, traffic, channel, ranges)?,
+            BulkRequest::Confirm { path, hash } => {
+                let outcome = Key::parse(path).and_then(|key| disk.read(key)?.confirm_checksums(&hash));
+                let verdict: Verdict = outcome.map_err(Failure::into_error);
+                channel.send(&wire::encode(&verdict)?)?;
+            }
             BulkRequest::Write { path, bytes } => {
                 let verdict: Verdict = write(disk, channel, path, bytes)?.map_err(Failure::into_error);
                 traffic.count_write(bytes);

@@ -17,7 +17,7 @@ const ATTRIBUTE: &str = "user.crossdock.checksums";
 const LEAST_BLOCK_BYTES: u64 = 16 << 10;
 const MAX_BLOCKS: u64 = 768;
 const MAX_ATTRIBUTE_BYTES: usize = 4096;
-/// Is set in the stored length of checksums that were not taken as the file arrived.
+/// Is set in the stored length of checksums that were not taken as the file arrived, until another copy confirms them.
 const LATE: u64 = 1 << 63;
 #[cfg(target_os = "linux")]
 const NO_SUCH_ATTRIBUTE: Errno = Errno::NODATA;
