@@ -148,7 +148,8 @@ def test_a_write_after_the_version_that_was_copied_keeps_the_table(lake, version
 def test_a_write_between_the_transactions_start_and_its_copy_keeps_the_table(lake, level, versions):
     snapshot = branched(lake)
     with closing(lake.cluster.connect()) as connection:
-        connection.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT 1")
+        first = "SELECT 1" if level == "READ COMMITTED" else "SELECT FROM lake.sales.t"
+        connection.execute(f"BEGIN ISOLATION LEVEL {level}; {first}")
         lake.append([2])
         with pytest.raises(psycopg.errors.SerializationFailure):
             for version in versions:

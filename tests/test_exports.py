@@ -8,8 +8,6 @@ import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
-from datetime import datetime, timedelta
-from email.utils import formatdate
 
 import psycopg
 import pyarrow as pa
@@ -174,25 +172,6 @@ def test_repeatable_read_lists_a_folder_once_and_shows_its_own_exports(place):
         assert connection.execute(f"SELECT n FROM '{place.url}/events' ORDER BY n").fetchall() == [(1,), (3,)]
 
 
-def test_repeatable_read_shows_no_later_change_to_a_folder_that_it_reads_late(place):
-    for name in "seen/a", "seen/b", "unseen/a":
-        place.put(f"events/{name}.csv", b"n\n1\n")
-    time.sleep(3)  # Dates have whole seconds, and may lag.
-    with place.cluster.connect() as connection:
-        count = lambda path: connection.execute(f"SELECT count(*) FROM '{place.url}/events/{path}'").fetchone()[0]  # noqa: E731
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s")
-        assert count("seen/*.csv") == 2
-        for name in "seen/c", "unseen/c":
-            place.put(f"events/{name}.csv", b"n\n1\n")
-        assert count("seen/*") == 2
-        for name in "bc":
-            place.client.delete_object(Bucket=place.bucket, Key=f"events/seen/{name}.csv")
-        for path in "unseen", "seen":
-            with pytest.raises(psycopg.errors.SerializationFailure):
-                count(path)
-            connection.execute("ROLLBACK TO s")
-
-
 def test_a_conflict_after_an_export_does_not_invite_a_retry(place):
     place.cluster.query("CREATE TABLE outbox AS SELECT 1 AS n")
     for ending in "COMMIT", "UPDATE outbox SET n = 3; COMMIT":
@@ -204,29 +183,8 @@ def test_a_conflict_after_an_export_does_not_invite_a_retry(place):
             connection.close()
 
 
-def test_repeatable_read_dates_a_new_file_by_the_stores_own_clock(place):
-    def an_hour_behind(request):
-        status, headers, body = request.forward()
-        earlier = lambda date: (datetime.fromisoformat(date[0][:-1].decode()) - timedelta(hours=1)).isoformat().encode() + b"Z"
-        body = re.sub(rb"(?<=<LastModified>)[^<Z]+Z", earlier, body)
-        return status, {"Date": formatdate(time.time() - 3600, usegmt=True)}, body
-
-    place.put("old/a.csv", b"n\n1\n")
-    time.sleep(3)  # Dates have whole seconds, and may lag.
-    place.proxy.always(lambda request: "list-type" in request.path, an_hour_behind)
-    with place.cluster.connect() as connection:
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-        assert connection.execute(f"SELECT n FROM '{place.url}/old/'").fetchall() == [(1,)]
-        time.sleep(2)
-        place.put("new/a.csv", b"n\n1\n")
-        with pytest.raises(psycopg.errors.SerializationFailure):
-            connection.execute(f"SELECT n FROM '{place.url}/new/'")
-        connection.close()
-
-
 def test_repeatable_read_sees_no_part_of_its_own_export_that_failed(place):
     place.cluster.query(f"COPY (SELECT 0 AS n) TO '{place.url}/out/first.parquet'")
-    time.sleep(3)  # Dates have whole seconds, and may lag.
     place.proxy.seen.clear()
 
     def fail_last(_):
@@ -236,7 +194,7 @@ def test_repeatable_read_sees_no_part_of_its_own_export_that_failed(place):
     place.proxy.once(is_copy_to("k=3"), fail_last)
     refuse_deletes(place)
     with place.cluster.connect() as connection:
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SAVEPOINT s")
+        connection.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM '{place.url}/out'; SAVEPOINT s")
         with pytest.raises(psycopg.Error):
             connection.execute(EXPORT.format(place.url)[:-1] + ", APPEND)")
         connection.execute("ROLLBACK TO s")

@@ -49,38 +49,45 @@ def test_a_partition_is_refused_if_its_keys_cannot_look_for_a_log(place):  # noq
     assert place.cluster.query(query.format(", plain_folder => true")) == [(1,)]
 
 
-def test_the_data_folder_of_an_iceberg_table_is_refused_if_its_keys_cannot_look_for_a_log(place):  # noqa: F811
-    place.proxy.always(lambda request: not re.search("orders(/|%2F)data", request.path), lambda _: s3_error(403, "AccessDenied"))
-    query = f"SELECT count(*) FROM read_parquet('{place.url}/orders/data'{{}})"
-    place.put("orders/data/part-0.parquet", parquet_of(n=[1]))
-    assert place.cluster.value(query.format("")) == 1
-    place.put("orders/data/00000-0-a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11.parquet", parquet_of(n=[1]))
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="plain_folder"):
-        place.cluster.query(query.format(""))
-    assert place.cluster.value(query.format(", plain_folder => true")) == 2
+def allow_only(place, folder):  # noqa: F811
+    place.proxy.always(lambda request: not re.search(folder.replace("/", "(/|%2F)"), request.path), lambda _: s3_error(403, "AccessDenied"))
 
 
-@pytest.mark.parametrize("sign", [f"{0:020}.json", "_last_checkpoint", "deletion vector", "mapped column", "Iceberg's name"])
-def test_any_folder_is_refused_if_something_within_reach_shows_a_table(place, sign):  # noqa: F811
-    key = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
-    place.proxy.always(lambda request: "list-type" in request.path and not re.search("orders(/|%2F)us", request.path), lambda _: s3_error(403, "AccessDenied"))
-    query = f"SELECT count(*) FROM '{place.url}/orders/us/*.parquet'"
+def test_a_folder_whose_parent_cannot_be_listed_needs_the_word_of_the_query_or_of_its_location(place):  # noqa: F811
     place.put("orders/us/a.parquet", parquet_of(n=[1]))
+    place.put("orders/us/_SUCCESS", b"")
+    allow_only(place, "orders/us")
+    read = lambda path, option="": place.cluster.query(f"SELECT n FROM read_parquet('{place.url}/orders/us{path}'{option})")  # noqa: E731
+    for path in "", "/", "/*.parquet":
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="plain_folder"):
+            read(path)
+        assert read(path, ", plain_folder => true") == [(1,)]
+    assert read("/a.parquet") == [(1,)]
+    place.cluster.query(f"CREATE OR REPLACE LOCATION place '{place.url}' WITH ({KEYS}, endpoint = '{place.proxy.url}', region = '{REGION}', plain_folder = true)")
+    assert read("") == [(1,)]
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="plain_folder"):
+        read("", ", plain_folder => false")
+
+
+@pytest.mark.parametrize("sign", ["deletion vector", "mapped column", "Iceberg's name", "log"])
+def test_a_folder_whose_parent_can_be_listed_is_read_until_something_shows_a_table(place, sign):  # noqa: F811
+    key = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"
+    allow_only(place, "team/orders")
+    query = f"SELECT count(*) FROM '{place.url}/team/orders/us/*.parquet'"
+    place.put("team/orders/us/a.parquet", parquet_of(n=[1]))
     assert place.cluster.value(query) == 1
     name, column = {"deletion vector": (f"us/deletion_vector_{key}.bin", "n"), "mapped column": ("us/b.parquet", f"col-{key}"),
-                    "Iceberg's name": (f"us/00000-0-{key}.parquet", "n")}.get(sign, (f"_delta_log/{sign}", "n"))
-    place.put(f"orders/{name}", parquet_of(**{column: [1]}))
+                    "Iceberg's name": (f"us/00000-0-{key}.parquet", "n"), "log": ("_delta_log/_last_checkpoint", "n")}[sign]
+    place.put(f"team/orders/{name}", parquet_of(**{column: [1]}))
     with pytest.raises(psycopg.errors.FeatureNotSupported):
         place.cluster.query(query)
 
 
-def test_a_folder_that_may_be_a_random_prefix_of_delta_lake_needs_sparks_marker_or_the_users_word(place):  # noqa: F811
-    place.proxy.always(lambda request: not re.search("orders(/|%2F)(Xq|us|north)", request.path), lambda _: s3_error(403, "AccessDenied"))
-    for folder in "Xq", "us", "north":
-        place.put(f"orders/{folder}/part-00000-a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11-c000.snappy.parquet", parquet_of(n=[1]))
-    place.put("orders/us/_SUCCESS", b"")
-    query = f"SELECT n FROM read_parquet('{place.url}/orders/{{}}'{{}})"
-    with pytest.raises(psycopg.errors.FeatureNotSupported, match="plain_folder"):
-        place.cluster.query(query.format("Xq", ""))
-    for folder, option in ("Xq", ", plain_folder => true"), ("us", ""), ("north", ""):
-        assert place.cluster.query(query.format(folder, option)) == [(1,)]
+def test_a_users_local_location_inside_a_closed_one_needs_no_option(start_cluster, tmp_path):
+    cluster = start_cluster(workers=1)
+    folder = write(tmp_path / "open/a.parquet", {"n": [1]}).parent
+    cluster.query(f"CREATE LOCATION closed '{tmp_path}' WITH (administrators_only = true)")
+    cluster.query(f"CREATE LOCATION open '{folder}'")
+    cluster.query("CREATE USER ann PASSWORD 'a-long-password'")
+    with cluster.connect("ann", "a-long-password") as connection:
+        assert connection.execute(f"SELECT n FROM '{folder}'").fetchall() == [(1,)]

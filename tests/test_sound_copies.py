@@ -107,6 +107,33 @@ def passed_over(cluster):
     return sum(node.log().count("was read from another copy") for node in cluster.nodes)
 
 
+def test_a_copy_with_late_checksums_is_not_served_while_its_twin_is_away(start_cluster):
+    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
+    start_with_a_flipped_bit_and_no_checksums(cluster, cluster.stores[0])
+    wait_until(lambda: is_ready(cluster), "both stores to be in use")
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '3s'")
+        exclude(cluster, cluster.stores[1].kill)
+        with pytest.raises((psycopg.errors.QueryCanceled, psycopg.errors.IoError)):
+            connection.execute(READ)
+    cluster.restore()
+    wait_until(lambda: is_ready(cluster), "the second store to catch up")
+    assert cluster.query(READ) == ROWS
+
+
+def test_copies_with_late_checksums_that_have_been_compared_are_served_alone(start_cluster):
+    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
+    for store in cluster.stores:
+        [file] = data_files(store)
+        os.removexattr(file, ATTRIBUTE)
+    assert restart(cluster).query(READ) == ROWS
+    cluster.stores[0].restart()
+    restart(cluster)
+    wait_until(lambda: is_ready(cluster), "both stores to be in use")
+    exclude(cluster, cluster.stores[1].kill)
+    assert cluster.query(READ) == ROWS
+
+
 def test_two_copies_that_differ_and_have_both_lost_their_checksums_give_an_error(start_cluster):
     cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
     [damaged], [sound] = map(data_files, cluster.stores)

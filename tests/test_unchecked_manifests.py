@@ -5,8 +5,9 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+from lake.files import catalog_of
 from pyiceberg.catalog.sql import SqlCatalog
-from pyiceberg.manifest import DataFileContent, FileFormat, ManifestContent, read_manifest_list, write_manifest_list
+from pyiceberg.manifest import DataFileContent, FileFormat, ManifestContent, ManifestListWriter, read_manifest_list, write_manifest_list
 from pyiceberg.typedef import Record
 from test_iceberg import commit_deletes, write_parquet
 
@@ -56,6 +57,27 @@ def test_a_false_summary_of_partitions_hides_no_manifest(start_cluster, tmp_path
     for _ in "their list", "ours":
         assert cluster.query("SELECT n FROM t WHERE k = 1 ORDER BY n") == [(2,), (4,)]
         cluster.query("INSERT INTO t VALUES (2, 6)")
+
+
+def test_a_false_summary_of_our_own_manifest_is_neither_believed_nor_inherited(start_cluster, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (k bigint, n bigint) PARTITION BY (k)")
+    cluster.query("INSERT INTO t VALUES (1, 1)")
+    add_manifests = ManifestListWriter.add_manifests
+
+    def falsify(writer, manifests):
+        for manifest in manifests:
+            [summary] = manifest.partitions
+            summary[2] = summary[3] = struct.pack("<q", 9)
+        return add_manifests(writer, manifests)
+
+    monkeypatch.setattr(ManifestListWriter, "add_manifests", falsify)
+    catalog_of(cluster).load_table("public.t").append(pa.table({"k": [9], "n": [2]}))
+    for _ in "their list", "ours":
+        assert cluster.query("SELECT n FROM t WHERE k = 1") == [(1,)]
+        cluster.query("INSERT INTO t VALUES (2, 3)")
+    assert catalog_of(cluster).load_table("public.t").scan("k = 1").to_arrow()["n"].to_pylist() == [1]
 
 
 @pytest.mark.parametrize("stated_range", [lambda paths: paths[:1] * 2, lambda _: "ab"], ids=["one file", "no file"])

@@ -1,31 +1,15 @@
 """Known issues of other parties' catalogs and buckets."""
 import threading
-from contextlib import suppress
 
-import psycopg
 import pytest
-from harness import wait_until
 from lake.parties import admits_doubt, error_of, kill_coordinator
-from lake.proxy import is_commit, s3_error
+from lake.proxy import is_commit
 from lake.spark import attach_crossdock
 from test_attached_faults import wait_for_cleaning
 from test_clocks import with_a_table_dated_tomorrow
-from test_exports import EXPORT, is_copy_to, place  # noqa: F401
+from test_exports import place  # noqa: F401
 from test_large_folders import FILES_A_DAY, Bucket
 from test_spark import spark  # noqa: F401
-
-
-@pytest.mark.xfail(strict=True, reason="REPEATABLE READ cannot tell that an object on S3 was deleted from a folder that the coordinator has never listed")
-def test_repeatable_read_notices_a_file_that_was_deleted_after_the_first_statement(place):
-    for name in "ab":
-        place.put(f"events/{name}.csv", b"n\n1\n")
-    place.put("younger/a.csv", b"n\n1\n")
-    later_read = f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; SELECT count(*) FROM '{place.url}/younger'; COMMIT"
-    wait_until(lambda: error_of(place.cluster, later_read) is None, "the files' dates to prove them earlier than a new transaction")
-    with place.cluster.connect() as connection, suppress(psycopg.errors.SerializationFailure):
-        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-        place.client.delete_object(Bucket=place.bucket, Key="events/b.csv")
-        assert connection.execute(f"SELECT count(*) FROM '{place.url}/events'").fetchall() == [(2,)]
 
 
 @pytest.mark.xfail(strict=True, reason="a commit to another catalog that stays in doubt leaves its files, even if it did not land")
@@ -54,20 +38,6 @@ def test_an_insert_during_which_the_store_and_the_coordinator_stop_leaves_no_fil
     lake.cluster.restore()
     wait_for_cleaning(lake)
     assert sum(key.endswith(".parquet") and "/later" not in key for key in lake.warehouse.keys()) == 1
-
-
-@pytest.mark.xfail(strict=True, reason="other programs can see a part of an export, even of one that then fails")
-def test_other_programs_never_see_a_part_of_an_export(place):
-    seen = []
-
-    def look_and_fail(_):
-        wait_until(lambda: sum("out/k" in path and status == 200 for _, path, status in place.proxy.seen) == 3, "the other copies")
-        seen.extend(place.visible())
-        return s3_error(400, "InvalidRequest")
-
-    place.proxy.once(is_copy_to("k=3"), look_and_fail)
-    assert error_of(place.cluster, EXPORT.format(place.url))
-    assert not seen
 
 
 @pytest.mark.xfail(strict=True, reason="Spark wants a log of snapshots, and takes none that has a date in the future")

@@ -3,19 +3,7 @@ import pytest
 from harness import wait_until
 from harness.cluster import preloading
 from test_commit_dates import cluster_that_loses_the_second_store, has_marker, leave_in_the_middle_of_a_commit
-from test_sound_copies import READ, ROWS, start_with_a_flipped_bit_and_no_checksums, with_a_foreign_file
-from test_store_upkeep import NO_CACHE, comes_true, data_files, is_ready, rows_or_error, serves_or_exits, stop, with_small_files
-
-
-@pytest.mark.xfail(reason="journal/bugs/store-serves-damaged-bytes.md")
-def test_a_file_that_got_its_checksums_with_a_flipped_bit_can_be_copied_again(start_cluster, monkeypatch):
-    monkeypatch.setenv("no_proxy", "*")
-    cluster = with_a_foreign_file(start_cluster(workers=1, worker_options=NO_CACHE))
-    [file] = data_files(cluster.stores[0])
-    sound = file.read_bytes()
-    start_with_a_flipped_bit_and_no_checksums(cluster, cluster.stores[0])
-    file.write_bytes(sound)
-    assert rows_or_error(cluster, READ) == ROWS
+from test_store_upkeep import comes_true, data_files, is_ready, rows_or_error, serves_or_exits, stop, with_small_files
 
 
 BAD_FOLDERS = r"""

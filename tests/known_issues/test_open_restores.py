@@ -2,8 +2,7 @@
 
 import pytest
 from test_bucket_restores import download, steps_two_and_three, upload
-from test_sound_copies import READ, ROWS, start_with_a_flipped_bit_and_no_checksums, with_a_foreign_file
-from test_store_upkeep import NO_CACHE, Service, comes_true, rows_or_error, stop
+from test_store_upkeep import Service, comes_true, stop
 
 
 def is_open(bug):
@@ -21,13 +20,3 @@ def test_h3d_a_table_that_was_made_after_the_backup_leaves_no_files(start_cluste
     upload(service, bucket, backup)
     steps_two_and_three(cluster)
     assert comes_true(lambda: not service.keys(bucket, "c/tables/"), 5)
-
-
-@is_open("t7e")
-def test_t7e_a_copy_with_late_checksums_gives_no_wrong_answer_while_the_other_store_is_away(start_cluster, monkeypatch):
-    monkeypatch.setenv("no_proxy", "*")
-    cluster = with_a_foreign_file(start_cluster(workers=1, stores=2, worker_options=NO_CACHE))
-    start_with_a_flipped_bit_and_no_checksums(cluster, cluster.stores[0])
-    cluster.stores[1].kill()
-    found = rows_or_error(cluster, READ)
-    assert isinstance(found, str) or found == ROWS

@@ -210,7 +210,6 @@ struct Shared {
     /// See [`Catalog::leave_statements_to_successor`].
     is_closing: std::sync::atomic::AtomicBool,
     crowded_out: late_files::CrowdedOut,
-    sightings: sources::sightings::Sightings,
     stagings: sources::staging::Stagings,
     rewrites: locks::TableLocks,
     /// By attached namespace. Drops and renames share the lock, and a listing that they keep outdating takes it alone.
@@ -262,7 +261,6 @@ impl Catalog {
             deleted_files: Default::default(),
             appends: Default::default(),
             claims: Default::default(),
-            sightings: Default::default(),
             stagings: Default::default(),
             rewrites: locks::TableLocks::default(),
             renames: locks::TableLocks::default(),

@@ -105,7 +105,16 @@ pub(crate) fn earlier_state_is_gone() -> Error {
 
 /// Keeps the relations that `listing` looks at out of the current statement's read set. The statement reads none of their rows.
 pub async fn outside_read_set<T>(listing: impl Future<Output = T>) -> T {
-    Arc::new(StatementScope::default()).run(listing).await
+    LISTING.scope((), Arc::new(StatementScope::default()).run(listing)).await
+}
+
+tokio::task_local! {
+    static LISTING: ();
+}
+
+/// Whether this runs within [`outside_read_set`].
+pub(crate) fn is_listing() -> bool {
+    LISTING.try_with(|()| ()).is_ok()
 }
 
 impl ReadSet {

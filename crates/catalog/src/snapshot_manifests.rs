@@ -352,6 +352,7 @@ pub(crate) fn is_named_by_us(url: &str) -> bool {
 
 /// Whether the snapshot's manifest list has a name such as Crossdock gives in the cluster's own tables.
 pub(crate) fn has_own_list(snapshot: &Snapshot) -> bool {
-    let id = snapshot.manifest_list().rsplit_once("/snapshot-").and_then(|(_, name)| name.strip_suffix(".avro"));
+    let id =
+        snapshot.manifest_list().rsplit_once("/snapshot-").and_then(|(_, name)| name.strip_suffix(".avro"));
     id.is_some_and(|id| id.parse::<i64>().is_ok())
 }

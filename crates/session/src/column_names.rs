@@ -127,7 +127,17 @@ pub(crate) fn former_columns(catalog: &Transaction, name: &TableRef) -> Result<V
 
 /// Call this before the tables called `names` are dropped or renamed. They must be in one schema.
 pub async fn keep_column_histories(catalog: &mut Transaction, names: &[TableRef]) -> Result<()> {
-    let pins: Vec<_> = names.iter().map(|name| catalog.pin_anywhere(name, true, None)).collect();
+    let reader = &*catalog;
+    let describe = |name| async move {
+        let pin = reader.pin_anywhere(name, true, None);
+        // `REPEATABLE READ` may drop an attached table whose rows it may not read.
+        if name.origin == Origin::Cluster {
+            pin.await
+        } else {
+            crossdock_catalog::outside_read_set(pin).await
+        }
+    };
+    let pins: Vec<_> = names.iter().map(describe).collect();
     let tables: Vec<_> = stream::iter(pins).buffered(CONCURRENT_PINS).collect().await;
     let mut added = Vec::new();
     for (name, table) in names.iter().zip(tables) {

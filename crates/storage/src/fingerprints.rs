@@ -116,5 +116,7 @@ impl Storage {
 fn uncompared(path: &str) -> Error {
     ErrorKind::StoreUnavailable
         .with(format!("{path} had lost its checksums, and the store with its other copy is away"))
-        .with_hint("Start that store again, so that the two can be compared. If its disk is lost, start it empty.")
+        .with_hint(
+            "Start that store again, so that the two can be compared. If its disk is lost, start it empty.",
+        )
 }

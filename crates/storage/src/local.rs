@@ -43,64 +43,25 @@ pub(crate) fn is_within(path: &str, grant: &Grant) -> bool {
 /// Each comes with whether it is such a link.
 pub(crate) fn unreadable_files(folder: PathBuf, is_deep: bool) -> Vec<(PathBuf, bool)> {
     let mut found = Vec::new();
-    walk(
-        folder,
-        |_, _| is_deep,
-        |path, is_folder| {
-            let is_misnamed =
-                path.file_name().is_some_and(|name| has_unreadable_name(&name.to_string_lossy()));
-            let is_dangling = path.is_symlink() && !path.exists();
-            if !is_folder && (is_misnamed || is_dangling) {
-                found.push((path.to_owned(), is_dangling));
-            }
-        },
-    );
-    found
-}
-
-/// The URLs of what has changed in a part of the file system.
-#[derive(Default)]
-pub struct Changes {
-    pub files: HashSet<String>,
-    /// A folder changes when it gains or loses an entry.
-    pub folders: Vec<String>,
-}
-
-/// Goes by the time of the last change, which cannot be set. `start` is a file or a folder.
-pub(crate) fn changes_after(start: PathBuf, enters: impl Fn(usize, &str) -> bool, date_ms: i64) -> Changes {
-    let mut changes = Changes::default();
-    walk(start, enters, |path, _| {
-        let Ok(found) = std::fs::metadata(path) else { return };
-        if found.ctime() * 1000 + found.ctime_nsec() / 1_000_000 > date_ms {
-            let url = format!("{BUCKET}{}", path.display());
-            if found.is_dir() { changes.folders.push(url) } else { _ = changes.files.insert(url) }
-        }
-    });
-    changes
-}
-
-/// Calls `visit` for `start` and its files, and likewise for each folder below whose depth and name `enters` accepts.
-/// The second argument of `visit` is true for `start` and for folders.
-fn walk(start: PathBuf, enters: impl Fn(usize, &str) -> bool, mut visit: impl FnMut(&FilePath, bool)) {
-    let mut folders = vec![(start, 0)];
+    let mut folders = vec![folder];
     let mut seen = HashSet::new();
-    while let Some((folder, depth)) = folders.pop() {
+    while let Some(folder) = folders.pop() {
         // Symbolic links may form a loop.
         if !seen.insert(without_links(&folder)) {
             continue;
         }
-        visit(&folder, true);
         for entry in std::fs::read_dir(folder).into_iter().flatten().flatten() {
-            let is_folder = entry
-                .file_type()
-                .is_ok_and(|kind| kind.is_dir() || kind.is_symlink() && entry.path().is_dir());
-            if !is_folder {
-                visit(&entry.path(), false);
-            } else if enters(depth, &entry.file_name().to_string_lossy()) {
-                folders.push((entry.path(), depth + 1));
+            let (path, kind) = (entry.path(), entry.file_type());
+            let is_link = kind.as_ref().is_ok_and(|kind| kind.is_symlink());
+            let is_dangling = is_link && !path.exists();
+            if kind.is_ok_and(|kind| kind.is_dir()) || is_link && path.is_dir() {
+                folders.extend(is_deep.then_some(path));
+            } else if is_dangling || has_unreadable_name(&entry.file_name().to_string_lossy()) {
+                found.push((path, is_dangling));
             }
         }
     }
+    found
 }
 
 fn has_unreadable_name(name: &str) -> bool {

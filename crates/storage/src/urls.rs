@@ -187,17 +187,6 @@ impl Storage {
         Ok(files.collect())
     }
 
-    /// What has changed after `date_ms` at `url`, or in the folders below whose depth and name `enters` accepts.
-    /// `None` unless it is local.
-    pub async fn local_changes(
-        &self,
-        url: &str,
-        enters: impl Fn(usize, &str) -> bool + Send + 'static,
-        date_ms: i64,
-    ) -> Result<Option<local::Changes>> {
-        self.search_locally(url, move |start| local::changes_after(start, enters, date_ms)).await
-    }
-
     async fn search_locally<T: Send + 'static>(
         &self,
         url: &str,

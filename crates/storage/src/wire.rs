@@ -141,9 +141,15 @@ pub type Admission = Result<Seal, Error>;
 #[derive(Serialize, Deserialize)]
 pub enum BulkRequest {
     Read(Vec<(String, Range<u64>)>),
-    Write { path: String, bytes: u64 },
+    Write {
+        path: String,
+        bytes: u64,
+    },
     /// Another store's copy of the file has the fingerprint `hash`. If this one's has too, its checksums are no longer late.
-    Confirm { path: String, hash: String },
+    Confirm {
+        path: String,
+        hash: String,
+    },
 }
 
 pub type Verdict = Result<(), Error>;

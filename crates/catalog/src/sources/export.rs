@@ -218,12 +218,6 @@ impl<'a> Exports<'a> {
         }
     }
 
-    /// Whether the file is of an export that had lately been completed.
-    pub fn is_complete(&self, file: &ListedFile) -> bool {
-        let record = author_of(&file.id.url).and_then(|id| self.before.leftovers.get(&id));
-        record.is_some_and(|record| record.destination.is_none())
-    }
-
     /// Of an export that was not complete when the listing began, the listing may have found only a part.
     pub fn is_unfinished(&self, file: &ListedFile) -> bool {
         author_of(&file.id.url).is_some_and(|id| match self.before.leftovers.get(&id) {

@@ -14,7 +14,6 @@ pub(crate) mod job_traces;
 pub(crate) mod pins;
 mod publication;
 pub(crate) mod rest;
-pub(crate) mod sightings;
 pub(crate) mod staging;
 pub(crate) mod write_traces;
 

@@ -1,50 +1,38 @@
 //! What one snapshot has read outside the cluster.
 //!
 //! The root cannot say what an attached table or a folder was when the snapshot was taken. So each is
-//! remembered as it was first read, and is the same for as long as the snapshot lasts. If that first read comes in
-//! a later statement, the dates of commits and of files tell what has changed since. See [`Past`].
+//! remembered as the snapshot's first statement read it, and is the same for as long as the snapshot lasts. A later
+//! statement is refused any other, since nothing shows what it was then. `journal/unproven-input.md` has the reasons.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
 
 use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, FileSet, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
-use crossdock_storage::clock::Reading;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde_json::Value;
 
 use super::connections::Connections;
 use super::folder::{Folder, Listings, Survey};
-use crate::history::{milliseconds_of, now_ms};
 use crate::manifest::{File, Manifest};
-use crate::names::changed_meanwhile;
-use crate::read_set::{AttachedVersion, earlier_state_is_gone};
+use crate::names::{changed_meanwhile, quoted};
+use crate::read_set::{AttachedVersion, earlier_state_is_gone, is_listing};
 use crate::root::Root;
 use crate::{AttachedWrite, Table, Transaction};
 
 /// Each may hold the listing of a folder.
 const MAX_PINS: usize = 2000;
-/// How far the `Date` of an answer may be behind its sender's clock, having been cut to seconds and delayed.
-const LONGEST_DATE_LAG_MS: i64 = 5000;
-/// Linux dates a change to a file by a clock that moves only once in this time.
-const FILE_SYSTEM_TICK_MS: i64 = 10;
-/// S3 cuts the date of an object to whole seconds.
-pub(super) const OBJECT_DATE_PRECISION_MS: i64 = 1000;
 
 pub(crate) struct Pins {
     tables: Mutex<HashMap<TableRef, Pin>>,
-    moment: Moment,
     /// The URLs of the files that the transaction itself has exported.
     own_files: Mutex<Arc<HashSet<String>>>,
-    /// The names that the transaction itself has given to attached tables, or taken from them.
-    own_names: Mutex<HashSet<TableRef>>,
     /// Set once the statement that took the snapshot has ended.
-    is_reused: AtomicBool,
+    is_reused: Arc<AtomicBool>,
     /// These are forgotten whenever the transaction itself writes outside the cluster.
     observations: Mutex<Option<Arc<Observations>>>,
 }
@@ -54,77 +42,43 @@ pub(crate) struct Observations {
     /// Says which exports are complete.
     pub root: Arc<Root>,
     pub listings: Listings,
-    /// Of attached tables, by their names without a version.
+    /// Of the attached tables that the first statement named, by their names without a version.
     metadata: Mutex<HashMap<TableRef, LocatedMetadata>>,
+    /// Shared with [`Pins::is_reused`].
+    is_reused: Arc<AtomicBool>,
 }
 
 /// A table's metadata, and the URL of its file if the catalog gave one.
 type LocatedMetadata = (Value, Option<String>);
 
 impl Observations {
-    fn new(root: Arc<Root>) -> Arc<Self> {
-        Arc::new(Self { root, listings: Listings::default(), metadata: Mutex::default() })
+    fn new(root: Arc<Root>, is_reused: Arc<AtomicBool>) -> Arc<Self> {
+        Arc::new(Self { root, listings: Listings::default(), metadata: Mutex::default(), is_reused })
     }
 
     pub(super) fn first_metadata(&self, name: &TableRef, found: LocatedMetadata) -> LocatedMetadata {
-        self.metadata.lock().entry(TableRef { version: None, ..name.clone() }).or_insert(found).clone()
-    }
-}
-
-/// When a snapshot was taken.
-#[derive(Clone, Copy)]
-pub(crate) struct Moment {
-    /// By this machine's clock, which may be wrong.
-    date_ms: i64,
-    pub instant: Instant,
-}
-
-impl Moment {
-    /// Its date by another machine's `clock`, or up to a second less.
-    pub fn earliest_by(self, clock: Option<Reading>) -> i64 {
-        clock.map_or(self.date_ms, |clock| milliseconds_of(clock.at(self.instant)))
-    }
-
-    /// The same, but our own clock is more precise, and is used if the two agree.
-    pub fn by(self, clock: Option<Reading>) -> i64 {
-        let earliest_ms = self.earliest_by(clock);
-        let agrees = (earliest_ms..earliest_ms + LONGEST_DATE_LAG_MS).contains(&self.date_ms);
-        if agrees { self.date_ms } else { earliest_ms }
-    }
-
-    /// No later change to a local file has a date before this.
-    pub fn by_file_system(self) -> i64 {
-        self.date_ms - FILE_SYSTEM_TICK_MS
-    }
-
-    /// Whether an object that a store has dated `stored_ms` by its `clock` was surely there before this moment. A date
-    /// in the same second proves nothing, unless this cluster `has_written_it_before`.
-    pub fn is_after(self, stored_ms: i64, clock: Option<Reading>, has_written_it_before: bool) -> bool {
-        if has_written_it_before {
-            return stored_ms <= self.by(clock);
+        match self.metadata.lock().entry(TableRef { version: None, ..name.clone() }) {
+            Entry::Vacant(_) if self.is_reused.load(Ordering::Relaxed) => found,
+            entry => entry.or_insert(found).clone(),
         }
-        stored_ms <= self.earliest_by(clock) - OBJECT_DATE_PRECISION_MS
     }
 }
 
-/// A snapshot that an earlier statement took.
-pub(super) struct Past {
-    pub moment: Moment,
-    pub root: Arc<Root>,
+/// The files of a folder to which the transaction has exported since it listed it.
+pub(super) struct Relisting {
+    pub listed: Vec<FileId>,
+    /// The URLs of all the files that it has exported, to any place.
     pub own_files: Arc<HashSet<String>>,
-    /// The files of the folder that is being pinned, if the snapshot has listed it before.
-    pub listed: Option<Vec<FileId>>,
 }
 
 impl Pins {
     pub fn new(root: Arc<Root>) -> Self {
+        let is_reused = Arc::<AtomicBool>::default();
         Self {
             tables: Mutex::default(),
-            moment: Moment { date_ms: now_ms(), instant: Instant::now() },
-            is_reused: AtomicBool::new(false),
-            observations: Mutex::new(Some(Observations::new(root))),
+            is_reused: is_reused.clone(),
+            observations: Mutex::new(Some(Observations::new(root, is_reused))),
             own_files: Mutex::default(),
-            own_names: Mutex::default(),
         }
     }
 
@@ -138,9 +92,20 @@ impl Pins {
 pub(super) fn changed_since_snapshot(what: impl std::fmt::Display) -> Error {
     let message =
         format!("could not serialize access: {what} has changed since the transaction's first query");
-    ErrorKind::Conflict
-        .with(message)
-        .with_hint("Run the transaction again, and read this in its first query.")
+    ErrorKind::Conflict.with(message)
+}
+
+/// It is no `Conflict`, because running the same transaction again would not help.
+fn not_in_first_query(name: &TableRef) -> Error {
+    let what = match &name.origin {
+        Origin::Files(set) => set.patterns.join(", "),
+        _ => format!("table {}", quoted(name)),
+    };
+    let message = format!("REPEATABLE READ cannot read {what}, since the transaction's first query did not");
+    ErrorKind::Unsupported.with(message).with_hint(
+        "Name every folder and attached table in the first query, with the same URL and options, as in \
+         SELECT FROM a, b LIMIT 0. Or use READ COMMITTED.",
+    )
 }
 
 #[derive(Clone)]
@@ -154,9 +119,8 @@ enum Pin {
     /// The transaction itself has created, altered or renamed an attached table, which had this Iceberg snapshot then.
     /// It is read with its present columns, and must still have that snapshot.
     Defined(Option<i64>),
-    /// The transaction's own insert has made this Iceberg snapshot from the one that it should see. Unless the
-    /// table `was_read` before, only the dates of other writers say so.
-    Written { snapshot_id: i64, was_read: bool },
+    /// The transaction's own insert has made this Iceberg snapshot from the one that it should see.
+    Written(i64),
     /// The statement goes on after a failure, and had read this version of an attached table.
     Earlier(AttachedVersion),
     /// Its insert came after another writer's commit. No version has its own rows and lacks the other's.
@@ -171,7 +135,7 @@ impl Pin {
         match self {
             Self::Read { table, .. } => Some(table.version.snapshot_id),
             Self::Defined(snapshot) => Some(*snapshot),
-            Self::Written { snapshot_id, .. } => Some(Some(*snapshot_id)),
+            Self::Written(snapshot_id) => Some(Some(*snapshot_id)),
             Self::Earlier(version) => Some(version.snapshot_id),
             Self::Overtaken | Self::Exported(_) => None,
         }
@@ -190,7 +154,8 @@ impl Transaction {
     }
 
     pub(super) fn observations(&self) -> Arc<Observations> {
-        let fresh = || Observations::new(self.catalog.shared.ledger.root());
+        let is_reused = || self.pins.as_ref().map(|pins| pins.is_reused.clone()).unwrap_or_default();
+        let fresh = || Observations::new(self.catalog.shared.ledger.root(), is_reused());
         self.pins
             .as_ref()
             .map_or_else(fresh, |pins| pins.observations.lock().get_or_insert_with(fresh).clone())
@@ -208,6 +173,9 @@ impl Transaction {
         sets: &[Arc<FileSet>],
         is_administrator: bool,
     ) -> Result<(), (usize, Error)> {
+        if self.reused_pins().is_some() {
+            return Ok(());
+        }
         let folders: Vec<_> =
             sets.iter().map(|set| Folder::new(&self.catalog, set.clone(), is_administrator, None)).collect();
         Folder::list_together(&folders, &self.observations().listings).await
@@ -223,21 +191,23 @@ impl Transaction {
         Survey::begin(Folder::new(&self.catalog, set, is_administrator, time_zone), self.observations()).await
     }
 
-    fn past_of_folder(&self, name: &TableRef) -> Option<Past> {
+    fn relisting_of(&self, name: &TableRef) -> Option<Relisting> {
         let pins = self.reused_pins()?;
+        let Some(Pin::Exported(table)) = pins.tables.lock().get(name).cloned() else { return None };
         let id_of = |file: &File| {
             Some(FileId { url: file.url.clone(), bytes: file.bytes, version: file.version.clone()? })
         };
-        let listed = match pins.tables.lock().get(name) {
-            Some(Pin::Exported(table)) => Some(listed_files(table).filter_map(id_of).collect()),
-            _ => None,
-        };
-        Some(Past {
-            moment: pins.moment,
-            root: self.root(),
-            own_files: pins.own_files.lock().clone(),
-            listed,
-        })
+        let listed = listed_files(&table).filter_map(id_of).collect();
+        Some(Relisting { listed, own_files: pins.own_files.lock().clone() })
+    }
+
+    /// Whether an earlier statement took the snapshot, and left nothing that shows what `name` meant then. The metadata of
+    /// an attached table shows all its versions.
+    fn is_named_too_late(&self, name: &TableRef) -> bool {
+        let Some(pins) = self.reused_pins().filter(|_| name.origin != Origin::Cluster) else { return false };
+        let table = TableRef { version: None, ..name.clone() };
+        let is_pinned = pins.tables.lock().contains_key(name);
+        !is_pinned && !self.observations().metadata.lock().contains_key(&table)
     }
 
     /// One version of a table, wherever it is defined. Some locations are for administrators only. `time_zone` is the
@@ -256,6 +226,14 @@ impl Transaction {
         let Some(name) = &self.committed_name(name) else {
             return OptionFuture::from(pending.map(|open| Box::pin(open.preview()))).await.transpose();
         };
+        if self.is_named_too_late(name) {
+            if !is_listing() {
+                return Err(not_in_first_query(name));
+            }
+            // A listing shows only the columns. It takes those of the present, and leaves no pin for a query to find.
+            let apart = self.apart();
+            return Box::pin(apart.pin_once(name, is_administrator, time_zone)).await;
+        }
         let table = self.pin_once(name, is_administrator, time_zone).await?;
         if let Some(open) = pending {
             open.check_began_from(table.as_deref())?;
@@ -278,13 +256,11 @@ impl Transaction {
     ) -> Result<Option<Arc<Table>>> {
         let connections = self.catalog.connections();
         let known = self.pins.as_ref().and_then(|pins| pins.tables.lock().get(name).cloned());
-        let is_first_read = matches!(known, None | Some(Pin::Written { was_read: false, .. }));
-        let moment = self.reused_pins().filter(|_| is_first_read).map(|pins| pins.moment);
         let expected = if let Some(Pin::Defined(snapshot)) = known { Some(snapshot) } else { None };
         let earlier = if let Some(Pin::Earlier(version)) = known { Some(version) } else { None };
         let version = match known {
             None | Some(Pin::Defined(_) | Pin::Earlier(_) | Pin::Exported(_)) => name.version.clone(),
-            Some(Pin::Written { snapshot_id, .. }) => Some(AsOf::Number(snapshot_id)),
+            Some(Pin::Written(snapshot_id)) => Some(AsOf::Number(snapshot_id)),
             // A table holds the credentials that it was read with, which must not outlast their location.
             Some(Pin::Read { table, connections: then, is_administrator: was, time_zone: zone })
                 if Arc::ptr_eq(&then, &connections)
@@ -299,17 +275,14 @@ impl Transaction {
         let table = match &name.origin {
             Origin::Cluster => return self.pin(name).await,
             Origin::Catalog(catalog) => {
-                let table = self
-                    .catalog
+                self.catalog
                     .attached(catalog)?
-                    .pin(&TableRef { version, ..name.clone() }, moment, earlier, &observations)
-                    .await?;
-                self.check_had_name_at(moment, name, table.as_deref())?;
-                table
+                    .pin(&TableRef { version, ..name.clone() }, earlier, &observations)
+                    .await?
             }
             Origin::Files(set) => {
                 let folder = Folder::new(&self.catalog, set.clone(), is_administrator, time_zone.clone());
-                Some(folder.pin(self.past_of_folder(name), &observations).await?)
+                Some(folder.pin(self.relisting_of(name), &observations).await?)
             }
         };
         if earlier.is_some() && earlier != table.as_ref().map(|table| AttachedVersion::of(&table.version)) {
@@ -331,24 +304,6 @@ impl Transaction {
             pins.insert(name.clone(), Pin::Read { table, connections, is_administrator, time_zone });
         }
         Ok(table)
-    }
-
-    /// Fails if `table` may have got its `name` after `moment`. A rename leaves no date.
-    fn check_had_name_at(
-        &self,
-        moment: Option<Moment>,
-        name: &TableRef,
-        table: Option<&Table>,
-    ) -> Result<()> {
-        let name = TableRef { version: None, ..name.clone() };
-        let holder = table.map(|table| table.uuid().to_string()).unwrap_or_default();
-        let noticed =
-            self.catalog.shared.sightings.see(&format!("{name:?}"), [(holder.as_str(), None)].into_iter(), 0);
-        let is_own = self.pins.as_ref().is_some_and(|pins| pins.own_names.lock().contains(&name));
-        if !is_own && moment.is_some_and(|moment| noticed > Some(moment.instant)) {
-            return Err(changed_since_snapshot(format_args!("table {name}")));
-        }
-        Ok(())
     }
 
     /// Makes this snapshot read an attached table as it was at `version`.
@@ -409,14 +364,11 @@ impl Transaction {
         self.follow_own_write(name, write, snapshot);
         let Some(pins) = self.pins_after_write() else { return };
         let mut tables = pins.tables.lock();
-        let was_read = !matches!(tables.get(name), None | Some(Pin::Written { was_read: false, .. }));
-        let follows = match tables.get(name) {
-            Some(pin) => pin.snapshot().is_some_and(|pinned| write.follows(pinned)),
-            None => write.follows_version_at(self.reused_pins().map(|pins| pins.moment)),
-        };
+        let Some(pinned) = tables.get(name).map(Pin::snapshot) else { return };
+        let follows = pinned.is_some_and(|pinned| write.follows(pinned));
         let pin = match snapshot {
             _ if !follows => Pin::Overtaken,
-            Some(snapshot_id) if write.adds_snapshot() => Pin::Written { snapshot_id, was_read },
+            Some(snapshot_id) if write.adds_snapshot() => Pin::Written(snapshot_id),
             _ => Pin::Defined(snapshot),
         };
         tables.insert(name.clone(), pin);
@@ -446,7 +398,6 @@ impl Transaction {
         let is_other = |other: &TableRef| TableRef { version: None, ..other.clone() } != *name;
         self.reads.lock().attached.remove(name);
         let Some(pins) = self.pins_after_write() else { return };
-        pins.own_names.lock().insert(name.clone());
         pins.tables.lock().retain(|other, _| is_other(other));
     }
 

@@ -128,7 +128,9 @@ impl OpenObject {
 
     /// Records that another store's copy has the fingerprint `hash`, if this one's late checksums have it too.
     pub fn confirm_checksums(self, hash: &str) -> Outcome<()> {
-        if let Some(mut checksums) = self.checksums.filter(|own| own.is_late && own.fingerprint().hash == hash) {
+        if let Some(mut checksums) =
+            self.checksums.filter(|own| own.is_late && own.fingerprint().hash == hash)
+        {
             checksums.is_late = false;
             checksums.attach_to(&self.file)?;
         }

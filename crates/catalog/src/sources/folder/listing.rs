@@ -196,7 +196,7 @@ pub(super) async fn file_named(
 }
 
 /// Tells whether `pattern` looks into a folder below its fixed part, given the folder's depth there and its name.
-pub(super) fn reach_of(pattern: &str) -> Result<impl Fn(usize, &str) -> bool + Send + 'static> {
+fn reach_of(pattern: &str) -> Result<impl Fn(usize, &str) -> bool + Send + 'static> {
     let wanted = pattern.get(fixed_part(pattern).len() + 1..).unwrap_or("**");
     let is_deep = wanted.contains("**");
     let levels = wanted.split('/').take_while(|name| !name.contains("**"));

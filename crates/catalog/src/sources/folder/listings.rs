@@ -6,18 +6,10 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
 
 use crossdock_protocol::{Error, ErrorKind, FileVersion, Result};
 use crossdock_storage::{ListedFile, Listing as Found, PAGE_NAMES, Storage};
 use parking_lot::Mutex;
-
-use super::is_hidden;
-use crate::foreign_snapshots::is_in;
-use crate::history::milliseconds_of;
-use crate::sources::export::author_of;
-use crate::sources::pins::OBJECT_DATE_PRECISION_MS;
-use crate::sources::sightings::Sightings;
 
 /// Each query lists them anew, and holds the list. A larger table should be an Iceberg table.
 pub(super) const MAX_FILES: usize = 500_000;
@@ -51,12 +43,6 @@ struct Known {
     of_one_level: HashMap<String, Arc<Listing>>,
     single_files: HashMap<String, Option<ListedFile>>,
     held_names: usize,
-    /// Those that [`Listings::compare`] has not had yet, each with the time at which it was begun.
-    fresh: Vec<(String, Depth, Arc<Listing>, Instant)>,
-    /// Likewise, the files that were found by their full names.
-    fresh_files: Vec<String>,
-    /// The folders whose listings may show a change from after the snapshot.
-    changed: Vec<String>,
 }
 
 impl Listings {
@@ -66,14 +52,13 @@ impl Listings {
         if let Some(listing) = self.recall(service, folder, depth) {
             return Ok(listing);
         }
-        let began = Instant::now();
         let found = match depth {
             Depth::OneLevel => storage.list_folder(folder).await?,
             Depth::AllLevels => {
                 Found { files: storage.list_files(folder, MAX_FILES + 1).await?, ..Found::default() }
             }
         };
-        self.keep(storage, folder, depth, found, began).await
+        self.keep(storage, folder, depth, found).await
     }
 
     /// Lists one level. If that has no folders, it also serves as the listing of all levels.
@@ -92,12 +77,11 @@ impl Listings {
         if self.recall(storage.service_of(folder), folder, Depth::AllLevels).is_some() {
             return Ok(false);
         }
-        let began = Instant::now();
         let files = storage.list_files(folder, PAGE_NAMES).await?;
         if files.len() == PAGE_NAMES {
             return Ok(true);
         }
-        self.keep(storage, folder, Depth::AllLevels, Found { files, ..Found::default() }, began).await?;
+        self.keep(storage, folder, Depth::AllLevels, Found { files, ..Found::default() }).await?;
         Ok(false)
     }
 
@@ -107,7 +91,6 @@ impl Listings {
         folder: &str,
         depth: Depth,
         found: Found,
-        began: Instant,
     ) -> Result<Arc<Listing>> {
         let listing = Arc::new(Listing::complete(storage, folder, depth, found).await?);
         let mut services = self.0.lock();
@@ -117,7 +100,6 @@ impl Listings {
             let message = format!("a transaction may list at most {MAX_HELD_NAMES} files and folders");
             return Err(ErrorKind::TooComplex.with(message));
         }
-        known.fresh.push((folder.to_owned(), depth, listing.clone(), began));
         let listings = match depth {
             Depth::OneLevel => &mut known.of_one_level,
             Depth::AllLevels => &mut known.of_all_levels,
@@ -137,7 +119,6 @@ impl Listings {
         let mut services = self.0.lock();
         let known = services.entry(service).or_default();
         known.single_files.insert(url.to_owned(), found.clone());
-        known.fresh_files.extend(found.iter().filter(|file| file.id.bytes > 0).map(|_| url.to_owned()));
         Ok(found)
     }
 
@@ -145,77 +126,6 @@ impl Listings {
     pub(crate) fn lack(&self, url: &str, version: &FileVersion) -> bool {
         let FileVersion::ETag { service, .. } = version else { return false };
         matches!(self.0.lock().get(service).and_then(|known| known.file(url)), Some(None))
-    }
-
-    /// Compares the new listings with the coordinator's earlier ones. If they were taken later than the `snapshot`,
-    /// returns whether that shows a change above or below `base` which may have come after it.
-    pub(super) fn compare(
-        &self,
-        storage: &Storage,
-        base: &str,
-        sightings: &Sightings,
-        snapshot: Option<Instant>,
-    ) -> Result<bool> {
-        let (service, clock) = (storage.service_of(base), storage.resolve(base)?.0.clock());
-        let mut services = self.0.lock();
-        let known = services.entry(service).or_default();
-        // A local folder dates all its changes.
-        for url in known.fresh_files.drain(..).filter(|url| !url.starts_with("file:")) {
-            remember_named_file(&url, service, sightings);
-        }
-        for (folder, depth, listing, began) in
-            known.fresh.drain(..).filter(|(url, ..)| !url.starts_with("file:"))
-        {
-            // The root says when the files of our own exports appear.
-            let files = listing
-                .files
-                .iter()
-                .map(|file| (&*file.id.url, author_of(&file.id.url).is_none().then_some(file.modified)));
-            let found = files.clone().chain(listing.folders.iter().map(|url| (url.as_str(), None)));
-            let is_shown = |(url, _): &(&str, Option<i64>)| {
-                !url.get(folder.len()..).unwrap_or_default().split('/').any(|name| is_hidden(name, true))
-            };
-            let shown = found.filter(is_shown);
-            let complete_until_ms =
-                clock.map_or(0, |clock| milliseconds_of(clock.at(began)) - OBJECT_DATE_PRECISION_MS);
-            let mut noticed =
-                sightings.see(&format!("{service} {depth:?} {folder}"), shown, complete_until_ms);
-            // A folder's own files are the same in every listing that has them, from whatever URL it began.
-            let mut by_parent = HashMap::from([(folder.as_str(), Vec::new())]);
-            for file in files.filter(is_shown) {
-                by_parent.entry(folders_above(file.0).next().unwrap_or(&folder)).or_default().push(file);
-            }
-            let filled = by_parent.iter().filter(|(_, files)| !files.is_empty()).map(|(&parent, _)| parent);
-            let mut subfolders = subfolders_leading_to(filled);
-            subfolders.entry(&folder).or_default();
-            // A folder on the way to others may have lost all its own files.
-            for &parent in subfolders.keys().filter(|parent| parent.len() > folder.len()) {
-                by_parent.entry(parent).or_default();
-            }
-            let listed: Vec<_> = listing.folders.iter().map(String::as_str).collect();
-            for (parent, found) in subfolders {
-                let all = match depth {
-                    Depth::OneLevel => (parent == folder).then_some(&listed[..]),
-                    Depth::AllLevels => (parent.len() >= folder.len()).then_some(&found[..]),
-                };
-                noticed =
-                    noticed.max(sightings.see_some(&format!("{service} folders {parent}"), &found, all));
-            }
-            for (parent, files) in by_parent {
-                let all: Vec<_> = files.iter().map(|&(url, _)| url).collect();
-                noticed =
-                    noticed.max(sightings.see_some(&format!("{service} named {parent}"), &[], Some(&all)));
-                noticed = noticed.max(sightings.see(
-                    &format!("{service} files {parent}"),
-                    files.into_iter(),
-                    complete_until_ms,
-                ));
-            }
-            if snapshot.is_some() && noticed > snapshot {
-                known.changed.push(folder);
-            }
-        }
-        Ok(known.changed.iter().any(|folder| folder == base || is_in(folder, base) || is_in(base, folder)))
     }
 
     /// What the listings so far say of `folder`, if they cover it.
@@ -308,31 +218,6 @@ impl Listing {
         }
         part
     }
-}
-
-/// Notes a file that was read by its full name, and the folders that lead to it, so that a listing can miss them.
-fn remember_named_file(url: &str, service: u64, sightings: &Sightings) {
-    let Some((parent, _)) = url.rsplit_once('/').filter(|(_, name)| !is_hidden(name, true)) else { return };
-    sightings.see_some(&format!("{service} named {parent}"), &[url], None);
-    for (folder, found) in subfolders_leading_to([parent].into_iter()) {
-        sightings.see_some(&format!("{service} folders {folder}"), &found, None);
-    }
-}
-
-/// For each of `folders` and each folder above them, its subfolders on the way to them. No way leads through a hidden one.
-fn subfolders_leading_to<'a>(folders: impl Iterator<Item = &'a str>) -> HashMap<&'a str, Vec<&'a str>> {
-    let mut subfolders: HashMap<_, Vec<_>> = HashMap::new();
-    for folder in folders {
-        subfolders.entry(folder).or_default();
-        let children = std::iter::once(folder).chain(folders_above(folder));
-        for (child, parent) in children.zip(folders_above(folder)) {
-            if is_hidden(&child[parent.len() + 1..], true) {
-                break;
-            }
-            subfolders.entry(parent).or_default().push(child);
-        }
-    }
-    subfolders
 }
 
 /// From the folder that holds `url` up to its bucket.

@@ -26,7 +26,7 @@ use crossdock_datafile::text::Conversion;
 use crossdock_expression::cast;
 use crossdock_plan::{Extension, FileFormat, FileSet, SqlType, TableColumn, TextFormat, with_strings_as};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Result};
-use crossdock_storage::{ListedFile, Object, Storage, odd_keys};
+use crossdock_storage::{ListedFile, Object, odd_keys};
 pub use format_1::Format1Reading;
 use futures::future::BoxFuture;
 use hive::PathColumn;
@@ -41,9 +41,8 @@ pub use table_formats::refuse_table_formats;
 
 use super::connections::PLAIN_OPTION;
 use super::export::{Exports, is_partitioned_by};
-use super::pins::{Observations, Past, changed_since_snapshot};
+use super::pins::{Observations, Relisting, changed_since_snapshot};
 use crate::files::Files;
-use crate::foreign_snapshots::is_in;
 use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn};
 use crate::provenance::Provenance;
 use crate::version::Version;
@@ -81,22 +80,23 @@ pub(crate) struct Folder {
 }
 
 impl Folder {
-    /// With `past`, the files are those that were there then.
+    /// With a `relisting`, the files are those that it has, and the transaction's own.
     pub(super) fn pin<'a>(
         &'a self,
-        past: Option<Past>,
+        relisting: Option<Relisting>,
         observations: &'a Observations,
     ) -> BoxFuture<'a, Result<Arc<Table>>> {
         Box::pin(async move {
             let given = Given::check(&self.set.options, OPTIONS)?;
-            let (files, listed) = self.list(past.as_ref(), observations).await?;
+            let (files, listed) = self.list(relisting.as_ref(), observations).await?;
             // A file that is named in full is read as what it is.
             let roots = self.roots()?;
             let named: HashSet<_> = roots.iter().map(String::as_str).collect();
             let found = listed.iter().map(|file| &*file.id.url).filter(|url| !named.contains(*url)).collect();
             // The search for a table format's log takes a round trip, which the sample of the files hides.
             let is_plain = self.is_plain(&given)?;
-            let check = table_formats::check_listed(found, &roots, &files.storage, &observations.listings, is_plain);
+            let check =
+                table_formats::check_listed(found, &roots, &files.storage, &observations.listings, is_plain);
             let (check, table) = tokio::join!(check, self.table_of(files.clone(), listed.clone(), given));
             check.and(table)
         })
@@ -225,7 +225,7 @@ impl Folder {
     /// There is at least one file.
     async fn list(
         &self,
-        past: Option<&Past>,
+        relisting: Option<&Relisting>,
         observations: &Observations,
     ) -> Result<(Files, Vec<ListedFile>)> {
         let patterns =
@@ -237,19 +237,6 @@ impl Folder {
             let mut found = listing::files_of_pattern(&files.storage, &observations.listings, given).await?;
             exports.check_settled(&found)?;
             found.retain(|file| !exports.is_unfinished(file));
-            let past = past.filter(|past| past.listed.is_none());
-            let (base, snapshot) = (listing::fixed_part(pattern), past.map(|past| past.moment.instant));
-            if observations.listings.compare(
-                &files.storage,
-                base,
-                &self.catalog.shared.sightings,
-                snapshot,
-            )? {
-                return Err(changed_since_snapshot(pattern));
-            }
-            if let Some(past) = past {
-                self.rewind(&files.storage, pattern, &mut found, past).await?;
-            }
             if found.is_empty() {
                 return Err(ErrorKind::UndefinedTable.with(format!("no files match {pattern}")));
             }
@@ -258,7 +245,7 @@ impl Folder {
                 return Err(listings::too_many(pattern));
             }
         }
-        if let Some(Past { listed: Some(earlier), own_files, .. }) = past {
+        if let Some(Relisting { listed: earlier, own_files }) = relisting {
             listed.retain(|file| own_files.contains(&*file.id.url));
             let others = earlier.iter().filter(|id| !own_files.contains(&*id.url));
             listed.splice(..0, others.map(|id| ListedFile { id: id.clone(), modified: 0 }));
@@ -267,34 +254,6 @@ impl Folder {
             return Err(changed_since_snapshot(&patterns[0]));
         }
         Ok((files, listed))
-    }
-
-    /// Leaves out the files that other sessions have exported since `past`. Any other new file is a conflict, since
-    /// it may have replaced one. So is a change to a local folder, which is the only trace of a file that was deleted.
-    async fn rewind(
-        &self,
-        storage: &Storage,
-        pattern: &str,
-        files: &mut Vec<ListedFile>,
-        past: &Past,
-    ) -> Result<()> {
-        let exports = Exports::as_of(&self.catalog, past.root.clone());
-        let is_own = |file: &ListedFile| past.own_files.contains(&*file.id.url);
-        files.retain(|file| is_own(file) || !exports.is_unfinished(file));
-        let base = listing::fixed_part(pattern);
-        let clock = storage.resolve(base)?.0.clock();
-        let mut others = files.iter().filter(|file| !is_own(file));
-        let local_changes =
-            storage.local_changes(base, listing::reach_of(pattern)?, past.moment.by_file_system());
-        let has_changed = match local_changes.await? {
-            None => others.any(|file| !past.moment.is_after(file.modified, clock, exports.is_complete(file))),
-            Some(changes) => {
-                let has_own_file = |folder: &String| past.own_files.iter().any(|url| is_in(url, folder));
-                others.any(|file| changes.files.contains(&*file.id.url))
-                    || !changes.folders.iter().all(has_own_file)
-            }
-        };
-        if has_changed { Err(changed_since_snapshot(pattern)) } else { Ok(()) }
     }
 
     fn path_columns(&self, listed: &[ListedFile], shape: &Shape, given: &Given) -> Result<Vec<PathColumn>> {

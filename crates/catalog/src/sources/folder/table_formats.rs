@@ -148,7 +148,11 @@ fn folders_of<'a>(files: impl Iterator<Item = &'a str>) -> Result<BTreeMap<&'a s
 /// The keys of the location that holds `file`, for its whole bucket. They serve only to look for a log.
 fn with_whole_bucket(storage: &Storage, file: &str) -> Storage {
     let whole = storage.access().grant_for(file).zip(folders_above(file).last());
-    let whole = whole.map(|(grant, bucket)| Grant { prefix: format!("{bucket}/"), exceptions: Vec::new(), ..Grant::clone(&grant) });
+    let whole = whole.map(|(grant, bucket)| Grant {
+        prefix: format!("{bucket}/"),
+        exceptions: Vec::new(),
+        ..Grant::clone(&grant)
+    });
     storage.with_access(&Access::to(Vec::from_iter(whole)))
 }
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::AwsSigner;
-use crossdock_storage::clock::Reading;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::{Method, RequestBuilder, Response};
@@ -18,7 +17,6 @@ use tokio::sync::{Mutex, OnceCell};
 use tokio::time::Instant;
 
 use super::failure::{Backoff, Failure, retry_after};
-use super::rewind::OwnCommits;
 use crate::sources::connections::{Connection, Options, storage_settings};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,13 +39,11 @@ pub(crate) struct Client {
     pub url: String,
     pub options: Options,
     pub trusts_statistics: bool,
-    pub(super) own_commits: OwnCommits,
     http: reqwest::Client,
     signer: Option<AwsSigner>,
     /// From an OAuth2 login, with the time at which to get the next.
     token: Mutex<Option<(String, Instant)>>,
     configuration: OnceCell<Configured>,
-    clock: parking_lot::Mutex<Option<Reading>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -94,16 +90,9 @@ impl Client {
             signer: signer.transpose()?,
             options,
             trusts_statistics: catalog.trusts_statistics(),
-            own_commits: OwnCommits::default(),
             token: Mutex::default(),
             configuration: OnceCell::new(),
-            clock: Default::default(),
         })
-    }
-
-    /// The catalog's clock, if its last answer had a date.
-    pub fn clock(&self) -> Option<Reading> {
-        *self.clock.lock()
     }
 
     /// Some catalogs give their configuration to anyone, so this also asks for something that needs the login.
@@ -311,7 +300,6 @@ impl Client {
         };
         let mut response =
             tokio::time::timeout(timeout, request.send()).await.map_err(silent)?.map_err(broken)?;
-        *self.clock.lock() = Reading::of_answer(response.headers());
         let mut body = Vec::new();
         while let Some(chunk) =
             tokio::time::timeout(timeout, response.chunk()).await.map_err(silent)?.map_err(broken)?

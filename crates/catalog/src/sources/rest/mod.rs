@@ -15,7 +15,6 @@ pub(crate) mod pending;
 mod pending_commit;
 pub(super) mod receipt;
 mod restrictions;
-mod rewind;
 mod settle;
 mod updates;
 mod vending;
@@ -36,7 +35,6 @@ use failure::Backoff;
 use futures::future::BoxFuture;
 use iceberg::spec::TableMetadata;
 use reqwest::Method;
-use rewind::{Rewound, rewind};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -46,7 +44,7 @@ pub use write::AttachedWrite;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::in_doubt;
-use super::pins::{Moment, Observations};
+use super::pins::Observations;
 use crate::files::Files;
 use crate::names::{missing, quoted};
 use crate::read_set::{AttachedVersion, earlier_state_is_gone};
@@ -107,12 +105,11 @@ impl AttachedCatalog {
         Self { requester: Some(requester.clone()), ..self }
     }
 
-    /// One version of a table, or `None` if there is no such table. With a `moment`, it has the rows that it had then.
+    /// One version of a table, or `None` if there is no such table.
     /// With an `earlier` version, it has that one's rows and columns.
     pub(crate) fn pin<'a>(
         &'a self,
         name: &'a TableRef,
-        moment: Option<Moment>,
         earlier: Option<AttachedVersion>,
         observations: &'a Observations,
     ) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
@@ -128,28 +125,14 @@ impl AttachedCatalog {
                 let version = load_earlier(&files, &metadata::parse(&loaded.metadata)?, earlier).await?;
                 return Ok(Some(Arc::new(Table::new(Arc::new(version), files, Arc::new(renewal)))));
             }
-            let rewound = match moment {
-                Some(moment) => {
-                    let metadata = metadata::parse(&loaded.metadata)?;
-                    rewind(&self.client, &files, &metadata, loaded.metadata_location.as_deref(), name, moment)
-                        .await?
-                }
-                None => Rewound::Unchanged,
-            };
             let load = async {
                 let metadata = metadata::parse(&loaded.metadata)?;
-                let version = match rewound {
-                    Rewound::Unchanged => Version::load(&files, &metadata, name.version.as_ref()).await?,
-                    Rewound::To(id) => {
-                        let snapshot = id.and_then(|id| metadata.snapshot_by_id(id));
-                        Version::of_snapshot(&files, &metadata, snapshot, metadata.current_schema()).await?
-                    }
-                };
+                let version = Version::load(&files, &metadata, name.version.as_ref()).await?;
                 Ok(Arc::new(with_structs_unmarked(version)))
             };
             // The metadata's location would not do as a key: a table that is made again may use the same one.
             let content = xxh3_128(loaded.metadata.to_string().as_bytes());
-            let key = (format!("{} {content:x} {rewound:?}", self.client.url), name.version.clone());
+            let key = (format!("{} {content:x}", self.client.url), name.version.clone());
             let version = self.shared.versions.get_or_load(key, load).await;
             let version = version.map_err(|error| error.context(format_args!("table {}", quoted(name))))?;
             Ok(Some(Arc::new(Table::new(version, files, Arc::new(renewal)))))

@@ -14,7 +14,6 @@ use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 use parking_lot::Mutex;
 use tries::Try;
 
-use super::rewind::is_unchanged_since;
 use super::vending::{Purpose, Renewal, StageRequest};
 use super::{AttachedCatalog, Loaded, OpenTable, in_doubt};
 use crate::continuity::{CommitReceipt, Milestone, Receipt, StatementScope};
@@ -23,7 +22,6 @@ use crate::layout::{built, changing};
 use crate::manifest_writer::added_entries;
 use crate::names::{changed_meanwhile, quoted};
 use crate::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
-use crate::sources::pins::Moment;
 use crate::sources::staging::{Leftovers, Staging};
 use crate::sources::write_traces::WriteStart;
 use crate::{Catalog, metadata};
@@ -288,12 +286,6 @@ impl AttachedWrite {
     /// Whether the commit is certain to have been made on `parent`.
     pub(crate) fn follows(&self, parent: Option<i64>) -> bool {
         self.parents.iter().all(|tried| *tried == parent)
-    }
-
-    /// Whether it is certain to be a child of the snapshot that was current when the write began, and at `moment`.
-    pub(crate) fn follows_version_at(&self, moment: Option<Moment>) -> bool {
-        let moment_ms = moment.map_or(i64::MAX, |moment| moment.by(self.catalog.client.clock()));
-        is_unchanged_since(&self.table.base, moment_ms) && self.follows(self.table.base.current_snapshot_id())
     }
 
     /// An insert may land on a table whose columns have changed, so its files are described as they were made.

@@ -210,7 +210,6 @@ impl AttachedWrite {
         self.catalog.confirm_epoch().await?;
 
         let number = self.undecided.len();
-        self.catalog.client.own_commits.note(self.snapshot_id);
         self.parents.insert(sent.parent);
         self.undecided.push(sent);
         match self.catalog.client.change::<Value>(Method::POST, &route, Some(&request)).await {
