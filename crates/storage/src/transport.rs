@@ -143,7 +143,6 @@ impl Transport {
                 .map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?;
         }
         let reading = Reading::of_answer(response.headers());
-        *self.contact.clock.lock() = reading;
         if let Some(reading) = reading.filter(|_| self.contact.tells_time.load(Relaxed)) {
             clock::note_answer(reading);
         }

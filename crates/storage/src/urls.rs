@@ -13,7 +13,6 @@ use bytes::Bytes;
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Grant, Result};
 use object_store::{ObjectMeta, ObjectStoreExt};
 
-use crate::clock::Reading;
 use crate::ranges::Check;
 use crate::{Storage, local, odd_keys, parse};
 
@@ -199,11 +198,6 @@ impl Storage {
         let start = format!("/{path}").into();
         let found = tokio::task::spawn_blocking(move || search(start)).await;
         found.map(Some).map_err(|error| ErrorKind::Internal.with(error.to_string()))
-    }
-
-    /// The clock of a store that [`Self::resolve`] gave, if its last answer had a date.
-    pub fn clock(&self) -> Option<Reading> {
-        *self.shards[0].contact.clock.lock()
     }
 
     /// Has the store copy a file within its bucket, so that none of it passes through this node. It succeeds only

@@ -15,7 +15,6 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Storage;
-use crate::clock::Reading;
 use crate::shard::Shard;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -45,8 +44,6 @@ pub(crate) struct Contact {
     has_failed: Notify,
     /// When a check last found it lost, after one that had not.
     lost_since: Mutex<Instant>,
-    /// The store's clock, if its last answer had a date.
-    pub clock: Mutex<Option<Reading>>,
     /// See [`Storage::tell_time`].
     pub tells_time: AtomicBool,
 }
@@ -67,7 +64,6 @@ impl Contact {
             is_lost: watch::Sender::new(false),
             has_failed: Notify::new(),
             lost_since: Mutex::new(Instant::now()),
-            clock: Mutex::default(),
         }
     }
 
