@@ -138,6 +138,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Changing attached tables](changing-attached-tables.md): one draft for two catalogs, conflicts with other engines, and commits in doubt.
 - [One reader of files](one-reader-of-files.md): loads and queries infer and parse alike.
 - [What the input does not prove, the user must say](first-lines-of-csv.md): the first lines of CSV, and old definitions.
+- [Unproven input](unproven-input.md): folders whose parent cannot be listed, late checksums, summaries, and late reads under `REPEATABLE READ`.
 - [Trusting other programs](trusting-other-programs.md): which statistics, counts and answers are checked.
 - [One state of a folder](one-state-of-a-folder.md): a statement lists each prefix once.
 - [Listing large folders](listing-large-folders.md): by pages, side by side, and by filters.

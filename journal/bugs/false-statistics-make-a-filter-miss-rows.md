@@ -35,7 +35,7 @@ The others are read, and let go at once if no file's partition fits. The coordin
 Ignoring the range was rejected: with a delete file for each data file, the work would grow with the square of a partition's files.
 The cost, not measured, is a read of every such manifest and delete file whenever the cache lacks it. `tests/test_unchecked_manifests.py` has the tests.
 
-**What is left.** The partition that a manifest gives a file is believed. So is the summary of one of our manifests that another program has copied into its list.
+**What is left.** The partition that a manifest gives a file is believed. [A summary in another program's list](../unproven-input.md) no longer is.
 
 **Test.** `tests/test_unchecked_bounds.py`. Equality deletes have no test with false bounds.
 

@@ -1,6 +1,6 @@
 # `REPEATABLE READ` misses a change that leaves no date
 
-Wrong answer (kn13). Partly fixed.
+Wrong answer (kn13). Fixed by [refusing such reads](../unproven-input.md), which replaced what this page describes.
 
 **How it showed.** An object was deleted after a transaction's first statement. A later statement read the folder without it.
 
@@ -15,7 +15,7 @@ at the start of the retry, was rejected: a report over n folders would fail n ti
 
 **Cost.** About 32 MB. A change from before the transaction also fails it once, if no query has noticed it yet.
 
-**Test.** `tests/test_undated_changes.py`. The rest keeps an expected failure in `tests/known_issues/test_lake.py`.
+**Test.** `tests/test_repeatable_sources.py`.
 
 **Found by** the project's own tests, as a known issue at a3f88f76.
 
