@@ -113,7 +113,7 @@ def test_a_copy_with_late_checksums_is_not_served_while_its_twin_is_away(start_c
     wait_until(lambda: is_ready(cluster), "both stores to be in use")
     with cluster.connect() as connection:
         connection.execute("SET statement_timeout = '3s'")
-        exclude(cluster, cluster.stores[1].kill)
+        cluster.stores[1].kill()
         with pytest.raises((psycopg.errors.QueryCanceled, psycopg.errors.IoError)):
             connection.execute(READ)
     cluster.restore()
@@ -130,7 +130,7 @@ def test_copies_with_late_checksums_that_have_been_compared_are_served_alone(sta
     cluster.stores[0].restart()
     restart(cluster)
     wait_until(lambda: is_ready(cluster), "both stores to be in use")
-    exclude(cluster, cluster.stores[1].kill)
+    cluster.stores[1].kill()
     assert cluster.query(READ) == ROWS
 
 

@@ -1,5 +1,6 @@
 """What another program falsely says of a manifest's partitions, or of the files that a delete names, changes no answer."""
 import struct
+from copy import deepcopy
 from pathlib import Path
 
 import pyarrow as pa
@@ -67,6 +68,7 @@ def test_a_false_summary_of_our_own_manifest_is_neither_believed_nor_inherited(s
     add_manifests = ManifestListWriter.add_manifests
 
     def falsify(writer, manifests):
+        manifests = deepcopy(manifests)  # PyIceberg caches them.
         for manifest in manifests:
             [summary] = manifest.partitions
             summary[2] = summary[3] = struct.pack("<q", 9)
