@@ -135,7 +135,7 @@ def test_keys_that_may_read_only_one_folder_can_read_it(place):
     for key in "raw/a.parquet", "other.parquet":
         place.put(key, parquet(n=[1]))
     place.proxy.always(is_outside, lambda _: s3_error(403, "AccessDenied"))
-    assert place.cluster.value(f"SELECT n FROM '{place.url}/raw'") == 1
+    assert place.cluster.value(f"SELECT n FROM read_parquet('{place.url}/raw', plain_folder => true)") == 1
     with pytest.raises(psycopg.Error, match="credentials were refused") as refusal:
         place.cluster.query(f"SELECT n FROM '{place.url}/other.parquet'")
     assert "policy" in refusal.value.diag.message_hint

@@ -75,8 +75,8 @@ pub(crate) struct Folder {
     is_administrator: bool,
     /// In which a folder's `timestamptz` that has no offset is read. `None` stands for UTC.
     time_zone: Option<String>,
-    /// Whether these are only some partitions of the folder that the query names. See [`Survey`].
-    is_part: bool,
+    /// The folder that the query names, if these are only some of its partitions. See [`Survey`].
+    part_of: Option<Arc<Folder>>,
 }
 
 impl Folder {
@@ -94,9 +94,15 @@ impl Folder {
             let named: HashSet<_> = roots.iter().map(String::as_str).collect();
             let found = listed.iter().map(|file| &*file.id.url).filter(|url| !named.contains(*url)).collect();
             // The search for a table format's log takes a round trip, which the sample of the files hides.
-            let is_plain = self.is_plain(&given)?;
-            let check =
-                table_formats::check_listed(found, &roots, &files.storage, &observations.listings, is_plain);
+            let (is_plain, given_roots) =
+                (self.is_plain(&given)?, self.part_of.as_deref().unwrap_or(self).roots()?);
+            let check = table_formats::check_listed(
+                found,
+                &given_roots,
+                &files.storage,
+                &observations.listings,
+                is_plain,
+            );
             let (check, table) = tokio::join!(check, self.table_of(files.clone(), listed.clone(), given));
             check.and(table)
         })
@@ -131,7 +137,7 @@ impl Folder {
         let mut manifest = manifest_of(listed, &shape, &columns, &from_paths, self.time_zone.as_deref())?;
         for column in &mut columns {
             // Nothing shows that the files which were not listed agree with their folders.
-            if self.is_part && shape.has(&column.name) {
+            if self.part_of.is_some() && shape.has(&column.name) {
                 manifest.columns.remove(&column.field_id);
             }
             column.scan.is_pruned_by_folders = manifest.columns.contains_key(&column.field_id);
@@ -169,7 +175,7 @@ impl Folder {
         is_administrator: bool,
         time_zone: Option<String>,
     ) -> Self {
-        Self { catalog: catalog.clone(), set, is_administrator, time_zone, is_part: false }
+        Self { catalog: catalog.clone(), set, is_administrator, time_zone, part_of: None }
     }
 
     /// Whether a file that is written at or under `url` could be one of the set's.

@@ -214,7 +214,7 @@ impl Walker {
         let set = FileSet { patterns: found.into_iter().flatten().collect(), ..(*self.folder.set).clone() };
         Ok((!set.patterns.is_empty()).then(|| Folder {
             set: Arc::new(set),
-            is_part: true,
+            part_of: Some(Arc::new(self.folder.clone())),
             ..self.folder.clone()
         }))
     }
