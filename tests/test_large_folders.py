@@ -127,6 +127,16 @@ def test_a_listing_goes_on_from_the_page_that_was_throttled(place):
     assert [start for _, start in bucket.pages if start] == [1000, 2000, 2000, 3000, 3000]
 
 
+def test_a_filter_on_partitions_does_not_spare_a_folder_whose_parent_cannot_be_listed(place):
+    place.proxy.always(lambda request: "events" not in request.path, lambda _: s3_error(403, "AccessDenied"))
+    bucket = Bucket(place)
+    query = f"SELECT sum(n) FROM read_parquet('{bucket.events}', columns => '{COLUMNS}'{{}}) WHERE year = 2026 AND day = 17"
+    assert bucket.cluster.value(query.format(", plain_folder => true")) == FILES_A_DAY
+    assert len(bucket.listed_days()) < len(DAYS)
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="plain_folder"):
+        bucket.cluster.query(query.format(""))
+
+
 def test_keys_that_may_read_only_one_folder_can_read_it(place):
     def is_outside(request):
         url = urllib.parse.urlsplit(request.path)
