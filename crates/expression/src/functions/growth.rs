@@ -178,11 +178,9 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
         }
         ("generate_series" | "sequence" | SERIES_PART, [start, stop, step]) => {
             let steps = series_steps([start, stop, step])?;
-            let values = |row| match function {
-                SERIES_PART => steps(row).min(SERIES_PART_VALUES as i128),
-                _ => steps(row),
-            };
-            total(&|row| ELEMENT_BYTES.saturating_mul(values(row)))
+            let most_steps = if function == SERIES_PART { SERIES_PART_VALUES as i128 } else { i128::MAX };
+            // A series has one value more than it has steps.
+            total(&|row| ELEMENT_BYTES.saturating_mul(steps(row).min(most_steps).saturating_add(1)))
         }
         ("array_to_string", [list, rest @ ..]) => {
             let between = |row| rest.iter().map(|text| length(text, row)).sum::<i128>();

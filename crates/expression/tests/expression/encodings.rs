@@ -116,19 +116,13 @@ impl Fuzzer {
 
     fn check(&mut self, expression: &Expression, outcomes: &mut Outcomes) {
         let Ok(projection) = Projection::new(slice::from_ref(expression)) else { return };
-        let evaluate_in =
-            |batch: &Batch, room| projection.evaluate(batch, room).map(|mut columns| columns.remove(0));
+        let evaluate =
+            |batch: &Batch| projection.evaluate(batch, ROOM_BYTES).map(|mut columns| columns.remove(0));
         let encoded = self.scrambler.batch(&self.rows);
         // The second slice meets the entries of the first again.
         let third = encoded.rows() / 3;
         for (first, rows) in [(0, third), (third, encoded.rows() - third)] {
-            let expected = evaluate_in(&self.rows.slice(first, rows).into(), ROOM_BYTES);
-            let mut actual = evaluate_in(&encoded.slice(first, rows), ROOM_BYTES);
-            // Entries are charged for the copies that their rows may become, which can be more than flat rows are.
-            if expected.is_ok() && actual.as_ref().is_err_and(|error| error.kind == ErrorKind::OutOfMemory) {
-                actual = evaluate_in(&encoded.slice(first, rows), 2 * ROOM_BYTES);
-            }
-            match (actual, expected) {
+            match (evaluate(&encoded.slice(first, rows)), evaluate(&self.rows.slice(first, rows).into())) {
                 (Ok(actual), Ok(expected)) => {
                     assert_eq!(&actual.flatten().unwrap(), &expected.flatten().unwrap(), "{expression:?}");
                     match actual {
