@@ -29,10 +29,11 @@ exports put on a header. Every list of names both lost rows (`Ann,Valid`, `total
 - **Folders.** One shared name used to join two files. If either header is only assumed, one must now have all the names of the other.
 - **Titles** need no usual name below them, nor three rows. That reads `Shirt labels` above `size|fit|length` as a title again, but a notice quotes it.
   A full line of words above a second one is no longer refused as a possible title, since an export can begin so.
-- **Spellings of null,** such as `NA`, are still known. They only keep a field from counting as a sign.
+- **Spellings of null,** such as `NA`, are still known. They only keep a field from counting as a sign. So do `inf` and `nan`, which made a row of `land,inf`.
 
-A notice quotes the file, so a reader whom a view shields from the file gets none. Notices come from the coordinator's sample of 16 files. Workers pass over the
-titles of other files without one, but only above the sampled files' names.
+A notice quotes the file, so a reader whom a view shields from the file gets none. Notices come from the coordinator's sample of 16 files. At first, workers passed over
+the titles of other files in silence. Now they do so only if the sample has shown a title, and the notice says so. Otherwise it is an error, like all else that a sample misses.
+Notices from workers were not built, since a reused result would lack them.
 
 ## Trials
 
@@ -45,6 +46,7 @@ Of 114 respellings of two small files, none lost or gained a row through its fir
 
 The root lists the queries of files that an earlier build stored, and the upgrade visits each once. It removes `guess_layout`. If today's rule would refuse or change
 the reading, and all sampled files agree, it writes down `header` or `delimiter`. For undeclared columns the evidence is a recorded fact: the names that the view's author saw.
+For declared columns every file is read first, since `header => true` drops a line unseen: by a sample alone, a file without a header lost its first row.
 An external table without declared columns has no such record, so it follows today's rule.
 
 ## Times without a zone

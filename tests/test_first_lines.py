@@ -4,19 +4,19 @@ import psycopg
 import pytest
 from lake.files import REFUSED, answer, is_loaded, lake, table, write  # noqa: F401
 
-HEADERS = ["fruit,weight\nApple,5", "day\n2024-01-31", "Lee,Ann\n1,x", '"shop","2023"\n"Kiel",5', 'shop,"2023","2024"\nKiel,5,6']
+HEADERS = ["year,inf\n2024,2.5", "fruit,weight\nApple,5", "day\n2024-01-31", "Lee,Ann\n1,x", '"shop","2023"\n"Kiel",5', 'shop,"2023","2024"\nKiel,5,6']
 ASSUMED_HEADERS = [
     "name,city\nAnn,Kiel", "Artist,Album,Song\nThe Owls,Night,Flight", "Исполнитель,Альбом\nСовы,Ночь", "Fruit\nApple", "customerId\nC001",
     "Ann,Kiel\nBob,Ulm", "Ann,Valid\nBob,Expired", "Kiel,DE\nBonn,DE", "adidas\nNike\nPuma", "apple\npear", "USA\nGermany", "eBay\nAmazon",
     "Ann,Kiel", '"Ann","Kiel"', '\ufeff"Ann","Kiel"', '"#12"\n13\n14', '"#red"\nblue', "fruit,2024-01\nApple,5",
-    "fruit,2022,2023,2024\nApple,5,6,", ",2023,2024\nKiel,5,6", ",0,1\n0,1.5,2",
+    "fruit,2022,2023,2024\nApple,5,6,", ",2023,2024\nKiel,5,6", ",0,1\n0,1.5,2", "land,inf\nDE,2.5",
 ]
-ROWS = ["1,Ann\n2,Bob", "2024-01-01,5\n2024-01-02,6", "Ann,7,3,5\nBob,2,9,4", "Ann,0\nBob,2", "adidas,0\nNike,899", "no name,0\nAnn,5",
+ROWS = ["1,inf\n2,0.5", "1,Ann\n2,Bob", "2024-01-01,5\n2024-01-02,6", "Ann,7,3,5\nBob,2,9,4", "Ann,0\nBob,2", "adidas,0\nNike,899", "no name,0\nAnn,5",
         "north_east,0\nKiel,5", "0\n15\n25", "1,2\n3,4", '"1","Ann"\n"2","Bob"', "1,Ann", '"Ann","42"', "shop,0.25,0.5\na,5.25,5.5"]
 DOUBTFUL = [
     "id,2023\n1,5", "fruit,weight,2024\nApple,5,6", "iPhone,1999\nGalaxy,899", "adidas,1999\nNike,899", "Nokia,2000\nLG,899\nHTC,5",
     ",1999\nGalaxy,899", ",0\nGalaxy,899", "total,2000\nKiel,1500", "adidas,1999,2000\nNike,899,950", "shop,1,2\na,1,1", "0,1\n0.5,1.5",
-    '\ufeff"007"\n12',
+    '\ufeff"007"\n12', "fruit,2023,2024\nApple,5,6", "shop,0,1\nKiel,2,5",
 ]
 
 
@@ -85,6 +85,20 @@ def test_a_short_file_with_a_title_does_not_fail_its_folder(lake, table, tmp_pat
         write(tmp_path / f"{name}.csv", "Depots in Germany\nbays;docks;cranes\n" + "1;2;3\n" * count)
     _, rows, notices = read_both_ways(lake, table, tmp_path)
     assert (rows, len(notices)) == ([(1, 2, 3)] * 6, 3)
+
+
+@pytest.mark.parametrize("columns", ["", ", columns => 'id int, name text, v int'"], ids=["inferred", "declared"])
+def test_no_title_outside_the_sample_is_passed_over_in_silence(lake, tmp_path, columns):
+    write(tmp_path / "001x.csv", "Late\nid,name,v\n1,Ann,2\n")
+    for number in range(200):
+        write(tmp_path / f"{number:03}.csv", "id,name,v\n1,Ann,2\n")
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match='(?s)"Late".*union_by_name'):
+        read(lake, f"read_csv('{tmp_path}'{columns})")
+    _, rows, [notice] = read(lake, f"read_csv('{tmp_path}'{columns}, union_by_name => true)")
+    assert len(rows) == 201 and '"Late"' in notice
+    write(tmp_path / "200.csv", "Newest\nid,name,v\n1,Ann,2\n")
+    _, rows, notices = read(lake, f"read_csv('{tmp_path}'{columns})")
+    assert (len(rows), len(notices)) == (202, 2) and any("files outside the sample" in notice for notice in notices)
 
 
 def test_a_view_that_hides_a_file_does_not_quote_its_title(lake, table, tmp_path):

@@ -123,6 +123,20 @@ def test_a_first_line_keeps_the_meaning_that_a_views_columns_show(cluster, tmp_p
         assert cluster.query(f"TABLE v{number} ORDER BY 1") == rows, text
 
 
+def test_the_upgrade_takes_no_row_outside_the_sample_for_a_header(cluster, tmp_path):
+    write(tmp_path / "mixed/001x.csv", "7,Bob\n")
+    for name in "mixed", "alike":
+        for number in range(200):
+            write(tmp_path / f"{name}/{number:03}.csv", "id,name\n1,Ann\n")
+        cluster.query(f"CREATE EXTERNAL TABLE {name} (a int, b text) LOCATION '{tmp_path}/{name}/*.csv'")
+    store_without(cluster, "csv-queries-of-084df81f")
+    cluster.restore()
+    wait_until(lambda: "upgraded the catalog" in cluster.coordinator.log(), "the upgrade")
+    assert cluster.value("SELECT sum(a) FROM alike") == 200
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match="header =>"):
+        cluster.query("SELECT sum(a) FROM mixed")
+
+
 def test_a_view_that_was_upgraded_to_guess_loses_that_option_and_keeps_its_rows(cluster, tmp_path):
     padded, rows = write(tmp_path / "padded.csv", PADDED), write(tmp_path / "rows/a.csv", "1,Ann\n")
     cluster.query(f"CREATE VIEW padded AS SELECT * FROM read_csv('{padded}', sep => ',', multiline => true)")

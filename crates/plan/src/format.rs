@@ -48,6 +48,8 @@ pub struct CsvDialect {
     pub declared: Vec<(String, DataType)>,
     /// The names in the sampled headers. Without a declaration, every file's header must have one of them.
     pub sampled_names: Vec<String>,
+    /// Whether the sample has shown a title, and a notice has said so. Otherwise a query passes over none.
+    pub has_sampled_title: bool,
 }
 
 impl CsvDialect {
@@ -71,6 +73,7 @@ impl Default for CsvDialect {
             skipped_lines: None,
             declared: Vec::new(),
             sampled_names: Vec::new(),
+            has_sampled_title: false,
         }
     }
 }

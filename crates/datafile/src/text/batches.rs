@@ -11,6 +11,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use super::infer::check_names;
 use super::keys::Keys;
 use super::leaves::Leaves;
+use super::notices::check_title_is_announced;
 use super::rows::Source;
 use super::{BATCH_BYTES, Conversion, Fault, FirstLine, Layout, Position, Rows};
 use crate::decode::{check_against_folder, check_declared_limit, defaults, is_omitted, unsampled_column};
@@ -52,7 +53,10 @@ impl BatchReader {
         scan: &Scan,
     ) -> Result<Self> {
         let names = match (&rows.source, &format.csv) {
-            (Source::Csv { layout, .. }, Some(dialect)) => names_in_query(layout, dialect)?,
+            (Source::Csv { layout, .. }, Some(dialect)) => {
+                check_title_is_announced(layout, dialect)?;
+                names_in_query(layout, dialect)?
+            }
             _ => Vec::new(),
         };
         let mut reader = Self::new(rows, columns, &names, false);

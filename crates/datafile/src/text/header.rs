@@ -109,7 +109,7 @@ enum Sign {
     Either,
 }
 
-/// A field that is not null.
+/// A field that shows what kind its column holds.
 struct Field<'a> {
     text: &'a str,
     kind: Kind,
@@ -127,8 +127,8 @@ impl<'a> Column<'a> {
     fn of(lines: &'a [Line], place: usize, dialect: &CsvDialect) -> Option<Self> {
         let mut fields = lines.iter().map(|Line { record, .. }| {
             let text = (place < record.field_count()).then(|| record.field(place).trim())?;
-            let is_null = text == dialect.null || stands_for_null(text);
-            (!is_null).then(|| Field { text, kind: Kind::of(text), is_quoted: record.is_quoted(place) })
+            let shows_kind = text != dialect.null && !stands_for_null(text) && !is_number_in_letters(text);
+            shows_kind.then(|| Field { text, kind: Kind::of(text), is_quoted: record.is_quoted(place) })
         });
         Some(Self { place, first: fields.next()??, below: fields.flatten().collect() })
     }
@@ -276,6 +276,11 @@ pub fn is_value_of(field: &str, data_type: &DataType) -> bool {
 
 pub(super) fn is_declared(field: &str, dialect: &CsvDialect) -> bool {
     dialect.declared.iter().any(|(name, _)| name.trim().eq_ignore_ascii_case(field))
+}
+
+/// `inf` and `nan` are numbers, but they are names as well.
+fn is_number_in_letters(field: &str) -> bool {
+    field.chars().all(char::is_alphabetic) && field.parse::<f64>().is_ok()
 }
 
 /// Such a field stays text, but it does not show what kind its column holds.

@@ -12,17 +12,27 @@ use crossdock_datafile::text::{FirstLine, Inference, Layout, Sample, is_value_of
 use crossdock_plan::{CsvDialect, FileFormat, FileSet, TextFormat};
 use crossdock_protocol::Result;
 use crossdock_storage::ListedFile;
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::options::{Given, format_to_read, own_name};
-use super::shape::sampled_files;
+use super::shape::{TEXTS_SAMPLED, sampled_files};
 use super::{Folder, OPTIONS, declared_fields};
 use crate::files::Files;
 use crate::{CsvBuild, Transaction};
 
+struct CsvFiles {
+    files: Files,
+    listed: Vec<ListedFile>,
+    sampled: Vec<ListedFile>,
+    format: TextFormat,
+}
+
 impl Transaction {
     /// Gives `set` the options that keep the reading of `catalog_format` 1 or 2.
     pub async fn with_early_csv(&self, mut set: FileSet, catalog_format: u32) -> Result<FileSet> {
-        let Some((files, sampled, mut format)) = self.sampled_csv(&set).await? else { return Ok(set) };
+        let Some(CsvFiles { files, sampled, mut format, .. }) = self.csv_files(&set).await? else {
+            return Ok(set);
+        };
         let Some(dialect) = &mut format.csv else { return Ok(set) };
         set.options.entry("header".to_owned()).or_insert_with(|| "true".to_owned());
         // Without a header, uneven padding would be refused and not shown.
@@ -44,8 +54,8 @@ impl Transaction {
         Ok(set)
     }
 
-    /// Gives `set` the options that keep its reading by `build`, where today's rule would refuse or change it and all the
-    /// sampled files agree. `seen` are the columns that the query's author found, if they were recorded.
+    /// Gives `set` the options that keep its reading by `build`, where today's rule would refuse or change it and the
+    /// files agree. `seen` are the columns that the query's author found, if they were recorded.
     pub async fn with_format_3_csv(
         &self,
         mut set: FileSet,
@@ -54,7 +64,9 @@ impl Transaction {
     ) -> Result<FileSet> {
         // 084df81f gave this option to the queries of a3f88f76.
         let guessed_delimiter = set.options.remove("guess_layout").is_some() || build == CsvBuild::A3f88f76;
-        let Some((files, sampled, mut format)) = self.sampled_csv(&set).await? else { return Ok(set) };
+        let Some(CsvFiles { files, listed, sampled, mut format }) = self.csv_files(&set).await? else {
+            return Ok(set);
+        };
         let mut samples = Vec::new();
         for file in &sampled {
             samples.push(Sample::read(&files.storage, &file.id, &format).await?);
@@ -70,16 +82,18 @@ impl Transaction {
             (dialect.delimiter, dialect.detects_delimiter, dialect.detects_padding) =
                 (delimiter, false, skips_spaces);
         }
+        let dialect = &dialect.clone();
         let has_header = match dialect.has_header {
             Some(_) => None,
             None if dialect.declared.is_empty() => header_that_gives(seen, &samples, dialect),
-            None => header_above_declared(&samples, dialect),
+            None if samples.iter().all(|sample| sample.layout(&format).is_some()) => None,
+            None => header_above_declared(&files, &listed, &format).await?,
         };
         set.options.extend(has_header.map(|has_header| ("header".to_owned(), has_header.to_string())));
         Ok(set)
     }
 
-    async fn sampled_csv(&self, set: &FileSet) -> Result<Option<(Files, Vec<ListedFile>, TextFormat)>> {
+    async fn csv_files(&self, set: &FileSet) -> Result<Option<CsvFiles>> {
         let given = Given::check(&set.options, OPTIONS)?;
         if given.text("format").is_some_and(|format| !format.eq_ignore_ascii_case("csv")) {
             return Ok(None);
@@ -90,7 +104,9 @@ impl Transaction {
         let format = given.format(format_to_read(first).unwrap_or("parquet"), first)?;
         let sampled = sampled_files(&listed, &format, &given)?.into_iter().cloned().collect();
         Ok(match format {
-            FileFormat::Text(text) if text.csv.is_some() => Some((files, sampled, text)),
+            FileFormat::Text(format) if format.csv.is_some() => {
+                Some(CsvFiles { files, listed, sampled, format })
+            }
             _ => None,
         })
     }
@@ -129,32 +145,40 @@ fn header_that_gives(seen: &[String], samples: &[Sample], dialect: &CsvDialect) 
     [None, Some(true), Some(false)].into_iter().find(gives_seen)?
 }
 
-/// The value for the option `header`, if today's rule asks for one, and the earlier rule was sure of every first line.
-/// That rule took a line for the header if it had most of the declared names, or a word where the type allows none.
-fn header_above_declared(samples: &[Sample], dialect: &CsvDialect) -> Option<bool> {
-    let layout = |sample: &Sample, dialect: CsvDialect| sample.layout(&format_of(dialect));
-    if samples.iter().all(|sample| layout(sample, dialect.clone()).is_some()) {
-        return None;
-    }
-    let had_header = |Layout { names, first_line, .. }: Layout| {
-        let is_declared =
-            |name: &&String| dialect.declared.iter().any(|(it, _)| it.eq_ignore_ascii_case(name));
-        let fits =
-            names.iter().zip(&dialect.declared).all(|(name, (_, data_type))| is_value_of(name, data_type));
-        match first_line {
-            FirstLine::Row => Some(false),
-            _ => (!fits || 2 * names.iter().filter(is_declared).count() > names.len()).then_some(true),
+/// The value for the option `header`, if the earlier rule was sure of every first line, and all are alike. The option
+/// drops a first line unseen, so a sample is not enough.
+async fn header_above_declared(
+    files: &Files,
+    listed: &[ListedFile],
+    format: &TextFormat,
+) -> Result<Option<bool>> {
+    let Some(dialect) = &format.csv else { return Ok(None) };
+    let undeclared =
+        TextFormat { csv: Some(CsvDialect { declared: Vec::new(), ..dialect.clone() }), ..format.clone() };
+    let reads: Vec<_> = listed.iter().map(|file| Sample::read(&files.storage, &file.id, format)).collect();
+    let mut samples = stream::iter(reads).buffered(TEXTS_SAMPLED);
+    let mut common = None;
+    while let Some(sample) = samples.try_next().await? {
+        let found = sample.layout(&undeclared).filter(|found| found.title.is_empty());
+        if found.as_ref().is_some_and(|found| found.names.is_empty()) {
+            continue;
         }
-    };
-    let undeclared = CsvDialect { declared: Vec::new(), ..dialect.clone() };
-    let mut answers = Vec::new();
-    for sample in samples {
-        let found = layout(sample, undeclared.clone()).filter(|found| found.title.is_empty())?;
-        if !found.names.is_empty() {
-            answers.push(had_header(found)?);
+        match found.and_then(|found| had_header(&found, dialect)) {
+            Some(answer) if *common.get_or_insert(answer) == answer => {}
+            _ => return Ok(None),
         }
     }
-    answers.first().copied().filter(|first| answers.iter().all(|answer| answer == first))
+    Ok(common)
+}
+
+/// The earlier rule took a line for the header if it had most of the declared names, or a word where the type allows none.
+fn had_header(Layout { names, first_line, .. }: &Layout, dialect: &CsvDialect) -> Option<bool> {
+    let is_declared = |name: &&String| dialect.declared.iter().any(|(it, _)| it.eq_ignore_ascii_case(name));
+    let fits = names.iter().zip(&dialect.declared).all(|(name, (_, data_type))| is_value_of(name, data_type));
+    match first_line {
+        FirstLine::Row => Some(false),
+        _ => (!fits || 2 * names.iter().filter(is_declared).count() > names.len()).then_some(true),
+    }
 }
 
 /// Of two that are as frequent in the first line, the later in the list wins.

@@ -23,7 +23,7 @@ const FOOTERS_SAMPLED: usize = 128;
 /// Footers are kept only for estimates, so those beyond this are let go as soon as they are read.
 const MAX_KEPT_FOOTER_BYTES: usize = 32 << 20;
 /// A sample of text is far larger than a footer.
-const TEXTS_SAMPLED: usize = 16;
+pub(super) const TEXTS_SAMPLED: usize = 16;
 const CONCURRENT_SAMPLES: usize = 128;
 
 pub(super) struct Shape {
@@ -52,7 +52,8 @@ impl Shape {
                 unreachable!("no folder has this format")
             }
             FileFormat::Text(format) => {
-                Self::of_text(files, &sampled, format, given, has_declared_columns).await
+                let unsampled = listed.len() - sampled.len();
+                Self::of_text(files, &sampled, unsampled, format, given, has_declared_columns).await
             }
         }
     }
@@ -102,6 +103,7 @@ impl Shape {
     async fn of_text(
         files: &Files,
         sampled: &[&ListedFile],
+        unsampled: usize,
         mut format: TextFormat,
         given: &Given,
         has_declared_columns: bool,
@@ -126,6 +128,7 @@ impl Shape {
         let mut is_multiline = given.flag("multiline", false)?;
         let mut inference = Inference::default();
         let mut notices = Notices::default();
+        notices.leave_out(unsampled);
         let mut rows = 0;
         let mut bytes = 0;
         while let Some((file, sample)) = reads.try_next().await? {
@@ -136,8 +139,8 @@ impl Shape {
             };
             is_multiline |= !survey.as_ref().is_ok_and(|survey| survey.is_splittable);
             rows += survey.as_ref().map_or(0, |survey| survey.rows);
-            if let Some(layout) = survey.as_ref().ok().and_then(|survey| survey.layout.as_ref()) {
-                notices.see(&file.id, layout);
+            if let Some(layout) = sample.layout(sampled_format) {
+                notices.see(&file.id, &layout);
             }
             let added = survey.and_then(|survey| inference.add(survey.inference));
             // A scan knows the declaration, and so can judge a file better.
@@ -148,6 +151,7 @@ impl Shape {
         }
         if let Some(dialect) = &mut format.csv {
             dialect.sampled_names = inference.names();
+            dialect.has_sampled_title = notices.has_title();
             is_multiline |= dialect.escape.is_some();
         }
         let mut columns = inference.columns();
