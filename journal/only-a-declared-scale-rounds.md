@@ -38,8 +38,10 @@ But earlier builds recorded nothing for a plain `numeric`, so a column of quotie
 
 - **A materialized view's query tells.** Its first refresh declares the scale of each column that gets quotients. That scale rounds everything,
   since an old view may multiply by a stored quotient, which looks like given digits.
+  A property marks newer views, which must not round like that when a source gains quotients. Their column is replaced by the one that a new view would have, as it is when a widened source leaves it too little room.
 - **A table's rows tell, nearly.** The upgrade reads each undeclared column once, unless the table was created empty, and declares it if a value uses the last place.
-  A column with over 16 places gets a scale of unknown origin instead, which is read as exact, because amounts of tokens fill 18 places too.
+  It gets a scale of unknown origin, which rounds new quotients and is read as exact. A scale for quotients was tried first. But given amounts fill their places too,
+  and `UPDATE ... SET balance = balance * 1.05`, which 084df81f refused, was then rounded.
   A column whose quotients have all been short stays plain, and the error's hint gives the `ALTER TABLE`.
 
 Two simpler ways were rejected. To declare every plain column of a table that was made from rows would turn `code::text` from `42` into `42.0000000000000000`.

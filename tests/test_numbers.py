@@ -64,6 +64,24 @@ def test_a_quotient_that_would_become_zero_is_refused(lake, table, tmp_path, tin
         cursor.fetchall()
 
 
+def test_flight_refuses_a_tiny_sum_of_tiny_quotients_but_rounds_one_that_cancels(lake, table):
+    lake.query(f"CREATE TABLE {table} (k int, tiny numeric, v numeric)")
+    for row in "1, 0.000000001234, 1", "1, 0, 1", "1, 0, -2":
+        lake.query(f"INSERT INTO {table} VALUES ({row})")
+    with flight(lake) as connection, connection.cursor() as cursor:
+        def first(value, rest=""):
+            cursor.execute(f"SELECT {value} FROM (SELECT *, tiny * tiny / v AS p FROM {table}) t {rest} ORDER BY 1 DESC")
+            return cursor.fetchall()[0][0]
+
+        for value, rest in [("sum(p)", ""), ("sum(p)", "GROUP BY k"), ("sum(p + 0)", "GROUP BY ROLLUP (k)"), ("sum(p) OVER (ORDER BY v)", ""),
+                            ("p + p", ""), ("p + 0", "GROUP BY 1"), ("abs(-sum(p)) * 2", ""), ("coalesce(p, v / 3 + 1)", ""), ("sum(DISTINCT p)", "")]:
+            with pytest.raises(Exception, match="too small"):
+                first(value, rest)
+        for value, sent in [("sum(v / 3)", "0"), ("sum(p) + 1", "1"), ("sum(p + 1)", "3"), ("round(sum(p), 16)", "0"),
+                            ("sum(p) FILTER (WHERE v < 0)", "0"), ("sum(p) * 1000000000", "1.522756e-9"), ("p - p", "0")]:
+            assert first(value) == Decimal(sent), value
+
+
 def test_flight_sends_every_digit_of_a_quotient(lake):
     with flight(lake) as connection, connection.cursor() as cursor:
         cursor.execute("SELECT 1 / 3.0")

@@ -187,7 +187,9 @@ def test_columns_in_which_an_earlier_build_rounded_quotients_are_declared_and_go
     cluster.query("UPDATE parts SET fx = NULL")
     cluster.query(f"CREATE TEMPORARY TABLE new AS {RATIOS} WHERE id = 2; INSERT INTO ratios TABLE new; REFRESH MATERIALIZED VIEW kept_ratios")
     assert cluster.query("SELECT ratio, cost, listed FROM ratios ORDER BY id") == cluster.query("SELECT ratio, cost, listed FROM kept_ratios ORDER BY id")
-    for statement in "UPDATE ratios SET ratio = 1e-17", "UPDATE ratios SET copied = 1 / 3.0", "UPDATE parts SET fx = 1 / 3.0":
+    # Nothing proves that the digits in `ratio` were not given, so their product is not rounded.
+    for statement in ("UPDATE ratios SET ratio = 1e-17", "UPDATE ratios SET ratio = ratio * 1.05", "UPDATE ratios SET copied = 1 / 3.0",
+                      "UPDATE parts SET fx = 1 / 3.0"):
         with pytest.raises(psycopg.errors.NumericValueOutOfRange):
             cluster.query(statement)
 

@@ -427,6 +427,24 @@ def test_a_temporary_table_hides_another_unless_the_search_path_puts_it_later(ru
     assert run(f"SELECT 't'::regclass::oid = '{schema}.t'::regclass::oid") == [(True,)]
 
 
+@pytest.mark.parametrize("value", ["w / 3", "ARRAY[w / 3]"])
+def test_a_refresh_makes_room_for_the_quotients_of_a_column_that_was_widened(run, value):
+    run("CREATE TABLE t AS SELECT 3::numeric(12,2) AS w", f"CREATE MATERIALIZED VIEW m AS SELECT {value} AS v FROM t")
+    run("ALTER TABLE t ALTER w TYPE numeric(20,2)", "INSERT INTO t VALUES (9e17)", "REFRESH MATERIALIZED VIEW m")
+    assert run("TABLE m ORDER BY 1") == run(f"SELECT {value} FROM t ORDER BY 1")
+
+
+def test_a_view_whose_source_gains_quotients_rounds_them_as_a_new_view_would(run):
+    run("CREATE TABLE t (given text, n numeric)", "CREATE VIEW source AS SELECT n FROM t", "CREATE MATERIALIZED VIEW m AS TABLE source")
+    run("CREATE OR REPLACE VIEW source AS SELECT coalesce(given::numeric, n / 3) AS n FROM t", "INSERT INTO t VALUES (NULL, 1)")
+    assert run("REFRESH MATERIALIZED VIEW m", "SELECT n::text FROM m") == [("0." + "3" * 16,)]
+    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+        run("INSERT INTO t VALUES ('1.000000000000000001')", "REFRESH MATERIALIZED VIEW m")
+    run("DROP MATERIALIZED VIEW m", "CREATE OR REPLACE TABLE t (n numeric)", "CREATE MATERIALIZED VIEW m AS TABLE t")
+    run("CREATE OR REPLACE TABLE t AS SELECT 1 / 3.0 AS n", "REFRESH MATERIALIZED VIEW m")
+    assert run("TABLE m") == run("TABLE t")
+
+
 def test_a_refresh_keeps_a_product_that_has_more_places_than_its_column(run):
     """The replacement stands in for the upgrade, after which the same product has more places."""
     run("CREATE TABLE t AS SELECT 2::numeric(5,2) AS w", "CREATE MATERIALIZED VIEW m AS SELECT w * w AS square, 7 AS n, w FROM t")

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{ColumnChange, TableChange};
-use crossdock_plan::{PLAIN_SCALE, SqlType, TableRef, TypeModifier, innermost};
+use crossdock_plan::{SqlType, TableRef, TypeModifier, innermost};
 use crossdock_protocol::Result;
 use crossdock_resources::{AbortOnDropHandle, spawn};
 
@@ -63,10 +63,8 @@ async fn declare_in(mut session: Session, name: &TableRef) -> Result<()> {
         let fills_its_places = format!("v <> round(v, {})", scale - 1);
         if session.has_value(&statement, &table, column, &fills_its_places).await? {
             tracing::info!(table = %name, column = column.name, "a column of quotients is declared with its digits");
-            // Given amounts often fill more places, as the 18 of a token, and their products must stay exact.
-            let modifier =
-                if scale == PLAIN_SCALE { TypeModifier::QuotientScale } else { TypeModifier::UnknownScale };
-            let declared = SqlType { modifier: Some(modifier), ..column.sql_type.clone() };
+            // Given amounts may fill the places too, and their products must stay exact. So only new quotients are rounded.
+            let declared = SqlType { modifier: Some(TypeModifier::UnknownScale), ..column.sql_type.clone() };
             changes.push(TableChange::Column {
                 name: column.name.clone(),
                 change: ColumnChange::Retype(declared),

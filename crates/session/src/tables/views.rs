@@ -12,7 +12,7 @@ use crossdock_catalog::{
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_plan::{
     Assignment, Extension, PLAIN_SCALE, Query, Rounds, SqlType, TableColumn, TableRef, TypeModifier,
-    has_part, is_row, with_strings_as,
+    has_part, innermost, is_row, with_strings_as,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
@@ -31,6 +31,9 @@ use crate::query::OUTAGE_PATIENCE;
 use crate::statement::parse_query;
 use crate::view_sources::check_resolved;
 use crate::{Session, Statement};
+
+/// Marks a materialized view whose columns of quotients have been declared from its start. Earlier builds' views lack it.
+const DECLARES_QUOTIENTS: &str = "crossdock.declares-quotients";
 
 impl Session {
     pub(super) async fn create_view(
@@ -110,8 +113,11 @@ impl Session {
     ) -> Result<u64> {
         let mut definition = self.table_for(&statement.with_query(parse_query(&query)?)?).await?;
         let environment = serde_json::json!(environment).to_string();
-        definition.properties =
-            HashMap::from([(QUERY.to_owned(), query), (QUERY_ENVIRONMENT.to_owned(), environment)]);
+        definition.properties = HashMap::from([
+            (QUERY.to_owned(), query),
+            (QUERY_ENVIRONMENT.to_owned(), environment),
+            (DECLARES_QUOTIENTS.to_owned(), true.to_string()),
+        ]);
         self.catalog.create_table(name, &definition)?;
         self.refresh(statement, name).await
     }
@@ -124,30 +130,30 @@ impl Session {
         Ok(TableDefinition { columns: columns.collect(), ..TableDefinition::default() })
     }
 
-    /// A column gets more places only once a value needs them, since it then has room for fewer digits before the point.
+    /// A column takes the query's new scale only once a value does not fit, since it then has less room on one side of the point.
     pub(super) async fn refresh(&mut self, statement: &Statement, name: &TableRef) -> Result<u64> {
         let mut start = self.catalog.clone();
         start.release_snapshot();
-        let mut finer = Vec::new();
+        let mut rescaled = Vec::new();
         let reuses = self.settings.reuses_results();
-        match Box::pin(self.fill_view(statement, name, reuses, &mut finer)).await {
-            Err(error) if error.kind == ErrorKind::OutOfRange && !finer.is_empty() => {
+        match Box::pin(self.fill_view(statement, name, reuses, &mut rescaled)).await {
+            Err(error) if error.kind == ErrorKind::OutOfRange && !rescaled.is_empty() => {
                 self.catalog.roll_back_to(&start);
                 self.take_snapshot()?;
-                self.replace_columns_of_view(name, finer).await?;
+                self.replace_columns_of_view(name, rescaled).await?;
                 Box::pin(self.fill_view(statement, name, false, &mut Vec::new())).await
             }
             outcome => outcome,
         }
     }
 
-    /// Leaves in `finer` the field id of each column to which the query now gives more places, with its new type.
+    /// Leaves in `rescaled` the field id of each column to which the query now gives another scale, with its new type.
     async fn fill_view(
         &mut self,
         statement: &Statement,
         name: &TableRef,
         keeps_rows: bool,
-        finer: &mut Vec<(i32, SqlType)>,
+        rescaled: &mut Vec<(i32, SqlType)>,
     ) -> Result<u64> {
         let table = self.table(name).await?;
         let view = View::materialized(table.properties())?
@@ -174,9 +180,9 @@ impl Session {
                     .columns()
                     .iter()
                     .zip(&result.columns)
-                    .map(|(kept, new)| assignment_to(kept, new))
+                    .map(|(kept, new)| assignment_to(&table, kept, new))
                     .collect();
-                *finer = finer_decimals(&table, &result);
+                *rescaled = rescaled_decimals(&table, &result);
                 widenings = wider_modifiers(&table, result);
                 reader.bind(&handle, &source, Vec::new(), Some(types)).await
             };
@@ -271,7 +277,7 @@ fn wider_modifiers(table: &Table, result: TableDefinition) -> Vec<TableChange> {
         let is_outgrown =
             kept.sql_type.modifier.is_some_and(|modifier| !modifier.holds(new.sql_type.modifier))
                 && kept.input_type() == new.sql_type.lowered();
-        let new_type = declared_for_quotients(kept, &new).or(is_outgrown.then_some(new.sql_type))?;
+        let new_type = declared_for_quotients(table, kept, &new).or(is_outgrown.then_some(new.sql_type))?;
         Some(TableChange::Column { name: kept.name.clone(), change: ColumnChange::Retype(new_type) })
     });
     changes.collect()
@@ -283,28 +289,33 @@ fn suits_quotients(kept: &TableColumn, new: &NewColumn) -> bool {
     new.sql_type.modifier == Some(TypeModifier::QuotientScale) && has_part(&kept.data_type, &is_fine)
 }
 
+fn is_scale_declared(column: &TableColumn) -> bool {
+    matches!(column.sql_type.modifier, Some(TypeModifier::Scale | TypeModifier::QuotientScale))
+}
+
 /// Earlier builds rounded a view's quotients, and products beside them, to a scale that they did not declare. Returns
 /// the type that declares it, so that such a view refreshes as it did.
-fn declared_for_quotients(kept: &TableColumn, new: &NewColumn) -> Option<SqlType> {
-    let is_declared =
-        matches!(kept.sql_type.modifier, Some(TypeModifier::Scale | TypeModifier::QuotientScale));
-    (!is_declared && suits_quotients(kept, new))
+fn declared_for_quotients(view: &Table, kept: &TableColumn, new: &NewColumn) -> Option<SqlType> {
+    let is_earlier = !view.properties().contains_key(DECLARES_QUOTIENTS);
+    (is_earlier && !is_scale_declared(kept) && suits_quotients(kept, new))
         .then(|| SqlType { modifier: Some(TypeModifier::Scale), ..kept.sql_type.clone() })
 }
 
-fn finer_decimals(table: &Table, result: &TableDefinition) -> Vec<(i32, SqlType)> {
-    let finer = table.columns().iter().zip(&result.columns).filter(|(kept, new)| {
-        matches!((&kept.data_type, &new.sql_type.data_type),
-            (DataType::Decimal128(_, kept), DataType::Decimal128(_, new)) if new > kept)
+/// The decimal columns to which the query now gives another scale, or one for quotients where they have none.
+fn rescaled_decimals(table: &Table, result: &TableDefinition) -> Vec<(i32, SqlType)> {
+    let rescaled = table.columns().iter().zip(&result.columns).filter(|(kept, new)| {
+        let lacks_scale = suits_quotients(kept, new) && !is_scale_declared(kept);
+        matches!((innermost(&kept.data_type), innermost(&new.sql_type.data_type)),
+            (DataType::Decimal128(_, kept), DataType::Decimal128(_, new)) if new != kept || lacks_scale)
     });
-    finer.map(|(kept, new)| (kept.field_id, new.sql_type.clone())).collect()
+    rescaled.map(|(kept, new)| (kept.field_id, new.sql_type.clone())).collect()
 }
 
 /// A number of another type than the column's is never rounded to fit it, unless it is a quotient.
-fn assignment_to(kept: &TableColumn, new: &NewColumn) -> Assignment {
+fn assignment_to(view: &Table, kept: &TableColumn, new: &NewColumn) -> Assignment {
     let assignment = kept.assignment();
     let rounds = match assignment.rounds {
-        _ if declared_for_quotients(kept, new).is_some() => Rounds::Everything,
+        _ if declared_for_quotients(view, kept, new).is_some() => Rounds::Everything,
         Rounds::Computed => Rounds::Nothing,
         own if suits_quotients(kept, new) || kept.input_type() == new.sql_type.lowered() => own,
         _ => Rounds::Nothing,
