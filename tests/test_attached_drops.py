@@ -9,11 +9,11 @@ from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import lose_the_answer
 from pyiceberg.exceptions import RESTError
 
-MOVE = "BEGIN; CREATE TABLE copied AS SELECT * FROM lake.sales.t {}; DROP TABLE lake.sales.t; COMMIT"
+MOVE = "BEGIN; CREATE TABLE copied AS SELECT * FROM lake.sales.t; DROP TABLE lake.sales.t; COMMIT"
 
 
-def move(lake, version=""):
-    error = error_of(lake.cluster, MOVE.format(version))
+def move(lake):
+    error = error_of(lake.cluster, MOVE)
     assert not lake.catalog.rules, "a fault did not happen"
     return error
 
@@ -30,13 +30,12 @@ def names(lake):
     return sorted(name for _, name in lake.theirs.list_tables("sales"))
 
 
-@pytest.mark.parametrize("version", ["", "FOR VERSION AS OF 'main'"])
-def test_a_row_that_comes_after_the_last_look_keeps_the_table(lake, version):
+def test_a_row_that_comes_after_the_last_look_keeps_the_table(lake):
     lake.make([1])
     lake.catalog.once(lambda request: is_rename(request) or is_drop(request), lambda _: lake.append([2]))
-    assert isinstance(move(lake, version), psycopg.errors.SerializationFailure)
+    assert isinstance(move(lake), psycopg.errors.SerializationFailure)
     assert (names(lake), lake.their_numbers()) == (["t"], [1, 2])
-    assert move(lake, version) is None
+    assert move(lake) is None
     assert (names(lake), lake.our_numbers("copied")) == ([], [1, 2])
     lake.make([3])
     assert lake.our_numbers() == [3]
@@ -130,16 +129,17 @@ def branched(lake):
 @pytest.mark.parametrize("ending", ["DROP TABLE lake.sales.t", "ALTER TABLE lake.sales.t RENAME TO old"])
 @pytest.mark.parametrize("version, branch", [
     ("TIMESTAMP AS OF now()", "main"), ("VERSION AS OF {}", "main"), ("VERSION AS OF {}", "staging"),
-    ("VERSION AS OF 'tagged'", "main"), ("VERSION AS OF 'staging'", "staging"), ("VERSION AS OF 'staging'", "main")])
+    ("VERSION AS OF 'main'", "main"), ("VERSION AS OF 'tagged'", "main"), ("VERSION AS OF 'staging'", "staging"),
+    ("VERSION AS OF 'staging'", "main")])
 def test_a_write_after_the_version_that_was_copied_keeps_the_table(lake, version, branch, ending):
     copy = f"BEGIN; CREATE TABLE copied AS SELECT * FROM lake.sales.t FOR {version.format(branched(lake))}"
     with closing(lake.cluster.connect()) as connection:
         connection.execute(copy)
         lake.append([2], branch=branch)
-        with pytest.raises(psycopg.errors.SerializationFailure):
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="concurrent"):
             connection.execute(ending)
     assert names(lake) == ["t"]
-    lake.cluster.query(f"{copy}; {ending}; COMMIT")
+    lake.cluster.query(f"{copy}; COMMIT; {ending}")
 
 
 @pytest.mark.parametrize("level, versions", [
@@ -151,7 +151,8 @@ def test_a_write_between_the_transactions_start_and_its_copy_keeps_the_table(lak
         first = "SELECT 1" if level == "READ COMMITTED" else "SELECT FROM lake.sales.t"
         connection.execute(f"BEGIN ISOLATION LEVEL {level}; {first}")
         lake.append([2])
-        with pytest.raises(psycopg.errors.SerializationFailure):
+        # The present cannot be read in that snapshot at all.
+        with pytest.raises(psycopg.errors.SerializationFailure if "" in versions else psycopg.errors.FeatureNotSupported):
             for version in versions:
                 assert connection.execute(f"SELECT * FROM lake.sales.t {version.format(snapshot)}").fetchall() == [(1,)]
             connection.execute("DROP TABLE lake.sales.t")

@@ -32,6 +32,24 @@ def test_a_job_whose_version_lacks_a_later_write_is_not_repeated(start_cluster, 
     assert cluster.value("SELECT count(*) FROM t") == 2
 
 
+@pytest.mark.parametrize("repair", [
+    "DELETE FROM t WHERE n <= (SELECT max(n) FROM generate_series(1, 100000) s, t FOR VERSION AS OF 1)",
+    "MERGE INTO t USING (SELECT max(n) AS n FROM generate_series(1, 100000) s, t FOR VERSION AS OF 1) o ON true WHEN MATCHED THEN UPDATE SET n = o.n"],
+    ids=["delete", "merge"])
+def test_a_job_that_repairs_from_a_version_counts_from_its_submission(start_cluster, repair):
+    cluster = start_cluster(workers=0)
+    cluster.query("CREATE TABLE t (n int)")
+    cluster.query("INSERT INTO t VALUES (1)")
+    cluster.query(f"SUBMIT JOB 'j' AS {repair}")
+    wait_until(lambda: cluster.value("SELECT query_id FROM system.jobs"), "the job's query")
+    cluster.query("TRUNCATE t; INSERT INTO t VALUES (0)")
+    cluster.coordinator.restart()
+    cluster.add_worker()
+    with pytest.raises(psycopg.errors.SerializationFailure, match="Send it anew"):
+        cluster.restore().query("WAIT FOR JOB 'j'")
+    assert cluster.query("TABLE t") == [(0,)]
+
+
 @REBUILDS
 def test_a_job_that_reads_the_present_starts_over(start_cluster, rebuild):
     cluster = start_cluster(workers=0)

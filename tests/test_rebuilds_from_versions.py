@@ -1,20 +1,43 @@
-"""A table that is rebuilt from one of its versions gives up no write that came after its transaction began."""
+"""A table that is changed from one of its versions gives up no write that came after its transaction began."""
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, nullcontext
+from contextlib import closing, contextmanager
+from itertools import count
 from types import SimpleNamespace
 
 import psycopg
 import pytest
 from harness import wait_until
+from harness.clock import ShiftedClock
 from harness.tap import cluster_behind_a_tap
+from lake.proxy import is_commit
 
-REBUILDS = {
-    "overwrite": "INSERT OVERWRITE {t} SELECT * FROM {t} FOR {version}",
-    "drop": "CREATE TABLE copied AS SELECT * FROM {t} FOR {version}; DROP TABLE {t}",
-    "truncate": "SELECT count(*) FROM {t}; CREATE TEMP TABLE copied AS SELECT * FROM {t} FOR {version}; TRUNCATE {t}",
-}
-DELETIONS = ["TRUNCATE {}", "DELETE FROM {}", "DELETE FROM {} WHERE true", "DELETE FROM {0} WHERE n = 1; DELETE FROM {0} WHERE n % 2 = 0"]
+VERSIONS = ["TIMESTAMP AS OF now()", "TIMESTAMP AS OF now() - interval '1 ms'", "VERSION AS OF 1"]
+OVERWRITE = "INSERT OVERWRITE {t} SELECT * FROM {t} FOR {version}"
+REFILL = "INSERT INTO {t} SELECT * FROM {t} FOR {version}"
+COPY = "CREATE TEMP TABLE copied AS SELECT * FROM {t} FOR {version}"
+# In each, the version is read before anything is changed.
+REPAIRS = [
+    OVERWRITE,
+    REFILL,
+    "UPDATE {t} a SET n = o.n FROM {t} FOR {version} o",
+    "MERGE INTO {t} a USING {t} FOR {version} o ON true WHEN MATCHED THEN UPDATE SET n = o.n",
+    "MERGE INTO {t} a USING {t} FOR {version} b ON a.n = b.n WHEN NOT MATCHED BY SOURCE THEN DELETE",
+    "DELETE FROM {t} WHERE n NOT IN (SELECT n FROM {t} FOR {version})",
+    COPY + "; DROP TABLE {t}",
+    COPY + "; ALTER TABLE {t} RENAME TO old",
+    COPY + "; DELETE FROM {t}",
+    COPY + "; UPDATE {t} SET n = (SELECT n FROM copied)",
+    "SELECT count(*) FROM {t}; " + COPY + "; TRUNCATE {t}",
+    "SAVEPOINT s; SELECT * FROM {t} FOR {version}; ROLLBACK TO s; UPDATE {t} SET n = 1",
+    "CREATE TEMP VIEW past AS SELECT * FROM {t} FOR VERSION AS OF 1; INSERT OVERWRITE {t} SELECT * FROM past",
+]
+EMPTYINGS = ["TRUNCATE {t}", "DELETE FROM {t}", "DELETE FROM {t} WHERE true", "DELETE FROM {t} WHERE n > 1", "INSERT OVERWRITE {t} VALUES (3)",
+             "DELETE FROM {t} WHERE n = 1; DELETE FROM {t} WHERE n % 2 = 0", "MERGE INTO {t} USING (SELECT 1) s ON true WHEN MATCHED THEN DELETE",
+             "UPDATE {t} SET n = n; DELETE FROM {t} WHERE n > 1", "OPTIMIZE {t}; DELETE FROM {t} WHERE n > 1"]
+WRITES = {"INSERT INTO {t} VALUES (2)": [1, 2], "UPDATE {t} SET n = 5": [5], "DELETE FROM {t}": []}
+at_home = pytest.mark.parametrize("table", ["t"], indirect=True)
+attached = pytest.mark.parametrize("table", ["lake.sales.t"], indirect=True)
 
 
 @pytest.fixture(params=["t", "lake.sales.t"])
@@ -22,7 +45,9 @@ def table(request, lake):
     """Its first version has one row, and is more than a millisecond old."""
     lake.cluster.query(f"CREATE TABLE {request.param} AS SELECT 1 AS n")
     let_time_pass(lake.cluster)
-    return SimpleNamespace(name=request.param, cluster=lake.cluster, numbers=lambda: lake.our_numbers(request.param))
+    refusal = psycopg.errors.SerializationFailure if request.param == "t" else psycopg.errors.FeatureNotSupported
+    return SimpleNamespace(name=request.param, cluster=lake.cluster, numbers=lambda: lake.our_numbers(request.param),
+                           refused=lambda: pytest.raises(refusal, match="meanwhile|concurrent"))
 
 
 def let_time_pass(cluster):
@@ -30,35 +55,170 @@ def let_time_pass(cluster):
     wait_until(lambda: cluster.value(f"SELECT now() > timestamptz '{then}' + interval '3 ms'"), "the clock to move")
 
 
-@pytest.mark.parametrize("version", ["TIMESTAMP AS OF now()", "TIMESTAMP AS OF now() - interval '1 ms'", "VERSION AS OF 1"])
-@pytest.mark.parametrize("rebuild", REBUILDS)
-def test_a_write_after_the_transaction_began_is_kept(table, rebuild, version):
+@contextmanager
+def transaction_before(table, write, begin="BEGIN"):
     with closing(table.cluster.connect()) as connection:
-        connection.execute("BEGIN")
         let_time_pass(table.cluster)
-        table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
-        with pytest.raises(psycopg.errors.SerializationFailure):
-            connection.execute(REBUILDS[rebuild].format(t=table.name, version=version) + "; COMMIT")
+        connection.execute(begin)
+        let_time_pass(table.cluster)
+        table.cluster.query(write.format(t=table.name))
+        yield lambda sql, version=VERSIONS[0]: connection.execute(sql.format(t=table.name, version=version))
+
+
+@pytest.mark.parametrize("write", WRITES)
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"])
+def test_a_write_after_the_transaction_began_is_kept(table, write, begin):
+    with transaction_before(table, write, begin) as run:
+        run("SAVEPOINT before")
+        for version in VERSIONS:
+            with table.refused():
+                run(OVERWRITE, version)
+            run("ROLLBACK TO before")
+    assert table.numbers() == WRITES[write]
+
+
+@pytest.mark.parametrize("write", ["INSERT INTO {t} VALUES (2)", "UPDATE {t} SET n = n + 1", "INSERT OVERWRITE {t} SELECT n + 1 FROM {t}"])
+def test_every_kind_of_repair_is_refused_after_a_write(table, write):
+    for repair in REPAIRS:
+        with transaction_before(table, write) as run:
+            expected = table.numbers()
+            with table.refused():
+                run(repair + "; COMMIT")
+        assert table.numbers() == expected, repair
+
+
+@pytest.mark.parametrize("write", ["INSERT INTO {t} VALUES (2)", "DELETE FROM {t} WHERE n = 1", "DELETE FROM {t}"])
+def test_a_refill_after_a_deletion_is_refused_too(table, write):
+    for emptying in EMPTYINGS:
+        table.cluster.query(f"INSERT OVERWRITE {table.name} VALUES (1), (4)")
+        with transaction_before(table, write) as run:
+            expected = table.numbers()
+            run(emptying)
+            with table.refused():
+                run(REFILL)
+        assert table.numbers() == expected, emptying
+
+
+@attached
+@pytest.mark.parametrize("change", ["DELETE FROM {t} WHERE n = 9", "INSERT INTO {t} VALUES (9)"])
+def test_a_block_that_has_changed_an_attached_table_cannot_read_its_versions(table, change):
+    with transaction_before(table, "INSERT INTO {t} VALUES (2)") as run:
+        run(change)
+        with table.refused():
+            run(COPY)
     assert table.numbers() == [1, 2]
 
 
-def test_earlier_writes_and_its_own_are_given_up_beside_a_compaction(table):
-    table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
+@at_home
+def test_a_write_between_the_read_and_the_change_is_kept(table):
+    with transaction_before(table, "SELECT 1") as run:
+        run(COPY)
+        table.cluster.query("UPDATE t SET n = 5")
+        with table.refused():
+            run("UPDATE t SET n = (SELECT n FROM copied)")
+    assert table.numbers() == [5]
+
+
+@at_home
+def test_rows_that_the_client_read_from_a_version_are_not_copied_back_after_a_write(table):
+    with transaction_before(table, "DELETE FROM t") as run:
+        cursor = run("SELECT n FROM t FOR {version}")
+        with table.refused(), cursor.copy("COPY t FROM STDIN") as copy:
+            copy.write_row([1])
+    assert table.numbers() == []
+
+
+@attached
+def test_one_transactions_change_does_not_stop_the_next_from_reading_a_version(table):
     with closing(table.cluster.connect()) as connection:
-        connection.execute("BEGIN")
-        let_time_pass(table.cluster)
-        table.cluster.query(f"OPTIMIZE {table.name}")
-        connection.execute(f"INSERT INTO {table.name} VALUES (3)")
-        connection.execute(REBUILDS["overwrite"].format(t=table.name, version="VERSION AS OF 1") + "; COMMIT")
+        for change in "INSERT INTO {t} VALUES (2)", "BEGIN; INSERT INTO {t} VALUES (3); COMMIT", "BEGIN; DELETE FROM {t}; ROLLBACK":
+            connection.execute(change.format(t=table.name))
+            assert connection.execute(f"SELECT min(n) FROM {table.name} FOR TIMESTAMP AS OF now() WHERE n > %s", [0], prepare=True).fetchall() == [(1,)]
+            connection.execute("COMMIT")
+            connection.execute("DEALLOCATE ALL")
+        connection.execute(OVERWRITE.format(t=table.name, version="VERSION AS OF 1") + " WHERE n > %s", [0])
     assert table.numbers() == [1]
 
 
-@pytest.mark.parametrize("version, numbers", [("TIMESTAMP AS OF now()", [1, 2]), ("VERSION AS OF 1", [1])])
-def test_a_statement_that_stands_alone_runs_again_after_the_write(lake, version, numbers):
+@at_home
+def test_a_change_of_columns_is_a_write(table):
+    with transaction_before(table, "ALTER TABLE t ADD m int") as run, table.refused():
+        run("INSERT OVERWRITE t (n) SELECT n FROM t FOR VERSION AS OF 1")
+
+
+@at_home
+@pytest.mark.parametrize("rebuild", [OVERWRITE, "TRUNCATE t; " + REFILL, "CREATE OR REPLACE TABLE t AS SELECT * FROM t FOR {version}"])
+def test_earlier_writes_and_its_own_are_given_up(table, rebuild):
+    table.cluster.query("INSERT INTO t VALUES (2)")
+    with transaction_before(table, "CREATE TABLE other AS SELECT 1 AS n") as run:
+        run("INSERT INTO t VALUES (3); " + rebuild + "; COMMIT", "VERSION AS OF 1")
+    assert table.numbers() == [1]
+
+
+def test_a_version_of_a_busy_table_can_be_copied_to_another(table):
+    with transaction_before(table, "INSERT INTO {t} VALUES (2)") as run:
+        run("CREATE TABLE copied AS SELECT * FROM {t} FOR {version}; COMMIT")
+    assert table.cluster.query("TABLE copied") == [(1,)]
+
+
+@at_home
+def test_a_truncation_that_was_rolled_back_causes_no_conflict(table):
+    with transaction_before(table, "INSERT INTO t VALUES (2)") as run:
+        run("SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; " + COPY + "; COMMIT")
+    assert table.numbers() == [1, 2]
+
+
+@at_home
+def test_one_statement_repairs_a_busy_table_and_loses_no_row(table):
+    is_done = threading.Event()
+
+    def append(numbers):
+        with closing(table.cluster.connect()) as connection:
+            saved = []
+            while not is_done.is_set():
+                saved.append(next(numbers))
+                connection.execute(f"INSERT INTO t VALUES ({saved[-1]})")
+            return saved
+
+    with ThreadPoolExecutor(3) as threads:
+        appends = [threads.submit(append, count(first, 3)) for first in (2, 3, 4)]
+        try:
+            wait_until(lambda: len(table.numbers()) > 3, "the writers")
+            for _ in range(10):
+                table.cluster.query(OVERWRITE.format(t="t", version=VERSIONS[0]))
+        finally:
+            is_done.set()
+    assert table.numbers() == sorted([1, *(number for saved in appends for number in saved.result())])
+
+
+def test_a_statement_that_stands_alone_puts_back_an_attached_version_that_it_names(lake):
     lake.make([1])
     lake.catalog.once(lambda request: request.path.endswith("/tables/t"), lambda _: lake.append([2]))
-    lake.cluster.query(REBUILDS["overwrite"].format(t="lake.sales.t", version=version))
-    assert not lake.catalog.rules and lake.their_numbers() == numbers
+    with pytest.raises(psycopg.errors.FeatureNotSupported) as failure:
+        lake.cluster.query(OVERWRITE.format(t="lake.sales.t", version=VERSIONS[0]))
+    assert "one statement" in failure.value.diag.message_hint
+    assert not lake.catalog.rules and lake.their_numbers() == [1, 2]
+    lake.cluster.query(OVERWRITE.format(t="lake.sales.t", version="VERSION AS OF 1"))
+    assert lake.their_numbers() == [1]
+
+
+@attached
+def test_a_job_does_not_rebuild_an_attached_table(table):
+    table.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+    table.cluster.query("SUBMIT JOB 'j' AS " + OVERWRITE.format(t=table.name, version="VERSION AS OF 1"))
+    with pytest.raises(psycopg.errors.FeatureNotSupported):
+        table.cluster.query("WAIT FOR JOB 'j'")
+    assert table.numbers() == [1, 2]
+
+
+def test_an_attached_commit_that_was_under_way_as_the_transaction_began_is_kept(lake):
+    lake.make([1])
+    with closing(lake.cluster.connect()) as connection:
+        lake.catalog.once(is_commit, lambda _: connection.execute("BEGIN") and None)
+        lake.cluster.query("INSERT INTO lake.sales.t VALUES (2)")
+        with pytest.raises(psycopg.errors.FeatureNotSupported):
+            connection.execute(OVERWRITE.format(t="lake.sales.t", version="VERSION AS OF 1"))
+    assert lake.our_numbers() == [1, 2]
 
 
 @pytest.mark.parametrize("ending", ["DROP TABLE first.public.t", "TRUNCATE first.public.t"])
@@ -75,131 +235,27 @@ def test_a_read_through_a_second_attachment_counts(start_cluster, ending):
     assert home.value("SELECT count(*) FROM t") == 2
 
 
-@pytest.mark.parametrize("emptying", [*DELETIONS, "INSERT OVERWRITE {} VALUES (3)", "MERGE INTO {} USING (SELECT 1) s ON true WHEN MATCHED THEN DELETE"])
-def test_a_rebuild_that_empties_the_table_first_notices_a_write(table, emptying):
-    rebuild = f"{emptying.format(table.name)}; INSERT INTO {table.name} SELECT * FROM {table.name} FOR TIMESTAMP AS OF now(); COMMIT"
-    with closing(table.cluster.connect()) as connection:
+@pytest.mark.parametrize("changed, read, sqlstate", [("t", "own.public.t", "40001"), ("own.public.t", "t", "0A000")])
+def test_a_table_is_recognised_under_another_name(start_cluster, changed, read, sqlstate):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.query(f"CREATE CATALOG own '{cluster.http_url}/iceberg' WITH (user = 'admin', password = '{cluster.password}')")
+    with transaction_before(SimpleNamespace(name="t", cluster=cluster), "UPDATE t SET n = 5") as run, pytest.raises(psycopg.Error) as failure:
+        run(f"UPDATE {changed} SET n = (SELECT n FROM {read} FOR VERSION AS OF 1); COMMIT")
+    assert failure.value.sqlstate == sqlstate and cluster.query("TABLE t") == [(5,)]
+
+
+def test_a_write_after_a_step_back_of_the_clock_is_kept(start_cluster, tmp_path):
+    clock, cluster = ShiftedClock(tmp_path), start_cluster(start=False, workers=1)
+    cluster.coordinator.environment |= clock.environment
+    cluster.restore().query("CREATE TABLE t AS SELECT 1 AS n")
+    with closing(cluster.connect()) as connection:
         connection.execute("BEGIN")
-        let_time_pass(table.cluster)
-        table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
-        with pytest.raises(psycopg.Error) as failure:
-            connection.execute(rebuild)
-    assert failure.value.sqlstate == "40001"
-    assert table.numbers() == [1, 2]
-    let_time_pass(table.cluster)
-    with closing(table.cluster.connect()) as connection:
-        connection.execute("BEGIN")
-        let_time_pass(table.cluster)
-        connection.execute(rebuild)
-    assert table.numbers()[:2] == [1, 2]
-
-
-@pytest.mark.parametrize("is_concurrent", [False, True])
-def test_a_compaction_does_not_move_the_date_of_a_change_of_columns(table, is_concurrent):
-    table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
-    with closing(table.cluster.connect()) as connection:
-        steps = [lambda: table.cluster.query(f"ALTER TABLE {table.name} ADD m int"), lambda: connection.execute("BEGIN")]
-        for step in reversed(steps) if is_concurrent else steps:
-            step()
-            let_time_pass(table.cluster)
-        table.cluster.query(f"OPTIMIZE {table.name}")
-        with pytest.raises(psycopg.errors.SerializationFailure) if is_concurrent else nullcontext():
-            connection.execute(f"INSERT OVERWRITE {table.name} (n) SELECT n FROM {table.name} FOR VERSION AS OF 1; COMMIT")
-    assert table.numbers() == ([1, 2] if is_concurrent else [1])
-
-
-@contextmanager
-def transaction_before(table, write):
-    with closing(table.cluster.connect()) as connection:
-        let_time_pass(table.cluster)
-        connection.execute("BEGIN")
-        let_time_pass(table.cluster)
-        table.cluster.query(write.format(table.name))
-        yield lambda sql: connection.execute(sql.format(table.name))
-
-
-def refill(condition="true"):
-    return "INSERT INTO {0} SELECT * FROM {0} FOR TIMESTAMP AS OF now() WHERE " + condition
-
-
-def refused():
-    return pytest.raises(psycopg.errors.SerializationFailure)
-
-
-@pytest.mark.parametrize("deletion", [*DELETIONS, "DELETE FROM {} WHERE n > 1"])
-def test_a_refill_that_is_refused_loses_no_row(lake, table, deletion):
-    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
-        run(deletion)
-        with refused():
-            run(refill())
-    assert table.numbers() == [1, 2]
-    with transaction_before(table, "SELECT 1") as run:
-        run("TRUNCATE {0}; " + refill() + "; COMMIT")
-    assert table.numbers() == [1, 2]
-
-
-@pytest.mark.parametrize("table", ["lake.sales.t"], indirect=True)
-def test_a_refused_read_of_a_version_undoes_no_deletion(table):
-    table.cluster.query("INSERT INTO lake.sales.t VALUES (3)")
-    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
-        run("DELETE FROM {0} WHERE n = 1; DELETE FROM {0} WHERE n = 2; SAVEPOINT s")
-        with refused():
-            run("CREATE TEMP TABLE c AS SELECT * FROM {} FOR VERSION AS OF 1")
-        run("ROLLBACK TO s")
-        assert run("COMMIT").statusmessage == "COMMIT"
-    assert table.numbers() == [3]
-
-
-@pytest.mark.parametrize("table", ["lake.sales.t"], indirect=True)
-@pytest.mark.parametrize("writer", ["itself", "another"])
-def test_a_refill_that_is_refused_takes_no_later_write_with_it(lake, table, writer):
-    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
-        run("TRUNCATE {}")
-        (run if writer == "itself" else lake.cluster.query)("INSERT INTO lake.sales.t VALUES (3)")
-        with refused():
-            run(refill())
-    assert table.numbers() == ([1, 2] if writer == "itself" else [1, 2, 3])
-
-
-def test_a_refill_brings_back_no_row_that_was_deleted_meanwhile(lake, table):
-    table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
-    with transaction_before(table, "DELETE FROM {} WHERE n = 2") as run, refused():
-        run("DELETE FROM {0} WHERE n > 0; " + refill())
-    assert table.numbers() == [1]
-
-
-@pytest.mark.parametrize("rebuild", ["CREATE TEMP TABLE copied AS SELECT * FROM {0} FOR TIMESTAMP AS OF now(); DELETE FROM {0}",
-                                     "MERGE INTO {0} a USING {0} FOR TIMESTAMP AS OF now() b ON a.n = b.n WHEN NOT MATCHED BY SOURCE THEN DELETE",
-                                     "DELETE FROM {0} WHERE n NOT IN (SELECT n FROM {0} FOR TIMESTAMP AS OF now())"])
-def test_a_deletion_after_the_read_spares_a_write_that_the_version_lacks(table, rebuild):
-    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run, pytest.raises(psycopg.errors.SerializationFailure):
-        run(rebuild)
-    assert table.numbers() == [1, 2]
-
-
-@pytest.mark.parametrize("move", ["UPDATE {} SET n = n", "OPTIMIZE {}"])
-def test_a_concurrent_row_is_known_after_the_transaction_has_moved_it(table, move):
-    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
-        run(move)
-        with refused():
-            run("DELETE FROM {0} WHERE n > 1; " + refill("n > 1"))
-
-
-@pytest.mark.parametrize("table", ["t"], indirect=True)
-def test_older_rows_of_a_busy_table_can_be_repaired(table):
-    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
-        for later in 3, 4:
-            run("DELETE FROM {0} WHERE n = 1; " + refill("n = 1"))
-            table.cluster.query(f"INSERT INTO {table.name} VALUES ({later})")
-        run("COMMIT")
-    assert table.numbers() == [1, 2, 3, 4]
-
-
-@pytest.mark.parametrize("table", ["t"], indirect=True)
-def test_a_truncation_that_was_rolled_back_causes_no_conflict(table):
-    with transaction_before(table, "INSERT INTO {} VALUES (2)") as run:
-        run("INSERT INTO t VALUES (3); SAVEPOINT s; TRUNCATE t; ROLLBACK TO s; " + refill() + "; COMMIT")
-    assert table.numbers() == [1, 1, 2, 3]
+        clock.move_to(minutes=0, seconds=-20)
+        cluster.query("INSERT INTO t VALUES (2)")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute("INSERT OVERWRITE t SELECT * FROM t FOR VERSION AS OF 1; COMMIT")
+    assert cluster.query("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
 
 
 @pytest.mark.parametrize("write", ["INSERT INTO t VALUES (2)", "UPDATE t SET n = 3"])

@@ -41,20 +41,8 @@ pub(crate) struct CommitDates {
     pending: Mutex<Vec<Arc<Pending>>>,
 }
 
-/// The commits that were pending at one moment. They land after it, though their dates may be earlier.
-#[derive(Default)]
-pub(crate) struct PendingCommits(Vec<Arc<Pending>>);
-
-impl PendingCommits {
-    pub fn earliest_date_ms(&self, table: &TableKey) -> Option<i64> {
-        self.0.iter().filter(|commit| commit.tables.contains(table)).map(|commit| commit.earliest_ms).min()
-    }
-}
-
 struct Pending {
     tables: BTreeSet<TableKey>,
-    /// Its date is no earlier than this.
-    earliest_ms: i64,
     revocable_from: Instant,
     /// Whoever finds it open decides: the commit or a read.
     fate: watch::Sender<Fate>,
@@ -137,7 +125,6 @@ impl CommitDates {
         let revocable_from = Instant::now() + timeout;
         let pending = Arc::new(Pending {
             tables,
-            earliest_ms: now_ms() + 1,
             revocable_from,
             fate: watch::Sender::new(Fate::Open),
             ended: SetOnce::new(),
@@ -146,10 +133,6 @@ impl CommitDates {
         // A read that did not find this commit may have begun in the present millisecond.
         let date = CommitDate { milliseconds: now_ms() + 1, pending: pending.clone() };
         (date, Registration { pending, dates: self })
-    }
-
-    pub fn pending(&self) -> PendingCommits {
-        PendingCommits(self.pending.lock().clone())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -12,7 +12,6 @@ use crossdock_protocol::{Error, ErrorKind};
 use iceberg::spec::{DataFile, PartitionField, TableMetadata};
 
 use crate::history::LAST_ROLLBACK;
-use crate::later_writes::AffectedWrites;
 use crate::names::quoted;
 
 /// In the summary of a snapshot that automatic maintenance has made.
@@ -60,7 +59,6 @@ pub(crate) struct Removals {
     pub touched: HashMap<Arc<str>, i64>,
     /// The versions whose rows were read in order to change them, oldest first.
     pub readings: Vec<Reading>,
-    pub affected: AffectedWrites,
     /// Whether any row is added, changed or deleted, as opposed to moved by a compaction.
     pub changes_rows: bool,
     /// See [`Rewrite::Exclusive`].
@@ -114,9 +112,6 @@ impl Removals {
         self.changes_rows |= !matches!(rewrite, Rewrite::Compaction | Rewrite::Upkeep);
         self.is_maintenance |= rewrite == Rewrite::Upkeep;
         self.is_exclusive |= rewrite == Rewrite::Exclusive;
-        if rewrite == Rewrite::Compaction {
-            self.affected.copied = reading.last_sequence;
-        }
         if self.readings.last() != Some(&reading) {
             self.readings.push(reading);
         }

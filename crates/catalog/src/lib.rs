@@ -50,7 +50,6 @@ mod given_up;
 mod history;
 mod interruption;
 mod late_files;
-mod later_writes;
 mod layout;
 mod leadership;
 mod ledger;
@@ -109,6 +108,7 @@ mod types;
 mod upgrade;
 mod uploads;
 mod version;
+mod version_reads;
 mod view;
 mod withdrawal;
 mod writer;
@@ -140,7 +140,6 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join};
 pub use history::PastVersion;
 pub use interruption::commit_unless;
-pub use later_writes::VersionReader;
 pub use layout::{NewColumn, TableDefinition};
 pub use leadership::Leadership;
 use ledger::Ledger;
@@ -174,6 +173,7 @@ pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 pub use types::table_type;
 pub use upgrade::CsvBuild;
 use version::Version;
+pub use version_reads::{TransactionKind, is_lasting_conflict};
 pub use view::{
     QUERY, QUERY_ENVIRONMENT, QueryEnvironment, REFRESH_CHECKPOINT, SourceColumn, Unresolved, View,
     ViewSource,

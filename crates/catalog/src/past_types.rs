@@ -55,12 +55,6 @@ impl DatedColumns {
         })
     }
 
-    /// When the table got its present schema, if that was recorded.
-    pub fn date_of_current(metadata: &TableMetadata) -> Option<i64> {
-        let (date_ms, columns) = Self::all_in(metadata).max_by_key(|&(date_ms, _)| date_ms)?;
-        (columns.schema == metadata.current_schema_id()).then_some(date_ms)
-    }
-
     /// Whether a column may have been given a limit since `since_ms`, of which [`restored`] knows nothing.
     pub fn may_hide_new_limit(metadata: &TableMetadata, since_ms: i64) -> bool {
         let limits = column_types::limits(metadata.properties());

@@ -31,12 +31,8 @@ pub struct DataFile {
     /// Equal for files of one partition. `None` if the file was not cut up as new files are.
     pub partition: Option<Box<[u8]>>,
     pub deleted: DeletedRows,
-    /// So many of its rows are sure not to have been deleted.
-    pub surviving_rows: u64,
     /// Iceberg's data sequence number.
     pub sequence: i64,
-    /// The id of the snapshot that added it.
-    pub added_by: i64,
     /// False if its entry has lost its partition, which a delete file would have to share.
     pub may_get_deletes: bool,
     /// Whether bounds that Crossdock has computed or checked prove that all its rows pass the filter.
@@ -120,14 +116,6 @@ impl Table {
         files.iter().try_fold(0, |rows, file| file.live_rows()?.checked_add(rows))
     }
 
-    /// The table shows at least this many rows.
-    pub(crate) async fn fewest_rows(&self) -> Result<u64> {
-        if !self.version.has_estimated_rows {
-            return Ok(self.version.statistics.rows);
-        }
-        Ok(self.data_files(None).await?.iter().map(|file| file.surviving_rows).fold(0, u64::saturating_add))
-    }
-
     /// The files that may hold rows for `scan`, or all.
     pub async fn data_files(&self, scan: Option<&Scan>) -> Result<Vec<DataFile>> {
         let everything = self.scan_of_no_columns();
@@ -147,9 +135,7 @@ impl Table {
                     rows: file.rows,
                     partition: (listed.spec_id == self.version.spec_id).then(|| file.partition.clone()),
                     deleted: deletes.deleted_rows(entry),
-                    surviving_rows: deletes.surviving_rows(entry),
                     sequence: entry.sequence(),
-                    added_by: entry.added_by(),
                     may_get_deletes: file.erasure.is_none(),
                     matches_wholly: outcomes.is_always_true(position),
                     is_of_earlier_load: file.provenance == Provenance::EarlierLoad,

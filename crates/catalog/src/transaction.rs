@@ -17,10 +17,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::attached_views::{key_of, name_at};
-use crate::commit_dates::PendingCommits;
 use crate::draft::Draft;
 use crate::foreign::FOREIGN_GRACE;
-use crate::later_writes::AffectedWrites;
 use crate::names::{changed_meanwhile, missing, not_a_table, quoted};
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::pins::Pins;
@@ -28,6 +26,7 @@ use crate::sources::rest::BranchesRead;
 use crate::sources::rest::OpenTable;
 use crate::sources::rest::pending::PendingAttached;
 use crate::succession::VacancyChange;
+use crate::version_reads::VersionReads;
 use crate::{Acl, Actor, Catalog, Object, Table, View};
 
 /// Holds the temporary tables and views of whoever names it.
@@ -49,6 +48,7 @@ pub struct Transaction {
     pub(crate) changes: Arc<Changes>,
     /// Clones share it, since a rollback to a savepoint does not make the client forget what it saw.
     pub(crate) reads: Arc<Mutex<Reads>>,
+    pub(crate) version_reads: VersionReads,
     pub(crate) actor: Option<Actor>,
     /// The attached table that the current statement is changing. It goes with that statement, however it ends.
     pub(crate) open: Weak<OpenTable>,
@@ -63,14 +63,6 @@ pub(crate) struct Reads {
     pub attached: HashMap<TableRef, BranchesRead>,
     /// The UUIDs of the attached tables that it has created. No rollback undoes that.
     pub created_attached: BTreeSet<uuid::Uuid>,
-    /// The UUIDs of the attached tables that it has committed to.
-    pub written_attached: BTreeSet<uuid::Uuid>,
-    /// Its commits to attached tables, by the table's UUID and the new snapshot.
-    pub own_commits: BTreeMap<(uuid::Uuid, i64), AffectedWrites>,
-    /// By the table's UUID, the sequence number of the earliest concurrent write that a version which it read lacks.
-    pub missed_writes: BTreeMap<uuid::Uuid, i64>,
-    /// The commits that were under way when the transaction began.
-    pub pending_at_start: PendingCommits,
     /// What each committed name meant. A table is known by its folder alone, so that no files are held.
     meanings: BTreeMap<(String, String), Entry>,
 }
@@ -131,6 +123,7 @@ impl Catalog {
             rolled_back: BTreeSet::new(),
             changes: Arc::default(),
             reads: Arc::default(),
+            version_reads: VersionReads::default(),
             actor: None,
             open: Weak::new(),
         }
@@ -359,8 +352,7 @@ impl Transaction {
 
     /// Call it when a transaction begins.
     pub fn forget_reads(&mut self) {
-        let pending_at_start = self.catalog.shared.commit_dates.pending();
-        self.reads = Arc::new(Mutex::new(Reads { pending_at_start, ..Reads::default() }));
+        self.reads = Arc::default();
     }
 
     /// For a temporary table.

@@ -15,7 +15,6 @@ use uuid::Uuid;
 
 use crate::files::{Files, refused};
 use crate::history::milliseconds_of;
-use crate::later_writes::{LaterWrite, later_writes};
 use crate::layout::{columns_of, key_columns, mapping_with_dropped_fields, partitioning_of};
 use crate::manifest::Manifest;
 use crate::manifest_list::LiveCounts;
@@ -37,8 +36,6 @@ pub(crate) struct Version {
     /// See [`crate::Table::version_serial`].
     pub serial: std::sync::OnceLock<u64>,
     pub snapshot_id: Option<i64>,
-    /// Empty unless it was asked for by a number, a name or a time.
-    pub later_writes: Vec<LaterWrite>,
     /// Whether the rows in `statistics` rest on another tool's count of deletes.
     pub has_estimated_rows: bool,
     pub schema_id: i32,
@@ -102,14 +99,6 @@ pub(crate) struct ListedManifest {
 
 impl Version {
     pub async fn load(files: &Files, metadata: &TableMetadata, as_of: Option<&AsOf>) -> Result<Self> {
-        let mut version = Self::find(files, metadata, as_of).await?;
-        if as_of.is_some() {
-            version.later_writes = later_writes(metadata, &version);
-        }
-        Ok(version)
-    }
-
-    async fn find(files: &Files, metadata: &TableMetadata, as_of: Option<&AsOf>) -> Result<Self> {
         let snapshot = match as_of {
             Some(as_of) => Some(find_snapshot(metadata, as_of)?),
             None => metadata.current_snapshot(),
@@ -247,7 +236,6 @@ impl Version {
         FIXED_BYTES
             + self.data.memory_bytes()
             + self.deletes.memory_bytes()
-            + size_of_val(self.later_writes.as_slice())
             + (self.columns.len() + self.key_columns.len()) * 512
     }
 }

@@ -30,7 +30,7 @@ impl Session {
     }
 
     /// Includes the tables below views. `None` if they are not known before the statement runs.
-    fn tables_read_by(&self, statement: &Statement) -> Option<HashSet<TableRef>> {
+    pub(crate) fn tables_read_by(&self, statement: &Statement) -> Option<HashSet<TableRef>> {
         let statement = match &statement.parsed.kind {
             StatementKind::Refresh(_) => return None,
             StatementKind::Export(export) => &statement.with_query_of(export).ok()?,

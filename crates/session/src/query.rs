@@ -333,9 +333,7 @@ impl Session {
             self.catalog.note_read(name);
         }
         for (name, table) in pinned.iter().filter(|(name, _)| name.version.is_some()) {
-            if self.catalog.note_version_read(name, table, self.version_reader())? {
-                self.outdated_reads.lock().push(TableRef { version: None, ..name.clone() });
-            }
+            Box::pin(self.catalog.note_version_read(name, table)).await?;
         }
         self.catalog.confirm_read_set().await?;
         Ok((context, pinned, rows_charge))

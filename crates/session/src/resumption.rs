@@ -37,6 +37,8 @@ struct StoredStatement {
     settings: BTreeMap<String, String>,
     /// What `now()` and `statement_timestamp()` give, in microseconds.
     times: (i64, i64),
+    /// The catalog's revision when the statement began.
+    revision: u64,
     /// See [`crate::User::login_mark`].
     login: Option<u64>,
     job: Option<String>,
@@ -47,6 +49,7 @@ pub(crate) struct Resumption {
     pub parameters: Vec<ScalarValue>,
     pub settings: BTreeMap<String, String>,
     pub times: (DateTime<Utc>, DateTime<Utc>),
+    pub revision: u64,
     pub source: Source,
 }
 
@@ -73,6 +76,7 @@ pub(crate) struct Facts {
     parameters: Vec<ScalarValue>,
     settings: Settings,
     times: (DateTime<Utc>, DateTime<Utc>),
+    revision: u64,
     stores_rows: bool,
     can_resume: bool,
     login: u64,
@@ -111,6 +115,7 @@ impl Resumable for Facts {
             parameters: if self.can_resume { self.literals() } else { Vec::new() },
             settings: self.settings.chosen(),
             times: (self.times.0.timestamp_micros(), self.times.1.timestamp_micros()),
+            revision: self.revision,
             job: self.job.clone(),
         };
         serde_json::to_value(stored).unwrap_or_default()
@@ -172,7 +177,8 @@ impl Session {
             );
         }
         self.user.check_login_mark(stored_statement(&orphan).login)?;
-        let StoredStatement { sql: Some(sql), parameters, settings, times, .. } = stored_statement(&orphan)
+        let StoredStatement { sql: Some(sql), parameters, settings, times, revision, .. } =
+            stored_statement(&orphan)
         else {
             let message = format!(
                 "query {id} cannot be resumed, because it belonged to a transaction or a job, could read temporary tables, or held a secret"
@@ -191,6 +197,7 @@ impl Session {
             parameters: parameters.into_iter().map(|literal| literal.0).collect(),
             settings,
             times: (time(times.0), time(times.1)),
+            revision,
             source: Source::Query(orphan.query),
         };
         self.parse_resumed(sql, resumption).await
@@ -246,6 +253,7 @@ impl Session {
             parameters: parameters.to_vec(),
             settings: self.settings.clone(),
             times: resumption.as_ref().map_or_else(|| self.times(), |resumption| resumption.times),
+            revision: self.catalog.revision_at_begin(),
             stores_rows: self.stores_rows,
             login: self.user.login_mark(),
             can_resume: is_independent && job.is_none() && !statement.has_masked_secrets(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction, commit_unless};
+use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction, TransactionKind, commit_unless};
 use crossdock_coordinator::ExplainFormat;
 use crossdock_coordinator::{Allowance, QueryHandle, Seat};
 use crossdock_plan::TableRef;
@@ -47,8 +47,6 @@ pub struct Session {
     pub(crate) voided: Option<Moment>,
     /// Present during a statement or a load.
     pub(crate) statement_began: Option<DateTime<Utc>>,
-    /// The tables of which the statement has read a version that lacks a concurrent write.
-    pub(crate) outdated_reads: Mutex<Vec<TableRef>>,
     /// See [`Self::after_waiting`].
     pub(crate) waited: Duration,
     /// Present during a statement that may run a query.
@@ -131,7 +129,6 @@ impl Session {
             moment: Moment::default(),
             voided: None,
             statement_began: None,
-            outdated_reads: Default::default(),
             execution: None,
             waited: Duration::ZERO,
             cursors: Cursors::default(),
@@ -271,8 +268,7 @@ impl Session {
             self.catalog.forget_reliances();
         }
         self.catalog.act_as(self.database.users().requester(&self.user));
-        self.outdated_reads.get_mut().clear();
-        self.statement_began = Some(crossdock_storage::clock::now().into());
+        self.start_statement_clock();
         entry.watching(&self.catalog).following_changes(self.has_uncommitted_change())
     }
 
@@ -307,6 +303,9 @@ impl Session {
         }
         if !statement.leaves_inserts_gathered() {
             self.finish_ingestions().await?;
+        }
+        if let Some(resumption) = &statement.resumption {
+            self.catalog.begin(TransactionKind::Resumed, resumption.revision);
         }
         let outcome = async {
             let mut check = None;
@@ -345,6 +344,7 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
         self.watch_tables_read_for_update(statement)?;
+        self.note_targets(statement).await?;
         match &statement.parsed.kind {
             _ if let Some(name) = self.attached_target(statement) => {
                 self.change_attached(statement, &name, parameters).await

@@ -49,6 +49,9 @@ pub struct Job {
     pub(super) settings_digest: Option<u64>,
     pub(super) settings: BTreeMap<String, String>,
     pub state: JobState,
+    /// The catalog's revision at the submission. The jobs of earlier versions have 0.
+    #[serde(default)]
+    pub(super) revision: u64,
     /// This is also what `now()` gives in the statement.
     pub submitted: SystemTime,
     pub ended: Option<SystemTime>,

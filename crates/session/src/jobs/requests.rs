@@ -152,6 +152,7 @@ impl Session {
             settings_digest: Some(self.settings.digest()),
             settings: self.settings.chosen(),
             state: JobState::Running,
+            revision: self.catalog.revision_at_begin(),
             submitted: clock::now(),
             ended: None,
             tag: None,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_catalog::{ReadSet, Receipt, may_have_landed};
+use crossdock_catalog::{ReadSet, Receipt, is_lasting_conflict, may_have_landed};
 use crossdock_protocol::{Epoch, Error, ErrorKind, QueryId, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
 use parking_lot::Mutex;
@@ -14,7 +14,6 @@ use tokio::time::{sleep, timeout};
 use super::record::{Job, JobState, pins_key_of, unended_ids};
 use super::run::JobRun;
 use crate::resumption::{Resumption, Source, job_of};
-use crate::transaction::autocommit::is_lasting_conflict;
 use crate::{Backend, Database, Outcome};
 
 /// A change may land after its author has been told that it failed, so the catalog is looked at this often anyway.
@@ -139,6 +138,7 @@ impl Runner {
             parameters: Vec::new(),
             settings: job.settings.clone(),
             times: (job.submitted.into(), job.submitted.into()),
+            revision: job.revision,
             source: Source::Job(Box::new(JobRun {
                 id: job.id,
                 receipt: job.receipt.clone(),

@@ -502,7 +502,7 @@ impl Session {
 }
 
 /// `None` unless the statement renames its table.
-pub(super) fn new_name_in(alter: &ast::AlterTable) -> Option<&ast::ObjectName> {
+pub(crate) fn new_name_in(alter: &ast::AlterTable) -> Option<&ast::ObjectName> {
     match alter.operations.as_slice() {
         [ast::AlterTableOperation::RenameTable { table_name: ast::RenameTableNameKind::To(name) }] => {
             Some(name)

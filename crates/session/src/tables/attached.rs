@@ -173,7 +173,7 @@ impl Session {
             let mut write = None;
             let failure = match self.try_change(statement, name, parameters.clone(), &mut write).await {
                 Ok(tag) => return Ok(tag),
-                Err(failure) => self.mark_if_lasting(statement, failure),
+                Err(failure) => failure,
             };
             let may_retry = stands_alone && self.may_retry(&failure, tries);
             if let Some(mut write) = write

@@ -35,8 +35,6 @@ pub(crate) struct ChangeQuery {
     pub writing_clauses: Vec<i32>,
     /// For each of the table's columns, the numbers of the clauses that give it a new value.
     pub assigning_clauses: Vec<Vec<i32>>,
-    /// Whether any clause takes a row away, and makes no new one.
-    pub deletes_rows: bool,
 }
 
 /// The table that is changed, as the statement's expressions see it.
@@ -123,12 +121,10 @@ impl Session {
 
         let leading = [DataType::Utf8View, DataType::Int64, DataType::Int32];
         let mut types = Vec::from(leading.map(|data_type| SqlType::from(data_type).assignment()));
-        let mut deletes_rows = false;
         let mut writing_clauses = Vec::new();
         let old_row = target.row_of(&target.qualifier())?;
         let mut assigning_clauses = vec![Vec::new(); old_row.len()];
         for (number, action) in (0..).zip(clauses) {
-            deletes_rows |= matches!(action, Action::Delete);
             let Action::Write(mut values) = action else { continue };
             for (position, (value, column)) in values.iter_mut().zip(table.columns()).enumerate() {
                 let mut assignment = column.assignment();
@@ -151,15 +147,7 @@ impl Session {
         let mut read = PrivateTable::with_verbatim_copies(table.clone());
         read.columns.extend([TableColumn::file_url(), TableColumn::row_position()]);
         statement.private_tables.push(PrivateTable { known_as: Some(name.clone()), ..read });
-        Ok(Some(ChangeQuery {
-            name,
-            table,
-            statement,
-            types,
-            writing_clauses,
-            assigning_clauses,
-            deletes_rows,
-        }))
+        Ok(Some(ChangeQuery { name, table, statement, types, writing_clauses, assigning_clauses }))
     }
 }
 

@@ -27,7 +27,7 @@ mod versions;
 mod views;
 mod write;
 
-pub(crate) use alter::schema_comment_key;
+pub(crate) use alter::{new_name_in, schema_comment_key};
 pub(crate) use changes::{full_name, target_of};
 use crossdock_catalog::TableLock;
 use crossdock_coordinator::Permits;
@@ -106,6 +106,7 @@ impl Session {
             (_, Some(syntax)) => self.change_by_syntax(statement, syntax, parameters).await?,
             (_, None) => return Err(unsupported("this statement")),
         };
+        Box::pin(self.catalog.check_version_reads()).await?;
         self.catalog.finish_statement();
         // A batch of inserts would fill the log.
         if !statement.inserts_only_values() {
@@ -272,7 +273,7 @@ impl Session {
     }
 }
 
-fn simple_name(name: &ast::ObjectName) -> Result<String> {
+pub(crate) fn simple_name(name: &ast::ObjectName) -> Result<String> {
     match name.0.as_slice() {
         [ast::ObjectNamePart::Identifier(name)] => Ok(identifier(name)),
         _ => Err(ErrorKind::Syntax.with(format!("{name} must be a name without dots here"))),

@@ -88,8 +88,7 @@ impl Session {
                 false => Mode::of(statement, &change.table)?,
             };
             let touched = changes.old_rows.keys().chain(emptied.keys()).cloned().collect();
-            let touched = change.table.files_to_change(&touched).await?;
-            let mut files = touched.clone();
+            let mut files = change.table.files_to_change(&touched).await?;
             let uncommitted = self.catalog.uncommitted_files(&change.name);
             files.retain(|file| {
                 uncommitted.contains(&*file.url)
@@ -100,9 +99,9 @@ impl Session {
                 0 => None,
                 _ => Some(self.write_new_files(statement, &change, changes, &removed).await?),
             };
-            Ok((count, old_rows, touched, append, removed, rewrite))
+            Ok((count, append, removed, rewrite))
         };
-        let (count, old_rows, touched, append, removed, rewrite) = match apply.await {
+        let (count, append, removed, rewrite) = match apply.await {
             Ok(applied) => applied,
             Err(error) => return Err(scratch.explain_by_loss(error, &written).await),
         };
@@ -112,9 +111,6 @@ impl Session {
             self.catalog.replace(scratch, removed, rewrite)?;
         }
         let unread_rows: u64 = emptied.values().sum();
-        let deleted_rows = if change.deletes_rows { old_rows + unread_rows } else { 0 };
-        Box::pin(self.catalog.note_changed_files(&change.name, &change.table, &touched, deleted_rows))
-            .await?;
         Ok(count + unread_rows)
     }
 

@@ -49,7 +49,6 @@ impl Session {
                 let files = table.data_files(None).await?;
                 self.catalog.check_unchanged_since_read(&name)?;
                 self.catalog.remove(&name, urls_of(&files), Rewrite::Exclusive).await?;
-                self.catalog.note_emptying(&name, &table).await?;
             }
         }
         Ok(())
@@ -67,8 +66,7 @@ impl Session {
         self.catalog.check_unchanged_since_read(name)?;
         let mut old = table.data_files(None).await?;
         if table.partitioning().iter().all(|key| key.transform == Transform::Void) {
-            let rows = self.catalog.replace(append, urls_of(&old), Rewrite::Exclusive)?;
-            return self.catalog.note_emptying(name, table).await.map(|()| rows);
+            return self.catalog.replace(append, urls_of(&old), Rewrite::Exclusive);
         }
         if append.file_count() == 0 {
             return Ok(0);
@@ -88,7 +86,7 @@ impl Session {
             all.iter().filter(|file| !old_urls.contains(&file.url)).map(partition_of).collect();
         old.retain(|file| partitions.contains(&partition_of(file)));
         self.catalog.remove(name, urls_of(&old), Rewrite::Exclusive).await?;
-        self.catalog.note_emptying(name, table).await.map(|()| rows)
+        Ok(rows)
     }
 
     /// Another tool's spelling of a value may fall into another bucket or prefix than ours, among rows that must stay.

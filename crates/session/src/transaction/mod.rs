@@ -6,11 +6,12 @@
 
 pub(crate) mod autocommit;
 mod row_locks;
+mod start;
 
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
-use crossdock_catalog::{Claim, Transaction, VersionReader};
+use crossdock_catalog::{Claim, Transaction};
 use crossdock_coordinator::Charge;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -123,13 +124,6 @@ impl Session {
         }
         let statement = self.statement_began.unwrap_or_else(|| crossdock_storage::clock::now().into());
         (self.block.as_ref().and_then(|block| block.began).unwrap_or(statement), statement)
-    }
-
-    pub(crate) fn version_reader(&self) -> VersionReader {
-        VersionReader {
-            began: self.times().0.into(),
-            is_first_statement: self.block.as_ref().is_none_or(|block| block.began.is_none()),
-        }
     }
 
     /// The time of a block's first statement stays, as the time of the transaction.

@@ -34,10 +34,6 @@ impl Transaction {
     pub(crate) fn follow_own_write(&self, name: &TableRef, write: &AttachedWrite, snapshot: Option<i64>) {
         let uuid = write.table.base.uuid();
         let mut reads = self.reads.lock();
-        reads.written_attached.insert(uuid);
-        if let Some(added) = snapshot.filter(|_| write.adds_snapshot()) {
-            reads.own_commits.insert((uuid, added), write.table.draft().removals.affected);
-        }
         for (read_as, read) in &mut reads.attached {
             if read_as == name || read.is_of(uuid) {
                 read.follow(write, snapshot);
