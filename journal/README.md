@@ -55,6 +55,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Quorums instead of deadlines](quorums.md): no timer decides whether a disk is current.
 - [Timelines](timelines.md): the operator says what is a copy, and nothing guesses.
 - [One clock](one-clock.md): the time is read at takeover, and nobody votes on it.
+- [Revisions decide what is concurrent](revisions-decide.md): a change from a version conflicts with every write after `BEGIN`.
 - [One lost store](one-lost-store.md): reads and writes go on without it.
 - [Deleting only on proof](deleting-on-proof.md): every call that deletes or overwrites, and what allows it.
 - [Trusting nothing on a disk](checksums.md): checksums inside each file, older disks, and mixed builds.

@@ -240,7 +240,7 @@ Worst first.
 |---|---|---|
 | j1f | A row that cannot be stored fails a later statement, and takes the transaction's other rows with it | Fixed |
 | j2a | A table that is rebuilt from its own version loses a later row | Fixed |
-| k8a | The same if `DELETE ... WHERE true` comes first | Fixed, but for n1c |
+| k8a | The same if `DELETE ... WHERE true` comes first | Fixed |
 | j3b | `--restore-revision` that is left in place gives up later writes (a regression) | Fixed |
 | j2k | `COPY` takes a last CSV row for its end marker | Fixed |
 | k1a | A worker's wrong clock made `DELETE` take fresh rows (with k1e) | Gone: the change was undone |
@@ -292,18 +292,15 @@ Worst first.
 
 | Id | What happens | State |
 |---|---|---|
-| m1c | Lost data: a rebuild from the newest version loses a commit that was under way at `BEGIN` | Fixed, but for attached tables. `test_open_remainders.py` |
 | m1e | `rollback_to_version` ignores `FOR UPDATE` and `REPEATABLE READ` (with m1g and n1d) | Fixed |
 | m1f | A view's `FOR TIMESTAMP AS OF` moves | Fixed |
 | m1h | Two more rebuilds from a version lose a write | Fixed |
-| m1k | A job that rebuilds from a version repeats its work in vain | Fixed, but for `DELETE` and `MERGE` |
 | m2a | Pending grants and repeated renames lose or misplace rights (with m2b and m2d) | Fixed |
 | m2c | A late rename of a drop hides the next table | Fixed |
 | m2e | Doubled slashes, a delimiter with a space, and UUIDs in lists (with m2f to m2h) | Fixed |
 | m2i | A folder `y=unknown` under `y int` fails every query | Open, with an expected failure |
 | m3d | SIGTERM of a lone coordinator gives writers no SQLSTATE | Open |
 | n1a | The undo of k8b lost confirmed deletes | Gone: the change was undone |
-| n1c | Lost data: `UPDATE` or `MERGE` from a version overwrites a later update, and a refill revives deleted rows | Open |
 | n1e | A `DROP` that was never sent blocks its name for an hour | Fixed |
 | n3a | A failed job with a quoted name loses its message (a regression of 5f1f2548) | Open. The fix stays, since the name leaked |
 | n3c | The trail keeps quoted names of a failed `CREATE VIEW` | Open |
@@ -339,7 +336,7 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 
 ## Open, with no expected failure
 
-m1j, the rest of m1k, m3a to m3f, m3h to m3j, n2a to n2d, and n3a to n3d.
+m1j, m3a to m3f, m3h to m3j, n2a to n2d, and n3a to n3d.
 What is left of kn68, and parts of kn20. k7f, kn25, kn35, kn36, kn42 to kn44, kn52 and kn53.
 
 ## Fixes that no outside test has tried

@@ -10,4 +10,4 @@
 
 **Cost.** None. In an attached table that has no such snapshot yet, a change of properties still counts.
 
-**Test.** `tests/test_rebuilds_from_versions.py::test_a_compaction_does_not_move_the_date_of_a_change_of_columns`.
+**Test.** `tests/test_rebuilds_from_versions.py`, for [the rule that has replaced this fix](../revisions-decide.md).

@@ -7,7 +7,7 @@ In an attached catalog it took `now() - interval '1 ms'`, or a read through a se
 
 **Cause.** A read of a version was noted as a read of the present table. The only exception was a time from `now()` on, in an attached catalog. Attached reads were known by name alone.
 
-**Fix.** A version knows the later writes of the main branch (`later_writes.rs`). If another made one after the transaction began, the read is noted as out of date, wherever the table is and however the version was named.
+**Fix.** A version knows the later writes of the main branch (since replaced by [revisions](../revisions-decide.md)). If another made one after the transaction began, the read is noted as out of date, wherever the table is and however the version was named.
 Noting every earlier version so would forbid putting one back. Compactions and the transaction's own commits do not count. Attached reads are also found by the table's UUID.
 A statement that stands alone gets a new `now()` for its next try after such a read, or it could never succeed.
 

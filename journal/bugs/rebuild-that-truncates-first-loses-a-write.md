@@ -11,6 +11,6 @@
 **Cost.** An attached table has been emptied for good by then. A retry would copy the empty table, so the error is not 40001, and names the last full version.
 Failing the `TRUNCATE` itself would have refused ordinary transactions that read no version.
 
-**Test.** `tests/test_rebuilds_from_versions.py::test_a_rebuild_that_empties_the_table_first_notices_a_write`.
+**Test.** `tests/test_rebuilds_from_versions.py`, for [the rule that has replaced this fix](../revisions-decide.md).
 
 This rule went by syntax, and [has been replaced](rebuild-that-deletes-first-loses-a-write.md).

@@ -10,4 +10,4 @@
 
 **Cost.** k8b is open again.
 
-**Test.** `tests/test_rebuilds_from_versions.py::test_a_refused_read_of_a_version_undoes_no_deletion`.
+**Test.** `tests/test_rebuilds_from_versions.py`, for [the rule that has replaced this fix](../revisions-decide.md).
