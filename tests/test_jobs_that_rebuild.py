@@ -61,5 +61,6 @@ def test_a_job_that_reads_the_present_starts_over(start_cluster, rebuild):
 def test_an_overwrite_keeps_a_row_that_was_appended_after_its_read(start_cluster):
     cluster = start_cluster(workers=0)
     write_beside_a_job(cluster, "INSERT OVERWRITE t SELECT max(n) FROM generate_series(1, 100000) s, t FOR TIMESTAMP AS OF now()")
-    cluster.query("WAIT FOR JOB 'j'")
+    with pytest.raises(psycopg.errors.SerializationFailure, match="Send it anew"):
+        cluster.query("WAIT FOR JOB 'j'")
     assert cluster.query("SELECT n FROM t ORDER BY n") == [(1,), (2,)]
