@@ -108,7 +108,7 @@ def test_where_duckdb_differs_the_answer_is_postgresqls(engines, sql, expected):
 
 
 @pytest.mark.parametrize("sql, named", [
-    ("SELECT jsonb_path_exists('1', name) FROM k", "jsonb_path_exists"),
+    ("SELECT jsonb_path_exists_tz('1', name) FROM k", "jsonb_path_exists_tz"),
     ("SELECT daterange(day, day) FROM t", "daterange"),
     ("SELECT string_agg(name::BYTEA, '') FROM k", "string_agg(bytea"),
     ("SELECT name ~ 'o(?=t)' FROM k", "lookahead"),

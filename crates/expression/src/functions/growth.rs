@@ -96,7 +96,7 @@ pub(super) fn result_bytes(
         // Each character is first kept with whether it was escaped.
         ("like_escape", _) => all_arguments() * ELEMENT_BYTES,
         ("json.pretty", [value]) => total(&|row| json::pretty_bytes(string(value, row)) as i128),
-        ("json.elements" | "json.keys" | "json.values", [value, ..]) => {
+        ("json.elements" | "json.keys" | "json.values" | "json.path_query", [value, ..]) => {
             let parts = |row| 1 + memchr::memchr_iter(b',', string(value, row).as_bytes()).count() as i128;
             all_arguments() + 2 * ELEMENT_BYTES * total(&parts)
         }

@@ -24,8 +24,9 @@ mod greed;
 mod growth;
 mod internal;
 mod json;
+mod json_extraction;
 mod json_members;
-mod json_paths;
+mod json_queries;
 mod maps;
 mod matching;
 mod math;
@@ -89,7 +90,7 @@ const TOPICS: [(&str, &[Module]); 9] = [
     ("Arrays", &[arrays::all, array_sets::all, series::all]),
     ("Maps", &[structs::all, maps::all]),
     ("Lambdas", &[array_sets::with_lambdas]),
-    ("JSON", &[json::all, json_members::all, json_paths::all]),
+    ("JSON", &[json::all, json_members::all, json_extraction::all, json_queries::all]),
     ("Places", &[geography::all]),
     ("Only in plans", &[conversions::all, fractions::all, internal::all]),
 ];

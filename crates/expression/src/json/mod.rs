@@ -5,6 +5,7 @@
 
 mod canonical;
 mod conversion;
+pub(crate) mod path;
 mod scanner;
 
 use std::borrow::Cow;

@@ -88,7 +88,8 @@ pub fn operator(left: &Expression, symbol: &str, right: &Expression) -> Result<O
         && !scalar::is_untyped_parameter(right);
     let is_key = is_text(right) || is_null_column && left.data_type != DataType::Null;
     // No other type has these operators, so a literal before one is `jsonb`.
-    let is_implied = is_untyped(left) && (matches!(symbol, "?" | "?|" | "?&") || symbol == "-" && is_key);
+    let is_implied =
+        is_untyped(left) && (matches!(symbol, "?" | "?|" | "?&" | "@?") || symbol == "-" && is_key);
     let Some(flavour) = flavour_of(left).or(flavour_of(right)).or(is_implied.then_some(Jsonb)) else {
         return Ok(None);
     };
@@ -120,7 +121,10 @@ pub fn operator(left: &Expression, symbol: &str, right: &Expression) -> Result<O
                 edited("json.delete", if is_array(right) { texts(right)? } else { right.clone() })
             }
             ("#-", Jsonb) => edited("json.delete_path", texts(right)?),
-            ("@?" | "@@", Jsonb) => Err(ErrorKind::Unsupported.with("SQL/JSON paths are not supported")),
+            ("@?" | "@@", Jsonb) => {
+                let arguments = [left.clone(), right.clone(), scalar::text("{}"), scalar::boolean(true)];
+                path_call(if symbol == "@?" { "path_exists" } else { "path_match" }, &arguments)
+            }
             _ => Err(ErrorKind::TypeMismatch.with("no such operator")),
         }
     };
@@ -152,7 +156,7 @@ fn split_name(name: &str) -> Option<(Extension, &str)> {
 
 pub fn is_known(name: &str) -> bool {
     const ACTIONS: &str = "of build_array build_object typeof array_length pretty strip_nulls extract_path set \
-        array_elements object_keys each agg object_agg";
+        array_elements object_keys each agg object_agg path_exists path_match path_query path_query_array path_query_first";
     split_name(name)
         .is_some_and(|(_, action)| ACTIONS.split(' ').any(|known| known == action.trim_end_matches("_text")))
 }
@@ -176,6 +180,10 @@ pub fn call(name: &str, arguments: &[Expression]) -> Result<Option<Expression>> 
                 Jsonb,
             ))
         }
+        ("path_exists" | "path_match", _) if flavour == Jsonb => path_call(action, arguments),
+        ("path_query_array" | "path_query_first", _) if flavour == Jsonb => {
+            Ok(wrap(path_call(action, arguments)?, Jsonb))
+        }
         _ => Err(undefined(name, arguments)),
     };
     let restated = restated().map_err(|error| {
@@ -184,8 +192,33 @@ pub fn call(name: &str, arguments: &[Expression]) -> Result<Option<Expression>> 
     restated.map(Some)
 }
 
+/// Calls the kernel of one of the `jsonb_path` functions. A path is text, since there is no type `jsonpath`.
+fn path_call(action: &str, arguments: &[Expression]) -> Result<Expression> {
+    let restated = || match arguments {
+        [value, path, options @ ..] if options.len() <= 2 => {
+            let variables = text_of(options.first().unwrap_or(&scalar::text("{}")), Jsonb)?;
+            let is_silent = options.get(1).cloned().unwrap_or(scalar::boolean(false));
+            scalar_call(
+                &format!("json.{action}"),
+                vec![text_of(value, Jsonb)?, path.clone(), variables, is_silent],
+            )
+        }
+        _ => Err(ErrorKind::TypeMismatch.with("wrong number of arguments")),
+    };
+    restated().map_err(|error| match error.kind {
+        ErrorKind::TypeMismatch | ErrorKind::UndefinedFunction => {
+            undefined(&format!("jsonb_{action}"), arguments)
+        }
+        _ => error,
+    })
+}
+
 /// The lists whose elements one of JSON's set-returning functions gives. `None` if `name` is not one.
 pub fn lists_of(name: &str, arguments: &[Expression]) -> Result<Option<Vec<Expression>>> {
+    if name == "jsonb_path_query" {
+        let found = path_call("path_query", arguments)?;
+        return Ok(Some(vec![scalar::call("extension", vec![found], list_of(Jsonb.data_type()))]));
+    }
     let (Some((flavour, action)), [value]) = (split_name(name), arguments) else { return Ok(None) };
     let value = || {
         text_of(value, flavour).map_err(|error| {

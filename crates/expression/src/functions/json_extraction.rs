@@ -91,9 +91,9 @@ fn finder<'a>(arguments: &'a Arguments) -> impl FnMut(usize) -> Result<Option<&'
     let ([text, path], mut compiled) = ([0, 1].map(|index| arguments.text(index)), Compiled::new());
     let compile = |path| {
         steps_of(path).ok_or_else(|| {
-            ErrorKind::Unsupported
-                .with(format!("the JSON path \"{path:.200}\" is not supported"))
-                .with_hint("A path has only keys and indices, as in $.a[0][\"b c\"].")
+            ErrorKind::Unsupported.with(format!("the JSON path \"{path:.200}\" is not supported")).with_hint(
+                "Here a path has only keys and indices, as in $.a[0][\"b c\"]. jsonb_path_query takes more.",
+            )
         })
     };
     move |row| Ok(follow(text(row), compiled.get(path(row), compile)?))

@@ -1,0 +1,16 @@
+# SQL/JSON paths
+
+A path is followed over the text of a `jsonb` value, by our own parser and search, with PostgreSQL's meaning.
+
+| Option | Why not |
+|---|---|
+| A library for RFC 9535 | That is another language, without the lax mode, arithmetic or unknown outcomes |
+| A library that works on `serde_json` trees | It would build a tree for each row, and round numbers to doubles. None was tried |
+| Restate a path as `->` and subqueries | A path may be a column or a parameter, and errors inside a predicate must become unknown |
+| **A depth-first search over the text** | |
+
+6,000 random paths over three documents were compared with PostgreSQL 15. At first 40 differed, for two reasons, and then none did.
+A lax `exists(-x)` passes over what is no number. And where errors are hidden, `.**` goes on to a value's parts after an error in the value itself.
+Both look like accidents of PostgreSQL's code, but they are its answers, so we give them.
+
+`JSON_VALUE` and `JSON_QUERY` are not built. PostgreSQL 15 lacks them, so there was no judge of their conversions, and their meaning may have to follow the dialect.
