@@ -129,8 +129,8 @@ def branched(lake):
 @pytest.mark.parametrize("ending", ["DROP TABLE lake.sales.t", "ALTER TABLE lake.sales.t RENAME TO old"])
 @pytest.mark.parametrize("version, branch", [
     ("TIMESTAMP AS OF now()", "main"), ("VERSION AS OF {}", "main"), ("VERSION AS OF {}", "staging"),
-    ("VERSION AS OF 'main'", "main"), ("VERSION AS OF 'tagged'", "main"), ("VERSION AS OF 'staging'", "staging"),
-    ("VERSION AS OF 'staging'", "main")])
+    ("VERSION AS OF 'tagged'", "main"), ("VERSION AS OF 'staging'", "staging"), ("VERSION AS OF 'staging'", "main"),
+    ("VERSION AS OF 'main'", "main")])
 def test_a_write_after_the_version_that_was_copied_keeps_the_table(lake, version, branch, ending):
     copy = f"BEGIN; CREATE TABLE copied AS SELECT * FROM lake.sales.t FOR {version.format(branched(lake))}"
     with closing(lake.cluster.connect()) as connection:
@@ -138,8 +138,9 @@ def test_a_write_after_the_version_that_was_copied_keeps_the_table(lake, version
         lake.append([2], branch=branch)
         with pytest.raises(psycopg.errors.FeatureNotSupported, match="concurrent"):
             connection.execute(ending)
-    assert names(lake) == ["t"]
+    assert (names(lake), lake.our_numbers(f"lake.sales.t FOR VERSION AS OF '{branch}'")) == (["t"], [1, 2])
     lake.cluster.query(f"{copy}; COMMIT; {ending}")
+    assert "t" not in names(lake)
 
 
 @pytest.mark.parametrize("level, versions", [
@@ -151,8 +152,7 @@ def test_a_write_between_the_transactions_start_and_its_copy_keeps_the_table(lak
         first = "SELECT 1" if level == "READ COMMITTED" else "SELECT FROM lake.sales.t"
         connection.execute(f"BEGIN ISOLATION LEVEL {level}; {first}")
         lake.append([2])
-        # The present cannot be read in that snapshot at all.
-        with pytest.raises(psycopg.errors.SerializationFailure if "" in versions else psycopg.errors.FeatureNotSupported):
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="concurrent"):
             for version in versions:
                 assert connection.execute(f"SELECT * FROM lake.sales.t {version.format(snapshot)}").fetchall() == [(1,)]
             connection.execute("DROP TABLE lake.sales.t")

@@ -141,6 +141,39 @@ def test_one_transactions_change_does_not_stop_the_next_from_reading_a_version(t
 
 
 @at_home
+def test_rows_that_were_deleted_meanwhile_are_not_loaded_again(table):
+    with transaction_before(table, "DELETE FROM t") as run:
+        rows = run("SELECT * FROM t FOR {version}")
+        assert rows.fetchall() == [(1,)]
+        with table.refused(), rows.copy("COPY t FROM STDIN") as copy:
+            copy.write_row([1])
+    assert table.numbers() == []
+
+
+def test_a_refill_of_one_partition_brings_back_no_row(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t (day int, name text) PARTITION BY (day); INSERT INTO t VALUES (1, 'ann'), (2, 'bob')")
+    with transaction_before(SimpleNamespace(name="t", cluster=cluster), "DELETE FROM t WHERE name = 'ann'") as run:
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            run("DELETE FROM t WHERE day = 1; " + REFILL + " WHERE day = 1; COMMIT")
+    assert cluster.query("SELECT name FROM t") == [("bob",)]
+
+
+@at_home
+def test_each_transaction_of_a_connection_counts_from_its_own_start(table):
+    with transaction_before(table, "INSERT INTO t VALUES (2)") as run:
+        run("SELECT * FROM t FOR {version}; COMMIT; BEGIN; " + OVERWRITE + "; COMMIT", "VERSION AS OF 1")
+    assert table.numbers() == [1]
+
+
+def test_a_prepared_statement_stands_alone(table):
+    table.cluster.query(f"INSERT INTO {table.name} VALUES (2)")
+    with closing(table.cluster.connect()) as connection:
+        connection.execute(OVERWRITE.format(t=table.name, version="VERSION AS OF 1") + " WHERE n > %s", [0])
+    assert table.numbers() == [1]
+
+
+@at_home
 def test_a_change_of_columns_is_a_write(table):
     with transaction_before(table, "ALTER TABLE t ADD m int") as run, table.refused():
         run("INSERT OVERWRITE t (n) SELECT n FROM t FOR VERSION AS OF 1")

@@ -217,6 +217,7 @@ impl Session {
         let prepare = handle.attend(async {
             let table = self.writable_table(name).await?;
             self.catalog.require(Privilege::Insert, &Object::relation(name))?;
+            self.catalog.note_targets(vec![name.clone()]).await?;
             let given = positions_of(columns, table.columns())?;
             let sent: Vec<_> = given.iter().map(|&position| table.columns()[position].clone()).collect();
             let ingestion = self.begin_ingestion(name, table.clone(), handle.id()).await?;

@@ -45,11 +45,6 @@ impl Session {
             Some(ast::Statement::Insert(ast::Insert {
                 table: ast::TableObject::TableName(name), ..
             })) => targets.push(self.resolve(name)),
-            Some(ast::Statement::Copy {
-                source: ast::CopySource::Table { table_name, .. },
-                to: false,
-                ..
-            }) => targets.push(self.resolve(table_name)),
             Some(ast::Statement::CreateTable(create)) if create.or_replace => {
                 targets.extend(self.place_anywhere(&create.name, create.temporary).ok())
             }
