@@ -33,3 +33,15 @@ def test_a_change_does_not_commit_once_its_author_no_longer_administers(cluster)
         with pytest.raises(errors.InsufficientPrivilege):
             user.execute("COMMIT")
     assert cluster.query(f"SELECT user_name, role FROM system.users WHERE user_name LIKE '{name}%'") == [(name, "read")]
+
+
+@pytest.mark.parametrize("change", ["ALTER USER {} ROLE administer", "ALTER USER {} PASSWORD 'known to the first'", "GRANT admin TO {}", "DROP USER IF EXISTS {}"])
+def test_a_change_spares_a_user_who_has_taken_the_name_meanwhile(cluster, change):
+    name, _ = new_user(cluster, "read")
+    with cluster.connect() as admin:
+        admin.execute(f"BEGIN; {change.format(name)}")
+        cluster.query(f"DROP USER {name}; CREATE USER {name} PASSWORD 'second' ROLE none")
+        with pytest.raises(errors.SerializationFailure):
+            admin.execute("COMMIT")
+    with cluster.connect(name, "second") as user, pytest.raises(errors.InsufficientPrivilege):
+        user.execute(f"CREATE SCHEMA {name}")

@@ -61,7 +61,7 @@ impl Session {
             UserChange::Limit { name: limit, value } => ("ALTER ROLE", limit_edit(name, limit, *value)?),
             UserChange::Drop { if_exists } => ("DROP ROLE", removal(name.to_owned(), *if_exists)),
         };
-        self.change_accounts(AccountChange { edit, needs, own_verifier }).await?;
+        self.change_accounts(&[name.to_owned()], AccountChange { edit, needs, own_verifier }).await?;
         tracing::info!(by = %self.user.name, user = name, change = tag, "changed a user");
         Outcome::done(tag)
     }
@@ -75,11 +75,13 @@ impl Session {
         self.user.require(Role::Administer)?;
         self.permit_change()?;
         let edit = self.users().membership_edit(roles, members, is_grant)?;
-        self.change_accounts(AccountChange { edit, needs: Role::Administer, own_verifier: None }).await?;
+        self.change_accounts(members, AccountChange { edit, needs: Role::Administer, own_verifier: None })
+            .await?;
         Outcome::done(if is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
     }
 
-    async fn change_accounts(&mut self, change: AccountChange) -> Result<()> {
+    /// `names` are those of the accounts that the change is for.
+    async fn change_accounts(&mut self, names: &[String], change: AccountChange) -> Result<()> {
         let (users, moment) = (self.users(), self.moment);
         let Some(block) = &mut self.block else {
             let users = users.on_behalf_of(&self.user, change.needs)?;
@@ -93,8 +95,10 @@ impl Session {
             let message = format!("a transaction may make at most {MAX_PENDING_CHANGES} changes to users");
             return Err(ErrorKind::TooComplex.with(message));
         }
-        users.directory().check_edit(&*change.edit)?;
-        block.account_changes.push((moment, change));
+        let directory = users.directory();
+        directory.check_edit(&*change.edit)?;
+        let edit = tied_to_holders(names, &directory.accounts, change.edit);
+        block.account_changes.push((moment, AccountChange { edit, ..change }));
         Ok(())
     }
 
@@ -124,6 +128,22 @@ impl Session {
         self.database.revoker().revoke_void_logins();
         self.catalog.act_as(self.database.users().requester(&self.user));
     }
+}
+
+/// Keeps `edit` from an account that has taken one of the `names` since the statement found the accounts as `seen`.
+fn tied_to_holders(names: &[String], seen: &Accounts, edit: Edit) -> Edit {
+    let holders: Vec<_> =
+        names.iter().map(|name| (name.clone(), seen.get(name).map(|account| account.id))).collect();
+    Arc::new(move |accounts| {
+        for (name, holder) in &holders {
+            if accounts.get(name).is_some_and(|account| Some(account.id) != *holder) {
+                return Err(
+                    ErrorKind::Conflict.with(format!("another user \"{name}\" was created meanwhile"))
+                );
+            }
+        }
+        edit(accounts)
+    })
 }
 
 fn own_verifier_after(changes: &[AccountChange]) -> Option<Secret> {
