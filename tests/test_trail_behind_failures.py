@@ -49,7 +49,7 @@ def count_admitted(cluster, statements):
     return len(statements)
 
 
-def test_changes_are_refused_while_the_backlog_is_full_but_for_those_that_free_space(start_cluster, seaweedfs):
+def test_changes_are_refused_while_the_backlog_is_full_but_for_those_that_take_away(start_cluster, seaweedfs):
     cluster, tap = cluster_behind_a_tap(start_cluster, seaweedfs)
     cluster.query("CREATE TABLE kept AS SELECT 1 AS n; CREATE TABLE dropped AS SELECT 1 AS n")
     cluster.query("INSERT INTO kept VALUES (2)")
@@ -67,6 +67,9 @@ def test_changes_are_refused_while_the_backlog_is_full_but_for_those_that_free_s
     assert cluster.value("SELECT sum(n) FROM kept") == 3
     freeing = ["CALL expire_versions(kept, 1)", *[f"DROP {TAG} TABLE IF EXISTS absent"] * 100, "DROP TABLE dropped"]
     assert count_admitted(cluster, freeing) == len(freeing)
+    shutting_out = ["REVOKE SELECT ON kept FROM eve", "REVOKE admin FROM eve", "BEGIN; DROP USER eve; COMMIT"]
+    assert count_admitted(cluster, shutting_out) == len(shutting_out)
+    assert count_admitted(cluster, ["GRANT SELECT ON kept TO public"]) == 0
 
     cluster.coordinator.kill(wipe_disk=True)
     assert count_admitted(cluster.restore(), ["CREATE ROLE late"]) == 0, "a successor inherits the backlog"
@@ -78,3 +81,4 @@ def test_changes_are_refused_while_the_backlog_is_full_but_for_those_that_free_s
 
     wait_until(lambda: count("GRANT admin TO eve") == 1, "the successor to store the backlog")
     assert count("CREATE % SCHEMA s%") >= admitted
+    assert not cluster.query("SELECT 1 FROM system.users WHERE user_name = 'eve'")

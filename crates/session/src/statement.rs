@@ -327,20 +327,26 @@ impl Statement {
             || matches!(self.syntax(), Some(ast::Statement::Rollback { savepoint: None, .. }))
     }
 
-    /// Whether it is refused while the audit trail's backlog is full. What gives up work or frees space never is.
+    /// Whether it is refused while the audit trail's backlog is full. What gives up work, frees space or shuts someone
+    /// out never is.
     pub(crate) fn needs_room_in_the_trail(&self) -> bool {
         use ast::ObjectType::{MaterializedView, Schema, Table};
         use ast::Statement::{Call, Drop, Rollback};
-        let frees_space = match (&self.parsed.kind, self.syntax()) {
+        use crossdock_sql::{JobStatement, RightsChange, UserChange};
+        let only_takes_away = match (&self.parsed.kind, self.syntax()) {
             (
-                StatementKind::CancelQuery(_) | StatementKind::Job(crossdock_sql::JobStatement::Cancel(_)),
+                StatementKind::CancelQuery(_)
+                | StatementKind::Job(JobStatement::Cancel(_))
+                | StatementKind::Rights(RightsChange::Privileges { is_grant: false, .. })
+                | StatementKind::Membership { is_grant: false, .. }
+                | StatementKind::User { change: UserChange::Drop { .. }, .. },
                 _,
             ) => true,
             (_, Some(Drop { object_type: Table | MaterializedView | Schema, .. } | Rollback { .. })) => true,
             (_, Some(Call(call))) => crossdock_sql::any_table_name(&call.name).name == "expire_versions",
             _ => false,
         };
-        self.may_change_the_catalog() && !self.never_commits() && !frees_space
+        self.may_change_the_catalog() && !self.never_commits() && !only_takes_away
     }
 
     /// Whether it changes nothing unless a query of its own has succeeded first.

@@ -189,7 +189,7 @@ impl Files {
         }
         Box::pin(self.flush()).await.map_err(|error| {
             let hint = "Nothing was changed. Make the store take files under history/ again. \
-                DROP and expire_versions still run, so that they can free space.";
+                DROP TABLE, expire_versions, REVOKE and DROP USER still run.";
             error.context("the audit trail has no room for another change").with_hint(hint)
         })
     }

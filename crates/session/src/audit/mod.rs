@@ -188,7 +188,7 @@ impl Audit {
         self.files.wait_for_room(user.id).await;
     }
 
-    /// Call this before each change, unless it frees space. It fails while the store takes no batch and the commits carry
+    /// Call this before each change, unless it frees space or shuts someone out. It fails while the store takes no batch and the commits carry
     /// all the changes that they can, since one more would be lost with the coordinator's folder.
     pub async fn admit_change(&self) -> Result<()> {
         self.files.admit_change().await

@@ -25,7 +25,7 @@ const FULL_BYTES: usize = 128 << 10;
 /// With so many bytes of changes that have ended, further ones wait for a batch to be stored, and fail if none can be.
 const BACKLOG_BYTES: usize = 2 * FULL_BYTES;
 /// The root takes no more than this of the changes that have ended, before compression, and as much of those under way.
-/// The room above the backlog is for the changes that free space, which are never refused.
+/// The room above the backlog is for the changes that free space or shut someone out, which are never refused.
 const MAX_BYTES: usize = 4 * FULL_BYTES;
 const COMPRESSION_LEVEL: i32 = 1;
 
