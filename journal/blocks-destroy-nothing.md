@@ -19,7 +19,8 @@ which the root knows of before any file is written. A rollback, a lost connectio
 After a commit it deletes the files that no manifest names, such as those of an undone savepoint.
 
 The base never moves. A statement that reads the table pins it as usual, and fails with 40001 unless that gives the base. One test thus serves both isolation levels.
-An `INSERT` reads nothing, and is spared: otherwise no `executemany` could finish beside another writer. The commit validates it as before.
+An `INSERT` reads no row, and is spared: otherwise no `executemany` could finish beside another writer. It still checks that the columns are the base's.
+At first it did not, and its values went to a column that had given up the name since.
 
 A table that the block has created is written at once, since dbt fills, renames and comments on it beside the table that it replaces. It is known by its UUID.
 
@@ -40,7 +41,7 @@ The draft precedes the root because it is far likelier to conflict, and the root
 ## Users and procedures
 
 Changes to users wait, since most drivers send `BEGIN` by themselves. The block keeps them as edits of the list, and its commit applies them to the latest one. Keeping each as a change of the
-root's value was simpler, but every later statement would have parsed the whole list once for each.
+root's value was simpler, but every later statement would have parsed the whole list once for each. An edit holds the ids of the users that it names, or it would reach a later user of that name.
 
 `rollback_to_version` is refused after `BEGIN`. So is `expire_versions`, unless the block has changed that table: that call has always waited, and is how rows are erased.
 Letting the others wait needs the kept versions fixed at the call, and an erasure needs the opposite. In statements that are only sent together, both still run at once, with a warning,

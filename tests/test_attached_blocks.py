@@ -160,6 +160,16 @@ def test_inserts_go_on_top_of_other_writers(lake, session):
     assert lake.their_numbers() == [1, 2, 3, 4, 5]
 
 
+@pytest.mark.parametrize("change", [f"ALTER TABLE {T} RENAME note TO old; ALTER TABLE {T} ADD note text", f"ALTER TABLE {T} ALTER note SET DEFAULT 'new'",
+                                    f"DROP TABLE {T}; CREATE TABLE {T} (n bigint, note text)"], ids=["name", "default", "table"])
+def test_an_insert_that_would_miss_a_change_of_columns_fails(lake, session, change):
+    session.execute(f"ALTER TABLE {T} ADD note text")
+    session.execute(f"BEGIN; INSERT INTO {T} VALUES (3, 'x')")
+    lake.cluster.query(change)
+    with pytest.raises(errors.SerializationFailure):
+        session.execute(f"INSERT INTO {T} (n, note) VALUES (4, 'y'), (5, DEFAULT)")
+
+
 def test_a_conflict_at_the_commit_changes_nothing(lake, session):
     name, password = new_user(lake.cluster, "none")
     session.execute(f"BEGIN; TRUNCATE {T}; INSERT INTO {T} VALUES (7); GRANT SELECT ON {T} TO {name}; CREATE USER unborn")
@@ -329,6 +339,15 @@ def test_a_replacement_has_its_own_rights_and_all_the_blocks_changes(lake, sessi
             numbers(old)
         with pytest.raises(errors.StringDataRightTruncation):
             maker.execute(f"INSERT INTO {T} VALUES (1, 'long')")
+
+
+def test_a_revoke_on_all_tables_reaches_one_that_is_to_take_a_views_name(lake, session):
+    name, password = new_user(lake.cluster, "none")
+    session.execute(f"CREATE VIEW lake.sales.v AS SELECT 7 AS n; GRANT SELECT ON {T} TO {name}")
+    session.execute(f"BEGIN; DROP VIEW lake.sales.v; ALTER TABLE {T} RENAME TO v; REVOKE SELECT ON ALL TABLES IN SCHEMA lake.sales FROM {name}; COMMIT")
+    assert numbers(session, "lake.sales.v") == [1, 2]
+    with lake.cluster.connect(name, password) as reader, pytest.raises(errors.InsufficientPrivilege):
+        numbers(reader, "lake.sales.v")
 
 
 @pytest.mark.parametrize("change", ["DROP VIEW {v}", "CREATE OR REPLACE VIEW {v} AS SELECT 7 AS n", "DROP VIEW {v}; CREATE TABLE {v} AS SELECT 7 AS n",

@@ -159,14 +159,15 @@ impl Session {
                 let tables = tables
                     .into_iter()
                     .map(|name| TableRef { origin: origin.clone(), ..TableRef::current(schema, name) });
-                let views = self
+                let kept_here = self
                     .catalog
                     .views()
                     .into_iter()
-                    .filter(|view| view.origin == origin && view.schema == *schema);
+                    .chain(self.catalog.attached_replacement().cloned())
+                    .filter(|name| name.origin == origin && name.schema == *schema);
                 tables
-                    .filter(|name| self.catalog.may_see(name))
-                    .chain(views)
+                    .filter(|name| self.catalog.may_see(name) && !self.catalog.hides_attached(name))
+                    .chain(kept_here)
                     .map(|name| Object::relation(&name))
                     .collect()
             }

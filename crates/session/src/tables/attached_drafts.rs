@@ -35,7 +35,7 @@ impl Session {
         unless(interruption, with_outage_patience(OUTAGE_PATIENCE, Box::pin(open))).await
     }
 
-    /// An insert reads nothing of its table, so other writers' commits do not stop it.
+    /// An insert reads no row of its table, so other writers' rows do not stop it.
     pub(super) async fn insert_into_draft(
         &mut self,
         statement: &Statement,
@@ -43,6 +43,7 @@ impl Session {
         name: &TableRef,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
+        unless(self.interruption(), Box::pin(self.catalog.check_draft_has_current_columns(name))).await?;
         let table = self.open_draft(name).await?;
         let (handle, _deadline) = self.begin_query(statement)?;
         let rows = self.insert_into(handle, statement, insert, &table, parameters).await?;

@@ -114,14 +114,18 @@ impl OpenTable {
     /// Fails unless the draft began from the version that has been `read`. An earlier statement's snapshot may show an
     /// older one, and a later statement's a newer one or none.
     pub fn check_began_from(&self, read: Option<&Table>) -> Result<()> {
+        self.check_began_with_columns_of(read)?;
+        let began_from = (self.base.current_snapshot_id(), self.base.default_partition_spec_id());
+        let is_same = read.is_some_and(|read| (read.version.snapshot_id, read.version.spec_id) == began_from);
+        if is_same { Ok(()) } else { Err(concurrent_update(&self.name)) }
+    }
+
+    /// Fails unless `found` is the table from which the draft began, with the columns and defaults that it had then.
+    pub(super) fn check_began_with_columns_of(&self, found: Option<&Table>) -> Result<()> {
         let base = &self.base;
         let layout = super::with_structs_unmarked(Version::without_rows(base, base.current_schema())?);
-        let is_same = read.is_some_and(|read| {
-            read.uuid() == base.uuid()
-                && read.version.snapshot_id == base.current_snapshot_id()
-                && read.version.spec_id == layout.spec_id
-                && read.columns() == layout.columns
-        });
+        let is_same =
+            found.is_some_and(|found| found.uuid() == base.uuid() && found.columns() == layout.columns);
         if is_same { Ok(()) } else { Err(concurrent_update(&self.name)) }
     }
 

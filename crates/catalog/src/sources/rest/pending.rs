@@ -236,6 +236,16 @@ impl Transaction {
         Err(ErrorKind::ActiveTransaction.with(message).with_hint(ONE_TABLE))
     }
 
+    /// A statement binds its names and defaults to the draft's columns. So it fails with `Conflict` if others have changed
+    /// those since the draft began, even though it reads no row.
+    pub async fn check_draft_has_current_columns(&self, name: &TableRef) -> Result<()> {
+        let Some((pending, committed)) = self.pending_table(name).zip(self.committed_name(name)) else {
+            return Ok(());
+        };
+        let current = self.catalog.catalog_of(name)?.describe(&committed).await?;
+        pending.open.check_began_with_columns_of(current.as_deref())
+    }
+
     /// Call it before a rename that commits by itself. Others would find the table without its draft.
     pub fn check_has_no_draft(&self, name: &TableRef) -> Result<()> {
         if self.pending_table(name).is_none() {
