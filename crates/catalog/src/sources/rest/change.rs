@@ -124,8 +124,11 @@ impl OpenTable {
     pub(super) fn check_began_with_columns_of(&self, found: Option<&Table>) -> Result<()> {
         let base = &self.base;
         let layout = super::with_structs_unmarked(Version::without_rows(base, base.current_schema())?);
-        let is_same =
-            found.is_some_and(|found| found.uuid() == base.uuid() && found.columns() == layout.columns);
+        let is_same = found.is_some_and(|found| {
+            found.uuid() == base.uuid()
+                && found.columns() == layout.columns
+                && found.version.write_defaults == layout.write_defaults
+        });
         if is_same { Ok(()) } else { Err(concurrent_update(&self.name)) }
     }
 
