@@ -24,6 +24,8 @@ At first it did not, and its values went to a column that had given up the name 
 
 A table that the block has created is written at once, since dbt fills, renames and comments on it beside the table that it replaces. It is known by its UUID.
 
+A catalog may be attached twice, so names are compared by its URL and warehouse. The URL alone once made `prod.sales.t` show the draft of `dev.sales.t`.
+
 ## Drops
 
 The first plan was that `DROP` sets the table aside at once, and only its last step waits. That was not built, for two reasons.

@@ -7,6 +7,8 @@ import psycopg
 import pytest
 from harness import wait_until
 from harness.clients import flight, new_user
+from harness.s3 import ACCESS_KEY, SECRET_KEY
+from lake.catalogs import KEYS, Warehouse
 from lake.parties import admits_doubt, error_of, kill_coordinator
 from lake.proxy import is_commit, lose_the_answer
 from psycopg import errors
@@ -219,6 +221,31 @@ def test_a_block_does_not_commit_to_a_catalog_that_was_detached(lake, session):
     session.execute(f"BEGIN; TRUNCATE {T}")
     lake.cluster.query("DROP CATALOG lake")
     with pytest.raises(psycopg.Error, match="lake"):
+        session.execute("COMMIT")
+    assert lake.their_numbers() == [1, 2]
+
+
+def attach_another_warehouse(lake, name):
+    """It has the same URL as the first."""
+    lake.cluster.query(f"""CREATE OR REPLACE CATALOG {name} '{lake.catalog.url}' WITH (warehouse = 's3://{Warehouse(lake.server).name}', {KEYS},
+                           client_id = '{ACCESS_KEY}', client_secret = '{SECRET_KEY}', endpoint = '{lake.files.url}')""")
+
+
+@pytest.mark.parametrize("block, left", [(f"DROP TABLE {T}; CREATE TABLE {T} AS SELECT 7::bigint AS n", [7]), (f"INSERT INTO {T} VALUES (7)", [1, 2, 7])],
+                         ids=["replacement", "draft"])
+def test_a_table_of_the_same_name_in_another_warehouse_is_another_table(lake, session, block, left):
+    attach_another_warehouse(lake, "other")
+    session.execute("CREATE SCHEMA other.sales; CREATE TABLE other.sales.t AS SELECT 5 AS n")
+    session.execute(f"BEGIN; {block}")
+    assert numbers(session, "other.sales.t") == [5]
+    session.execute("DROP TABLE other.sales.t; COMMIT")
+    assert lake.their_numbers() == left and isinstance(error_of(lake.cluster, "TABLE other.sales.t"), errors.UndefinedTable)
+
+
+def test_a_block_does_not_commit_once_its_catalogs_name_means_another_warehouse(lake, session):
+    session.execute(f"BEGIN; TRUNCATE {T}")
+    attach_another_warehouse(lake, "lake")
+    with pytest.raises(errors.SerializationFailure):
         session.execute("COMMIT")
     assert lake.their_numbers() == [1, 2]
 

@@ -80,7 +80,12 @@ impl AttachedCatalog {
     }
 
     pub(super) fn lock_key(&self, namespace: &str) -> String {
-        format!("{} {namespace}", self.client.url)
+        format!("{:?} {namespace}", self.address())
+    }
+
+    /// It is the same for all attachments of one catalog. A server may have many catalogs, each in a warehouse of its own.
+    pub(super) fn address(&self) -> (&str, Option<&String>) {
+        (&self.client.url, self.client.options.get("warehouse"))
     }
 
     /// Call it before freeing `name`. A table that was set aside from it earlier must not take it then.
@@ -117,7 +122,7 @@ impl AttachedCatalog {
     fn is_in(&self, table: &TableRef, namespace: &str) -> bool {
         // A catalog may be attached twice.
         let is_here = |catalog: &str| {
-            self.shared.attached(catalog).is_ok_and(|other| other.client.url == self.client.url)
+            self.shared.attached(catalog).is_ok_and(|other| other.address() == self.address())
         };
         table.schema == namespace && matches!(&table.origin, Origin::Catalog(catalog) if is_here(catalog))
     }

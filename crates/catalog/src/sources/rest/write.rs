@@ -164,7 +164,7 @@ impl AttachedWrite {
 
     /// A block may stay open for long, and its write must not outlast the catalog's attachment.
     pub(super) fn check_still_attached(&self, catalog: &Catalog) -> Result<()> {
-        let is_same = catalog.catalog_of(&self.table.name)?.client.url == self.catalog.client.url;
+        let is_same = catalog.catalog_of(&self.table.name)?.address() == self.catalog.address();
         if is_same { Ok(()) } else { Err(changed_meanwhile(&self.table.name)) }
     }
 
