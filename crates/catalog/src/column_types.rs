@@ -33,6 +33,10 @@ const SECOND_DIGITS: &str = "crossdock.second-digits.";
 const DERIVED_SCALE: &str = "crossdock.derived-scale.";
 /// Earlier versions stored a row value as a struct of `c0`, `c1` and so on. This marks such a struct that is no row.
 pub(crate) const NUMBERED_STRUCT: &str = "crossdock.numbered-struct.";
+/// The expression that is a column's default.
+pub const DEFAULT: &str = "crossdock.default.";
+/// The time zone in which the default's literals are read.
+pub const DEFAULT_ZONE: &str = "crossdock.default-zone.";
 
 /// The names of all the properties that [`encode`] may give.
 pub(crate) fn property_names(field_id: i32) -> [String; 5] {
@@ -43,6 +47,10 @@ pub(crate) fn property_names(field_id: i32) -> [String; 5] {
 pub(crate) fn limits(properties: &Properties) -> Properties {
     let limits = properties.iter().filter(|(key, _)| key.starts_with(LIMIT));
     limits.map(|(key, value)| (key.clone(), value.clone())).collect()
+}
+
+pub(crate) fn defaults(properties: &Properties) -> HashMap<&String, &String> {
+    properties.iter().filter(|(key, _)| key.starts_with(DEFAULT) || key.starts_with(DEFAULT_ZONE)).collect()
 }
 
 pub(crate) fn encode(field_id: i32, sql_type: &SqlType) -> Properties {

@@ -119,6 +119,7 @@ pub use alter::{ColumnChange, TableChange};
 pub use append::Append;
 pub use bootstrap::{CHECKPOINTS_FOLDER, Recovered, bootstrap, recover, recover_without_second_store};
 pub use cache_sizes::CacheSizes;
+pub use column_types::{DEFAULT, DEFAULT_ZONE};
 pub use commit_order::CommittedFile;
 pub use continuity::{Footprint, Inheritance, Milestone, Receipt, StatementScope};
 pub use crossdock_commit::errors::may_have_landed;

@@ -6,7 +6,9 @@
 
 use std::collections::HashMap;
 
-use crossdock_catalog::{KEEP_SECONDS, KEEP_VERSIONS, MAINTENANCE, QUERY, TRUST_STATISTICS, Table};
+use crossdock_catalog::{
+    DEFAULT, DEFAULT_ZONE, KEEP_SECONDS, KEEP_VERSIONS, MAINTENANCE, QUERY, TRUST_STATISTICS, Table,
+};
 use crossdock_plan::TableColumn;
 pub(crate) use crossdock_plan::{always_quoted, quoted};
 use crossdock_protocol::{ErrorKind, Result};
@@ -22,10 +24,6 @@ use crate::statement::{parse_expression, parse_query};
 pub(crate) const COMMENT: &str = "comment";
 /// Followed by the key's name.
 const KEY: &str = "crossdock.key.";
-/// Followed by the column's field id.
-const DEFAULT: &str = "crossdock.default.";
-/// The same, for the time zone in which the default's literals are read.
-const DEFAULT_ZONE: &str = "crossdock.default-zone.";
 
 /// Each option of `WITH (...)`, its property, and the values that it takes.
 pub(super) const OPTIONS: &[(&str, &str, Values)] = &[

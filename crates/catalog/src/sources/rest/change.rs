@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use uuid::Uuid;
 
 use super::AttachedWrite;
+use crate::column_types::defaults;
 use crate::draft::{Batch, Draft};
 use crate::file_changes::{NewFiles, concurrent_update};
 use crate::files::Files;
@@ -128,6 +129,7 @@ impl OpenTable {
             found.uuid() == base.uuid()
                 && found.columns() == layout.columns
                 && found.version.write_defaults == layout.write_defaults
+                && defaults(&found.version.properties) == defaults(base.properties())
         });
         if is_same { Ok(()) } else { Err(concurrent_update(&self.name)) }
     }
