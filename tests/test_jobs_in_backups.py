@@ -171,6 +171,21 @@ def test_a_job_whose_keys_may_not_list_exports_once(start_cluster, seaweedfs, bu
     place.proxy.stop()
 
 
+def test_a_job_goes_on_if_a_running_worker_vouches_for_a_store_that_has_restarted(start_cluster, seaweedfs, monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    cluster, is_throttled = start_cluster(workers=1), True
+    place = Place(cluster, seaweedfs.client, seaweedfs.url)
+    place.proxy.always(lambda request: ".parquet" in request.path and is_throttled, lambda _: s3_error(503, "SlowDown"))
+    cluster.query(f"SUBMIT JOB 'out' AS COPY ({ROWS}) TO '{place.url}/out' (APPEND)")
+    for node in cluster.coordinator, *cluster.stores:
+        node.kill()
+    assert not place.visible()
+    is_throttled = False
+    cluster.restore().query("WAIT FOR JOB 'out'")
+    assert cluster.value(f"SELECT count(*) FROM '{place.url}/out'") == 3
+    place.proxy.stop()
+
+
 def test_a_local_cluster_that_is_restarted_or_put_back_runs_no_unfinished_export(tmp_path):
     home, backup, out = tmp_path / "home", tmp_path / "backup", tmp_path / "exports"
     out.mkdir()

@@ -145,6 +145,15 @@ def test_a_throttled_job_shows_its_file_in_one_plain_copy(place):
     assert place.get("out.csv") == CONTENT
 
 
+def test_a_cancel_comes_too_late_once_the_bucket_copies_the_file(place):
+    refusals = []
+    place.proxy.once(shows_the_file, lambda _: refusals.append(error_of(place.cluster, "CANCEL JOB 'out'")))
+    place.cluster.query(submission(place.url))
+    place.cluster.query(WAIT)
+    wait_for_cleaning(place)
+    assert "too late" in str(refusals[0]) and place.get("out.csv") == CONTENT
+
+
 def test_an_export_to_a_key_with_a_backslash_is_refused_and_leaves_nothing(place):
     place.cluster.query(submission(place.url, "a\\b/out.csv"))
     assert error_of(place.cluster, WAIT).sqlstate == "22023"

@@ -375,7 +375,11 @@ def test_no_insert_goes_to_a_table_whose_name_has_passed_to_another(cluster, s, 
 def test_expiry_acts_on_the_table_that_a_name_means_in_the_transaction(cluster, s, a):
     for sql in "CREATE TABLE live AS SELECT 1 AS n", "CREATE TABLE fresh AS SELECT 1 AS n", "INSERT INTO live VALUES (2)", "INSERT INTO fresh VALUES (2)":
         a.execute(sql)
-    a.execute("ALTER TABLE live RENAME TO backup; ALTER TABLE fresh RENAME TO live; CALL expire_versions(live, 1)")
+    swap = "ALTER TABLE live RENAME TO backup; ALTER TABLE fresh RENAME TO live; CALL expire_versions(live, 1)"
+    with pytest.raises(psycopg.errors.ActiveSqlTransaction), a.transaction():
+        a.execute(swap)
+    assert (len(versions(cluster, s, "live")), len(versions(cluster, s, "fresh"))) == (2, 2)
+    a.execute(swap)
     assert (len(versions(cluster, s, "backup")), len(versions(cluster, s, "live"))) == (2, 1)
 
 
