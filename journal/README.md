@@ -155,7 +155,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Passing clients on](passing-clients-on.md): one tunnel to the successor.
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
 - [Rights, and a record of their use](rights.md): checked by the transaction, lent by views, and written to plain files.
-- [A full audit backlog](full-audit-backlog.md): changes are refused, but for those that free space.
+- [A full audit backlog](full-audit-backlog.md): changes are refused, but for those that free space or shut someone out.
 - [What one user can do to the others](one-user-too-many.md): calls that would not stop, the coordinator's memory, and clients that vanish.
 
 **How we know that it works**
