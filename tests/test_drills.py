@@ -221,7 +221,7 @@ def test_a_standby_with_a_mixed_list_neither_writes_the_live_lease_nor_learns_fr
     if has_served:
         drill.restore().query("CREATE SCHEMA drilled")
         stop(drill.coordinator, live.coordinator)
-    holder = json.loads(lease.read_text())["holder"]
+    before = json.loads(lease.read_text())
     drill.coordinator.options[1] = ",".join(with_one_live_store(live, drill, 0))
     if is_late:
         stop(drill.stores[1])
@@ -232,7 +232,8 @@ def test_a_standby_with_a_mixed_list_neither_writes_the_live_lease_nor_learns_fr
         wait_until(lambda: has_served or json.loads(lease.read_text())["renewals"] > renewals + 3, "renewals to watch")
         drill.stores[1].start()
     assert drill.coordinator.wait() != 0 and MIXED in drill.coordinator.log()
-    assert json.loads(lease.read_text())["holder"] == holder
+    after = json.loads(lease.read_text())
+    assert after == before if has_served else after["holder"] == before["holder"]
     live.restore().query("CREATE SCHEMA drilled")
     drill.coordinator.options[1] = ",".join(drill.store_urls)
     drill.restore().query("CREATE SCHEMA later")

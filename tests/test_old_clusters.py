@@ -38,8 +38,9 @@ def unpack(start_cluster):
         with tarfile.open(HERE / f"{name}.tar.xz") as archive:
             archive.extractall(cluster.dir, filter="data")
         if not name.startswith("5eb2023"):
-            # The root lists a worker of the machine on which the archive was made.
-            cluster.recover("--copy")
+            # An upgrade keeps its timeline. The root lists a worker of the machine on which the archive was made.
+            cluster.recover("--moved")
+            cluster.recover()
         return cluster, json.loads((cluster.dir / "answers.json").read_text())
 
     return unpack

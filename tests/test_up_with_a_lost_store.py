@@ -71,6 +71,9 @@ def test_up_refuses_an_old_store_that_only_a_worker_which_it_no_longer_starts_co
 def test_up_needs_no_command_if_its_stores_port_has_been_taken(tmp_path):
     home = tmp_path / "home"
     assert "the row" in (said := up_and_ask(home, "CREATE TABLE t AS SELECT 'the row' AS a; TABLE t")), said
-    with socket.create_server(("127.0.0.1", json.loads((home / "local/access.json").read_text())["store_port"])):
+    # Another test may have the real port by now, so the home is told of one that this test holds.
+    with socket.create_server(("127.0.0.1", 0)) as taken:
+        access = home / "local/access.json"
+        access.write_text(json.dumps(json.loads(access.read_text()) | {"store_port": taken.getsockname()[1]}))
         assert "the row" in (said := up_and_ask(home, "TABLE t")), said
     assert "timeline" not in json.loads((home / "local/store/objects/catalog/root.json").read_text())
