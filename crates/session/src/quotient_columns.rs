@@ -11,6 +11,7 @@ use crossdock_catalog::{ColumnChange, TableChange};
 use crossdock_plan::{SqlType, TableRef, TypeModifier, innermost};
 use crossdock_protocol::Result;
 use crossdock_resources::{AbortOnDropHandle, spawn};
+use futures::FutureExt;
 
 use crate::{Database, Session};
 
@@ -24,7 +25,7 @@ pub(crate) async fn start(database: Database) -> Option<AbortOnDropHandle<()>> {
         return None;
     }
     let mut task = spawn(async move {
-        while let Err(error) = declare_all(&database).await {
+        while let Err(error) = declare_all(&database).boxed().await {
             tracing::warn!(%error, "the columns of quotients are not all declared yet");
             tokio::time::sleep(RETRY_DELAY).await;
         }
