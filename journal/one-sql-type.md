@@ -12,7 +12,7 @@ And obeying a parameter's declared type [made drivers delete the wrong rows](bug
 ## The design
 
 `SqlType` is a base type and an optional modifier, like PostgreSQL's type and `typmod`. Columns, casts and results have one.
-`catalog/src/column_types.rs` converts it to and from table properties. Those keep their format, so there is nothing to migrate.
+`table-format/src/column_types.rs` converts it to and from table properties. Those keep their format, so there is nothing to migrate.
 71 tables and materialized views that each of 5eb2023 and a7173281 wrote were read before and after. Against a7173281 only two things differed:
 `pg_typeof` now says `smallint`, and `SHOW CREATE TABLE` spells out the members of a row.
 

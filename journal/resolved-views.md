@@ -48,7 +48,7 @@ are followed to any type, since theirs is inferred from a sample, and a view wou
 
 ## What stayed
 
-The plan was to replace the record of who put a relation under its name (`catalog/src/succession.rs`) too, by one rule: a view that lends its owner's rights
+The plan was to replace the record of who put a relation under its name (`catalog/src/transactions/succession.rs`) too, by one rule: a view that lends its owner's rights
 follows a replaced table only if the table's owner is unchanged. Read against `tests/clients/test_rights.py`, that rule reopens fixed holes, so it was not built:
 
 - A user renames an administrator's other table into the place of a list of permitted rows. The owner is unchanged.

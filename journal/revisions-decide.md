@@ -21,7 +21,7 @@ Such writes were found by their dates, and their rows by files' sequence numbers
 ## The rule
 
 A transaction that reads a version of a table, and changes that table, fails with 40001 if another has changed it since `BEGIN`.
-`catalog/src/version_reads.rs` checks that at each such read and change. It knows tables by their UUIDs, so views and second attachments count. Automatic maintenance is no change, but `OPTIMIZE` is.
+`catalog/src/transactions/version_reads.rs` checks that at each such read and change. It knows tables by their UUIDs, so views and second attachments count. Automatic maintenance is no change, but `OPTIMIZE` is.
 
 - **A lone statement** that conflicts starts again. It then holds its table's turn while it takes a new revision, a new `now()` and its snapshot, so it gets through on a busy table.
 - **A job or a resumed query** stores its revision. No further try could succeed, so it fails at once. A job that an earlier build accepted has revision 0, and fails if it changes a table from that table's version.

@@ -7,7 +7,7 @@ and took effect when the store was back. Describing a statement outlasted `state
 
 **Cause.** Only a transaction's commit knew whether it had joined a write of the root, and so whether it could still be dropped. These statements commit by themselves.
 
-**Fix.** `catalog/src/interruption.rs` now knows that for any change, and they all run under it. A description has the statement's time limit.
+**Fix.** `catalog/src/root_driver/interruption.rs` now knows that for any change, and they all run under it. A description has the statement's time limit.
 
 **Cost.** A `register_table` that is stopped may leave one unread file of metadata, as one that is refused at the last moment does.
 

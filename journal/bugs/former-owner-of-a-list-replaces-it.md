@@ -12,7 +12,7 @@ could go on changing it after a demotion, since they had been able to read every
 **Fix.** A replacement is judged against the very relation that it replaces. Its record says by which right its maker could choose that one's rows, and
 it is trusted while they keep that right. A view keeps only the ids of the records that its author found, and no longer any owners or schemas.
 The root remembers what last had an empty name, so that `DROP` and then `CREATE` works. If that changes while the creating transaction is open, the new
-relation is not trusted. See `catalog/src/succession.rs`.
+relation is not trusted. See `catalog/src/transactions/succession.rs`.
 
 PostgreSQL's rule, that only an owner drops a table, would take away what `ALTER` on a schema is documented to allow. Nor would it keep others from an empty name.
 

@@ -6,7 +6,7 @@ Broken promise. Fixed.
 
 **Cause.** That property was the proof that we had created a table. And another tool's write was forgotten as soon as its snapshot expired.
 
-**Fix.** `catalog/src/origin.rs` records the creator whenever the property would mislead, and the time of another tool's last write, which counts for an hour.
+**Fix.** `table-format/src/origin.rs` records the creator whenever the property would mislead, and the time of another tool's last write, which counts for an hour.
 
 **What is left.** Another tool's table that got the property under an earlier build cannot be told from ours. It needs `maintenance = 'off'`.
 

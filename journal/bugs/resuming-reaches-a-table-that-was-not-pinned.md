@@ -18,7 +18,7 @@ and of tables (tb9) at a3f88f76.
 Of an attached table only the snapshot's id was kept, and nothing if it was empty or was read by a branch or tag. The session saved a job's pins,
 and the session of a view's owner knew of no job.
 
-**Fix.** catalog/src/read_set.rs has the rule. A read set holds tables, views with a digest of their definitions, and attached tables with their UUID, snapshot and schema.
+**Fix.** catalog/src/transactions/read_set.rs has the rule. A read set holds tables, views with a digest of their definitions, and attached tables with their UUID, snapshot and schema.
 `return_to` requires that all of it can be read again, and `confirm_read_set` that binding has added nothing to it. That call also saves a job's set, in whichever session.
 A job that fails either check starts over, and `RESUME QUERY` gives 40001.
 

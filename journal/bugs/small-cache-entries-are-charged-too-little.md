@@ -13,6 +13,6 @@ manifests 1.4 times and sets of files 1.3 times. With 200 columns, parsed metada
 
 **Cost.** A full cache holds fewer entries.
 
-**Test.** `no_cache_holds_much_more_than_it_is_charged` in `crates/catalog/src/files/charges.rs`
+**Test.** `no_cache_holds_much_more_than_it_is_charged` in `crates/catalog/src/cache_charges.rs`
 
 **Found by** that test, when it first ran.

@@ -5,123 +5,28 @@
 //! and a coordinator that has been replaced can commit nothing. Everything else is written once,
 //! under a fresh name, and cached by that name. This crate knows nothing of queries.
 //!
-//! A read goes from [`Catalog::pin`] through `version` to `table`, which prunes by `outline`, `manifest`,
-//! `partitions` and `top`, and finds in `deletes` what has been deleted. A write goes from `append` into a
-//! `transaction`, which keeps a `draft` of each table, and then through `commit` and `snapshot` to the `ledger`.
-//! `sweep` deletes the files that no version needs. `takeover` and `leadership` run the commit protocol, which is
-//! in `crossdock_commit`. `checksum` makes sure that what is read is what was written, `stores` watches over the stores' disks, and
-//! `catch_up` refills one that has lost files. `sources` reads the tables that are defined elsewhere, in the same way.
+//! A read goes from [`Catalog::pin`] to `crossdock_table_format`, which knows Iceberg's metadata. A write goes through
+//! `transactions`, or `other_clients` if it is another tool's, to `root_driver`, which runs the commit protocol.
+//! `replication` keeps each file on two stores, `garbage` deletes the files that no version needs, and `migrations` opens
+//! what earlier builds have stored. `sources` reads and writes the tables that are defined elsewhere.
 
-mod alter;
-mod anti_entropy;
-mod append;
-mod archive;
-mod attached_views;
-mod avro;
-mod bootstrap;
-mod cache_sizes;
-mod catch_up;
-mod checksum;
-mod column_fit;
-mod column_types;
-mod commit;
-mod commit_dates;
-mod commit_order;
-mod contested_names;
-mod continuity;
-mod copies;
-mod definitions;
-mod delete_ranges;
-mod deleted_files;
-mod deletes;
-mod draft;
-mod earlier_root;
-mod entry;
-mod erasure;
-mod expiry;
-mod file_changes;
-mod files;
-mod fit;
-mod foreign;
-mod foreign_files;
-mod foreign_limits;
-mod foreign_snapshots;
-mod given_up;
-mod history;
-mod interruption;
-mod late_files;
-mod layout;
-mod leadership;
-mod ledger;
-mod lineage;
-mod locks;
-mod maintenance;
-mod manifest;
-mod manifest_fields;
-mod manifest_list;
-mod manifest_schema;
-mod manifest_writer;
-mod metadata;
-mod names;
-mod origin;
-mod outline;
-mod own_properties;
-mod partition_names;
-mod partitions;
-mod past_types;
-mod proofs;
-mod provenance;
-mod quotient_columns;
-mod read_set;
-mod readmission;
-mod repair;
-mod replaced_columns;
-mod requester;
-mod retention;
-mod reused_names;
+#[cfg(test)]
+mod cache_charges;
+mod garbage;
+mod migrations;
+mod other_clients;
+mod paths;
+mod replication;
 mod rights;
-mod rollback;
 mod root;
-mod root_base;
-mod root_slot;
-mod root_store;
-mod shared_commits;
-mod snapshot;
-mod snapshot_manifests;
-mod sort_order;
-mod soundness;
+mod root_driver;
 mod sources;
-mod spare_folders;
-mod store_list;
-mod stores;
-mod subset;
-mod succession;
-mod surplus_copies;
-mod sweep;
-mod table;
-mod takeover;
 mod thread_safety;
-mod tombstones;
-mod top;
-mod transaction;
-mod types;
-mod upgrade;
-mod uploads;
-mod version;
-mod version_reads;
+mod transactions;
 mod view;
-mod withdrawal;
-mod writer;
 
 use std::sync::Arc;
 
-pub use alter::{ColumnChange, TableChange};
-pub use append::Append;
-pub use bootstrap::{CHECKPOINTS_FOLDER, Recovered, bootstrap, recover, recover_without_second_store};
-pub use cache_sizes::CacheSizes;
-pub use column_types::{DEFAULT, DEFAULT_ZONE};
-pub use commit_order::CommittedFile;
-pub use continuity::{Footprint, Inheritance, Milestone, Receipt, StatementScope};
 pub use crossdock_commit::errors::may_have_landed;
 use crossdock_datafile::{Cache, Reader};
 use crossdock_plan::{AsOf, TableRef};
@@ -129,52 +34,69 @@ use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Result};
 use crossdock_resources::{AbortOnDropHandle, essential};
 use crossdock_storage::Storage;
 pub use crossdock_storage::TABLES_FOLDER;
-pub use definitions::Kind;
-pub use deletes::DeletedRows;
-pub use earlier_root::EarlierRoot;
-pub use file_changes::Rewrite;
-use files::Files;
-pub use foreign::{ForeignCommit, ForeignCreation, ForeignTable};
-use foreign_files::FileSet;
-pub use foreign_files::PARTS_FOLDER;
+pub use crossdock_table_format::alter::{ColumnChange, TableChange};
+pub use crossdock_table_format::cache_sizes::CacheSizes;
+pub use crossdock_table_format::column_types::{DEFAULT, DEFAULT_ZONE};
+pub use crossdock_table_format::commit_order::CommittedFile;
+pub use crossdock_table_format::deletes::DeletedRows;
+pub use crossdock_table_format::file_changes::Rewrite;
+use crossdock_table_format::files::Files;
+pub use crossdock_table_format::layout::{NewColumn, TableDefinition};
+pub use crossdock_table_format::lineage::Lineage;
+use crossdock_table_format::names;
+pub use crossdock_table_format::outline::SUFFIX as OUTLINE_SUFFIX;
+pub use crossdock_table_format::properties::{KEEP_VERSIONS, MAINTENANCE};
+pub use crossdock_table_format::provenance::TRUST_STATISTICS;
+pub use crossdock_table_format::replaced_columns::RESCALED_COPY;
+pub use crossdock_table_format::retention::{Expired, KEEP_SECONDS};
+pub use crossdock_table_format::sort_order::is_sortable;
+pub use crossdock_table_format::statistics::{ColumnStatistics, TableStatistics};
+pub use crossdock_table_format::subset::{DataFile, RowsToSkip};
+pub use crossdock_table_format::table::Table;
+pub use crossdock_table_format::top::Top;
+pub use crossdock_table_format::types::table_type;
+use crossdock_table_format::version::Version;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join};
-pub use history::PastVersion;
-pub use interruption::commit_unless;
-pub use layout::{NewColumn, TableDefinition};
-pub use leadership::Leadership;
-use ledger::Ledger;
-pub use ledger::explained_by;
-pub use lineage::Lineage;
-pub use locks::TableLock;
-pub use maintenance::{Claim, MAINTENANCE, Precedence};
-pub use outline::SUFFIX as OUTLINE_SUFFIX;
-pub use provenance::TRUST_STATISTICS;
-pub use read_set::{ReadSet, outside_read_set};
-pub use replaced_columns::RESCALED_COPY;
-use requester::Reliances;
-pub use requester::Requester;
-pub use retention::{Expired, KEEP_SECONDS, KEEP_VERSIONS};
+use garbage::{deleted_files, late_files, stale_entries, sweep, uploads};
+pub use migrations::earlier_root::EarlierRoot;
+pub use migrations::upgrade::CsvBuild;
+pub use other_clients::foreign::{ForeignCommit, ForeignCreation, ForeignTable};
+use other_clients::foreign_files::FileSet;
+pub use other_clients::foreign_files::PARTS_FOLDER;
+pub use replication::store_list::find_fault_in_store_list;
+use replication::{anti_entropy, catch_up, readmission, repair};
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
 use root::Pointer;
-pub use sort_order::is_sortable;
+pub use root_driver::bootstrap::{
+    CHECKPOINTS_FOLDER, Recovered, bootstrap, recover, recover_without_second_store,
+};
+pub use root_driver::interruption::commit_unless;
+pub use root_driver::leadership::Leadership;
+use root_driver::ledger::Ledger;
+pub use root_driver::ledger::explained_by;
+pub use root_driver::takeover::{Takeover, excuses_standby, is_contradicted_by};
+use root_driver::{ledger, takeover};
+use sources::connections::CurrentConnections;
 pub use sources::connections::{Connection, ConnectionKind};
 pub use sources::export::Export;
 pub use sources::folder::options::{format_to_read, usual_dialect};
 pub use sources::folder::{Format1Reading, ParquetSchema, Survey, hive, is_hidden, refuse_table_formats};
 pub use sources::job_traces::JobOrigin;
 pub use sources::rest::{AttachedCatalog, AttachedWrite, OpenTable};
-pub use store_list::find_fault_in_store_list;
-pub use subset::{DataFile, RowsToSkip};
-pub use succession::{Placement, Placer};
-pub use table::{ColumnStatistics, Table, TableStatistics};
-pub use takeover::{Takeover, excuses_standby, is_contradicted_by};
-pub use top::Top;
-pub use transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
-pub use types::table_type;
-pub use upgrade::CsvBuild;
-use version::Version;
-pub use version_reads::{TransactionKind, is_lasting_conflict};
+pub use transactions::append::Append;
+pub use transactions::continuity::{Footprint, Inheritance, Milestone, Receipt, StatementScope};
+pub use transactions::definitions::Kind;
+pub use transactions::history::PastVersion;
+pub use transactions::locks::TableLock;
+pub use transactions::maintenance::{Claim, Precedence};
+pub use transactions::read_set::{ReadSet, outside_read_set};
+use transactions::requester::Reliances;
+pub use transactions::requester::Requester;
+pub use transactions::succession::{Placement, Placer};
+pub use transactions::transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
+pub use transactions::version_reads::{TransactionKind, is_lasting_conflict};
+use transactions::{commit_dates, locks, maintenance, shared_commits, writer};
 pub use view::{
     QUERY, QUERY_ENVIRONMENT, QueryEnvironment, REFRESH_CHECKPOINT, SourceColumn, Unresolved, View,
     ViewSource,
@@ -196,6 +118,7 @@ prove_thread_safe_once!(Shared);
 struct Shared {
     ledger: Ledger,
     files: Files,
+    current_connections: Arc<CurrentConnections>,
     /// By metadata file, and by the version asked for.
     versions: Cache<(String, Option<AsOf>), Arc<Version>>,
     /// By metadata file: the files that its versions need.
@@ -249,9 +172,14 @@ impl Catalog {
             takeover::take_over(&storage, takeover).await?;
         let leadership = Leadership::new(leader, roots, &storage, file);
         leadership.remember(root.checkpoint()).await;
+        let ledger = Ledger::new(&storage, leadership, root, reached);
+        let current_connections = Arc::<CurrentConnections>::default();
+        let mut files = Files::new(storage.clone(), Reader::new(storage, sizes.reader), sizes);
+        files.locations = current_connections.clone();
         let shared = Arc::new(Shared {
-            ledger: Ledger::new(&storage, leadership, root, reached),
-            files: Files::new(storage.clone(), Reader::new(storage, sizes.reader), sizes),
+            ledger,
+            files,
+            current_connections,
             versions: Cache::new(sizes.versions, |version| version.memory_bytes()),
             live_files: Cache::new(sizes.file_sets, |files| files.memory_bytes()),
             expired_files: Cache::new(sizes.file_sets, |files| files.memory_bytes()),
@@ -278,7 +206,7 @@ impl Catalog {
         let background = join(background, readmission::keep_readmitting(shared.clone()));
         let background = join(background, anti_entropy::keep_comparing(shared.clone()));
         let background = join(background, uploads::keep_aborting_copies(shared.clone()));
-        let background = join(background, files::stale_entries::keep_removing(shared.clone()));
+        let background = join(background, stale_entries::keep_removing(shared.clone()));
         let background = join(background, repair::keep_repairing(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let catalog = Self {

@@ -6,18 +6,19 @@ use std::sync::Arc;
 use crossdock_commit::Head;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ClusterId, ErrorKind, Result};
+use crossdock_table_format::checksum;
+use crossdock_table_format::names::{already_exists, changed_meanwhile, missing_schema};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use crate::attached_views::{ATTACHED_VIEWS, key_of};
-use crate::names::{already_exists, changed_meanwhile, missing_schema};
+use crate::garbage::sweep::Chore;
+use crate::replication::stores::Sequence;
 use crate::rights::{Acls, Object};
 use crate::sources::staging::Leftovers;
-use crate::stores::Sequence;
-use crate::succession::Vacancies;
-use crate::sweep::Chore;
-use crate::{DEFAULT_SCHEMA, View, checksum};
+use crate::transactions::attached_views::{ATTACHED_VIEWS, key_of};
+use crate::transactions::succession::Vacancies;
+use crate::{DEFAULT_SCHEMA, View};
 
 /// Members that this version does not know are refused, since writing the root again would erase them. The versions
 /// that wrote format 1 passed over them instead, and the number keeps those out.
@@ -28,7 +29,7 @@ const IGNORED_MEMBERS: [&str; 4] = ["crossdock-crc32", "commit", "has_had_no_wor
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Root {
     format: u32,
-    /// The format that the catalog had, until [`crate::upgrade`] is complete.
+    /// The format that the catalog had, until [`crate::migrations::upgrade`] is complete.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub upgrade_from: Option<u32>,
     #[serde(flatten)]
@@ -64,7 +65,7 @@ pub(crate) struct Root {
     /// The same for writes outside the cluster, by the write's id.
     #[serde(default)]
     pub leftovers: BTreeMap<Uuid, Leftovers>,
-    /// The paths of other tools' files for which a delete may be on its way. See [`crate::reused_names`].
+    /// The paths of other tools' files for which a delete may be on its way. See [`crate::garbage::reused_names`].
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub being_deleted: BTreeSet<String>,
 }
@@ -152,9 +153,9 @@ impl Root {
             marked_revision: 0,
             base: None,
             schemas: BTreeMap::from([(DEFAULT_SCHEMA.to_owned(), Arc::default())]),
-            values: crate::upgrade::no_earlier_csv_queries()
+            values: crate::migrations::upgrade::no_earlier_csv_queries()
                 .into_iter()
-                .chain([crate::quotient_columns::all_declared()])
+                .chain([crate::migrations::quotient_columns::all_declared()])
                 .collect(),
             acls: Acls::default(),
             vacancies: Vacancies::default(),
@@ -170,7 +171,7 @@ impl Root {
     }
 
     pub fn with_head(&self, head: Head) -> Self {
-        Self { head, date_ms: crate::history::now_ms() as u64, ..self.clone() }
+        Self { head, date_ms: crossdock_table_format::dates::now_ms() as u64, ..self.clone() }
     }
 
     pub fn written_in(&self, incarnation: Option<u64>) -> Self {
@@ -291,7 +292,7 @@ impl Root {
             serde_json::from_slice(&bytes).map_err(damaged)?
         } else {
             let mut root = serde_json::from_slice(&bytes).map_err(damaged)?;
-            crate::upgrade::convert_root(&mut root, format);
+            crate::migrations::upgrade::convert_root(&mut root, format);
             serde_json::from_value(root).map_err(damaged)?
         };
         root.head.predates_resignations = format < 3;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::TEMPORARY_SCHEMA;
-use crate::succession::{Placement, Placer};
+use crate::transactions::succession::{Placement, Placer};
 
 /// The roles that every cluster has. Users' own ids are far larger.
 pub const PUBLIC: UserId = UserId(0);
@@ -121,7 +121,7 @@ pub struct Acl {
     pub owner: Option<UserId>,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub grants: BTreeSet<(UserId, Privilege)>,
-    /// See [`crate::succession`]. Latest last.
+    /// See [`crate::transactions::succession`]. Latest last.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub placed_by: Vec<Placement>,
     /// Unlike a table's, its rows are not for those who may insert and delete to choose.

@@ -2,13 +2,13 @@
 
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_table_format::names::{already_exists, check_name};
 use uuid::Uuid;
 
 use super::acl::{Acl, Object};
-use crate::interruption::staying_interruptible;
-use crate::names::{already_exists, check_name};
-use crate::succession::Predecessor;
-use crate::transaction::Change;
+use crate::root_driver::interruption::staying_interruptible;
+use crate::transactions::succession::Predecessor;
+use crate::transactions::transaction::Change;
 use crate::{Catalog, Transaction};
 
 impl Transaction {

@@ -9,7 +9,7 @@ use uuid::Uuid;
 use super::acl::Object;
 use crate::Transaction;
 use crate::root::Root;
-use crate::transaction::Changes;
+use crate::transactions::transaction::Changes;
 
 const CONCURRENT_LOOKUPS: usize = 16;
 

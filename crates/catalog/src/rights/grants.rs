@@ -7,10 +7,10 @@ use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 
 use super::acl::{Acl, Object, Privilege};
 use crate::Transaction;
-use crate::requester::Right;
 use crate::root::Root;
-use crate::succession::Placer;
-use crate::transaction::{Change, Changes};
+use crate::transactions::requester::Right;
+use crate::transactions::succession::Placer;
+use crate::transactions::transaction::{Change, Changes};
 
 impl Transaction {
     /// Gives `privileges` on `object` to `grantee`, or takes them away.

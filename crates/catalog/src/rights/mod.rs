@@ -19,12 +19,13 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result, UserId};
 use parking_lot::Mutex;
 
+use crate::root::Root;
+use crate::transactions::requester::Right;
+use crate::{Requester, Transaction};
+
 pub(crate) use self::acl::Acls;
 pub use self::acl::{Acl, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};
 pub(crate) use self::granted_tables::GrantedTable;
-use crate::requester::Right;
-use crate::root::Root;
-use crate::{Requester, Transaction};
 
 const RELATION_PRIVILEGES: [Privilege; 5] =
     [Privilege::Select, Privilege::Insert, Privilege::Update, Privilege::Delete, Privilege::Alter];

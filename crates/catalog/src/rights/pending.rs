@@ -2,10 +2,10 @@
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::Result;
+use crossdock_table_format::names::check_name;
 use uuid::Uuid;
 
 use super::acl::{Acl, Object};
-use crate::names::check_name;
 use crate::sources::rest::pending::Replacement;
 use crate::{AttachedWrite, Transaction};
 

@@ -9,11 +9,13 @@ use std::sync::Arc;
 
 use crossdock_protocol::{ErrorKind, Grant, Result};
 use crossdock_storage::{Storage, canonical_url, split_url};
+use crossdock_table_format::locations::Locations;
+use crossdock_table_format::names::check_name;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::folder::absolute_url;
 use super::rest::{AttachedCatalog, Client};
-use crate::names::check_name;
 use crate::{Catalog, Shared};
 
 /// The key of the root's value that holds them.
@@ -101,6 +103,24 @@ pub(crate) struct Connections {
     /// The names of the locations that were saved under another cluster secret. Any of them may have closed a part of another.
     void_locations: Vec<String>,
     clients: BTreeMap<String, Result<Arc<Client>>>,
+}
+
+/// The connections that were last read from the root. `Catalog::connections` keeps this current.
+#[derive(Default)]
+pub(crate) struct CurrentConnections(Mutex<Arc<Connections>>);
+
+impl Locations for CurrentConnections {
+    fn grant_for_reading(&self, url: &str) -> Option<Grant> {
+        self.0.lock().grant_for(url, false, false)
+    }
+
+    fn grant_for_writing(&self, url: &str) -> Option<Grant> {
+        self.0.lock().grant_for(url, false, true)
+    }
+
+    fn serial(&self) -> u64 {
+        self.0.lock().serial
+    }
 }
 
 impl Catalog {
@@ -203,7 +223,7 @@ impl Shared {
 
     /// Those of the latest root.
     pub fn connections(&self) -> Arc<Connections> {
-        let mut current = self.files.connections.lock();
+        let mut current = self.current_connections.0.lock();
         let root = self.ledger.root();
         if current.stored.as_ref() != root.values.get(VALUE) {
             let changed = Connections::of(root.values.get(VALUE).cloned(), &self.files.storage);

@@ -14,6 +14,8 @@ use crossdock_plan::{
 };
 use crossdock_protocol::{Access, ErrorKind, Result};
 use crossdock_storage::{ListedFile, Storage};
+use crossdock_table_format::limits::CONCURRENT_READS;
+use crossdock_table_format::types::refuse_nested_time_tz;
 use futures::{StreamExt, TryStreamExt, stream};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
@@ -26,11 +28,9 @@ use super::in_doubt;
 use super::job_traces::JobOrigin;
 use super::publication::{Progress, Publication, delete_hidden, put_empty};
 use super::staging::{Leftovers, Staging};
-use crate::foreign_snapshots::is_in;
-use crate::interruption::note_sent;
+use crate::paths::is_in;
 use crate::root::Root;
-use crate::types::refuse_nested_time_tz;
-use crate::version::CONCURRENT_READS;
+use crate::root_driver::interruption::note_sent;
 use crate::{Catalog, Milestone, Receipt, Transaction};
 
 const OPTIONS: &[&str] =

@@ -12,16 +12,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use arrow::datatypes::DataType;
 use crossdock_plan::{AsOf, FileSet, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
+use crossdock_table_format::manifest::{File, Manifest};
+use crossdock_table_format::names::{changed_meanwhile, quoted};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use serde_json::Value;
 
 use super::connections::Connections;
 use super::folder::{Folder, Listings, Survey};
-use crate::manifest::{File, Manifest};
-use crate::names::{changed_meanwhile, quoted};
-use crate::read_set::{AttachedVersion, earlier_state_is_gone, is_listing};
 use crate::root::Root;
+use crate::transactions::read_set::{AttachedVersion, earlier_state_is_gone, is_listing};
 use crate::{AttachedWrite, Table, Transaction};
 
 /// Each may hold the listing of a folder.

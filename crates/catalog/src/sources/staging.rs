@@ -12,6 +12,9 @@ use std::time::Duration;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Access, ErrorKind, FileVersion, Result};
 use crossdock_storage::Storage;
+use crossdock_table_format::errors::unless_gone;
+use crossdock_table_format::files::Files;
+use crossdock_table_format::limits::CONCURRENT_READS;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -25,11 +28,8 @@ use super::publication::{Progress, Publication, delete_hidden};
 use super::write_traces::WriteStart;
 use super::{export, job_traces};
 use crate::Shared;
-use crate::continuity::{self, Milestone, StatementScope};
-use crate::expiry::unless_gone;
-use crate::files::Files;
 use crate::root::Root;
-use crate::version::CONCURRENT_READS;
+use crate::transactions::continuity::{self, Milestone, StatementScope};
 
 const TICK: Duration = Duration::from_secs(1);
 /// A stalled attempt, or a copy that the store has begun, may finish a file long after its write has ended. So
@@ -623,7 +623,9 @@ async fn unnamed_files(files: &Files, folder: &str, manifests: &[String]) -> Res
     }
     let listed =
         files.storage.list_files(folder, usize::MAX).await?.into_iter().map(|file| file.id.url.to_string());
-    Ok(listed.filter(|url| crate::sweep::holds_rows(url) && !wanted.contains(file_name(url))).collect())
+    Ok(listed
+        .filter(|url| crate::garbage::sweep::holds_rows(url) && !wanted.contains(file_name(url)))
+        .collect())
 }
 
 /// Two URLs of one file may differ in their schemes, but not in this.

@@ -23,13 +23,14 @@ impl SnapshotMark {
     }
 
     pub fn of_statement() -> Self {
-        let draw = || Self(crate::snapshot::new_snapshot_id() >> UNMARKED_BITS);
+        let draw = || Self(crossdock_table_format::snapshot::new_snapshot_id() >> UNMARKED_BITS);
         let Some(scope) = StatementScope::current() else { return draw() };
         scope.job.map_or_else(|| *scope.snapshot_mark.get_or_init(draw), |job| job.snapshot_mark())
     }
 
     pub fn new_snapshot_id(self) -> i64 {
-        self.0 << UNMARKED_BITS | crate::snapshot::new_snapshot_id() & ((1 << UNMARKED_BITS) - 1)
+        self.0 << UNMARKED_BITS
+            | crossdock_table_format::snapshot::new_snapshot_id() & ((1 << UNMARKED_BITS) - 1)
     }
 
     pub fn is_in(self, table: &TableMetadata) -> bool {

@@ -12,12 +12,12 @@ use crossdock_datafile::text::{FirstLine, Inference, Layout, Sample, is_value_of
 use crossdock_plan::{CsvDialect, FileFormat, FileSet, TextFormat};
 use crossdock_protocol::Result;
 use crossdock_storage::ListedFile;
+use crossdock_table_format::files::Files;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::options::{Given, format_to_read, own_name};
 use super::shape::{TEXTS_SAMPLED, sampled_files};
 use super::{Folder, OPTIONS, declared_fields};
-use crate::files::Files;
 use crate::{CsvBuild, Transaction};
 
 struct CsvFiles {

@@ -16,12 +16,12 @@ use crossdock_expression::json::{self, Kind};
 use crossdock_plan::{FileFormat, FileSet, NUMERIC, TableColumn, TextFormat, has_instants};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::ListedFile;
+use crossdock_table_format::files::Files;
 
 use super::options::{Given, format_to_read};
 use super::shape::{Shape, sampled_files};
 use super::{Folder, OPTIONS};
 use crate::Transaction;
-use crate::files::Files;
 
 /// What to add to the call that names a set of files.
 #[derive(Default)]

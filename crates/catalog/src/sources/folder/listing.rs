@@ -7,11 +7,11 @@ use std::path::{Component, PathBuf};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::odd_keys::unmarked;
 use crossdock_storage::{ListedFile, Storage, canonical_url, split_url};
+use crossdock_table_format::limits::CONCURRENT_READS;
 use futures::{StreamExt, TryStreamExt, stream};
 use regex_automata::meta::Regex;
 
 use super::listings::{Depth, Listing, Listings, MAX_FILES, too_many};
-use crate::version::CONCURRENT_READS;
 
 pub(super) const WILDCARDS: [char; 3] = ['*', '?', '['];
 

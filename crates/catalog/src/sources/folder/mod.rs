@@ -27,6 +27,10 @@ use crossdock_expression::cast;
 use crossdock_plan::{Extension, FileFormat, FileSet, SqlType, TableColumn, TextFormat, with_strings_as};
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::{ListedFile, Object, odd_keys};
+use crossdock_table_format::files::Files;
+use crossdock_table_format::manifest::{Constants, Content, File, Manifest, ManifestColumn};
+use crossdock_table_format::provenance::Provenance;
+use crossdock_table_format::version::Version;
 pub use format_1::Format1Reading;
 use futures::future::BoxFuture;
 use hive::PathColumn;
@@ -42,10 +46,6 @@ pub use table_formats::refuse_table_formats;
 use super::connections::PLAIN_OPTION;
 use super::export::{Exports, is_partitioned_by};
 use super::pins::{Observations, Relisting, changed_since_snapshot};
-use crate::files::Files;
-use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn};
-use crate::provenance::Provenance;
-use crate::version::Version;
 use crate::{Catalog, ColumnStatistics, Table, TableStatistics};
 
 const OPTIONS: &[&str] = &[
@@ -442,7 +442,7 @@ fn manifest_of(
         version: Some(id.version),
         sequence: None,
         file_sequence: None,
-        first_row_id: crate::lineage::FirstRowId::Inherited(0),
+        first_row_id: crossdock_table_format::lineage::FirstRowId::Inherited(0),
         added_by: None,
         partition: Box::default(),
         erasure: None,

@@ -10,8 +10,7 @@ use crossdock_datafile::text::places_among;
 use crossdock_datafile::{Footer, check_column_count, may_be_exported_uuid, may_convert, widens};
 use crossdock_plan::{Extension, TableColumn, is_marked_as_uuid, marked_as_uuid};
 use crossdock_protocol::Result;
-
-use crate::types::table_type;
+use crossdock_table_format::types::table_type;
 
 /// The key in a field's metadata for text that seems to hold UUIDs.
 const TEXT_OF_UUIDS: &str = "text-of-uuids";

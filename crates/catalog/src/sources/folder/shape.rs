@@ -13,11 +13,11 @@ use crossdock_datafile::text::{Inference, Notices, Sample};
 use crossdock_plan::{FileFormat, TableColumn, TextFormat};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::{ListedFile, odd_keys};
+use crossdock_table_format::files::Files;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::ParquetSchema;
 use super::options::Given;
-use crate::files::Files;
 
 const FOOTERS_SAMPLED: usize = 128;
 /// Footers are kept only for estimates, so those beyond this are let go as soon as they are read.

@@ -12,6 +12,7 @@ use crossdock_datafile::prune::{Bounds, Outcomes};
 use crossdock_plan::{FileSet, Scan, TableColumn};
 use crossdock_protocol::Result;
 use crossdock_storage::Storage;
+use crossdock_table_format::limits::CONCURRENT_READS;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::hive::{self, PathColumn};
@@ -22,7 +23,6 @@ use super::options::Given;
 use super::{Folder, OPTIONS, exact_bounds, values_in};
 use crate::Table;
 use crate::sources::pins::Observations;
-use crate::version::CONCURRENT_READS;
 
 /// With more, a listing of the whole folder takes fewer requests.
 const MAX_PARTITIONS: usize = 1000;

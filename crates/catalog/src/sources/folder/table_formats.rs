@@ -11,12 +11,12 @@ use std::sync::LazyLock;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::{Access, Error, ErrorKind, Grant, Result};
 use crossdock_storage::{ListedFile, Storage};
+use crossdock_table_format::limits::CONCURRENT_READS;
 use futures::{StreamExt, TryStreamExt, stream};
 use regex_automata::meta::Regex;
 
 use super::listing::is_hidden;
 use super::listings::{Depth, Listings, folders_above};
-use crate::version::CONCURRENT_READS;
 
 const ICEBERG: &str = "an Iceberg table";
 const DELTA: &str = "a Delta Lake table";

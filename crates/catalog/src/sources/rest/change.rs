@@ -9,22 +9,23 @@ use std::sync::Arc;
 use crossdock_datafile::WrittenFile;
 use crossdock_plan::{TableRef, WriteTarget};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_table_format::column_types::defaults;
+use crossdock_table_format::dates::now_ms;
+use crossdock_table_format::file_changes::{NewFiles, concurrent_update};
+use crossdock_table_format::files::Files;
+use crossdock_table_format::fit;
+use crossdock_table_format::layout::columns_of;
+use crossdock_table_format::names::{changed_meanwhile, quoted};
+use crossdock_table_format::snapshot::new_snapshot_id;
+use crossdock_table_format::snapshot_manifests::Destination;
+use crossdock_table_format::version::Version;
 use iceberg::spec::{DataFile, Operation, SnapshotRef, TableMetadata};
 use parking_lot::Mutex;
 use uuid::Uuid;
 
 use super::AttachedWrite;
-use crate::column_types::defaults;
-use crate::draft::{Batch, Draft};
-use crate::file_changes::{NewFiles, concurrent_update};
-use crate::files::Files;
-use crate::history::now_ms;
-use crate::layout::columns_of;
-use crate::names::{changed_meanwhile, quoted};
-use crate::snapshot::new_snapshot_id;
-use crate::snapshot_manifests::Destination;
-use crate::version::Version;
-use crate::{Table, Transaction, fit};
+use crate::transactions::draft::{Batch, Draft};
+use crate::{Table, Transaction};
 
 /// Iceberg's properties by which a table asks that a change of rows conflict with concurrent appends too.
 const ISOLATION_LEVELS: [&str; 3] =

@@ -10,6 +10,10 @@ use std::collections::HashMap;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_table_format::layout::TableDefinition;
+use crossdock_table_format::metadata;
+use crossdock_table_format::names::{already_exists, quoted};
+use crossdock_table_format::sort_order::OWN_ORDER;
 use iceberg::spec::TableMetadata;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -17,11 +21,8 @@ use serde_json::{Value, json};
 use super::client::RENAME_TABLE;
 use super::write::Creation;
 use super::{AttachedCatalog, AttachedWrite, BranchesRead, Loaded, in_doubt, is_missing};
-use crate::layout::TableDefinition;
-use crate::names::{already_exists, quoted};
-use crate::sort_order::OWN_ORDER;
 use crate::sources::staging::{Leftovers, Staging};
-use crate::{KEEP_SECONDS, KEEP_VERSIONS, metadata};
+use crate::{KEEP_SECONDS, KEEP_VERSIONS};
 
 /// Begins the name of a table that is still being filled.
 pub(super) const TEMPORARY_PREFIX: &str = "crossdock_staging_";
@@ -128,7 +129,7 @@ impl AttachedCatalog {
                 .columns
                 .iter()
                 .zip(ids)
-                .flat_map(|(column, id)| crate::column_types::encode(id, &column.sql_type)),
+                .flat_map(|(column, id)| crossdock_table_format::column_types::encode(id, &column.sql_type)),
         );
         properties.extend(definition.inner_limit_properties(created.current_schema()));
         if !definition.sort_order.is_empty() {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_table_format::names::{changed_meanwhile, missing, quoted};
 use reqwest::Method;
 use serde_json::Value;
 use uuid::Uuid;
@@ -18,7 +19,6 @@ use uuid::Uuid;
 use super::client::{DROP_TABLE, RENAME_TABLE};
 use super::create::unconfirmed;
 use super::{AttachedCatalog, BranchesRead, in_doubt, is_missing};
-use crate::names::{changed_meanwhile, missing, quoted};
 use crate::sources::staging::{Leftovers, Staging};
 
 /// These begin the name of a table that has been set aside. Listings show it, since its own name may have been taken.

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use chrono::DateTime;
 use crossdock_protocol::{Error, ErrorKind};
+use crossdock_table_format::dates::now_ms;
 use reqwest::header::{DATE, HeaderMap, RETRY_AFTER};
 use tokio::time::Instant;
-
-use crate::history::now_ms;
 
 /// A catalog that throttles is alive, and its limits are mostly by the second or the minute.
 const THROTTLED_PATIENCE: Duration = Duration::from_secs(70);

@@ -5,6 +5,9 @@ use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_table_format::metadata;
+use crossdock_table_format::snapshot::TOTAL_POSITION_DELETES;
+use crossdock_table_format::version::Version;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::Value;
@@ -12,9 +15,7 @@ use serde_json::Value;
 use super::client::escaped;
 use super::create::TEMPORARY_PREFIX;
 use super::{AttachedCatalog, is_missing, with_structs_unmarked};
-use crate::snapshot::TOTAL_POSITION_DELETES;
-use crate::version::Version;
-use crate::{Table, TableStatistics, metadata};
+use crate::{Table, TableStatistics};
 
 /// Of namespaces, and of tables, in one listing.
 const MAX_LISTED: usize = 100_000;

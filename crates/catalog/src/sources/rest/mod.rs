@@ -31,6 +31,10 @@ pub(crate) use client::Client;
 use client::escaped;
 use crossdock_plan::{Origin, TableRef, has_part, is_numbered_struct};
 use crossdock_protocol::{ErrorKind, FileVersion, Result};
+use crossdock_table_format::files::Files;
+use crossdock_table_format::metadata;
+use crossdock_table_format::names::{missing, quoted};
+use crossdock_table_format::version::Version;
 use failure::Backoff;
 use futures::future::BoxFuture;
 use iceberg::spec::TableMetadata;
@@ -45,11 +49,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::in_doubt;
 use super::pins::Observations;
-use crate::files::Files;
-use crate::names::{missing, quoted};
-use crate::read_set::{AttachedVersion, earlier_state_is_gone};
-use crate::version::Version;
-use crate::{Catalog, Shared, Table, interruption, metadata};
+use crate::root_driver::interruption;
+use crate::transactions::read_set::{AttachedVersion, earlier_state_is_gone};
+use crate::{Catalog, Shared, Table};
 
 /// Iceberg gives a namespace no identity, so one that must be told from a later one of its name gets this property.
 const NAMESPACE_UUID: &str = "crossdock_uuid";

@@ -6,16 +6,15 @@
 use std::collections::{BTreeSet, HashSet};
 
 use crossdock_protocol::{FileId, Result};
+use crossdock_table_format::files::Files;
+use crossdock_table_format::layout::{name_is_taken, name_mapping};
+use crossdock_table_format::limits::CONCURRENT_READS;
+use crossdock_table_format::manifest::{Content, File};
+use crossdock_table_format::metadata::references;
+use crossdock_table_format::provenance::Provenance;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::TableRequirement;
 use iceberg::spec::{MAIN_BRANCH, TableMetadata};
-
-use crate::files::Files;
-use crate::layout::{name_is_taken, name_mapping};
-use crate::manifest::{Content, File};
-use crate::metadata::references;
-use crate::provenance::Provenance;
-use crate::version::CONCURRENT_READS;
 
 /// Returns what the commit from `before` to `after` must require, so that no branch gains a file unseen.
 pub(super) async fn check(

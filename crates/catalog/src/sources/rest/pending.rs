@@ -9,13 +9,13 @@ use std::sync::{Arc, Weak};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_table_format::names::{missing, quoted};
 use parking_lot::Mutex;
 use uuid::Uuid;
 
 use super::{AttachedWrite, OpenTable};
-use crate::attached_views::key_of;
-use crate::names::{missing, quoted};
 use crate::root::Entry;
+use crate::transactions::attached_views::key_of;
 use crate::{Acl, Table, Transaction};
 
 const ONE_TABLE: &str = "No commit spans an attached table and another table. Commit in between, or send the statements one at a time.";

@@ -16,14 +16,14 @@ use std::time::Duration;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::with_outage_patience;
+use crossdock_table_format::names::changed_meanwhile;
 use tokio::sync::OwnedRwLockReadGuard;
 use uuid::Uuid;
 
 use super::AttachedWrite;
 use super::drop::TableAside;
 use super::pending::{PendingAttached, Replacement};
-use crate::interruption::{commit_unless, note_sent};
-use crate::names::changed_meanwhile;
+use crate::root_driver::interruption::{commit_unless, note_sent};
 use crate::sources::staging::Staging;
 use crate::{Object, Transaction, may_have_landed};
 

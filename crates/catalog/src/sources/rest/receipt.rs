@@ -7,7 +7,7 @@ use crossdock_protocol::Result;
 use iceberg::spec::{FormatVersion, TableMetadata};
 
 use crate::Catalog;
-use crate::continuity::CommitReceipt;
+use crate::transactions::continuity::CommitReceipt;
 
 impl Catalog {
     /// Returns `None` if the table's history no longer tells.

@@ -2,11 +2,11 @@
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_table_format::names::quoted;
 use serde_json::Value;
 
 use super::client::LOAD_VIEW;
 use super::{AttachedCatalog, Loaded, is_missing};
-use crate::names::quoted;
 
 const PLANNING_MODE: &str = "scan-planning-mode";
 

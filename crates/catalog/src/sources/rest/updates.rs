@@ -3,11 +3,11 @@
 use std::collections::HashMap;
 
 use crossdock_protocol::Result;
+use crossdock_table_format::dates::now_ms;
 use iceberg::spec::{MAIN_BRANCH, TableMetadata};
 use iceberg::{TableRequirement, TableUpdate};
 
 use super::create::check_properties;
-use crate::history::now_ms;
 
 /// In an update, this stands for the schema, partition spec or sort order that was just added.
 const LAST_ADDED: i32 = -1;

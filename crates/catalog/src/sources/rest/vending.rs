@@ -12,6 +12,8 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{Access, ErrorKind, Grant, KeyVersion, Result};
 use crossdock_resources::AbortOnDropHandle;
 use crossdock_storage::{canonical_url, split_url};
+use crossdock_table_format::dates::now_ms;
+use crossdock_table_format::names::missing;
 use reqwest::Method;
 use serde::Deserialize;
 use serde_json::Value;
@@ -20,8 +22,6 @@ use uuid::Uuid;
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::{AttachedCatalog, Loaded, is_missing};
-use crate::history::now_ms;
-use crate::names::missing;
 use crate::sources::connections::{Connections, Options, storage_settings};
 
 /// Iceberg's properties, and the storage client's names for them.

@@ -10,21 +10,22 @@ use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_table_format::builder::{built, changing};
+use crossdock_table_format::manifest_writer::added_entries;
+use crossdock_table_format::metadata;
+use crossdock_table_format::names::{changed_meanwhile, quoted};
+use crossdock_table_format::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
 use iceberg::spec::{ManifestFile, Snapshot, TableMetadata};
 use parking_lot::Mutex;
 use tries::Try;
 
 use super::vending::{Purpose, Renewal, StageRequest};
 use super::{AttachedCatalog, Loaded, OpenTable, in_doubt};
-use crate::continuity::{CommitReceipt, Milestone, Receipt, StatementScope};
-use crate::draft::Draft;
-use crate::layout::{built, changing};
-use crate::manifest_writer::added_entries;
-use crate::names::{changed_meanwhile, quoted};
-use crate::snapshot_manifests::{Destination, FILES_IN_A_MANIFEST};
+use crate::Catalog;
 use crate::sources::staging::{Leftovers, Staging};
 use crate::sources::write_traces::WriteStart;
-use crate::{Catalog, metadata};
+use crate::transactions::continuity::{CommitReceipt, Milestone, Receipt, StatementScope};
+use crate::transactions::draft::Draft;
 
 /// If it is dropped before it has tried to commit, its files are deleted.
 pub struct AttachedWrite {
@@ -325,7 +326,7 @@ impl AttachedWrite {
             is_attached: true,
             added_manifests: &self.manifests,
         };
-        let date_ms = crate::history::now_ms().max(base.last_updated_ms());
+        let date_ms = crossdock_table_format::dates::now_ms().max(base.last_updated_ms());
         let Some(new) =
             draft.snapshot_on(&self.table.files, base, &self.table.name, &destination, date_ms).await?
         else {

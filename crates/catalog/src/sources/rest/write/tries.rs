@@ -11,6 +11,8 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_table_format::metadata;
+use crossdock_table_format::names::{already_exists, missing, quoted};
 use iceberg::spec::{FormatVersion, MAIN_BRANCH, Snapshot, TableMetadata};
 use iceberg::{TableRequirement, TableUpdate};
 use reqwest::Method;
@@ -18,8 +20,6 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::{AttachedWrite, Creation};
-use crate::metadata;
-use crate::names::{already_exists, missing, quoted};
 use crate::sources::rest::create::unconfirmed;
 use crate::sources::rest::failure::Failure;
 use crate::sources::rest::passed_names;

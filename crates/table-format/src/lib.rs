@@ -1,0 +1,59 @@
+//! Apache Iceberg's table format: metadata files, manifest lists and manifests, and the versions that they describe.
+//!
+//! A read goes from `version` to `table`, which prunes by `outline`, `manifest`, `partitions` and `top`, and finds in
+//! `deletes` what has been deleted. A write goes from `file_changes` to `snapshot`, and a change of columns through `alter`.
+//! `files` reads, writes and caches all of these, and `checksum` makes sure that what is read is what was written.
+//!
+//! This crate is given the path of a table's metadata. It knows nothing of the root, of transactions or of other catalogs,
+//! so it never decides which metadata is current.
+
+pub mod alter;
+pub mod archive;
+mod avro;
+pub mod builder;
+pub mod cache_sizes;
+pub mod checksum;
+pub mod column_fit;
+pub mod column_types;
+pub mod commit_order;
+mod contested_names;
+pub mod dates;
+mod delete_ranges;
+pub mod deletes;
+mod entry;
+pub mod errors;
+pub mod file_changes;
+pub mod files;
+pub mod fit;
+pub mod layout;
+pub mod limits;
+pub mod lineage;
+pub mod locations;
+pub mod manifest;
+mod manifest_fields;
+mod manifest_list;
+mod manifest_schema;
+pub mod manifest_writer;
+pub mod metadata;
+pub mod names;
+pub mod origin;
+pub mod outline;
+pub mod own_properties;
+pub mod partition_names;
+mod partitions;
+pub mod past_types;
+mod proofs;
+pub mod properties;
+pub mod provenance;
+pub mod replaced_columns;
+pub mod retention;
+pub mod snapshot;
+pub mod snapshot_manifests;
+pub mod sort_order;
+pub mod statistics;
+pub mod subset;
+pub mod summary;
+pub mod table;
+pub mod top;
+pub mod types;
+pub mod version;

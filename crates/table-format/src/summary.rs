@@ -1,0 +1,14 @@
+//! What a snapshot's summary says of its author.
+
+use iceberg::spec::Snapshot;
+
+/// In the summary of a snapshot that was made from an exclusive draft.
+pub(crate) const EXCLUSIVE: &str = "crossdock.exclusive";
+
+/// In the summary of any other: what `last_exclusive` gave before it, so that this outlasts the expiry of earlier snapshots.
+/// Other tools' snapshots lack it. For them it is a property too, followed by `/` and the last sequence number that it covers.
+pub(crate) const LAST_EXCLUSIVE: &str = "crossdock.last-exclusive";
+
+pub fn is_ours(snapshot: &Snapshot) -> bool {
+    [EXCLUSIVE, LAST_EXCLUSIVE].iter().any(|key| snapshot.summary().additional_properties.contains_key(*key))
+}
