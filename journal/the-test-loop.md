@@ -26,6 +26,12 @@ At a7173281, 2,343 tests took 9,400 s between them, and 95 CPU minutes. They pas
 so one process for three cores was too careful. With 20, the last 2% of the tests took nearly 3 of the 11 minutes, because a test of
 four minutes began late. So tests marked `long` now head the shares that xdist deals out. 2,719 tests then took 8.5 minutes.
 
+## Side by side
+
+The known issues mostly wait for something that does not happen, so they run beside the cluster tests. We tried the same with the Rust tests, on half of the cores,
+thinking that the cluster tests mostly wait too. They do not at first, when the longest and heaviest run. On a machine that was also compiling, the scheduler's
+simulation, which takes 78 s alone, passed its limit of 300 s. Both parts are bound by CPU, so overlapping them could gain little, and the Rust tests run first again.
+
 ## The build
 
 It is the larger half of a fresh run: 6 min 46 s and 100 CPU minutes at a7173281. Its end is one chain, from `session` through `frontend` to the executable.
