@@ -6,6 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use crossdock_coordinator::QueryControl;
+use crossdock_pg_catalog::Signal;
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
 use crossdock_storage::clock;
 use parking_lot::Mutex;
@@ -48,12 +49,6 @@ pub(crate) struct Status {
     pub query: Option<QueryControl>,
     pub transaction_started: Option<SystemTime>,
     pub transaction: TransactionState,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Signal {
-    Cancel,
-    Terminate,
 }
 
 impl Backends {

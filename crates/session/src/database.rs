@@ -6,11 +6,12 @@ use std::time::{Duration, SystemTime};
 
 use crossdock_catalog::Transaction;
 use crossdock_coordinator::{Allowance, Coordinator, QueryDetail, QueryStatus};
+use crossdock_pg_catalog::Signal;
 use crossdock_protocol::{ErrorKind, QueryId, Result, Secret};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 use crossdock_storage::clock;
 
-use crate::activity::{Backends, Signal};
+use crate::activity::Backends;
 use crate::jobs::Runner;
 use crate::maintenance::{self, Statuses};
 use crate::revocation::Revoker;

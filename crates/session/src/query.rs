@@ -12,6 +12,7 @@ use crossdock_sql::{
     Bound, ColumnStatistics, Context, ReadRights, Table, TableStatistics, View, ast, identifier,
 };
 use crossdock_storage::with_outage_patience;
+use crossdock_table_builder::TableBuilder;
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
@@ -21,11 +22,10 @@ use crate::canceller::{timed_out, unless};
 use crate::narrowing::Narrowing;
 use crate::pg_catalog::{self, Facts};
 use crate::statement::PrivateTable;
-use crate::table_builder::TableBuilder;
 use crate::tables::Insertion;
 use crate::view_rights::reads_of;
 use crate::view_sources::{authors_zone, check_resolved, find_columns};
-use crate::{Column, Rows, Session, Statement, audit, system};
+use crate::{Column, Rows, Session, Statement, system};
 
 /// Counting those that views read.
 pub(crate) const MAX_TABLES: usize = 1000;
@@ -110,7 +110,10 @@ impl Session {
         let columns = match statement.syntax() {
             Some(ast::Statement::Query(_)) => {
                 let mut columns = Column::zip(found.column_names, found.column_types, found.sql_types);
-                statement.catalog_query.iter().for_each(|query| query.signals.describe(&mut columns));
+                statement
+                    .catalog_query
+                    .iter()
+                    .for_each(|query| pg_catalog::describe_signals(&query.signals, &mut columns));
                 Some(columns)
             }
             Some(ast::Statement::Explain { .. }) => Some(vec![Column::new(PLAN_COLUMN, DataType::Utf8View)]),
@@ -146,7 +149,7 @@ impl Session {
         });
         let rows = Rows { command: "SELECT", columns, query, batches: batches.boxed() };
         Ok(match &statement.catalog_query {
-            Some(query) => query.signals.send_with(rows, self),
+            Some(query) => pg_catalog::send_signals(&query.signals, rows, self),
             None => rows,
         })
     }
@@ -487,17 +490,19 @@ impl Session {
         facts: &mut Facts,
     ) -> Result<Table> {
         match self.database.audit().table().await? {
-            (None, rest) => rest.map_or_else(audit::empty_table, Ok).map(Table::Rows),
+            (None, rest) => rest.map_or_else(crossdock_audit::empty_table, Ok).map(Table::Rows),
             (Some(table), None) => {
                 pinned.insert(name.clone(), table.clone());
                 Ok(stored(&table, table.columns()))
             }
             (Some(table), Some(rest)) => {
-                facts.parts_of_trail =
-                    [(audit::STORED, stored(&table, table.columns())), (audit::UNSTORED, Table::Rows(rest))]
-                        .into();
-                pinned.insert(TableRef::current(system::SCHEMA, audit::STORED), table);
-                let parts = [audit::STORED, audit::UNSTORED]
+                facts.parts_of_trail = [
+                    (crossdock_audit::STORED, stored(&table, table.columns())),
+                    (crossdock_audit::UNSTORED, Table::Rows(rest)),
+                ]
+                .into();
+                pinned.insert(TableRef::current(system::SCHEMA, crossdock_audit::STORED), table);
+                let parts = [crossdock_audit::STORED, crossdock_audit::UNSTORED]
                     .map(|part| format!("SELECT * FROM {}.{part}", system::SCHEMA));
                 Ok(Table::View(View::new(parts.join(" UNION ALL "))))
             }
@@ -526,8 +531,10 @@ impl Session {
         if is_in_system {
             match name.name.as_str() {
                 "audit" => return self.look_up_audit_trail(name, pinned, facts).await.map(Some),
-                part @ (audit::STORED | audit::UNSTORED) => return Ok(facts.parts_of_trail.remove(part)),
-                "history" => return Ok(Some(Table::View(View::new(audit::HISTORY.into())))),
+                part @ (crossdock_audit::STORED | crossdock_audit::UNSTORED) => {
+                    return Ok(facts.parts_of_trail.remove(part));
+                }
+                "history" => return Ok(Some(Table::View(View::new(crossdock_audit::HISTORY.into())))),
                 "grants" => return Ok(Some(Table::Rows(self.grants()?))),
                 _ => {}
             }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use crossdock_coordinator::Coordinator;
 use crossdock_protocol::Error;
+use crossdock_users::Directory;
 use parking_lot::Mutex;
 
 use crate::activity::Backends;
-use crate::users::Directory;
 use crate::{User, Users};
 
 pub(crate) struct Revoker {

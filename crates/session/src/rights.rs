@@ -13,11 +13,11 @@ use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use crossdock_sql::{
     Context, DATABASE_NAME, ObjectKind, ReadRights, RightsChange, StatementKind, ast, identifier,
 };
+use crossdock_table_builder::TableBuilder;
 
 use crate::canceller::unless;
-use crate::table_builder::TableBuilder;
 use crate::view_rights::{Read, reads_of};
-use crate::{Session, Statement, audit, pg_catalog, system};
+use crate::{Session, Statement, pg_catalog, system};
 
 /// A relation that a query reads, and with whose rights.
 pub(crate) struct RightUsed {
@@ -422,7 +422,7 @@ impl Session {
     pub(crate) fn may_read(&self, reader: &Principal, name: &TableRef) -> bool {
         match &name.origin {
             Origin::Cluster if name.schema == system::SCHEMA => {
-                reader.is_administrator || !audit::TABLES.contains(&name.name.as_str())
+                reader.is_administrator || !crossdock_audit::TABLES.contains(&name.name.as_str())
             }
             Origin::Cluster if pg_catalog::SCHEMAS.contains(&name.schema.as_str()) => true,
             // Files in a location belong to no schema, so they are for those who may read everything.

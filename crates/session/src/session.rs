@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
+use crossdock_audit::Details;
 use crossdock_catalog::{TEMPORARY_SCHEMA, Transaction, TransactionKind, commit_unless};
 use crossdock_coordinator::ExplainFormat;
 use crossdock_coordinator::{Allowance, QueryHandle, Seat};
@@ -15,7 +16,7 @@ use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use crate::audit::Details;
+use crate::audited::StatementEntry;
 use crate::canceller::unless;
 use crate::cursors::Cursors;
 use crate::epoch::Deferral;

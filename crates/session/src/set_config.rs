@@ -12,6 +12,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use crossdock_expression::cast;
+use crossdock_pg_catalog::parameter_number;
 use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem};
@@ -19,7 +20,7 @@ use crossdock_sql::{StatementKind, identifier};
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
-use crate::statement::{bare_select, parameter_number};
+use crate::statement::bare_select;
 use crate::{Column, Rows, Session, Statement};
 
 #[derive(Clone)]

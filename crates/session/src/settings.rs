@@ -6,15 +6,13 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use crossdock_coordinator::Tuning;
 use crossdock_expression::{zone_abbreviation, zone_label, zone_spelling};
+use crossdock_pg_catalog::SERVER_VERSION;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{DATABASE_NAME, ast, identifier};
+use crossdock_table_builder::TableBuilder;
 
 use crate::search_path::is_in_every_database;
-use crate::table_builder::TableBuilder;
 use crate::{Outcome, Session, User, pg_catalog, system};
-
-/// The release of PostgreSQL whose protocol and catalog we follow. Clients choose their queries by it.
-pub(crate) const SERVER_VERSION: &str = concat!("16.0 (Crossdock ", env!("CARGO_PKG_VERSION"), ")");
 
 const MAX_VALUE_BYTES: usize = 256;
 const MAX_PATH_BYTES: usize = 1024;

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use crossdock_catalog::{QueryEnvironment, TEMPORARY_SCHEMA, Table};
 use crossdock_coordinator::{Allowance, Charge, Meter};
+use crossdock_pg_catalog::parameter_number;
 use crossdock_plan::{Expression, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ConnectionChange, Context, StatementKind, UserChange, ast};
 
-use crate::pg_catalog::{self, CatalogQuery};
+use crate::pg_catalog::{self, CatalogQuery, shorthand};
 use crate::resumption::Resumption;
-use crate::{Column, PostgresType, copy, set_config, shorthand, system};
+use crate::{Column, PostgresType, copy, set_config, system};
 
 /// The wire protocol counts parameters in 16 bits.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -205,7 +206,10 @@ impl Statement {
 
     /// The type that a client is to be told one of the result's columns has.
     pub fn column_type(&self, column: &Column) -> PostgresType {
-        let special = self.catalog_query.as_ref().and_then(|query| query.wire_types.of_column(column));
+        let special = self
+            .catalog_query
+            .as_ref()
+            .and_then(|query| query.wire_types.of_column(&column.name, &column.data_type));
         special.unwrap_or_else(|| PostgresType::of(&column.sql_type.described()))
     }
 
@@ -495,13 +499,6 @@ impl Statement {
         }
         Some(statement)
     }
-}
-
-pub(crate) fn parameter_number(expression: &ast::Expr) -> Option<usize> {
-    let ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }) = expression else {
-        return None;
-    };
-    name.strip_prefix('$')?.parse().ok()
 }
 
 /// For text that we wrote or stored ourselves.

@@ -7,9 +7,9 @@ use crossdock_coordinator::{
 };
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, QueryId, Result};
+use crossdock_table_builder::TableBuilder;
 
-use crate::table_builder::TableBuilder;
-use crate::{Database, Role, User, Users, audit, groups, rights};
+use crate::{Database, Role, User, Users, rights};
 
 pub(crate) const SCHEMA: &str = "system";
 
@@ -30,7 +30,7 @@ pub(crate) fn table(
         "jobs" => crate::jobs::jobs_table(&database.jobs(user)),
         "operators" => operators(&details()),
         "queries" => queries(&database.queries(user)),
-        "roles" => groups::roles_table(&directory.roles_visible_to(user)),
+        "roles" => crossdock_users::roles_table(&directory.roles_visible_to(user)),
         "stages" => stages(&details()),
         "tasks" => tasks(&details()),
         "users" => users(&directory.visible_to(user)),
@@ -92,13 +92,13 @@ pub(crate) async fn catalog_table(
 pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 13]> {
     Ok([
         ("attached_tables", attached_tables(&[])?),
-        ("audit", audit::empty_table()?),
+        ("audit", crossdock_audit::empty_table()?),
         ("connections", connections(&[])?),
         ("grants", rights::grants_table(&[])?),
         ("jobs", crate::jobs::jobs_table(&[])?),
         ("operators", operators(&[])?),
         ("queries", queries(&[])?),
-        ("roles", groups::roles_table(&[])?),
+        ("roles", crossdock_users::roles_table(&[])?),
         ("stages", stages(&[])?),
         ("table_versions", table_versions(&[])?),
         ("tasks", tasks(&[])?),

@@ -3,23 +3,15 @@
 //! Each is an [`Edit`] of the list of accounts. A block keeps its edits, shows them to its own statements, and commits them
 //! with its other changes.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-
 use crossdock_catalog::commit_unless;
-use crossdock_protocol::{ErrorKind, Result, Secret, UserId};
+use crossdock_protocol::{ErrorKind, Result, Secret};
 use crossdock_sql::UserChange;
+use crossdock_users::{Edit, MAX_USERS, Role, Users, alteration, creation, limit_edit, removal, verifier_of};
 
-use crate::groups::limit_edit;
-use crate::users::{Account, Accounts, MAX_NAME_BYTES, no_user};
-use crate::{Outcome, Role, Session, Users, Verifier, blocking};
+use crate::{Outcome, Session};
 
-const MAX_USERS: usize = 10_000;
 /// Each statement of a block replays the edits before it.
 const MAX_PENDING_CHANGES: usize = 3 * MAX_USERS;
-
-/// A change to the accounts. It may run many times.
-pub(crate) type Edit = Arc<dyn Fn(&mut Accounts) -> Result<()> + Send + Sync>;
 
 /// What one statement does to the accounts.
 #[derive(Clone)]
@@ -148,55 +140,4 @@ fn tied_to_holders(names: &[String], seen: &Accounts, edit: Edit) -> Edit {
 
 fn own_verifier_after(changes: &[AccountChange]) -> Option<Secret> {
     changes.iter().rev().find_map(|change| change.own_verifier.clone())
-}
-
-pub(crate) async fn creation(name: &str, password: Option<&Secret>, role: Role) -> Result<Edit> {
-    if name.is_empty() || name.len() > MAX_NAME_BYTES || name.contains(|c: char| c == ':' || c.is_control()) {
-        let message = format!("a user's name has 1 to {MAX_NAME_BYTES} bytes, and no colon");
-        return Err(ErrorKind::InvalidArgument.with(message));
-    }
-    if name == "public" || name.parse::<Role>().is_ok() {
-        return Err(ErrorKind::InvalidArgument.with(format!("the name \"{name}\" is reserved")));
-    }
-    let (name, id) = (name.to_owned(), UserId(rand::random_range(1 << 20..1 << 31)));
-    let verifier = verifier_of(password).await?;
-    Ok(Arc::new(move |accounts| {
-        if accounts.contains_key(&name) {
-            return Err(ErrorKind::AlreadyExists.with(format!("user \"{name}\" already exists")));
-        }
-        if accounts.len() >= MAX_USERS {
-            return Err(ErrorKind::TooComplex.with(format!("there may be at most {MAX_USERS} users")));
-        }
-        let account = Account {
-            id,
-            role,
-            member_of: BTreeSet::new(),
-            limits: BTreeMap::new(),
-            sign_outs: Default::default(),
-            verifier: verifier.clone(),
-        };
-        accounts.insert(name.clone(), account);
-        Ok(())
-    }))
-}
-
-fn alteration(name: String, verifier: Option<String>, role: Option<Role>) -> Edit {
-    Arc::new(move |accounts| {
-        let account = accounts.get_mut(&name).ok_or_else(|| no_user(&name))?;
-        account.role = role.unwrap_or(account.role);
-        account.verifier = verifier.clone().or(account.verifier.take());
-        Ok(())
-    })
-}
-
-fn removal(name: String, if_exists: bool) -> Edit {
-    Arc::new(move |accounts| match accounts.remove(&name) {
-        None if !if_exists => Err(no_user(&name)),
-        _ => Ok(()),
-    })
-}
-
-async fn verifier_of(password: Option<&Secret>) -> Result<Option<String>> {
-    let Some(password) = password.cloned() else { return Ok(None) };
-    blocking(move || Ok(Some(Verifier::new(password.reveal())?.to_string()))).await
 }

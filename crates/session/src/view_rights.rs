@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 
 use crate::pg_catalog::Facts;
 use crate::tables::full_name;
-use crate::{Session, Statement, audit, pg_catalog, system};
+use crate::{Session, Statement, pg_catalog, system};
 
 /// A view, or with `None` the statement itself, and a relation that it names.
 pub(crate) type Read = (Option<TableRef>, TableRef);
@@ -294,7 +294,9 @@ impl Session {
     /// Whether `name` is a system table in which another user may see what `user` may not.
     fn shows_others_more_than(&self, user: &Principal, name: &TableRef) -> bool {
         match (&name.origin, name.schema.as_str(), name.name.as_str()) {
-            (Origin::Cluster, system::SCHEMA, table) => table != "workers" && !audit::TABLES.contains(&table),
+            (Origin::Cluster, system::SCHEMA, table) => {
+                table != "workers" && !crossdock_audit::TABLES.contains(&table)
+            }
             (Origin::Cluster, schema, table) if pg_catalog::SCHEMAS.contains(&schema) => {
                 matches!(table, "_grants" | "_sessions" | "_users" | "_memberships" | "_role_names")
                     || LISTINGS.contains(&table)
@@ -363,7 +365,7 @@ fn downwards<'a>(reads: &[&'a Read]) -> impl Iterator<Item = (&'a TableRef, &'a 
 fn is_open_to_readers(name: &TableRef) -> bool {
     match name.origin {
         Origin::Catalog(_) => false,
-        _ => name.schema != system::SCHEMA || !audit::TABLES.contains(&name.name.as_str()),
+        _ => name.schema != system::SCHEMA || !crossdock_audit::TABLES.contains(&name.name.as_str()),
     }
 }
 

@@ -6,13 +6,13 @@ use crossdock_coordinator::QueryStatus;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{JobStatement, StatementKind};
 use crossdock_storage::clock;
+use crossdock_table_builder::TableBuilder;
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::record::{Job, JobState, Values, no_such_job};
 use super::runner::give_up_orphans;
 use crate::canceller::unless;
-use crate::table_builder::TableBuilder;
 use crate::{Database, Outcome, Role, Rows, Session, Statement, TransactionState, User};
 
 const MAX_ID_BYTES: usize = 128;

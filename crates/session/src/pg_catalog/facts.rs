@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, HashSet};
 
 use arrow::array::RecordBatch;
 use crossdock_expression::functions;
+use crossdock_pg_catalog::Subject;
+use crossdock_pg_catalog::{TypeDefinition as Definition, listed_types};
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::Result;
 use crossdock_sql::{DATABASE_NAME, ast};
+use crossdock_table_builder::TableBuilder;
 use datafusion_common::ScalarValue;
 use futures::FutureExt;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,11 +20,8 @@ use super::{SCHEMAS, keys, relevance};
 use crate::User;
 use crate::activity::Status;
 use crate::database::HIDDEN;
-use crate::shorthand::Subject;
-use crate::table_builder::TableBuilder;
 use crate::tables::declarations::{Key, KeyKind, quoted};
 use crate::tables::schema_comment_key;
-use crate::types::{Definition, listed_types};
 use crate::{Column, PostgresType, Relation, RelationKind, Session, Statement, blocking};
 
 /// Those below are PostgreSQL's own.
@@ -287,7 +287,7 @@ fn all_functions() -> Result<RecordBatch> {
     all.extend(functions().window.keys().map(|name| (name.clone(), "w")));
     all.extend(functions().aggregate.keys().map(|name| (name.clone(), "a")));
     all.extend(functions().scalar.keys().map(|name| (name.clone(), "f")));
-    all.extend(super::functions::names().map(|name| (name.to_owned(), "f")));
+    all.extend(crossdock_pg_catalog::function_names().map(|name| (name.to_owned(), "f")));
     // Drivers tell a type's binary format, and which types are arrays, by the names of these.
     all.extend(listed_types().into_iter().map(|listed| (receiver_of(listed), "f")));
     all.insert("array_recv".to_owned(), "f");

@@ -3,10 +3,10 @@
 use arrow::array::RecordBatch;
 use crossdock_plan::TableColumn;
 use crossdock_protocol::Result;
+use crossdock_table_builder::TableBuilder;
 
 use super::facts::Oids;
 use crate::Relation;
-use crate::table_builder::TableBuilder;
 use crate::tables::declarations::{Key, KeyKind, quoted};
 
 struct Listed<'a> {

@@ -12,6 +12,8 @@ use std::ops::Range;
 
 use arrow::array::StringArray;
 use arrow::buffer::BooleanBuffer;
+use crossdock_pg_catalog::parameter_number;
+use crossdock_pg_catalog::{arguments, column_name, local_name};
 use crossdock_sql::ast::{
     self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SelectItem, TableFactor, Visit, Visitor,
 };
@@ -19,10 +21,8 @@ use crossdock_sql::{Statement, any_table_name, identifier, table_name};
 use datafusion_common::ScalarValue;
 
 use super::SCHEMAS;
-use super::dialect::{arguments, column_name, local_name};
 use super::facts::Oids;
 use crate::Relation;
-use crate::statement::parameter_number;
 
 /// How many joins away a filter is still followed.
 const ROUNDS: usize = 4;
@@ -390,7 +390,7 @@ impl Search<'_> {
     }
 }
 
-/// The argument of a cast to `regclass`, as [`super::functions`] has restated it.
+/// The argument of a cast to `regclass`, as [`super::restate`] has restated it.
 fn relation_named_in(expression: &Expr) -> Option<&Expr> {
     let Expr::Function(coalesce) = expression else { return None };
     let Expr::Function(raise) = bare(arguments(&coalesce.args).get(1)?) else { return None };

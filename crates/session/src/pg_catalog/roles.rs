@@ -8,10 +8,10 @@ use crossdock_catalog::{Object, Privilege};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Result, UserId};
 use crossdock_sql::DATABASE_NAME;
+use crossdock_table_builder::TableBuilder;
+use crossdock_users::RoleRow;
 
-use crate::groups::RoleRow;
 use crate::search_path::is_in_every_database;
-use crate::table_builder::TableBuilder;
 use crate::{Relation, RelationKind, Session};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -473,7 +473,7 @@ impl VisitorMut for Filler<'_> {
     type Break = Infallible;
 
     fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<Infallible> {
-        if let Some(number) = crate::statement::parameter_number(expression) {
+        if let Some(number) = crossdock_pg_catalog::parameter_number(expression) {
             *expression = self.holes[number - 1].clone();
         }
         Continue(())

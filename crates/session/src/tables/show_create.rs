@@ -9,13 +9,13 @@ use crossdock_plan::{
 };
 use crossdock_protocol::Result;
 use crossdock_sql::ast;
+use crossdock_table_builder::TableBuilder;
 
 use super::declarations::{
     COMMENT, Key, KeyKind, OPTIONS, REFUSE_ROUNDING, default_to_show, literal, query_to_show, quoted,
 };
 use super::layout::{SORTED_BY, sorted_by};
 use crate::Session;
-use crate::table_builder::TableBuilder;
 
 impl Session {
     /// One row, whose statements end in semicolons.

@@ -11,6 +11,7 @@ mod start;
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
+use crossdock_audit::Uncommitted;
 use crossdock_catalog::{Claim, Transaction};
 use crossdock_coordinator::Charge;
 use crossdock_plan::TableRef;
@@ -18,7 +19,6 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
 use parking_lot::Mutex;
 
-use crate::audit::Uncommitted;
 use crate::canceller::unless;
 use crate::query::OUTAGE_PATIENCE;
 use crate::settings::Settings;

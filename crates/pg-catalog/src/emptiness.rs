@@ -13,8 +13,8 @@ use crossdock_sql::ast::{
     SelectItem, SetExpr, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
 };
 
-use super::dialect::{column_name, is_one_of, local_name};
 use super::functions::expression;
+use super::syntax::{column_name, is_one_of, local_name};
 
 /// Whether a table is taken to have no rows.
 type IsEmpty = fn(&ast::ObjectName) -> bool;

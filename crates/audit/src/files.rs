@@ -15,8 +15,9 @@ use arrow::array::RecordBatch;
 use crossdock_catalog::{Catalog, Table};
 use crossdock_coordinator::Coordinator;
 use crossdock_protocol::{ErrorKind, Result, UserId};
-use crossdock_resources::spawn;
+use crossdock_resources::{blocking, spawn};
 use crossdock_storage::{HISTORY_FOLDER, Object, Storage};
+use crossdock_table_builder::TableBuilder;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -26,8 +27,6 @@ use tokio::time::{Instant, sleep, timeout};
 use super::ledger::{Author, Ledger};
 use super::tail::{self, Tail};
 use super::{Event, Touched};
-use crate::blocking;
-use crate::table_builder::TableBuilder;
 
 /// The loss of the coordinator's machine loses the events of about this long, but for those in the [`Tail`].
 const BATCH_INTERVAL: Duration = Duration::from_secs(5);

@@ -9,7 +9,7 @@ use crossdock_sql::ast::{
 use crossdock_sql::identifier;
 
 use super::SCHEMAS;
-use super::dialect::local_name;
+use super::syntax::local_name;
 
 /// Renames each `pg_proc` whose rows are all ruled out to `_user_functions`, which stands for no rows.
 pub(super) fn mark_as_empty(statement: &mut ast::Statement) {

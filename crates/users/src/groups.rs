@@ -10,14 +10,12 @@ use arrow::array::RecordBatch;
 use crossdock_catalog::{PUBLIC, Principal, READERS, WRITERS};
 use crossdock_coordinator::{Floor, Limits, Seat};
 use crossdock_protocol::{ErrorKind, Result, UserId};
+use crossdock_table_builder::TableBuilder;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use crate::table_builder::TableBuilder;
-use crate::user_changes::Edit;
-use crate::users::{Account, no_user};
-use crate::{Role, User, Users};
+use crate::{Account, Edit, Role, User, Users, no_user};
 
 const BUILT_IN: [(&str, UserId); 3] = [("public", PUBLIC), ("read", READERS), ("write", WRITERS)];
 /// The scheduler never forgets a floor, so it must not know a group by an id that is also a user's.
@@ -45,7 +43,7 @@ pub(crate) struct Standing {
 /// By the role, with the number of queries that it was made for.
 pub(crate) type Gates = Mutex<HashMap<UserId, (u32, Arc<Semaphore>)>>;
 
-pub(crate) struct RoleRow {
+pub struct RoleRow {
     pub principal: Principal,
     pub can_log_in: bool,
     /// The roles that it is in directly.
@@ -86,27 +84,22 @@ pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<User
 
 impl Users {
     /// `None` if they have been dropped.
-    pub(crate) fn principal(&self, id: UserId) -> Option<Principal> {
+    pub fn principal(&self, id: UserId) -> Option<Principal> {
         self.directory().standings.get(&id).map(|standing| standing.principal.clone())
     }
 
-    pub(crate) fn role_id(&self, name: &str) -> Result<UserId> {
+    pub fn role_id(&self, name: &str) -> Result<UserId> {
         let built_in = BUILT_IN.iter().find(|(known, _)| *known == name).map(|(_, id)| *id);
         let found = built_in.or_else(|| self.directory().accounts.get(name).map(|account| account.id));
         found.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("role \"{name}\" does not exist")))
     }
 
-    pub(crate) fn role_name(&self, id: UserId) -> Option<String> {
+    pub fn role_name(&self, id: UserId) -> Option<String> {
         let built_in = BUILT_IN.iter().find(|(_, known)| *known == id).map(|(name, _)| name.to_string());
         built_in.or_else(|| self.principal(id).map(|principal| principal.name.to_string()))
     }
 
-    pub(crate) fn membership_edit(
-        &self,
-        roles: &[String],
-        members: &[String],
-        are_members: bool,
-    ) -> Result<Edit> {
+    pub fn membership_edit(&self, roles: &[String], members: &[String], are_members: bool) -> Result<Edit> {
         let roles = roles.iter().map(|name| self.role_id(name)).collect::<Result<BTreeSet<_>>>()?;
         if BUILT_IN.iter().any(|(_, id)| roles.contains(id)) {
             let error = ErrorKind::InvalidArgument.with("a built-in role is not granted or revoked");
@@ -123,7 +116,7 @@ impl Users {
     }
 
     /// The strictest limits of all the user's roles, with the highest floor.
-    pub(crate) fn limits_of(&self, user: &User, seat: &Seat) -> Limits {
+    pub fn limits_of(&self, user: &User, seat: &Seat) -> Limits {
         let directory = self.directory();
         let all = directory.standings.get(&user.id).map_or(&[][..], |standing| &standing.limits);
         let of_kind = |kind| {
@@ -152,7 +145,7 @@ impl Users {
     }
 
     /// Administrators see all. Others see themselves and the roles that they are in.
-    pub(crate) fn roles_visible_to(&self, user: &User) -> Vec<RoleRow> {
+    pub fn roles_visible_to(&self, user: &User) -> Vec<RoleRow> {
         let directory = self.directory();
         let Some(Standing { principal, .. }) = directory.standings.get(&user.id) else { return Vec::new() };
         let principal_of = |id: &UserId| directory.standings.get(id).map(|role| role.principal.clone());
@@ -170,7 +163,7 @@ impl Users {
     }
 }
 
-pub(crate) fn limit_edit(role: &str, name: &str, value: Option<u64>) -> Result<Edit> {
+pub fn limit_edit(role: &str, name: &str, value: Option<u64>) -> Result<Edit> {
     let limit: Limit = serde_json::from_value(name.into()).map_err(|_| {
         let error = ErrorKind::UndefinedObject.with(format!("there is no limit \"{name}\""));
         error.with_hint("The limits are max_queries, max_seconds, max_scanned_mib and floor_percent.")
@@ -194,7 +187,7 @@ pub(crate) fn limit_edit(role: &str, name: &str, value: Option<u64>) -> Result<E
     }))
 }
 
-pub(crate) fn roles_table(rows: &[RoleRow]) -> Result<RecordBatch> {
+pub fn roles_table(rows: &[RoleRow]) -> Result<RecordBatch> {
     // What does not fit a bigint shows as null.
     let limit =
         |limit| move |row: &RoleRow| row.limits.get(&limit).map_or(u64::MAX, |&value| u64::from(value));

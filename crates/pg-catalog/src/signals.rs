@@ -4,22 +4,20 @@
 //! computes the function's argument, and the signal is sent as each row leaves for the client. That
 //! works for a call that is a whole column of the result, as in `SELECT pg_cancel_backend(pid) FROM ...`.
 
-use std::sync::Arc;
-
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
-use arrow::datatypes::{DataType, Int64Type};
-use crossdock_plan::{batch_of, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, SelectItem};
-use futures::{StreamExt, TryStreamExt};
 
-use super::dialect::{arguments, column_name, local_name};
-use crate::activity::Signal;
-use crate::{Column, Database, Rows, Session, User};
+use super::syntax::{arguments, column_name, local_name};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signal {
+    Cancel,
+    Terminate,
+}
 
 /// The columns of a result that send a signal, by their positions.
 #[derive(Clone, Default)]
-pub(crate) struct Signals(Vec<(usize, Signal)>);
+pub struct Signals(Vec<(usize, Signal)>);
 
 pub(super) fn signal_of(expression: &Expr) -> Option<(Signal, &Expr)> {
     let Expr::Function(call) = expression else { return None };
@@ -72,43 +70,7 @@ impl Signals {
             .with("pg_cancel_backend and pg_terminate_backend cannot be called in a view"))
     }
 
-    pub fn describe(&self, columns: &mut [Column]) {
-        for &(position, _) in &self.0 {
-            columns[position] = Column::new(&columns[position].name, DataType::Boolean);
-        }
+    pub fn columns(&self) -> &[(usize, Signal)] {
+        &self.0
     }
-
-    pub fn send_with(&self, mut rows: Rows, session: &Session) -> Rows {
-        if self.is_empty() {
-            return rows;
-        }
-        self.describe(&mut rows.columns);
-        let (signals, database, user) = (self.0.clone(), session.database.clone(), session.user.clone());
-        let send = move |batch| send(signals.clone(), database.clone(), user.clone(), batch);
-        Rows { batches: rows.batches.and_then(send).boxed(), ..rows }
-    }
-}
-
-/// Replaces each session's number in `batch` by whether there was such a session.
-async fn send(
-    signals: Vec<(usize, Signal)>,
-    database: Database,
-    user: User,
-    batch: RecordBatch,
-) -> Result<RecordBatch> {
-    // A client can put off asking for the rows until after it has been demoted.
-    let user = database.users().refresh(&user)?;
-    let mut columns = batch.columns().to_vec();
-    for (position, signal) in signals {
-        let mut sent = Vec::new();
-        for pid in batch.column(position).as_primitive::<Int64Type>() {
-            sent.push(match pid {
-                Some(pid) => Some(database.signal(&user, pid, signal).await?),
-                None => None,
-            });
-        }
-        columns[position] = Arc::new(BooleanArray::from(sent));
-    }
-    let schema = schema_of(columns.iter().map(|column| column.data_type().clone()));
-    batch_of(&schema, columns, batch.num_rows())
 }

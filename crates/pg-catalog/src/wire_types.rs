@@ -11,16 +11,15 @@ use std::ops::ControlFlow::{self, Continue};
 use crossdock_sql::ast::{self, ArrayElemTypeDef, DataType, Expr, SelectItem, Visit, Visitor};
 use crossdock_sql::identifier;
 
-use super::dialect::{arguments, column_name, local_name};
-use crate::statement::parameter_number;
-use crate::{Column, PostgresType, ScalarType};
+use super::syntax::{arguments, column_name, local_name, parameter_number};
+use crate::{PostgresType, ScalarType};
 
 const CHAR: PostgresType = PostgresType { scalar: ScalarType::Char, is_array: false };
 const VECTOR: PostgresType = PostgresType { scalar: ScalarType::Int2Vector, is_array: false };
 const OIDS: PostgresType = PostgresType { scalar: ScalarType::Oid, is_array: true };
 
 #[derive(Clone, Default)]
-pub(crate) struct WireTypes {
+pub struct WireTypes {
     /// By the name that a column has, or is given anywhere in the query.
     columns: HashMap<String, PostgresType>,
     /// The numbers of the parameters that are cast to `oid[]`.
@@ -34,8 +33,8 @@ impl WireTypes {
         types
     }
 
-    pub fn of_column(&self, column: &Column) -> Option<PostgresType> {
-        self.columns.get(&column.name).copied().filter(|found| found.data_type() == column.data_type)
+    pub fn of_column(&self, name: &str, data_type: &arrow::datatypes::DataType) -> Option<PostgresType> {
+        self.columns.get(name).copied().filter(|found| found.data_type() == *data_type)
     }
 
     pub fn of_parameter(&self, number: usize) -> Option<PostgresType> {

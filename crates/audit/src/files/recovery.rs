@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_resources::blocking;
 use crossdock_storage::clock;
 use tokio::time::sleep;
 
 use super::{COMPLETING_BATCH, COPY_INTERVAL, FIRST_CARRIED_BATCH, Files, Listed, RECOVERED_BATCH};
-use crate::audit::ledger::Author;
-use crate::audit::{Event, tail};
-use crate::blocking;
+use crate::ledger::Author;
+use crate::{Event, tail};
 
 impl Files {
     pub(super) async fn recover_in_time(&self) {

@@ -1,5 +1,13 @@
 //! Who may log in, and what each may do. Users are kept with the catalog, so they outlast the
 //! coordinator and a replaced coordinator cannot change them.
+//!
+//! This crate knows nothing of sessions or statements. Rights on tables are the catalog's.
+
+mod claims;
+mod edits;
+mod groups;
+mod throttle;
+mod verifier;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::IpAddr;
@@ -11,21 +19,23 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use chrono::DateTime;
+use crossdock_audit::{Audit, Sender};
 use crossdock_catalog::{Catalog, Principal, Requester, Transaction};
 use crossdock_protocol::{Error, ErrorKind, Result, Secret, UserId};
+use crossdock_resources::blocking;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::audit::Audit;
 use crate::claims::{SignIn, SignOuts};
+pub use crate::edits::{Edit, MAX_USERS, alteration, creation, removal, verifier_of};
 use crate::groups::{Gates, Limit, Standing, standings_of};
+pub use crate::groups::{RoleRow, limit_edit, roles_table};
 use crate::throttle::Throttle;
-use crate::user_changes::{Edit, creation};
-use crate::{Verifier, blocking};
+pub use crate::verifier::Verifier;
 
 const CATALOG_KEY: &str = "users";
 const FIRST_USER: &str = "admin";
-pub(crate) const MAX_NAME_BYTES: usize = 63;
+const MAX_NAME_BYTES: usize = 63;
 
 /// Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,7 +85,7 @@ pub struct User {
     /// Where they logged in from.
     pub address: Option<IpAddr>,
     /// That of the password which they logged in with.
-    pub(crate) verifier: Option<Secret>,
+    pub verifier: Option<Secret>,
     /// Present if they logged in with a token or a key. What that buys ends with it.
     sign_in: Option<SignIn>,
 }
@@ -91,16 +101,16 @@ impl User {
     }
 
     /// Tells the password with which they logged in from every other that they have had, or will have.
-    pub(crate) fn login_mark(&self) -> u64 {
+    pub fn login_mark(&self) -> u64 {
         xxhash_rust::xxh3::xxh3_64(self.verifier.as_ref().map_or("", Secret::reveal).as_bytes())
     }
 
     /// For a statement that goes on under another coordinator. A new password has cancelled it, even if no record says so.
-    pub(crate) fn check_login_mark(&self, mark: Option<u64>) -> Result<()> {
+    pub fn check_login_mark(&self, mark: Option<u64>) -> Result<()> {
         if mark.is_some_and(|mark| mark != self.login_mark()) { Err(self.revoked()) } else { Ok(()) }
     }
 
-    pub(crate) fn revoked(&self) -> Error {
+    pub fn revoked(&self) -> Error {
         ErrorKind::Cancelled
             .with(format!("canceling statement because the login of {} has been revoked", self.name))
     }
@@ -115,6 +125,20 @@ impl User {
             return Err(ErrorKind::Forbidden.with(message));
         }
         Ok(())
+    }
+}
+
+impl Sender for User {
+    fn id(&self) -> UserId {
+        self.id
+    }
+
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn address(&self) -> Option<IpAddr> {
+        self.address
     }
 }
 
@@ -160,17 +184,17 @@ fn wrong_password(name: &str) -> Error {
 }
 
 /// By their names.
-pub(crate) type Accounts = BTreeMap<String, Account>;
+pub type Accounts = BTreeMap<String, Account>;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Directory {
+pub struct Directory {
     /// Random, so that a stranger cannot tell a decoy's salt from a real one.
     decoy_seed: String,
     pub accounts: Accounts,
     /// Worked out from the accounts.
     #[serde(skip)]
-    pub standings: HashMap<UserId, Standing>,
+    standings: HashMap<UserId, Standing>,
     /// The catalog's value that it was parsed from.
     #[serde(skip)]
     source: Option<String>,
@@ -178,15 +202,15 @@ pub(crate) struct Directory {
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct Account {
+pub struct Account {
     pub id: UserId,
     pub role: Role,
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub member_of: BTreeSet<UserId>,
+    member_of: BTreeSet<UserId>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub limits: BTreeMap<Limit, u32>,
+    limits: BTreeMap<Limit, u32>,
     #[serde(default, skip_serializing_if = "SignOuts::is_empty")]
-    pub sign_outs: SignOuts,
+    sign_outs: SignOuts,
     /// A user without one cannot log in.
     pub verifier: Option<String>,
 }
@@ -199,14 +223,14 @@ pub struct Users {
     parsed: Arc<Mutex<Arc<Directory>>>,
     /// Stands in for the catalog's value. See [`Self::previewing`].
     preview: Option<Arc<Directory>>,
-    pub(crate) gates: Arc<Gates>,
+    gates: Arc<Gates>,
     audit: Audit,
     token_key: Arc<hmac::Key>,
     throttle: Arc<Throttle>,
 }
 
 impl Users {
-    pub(crate) async fn open(
+    pub async fn open(
         catalog: Catalog,
         audit: Audit,
         admin_password: Option<&Secret>,
@@ -239,7 +263,7 @@ impl Users {
     }
 
     /// As the catalog has it now. A change may land after its statement has failed or been abandoned.
-    pub(crate) fn directory(&self) -> Arc<Directory> {
+    pub fn directory(&self) -> Arc<Directory> {
         if let Some(preview) = &self.preview {
             return preview.clone();
         }
@@ -251,7 +275,7 @@ impl Users {
     }
 
     /// Who `user` is now, and how a commit finds out again. Someone who has been dropped has no roles.
-    pub(crate) fn requester(&self, user: &User) -> Requester {
+    pub fn requester(&self, user: &User) -> Requester {
         self.requester_with(user, Role::None)
     }
 
@@ -273,12 +297,12 @@ impl Users {
     }
 
     /// A handle whose changes land only while `user` has the same password, and at least `role`.
-    pub(crate) fn on_behalf_of(&self, user: &User, role: Role) -> Result<Self> {
+    pub fn on_behalf_of(&self, user: &User, role: Role) -> Result<Self> {
         Ok(Self { catalog: self.catalog_for(user, role)?, ..self.clone() })
     }
 
     /// The same for the catalog's other changes that are no part of a transaction.
-    pub(crate) fn catalog_for(&self, user: &User, role: Role) -> Result<Catalog> {
+    pub fn catalog_for(&self, user: &User, role: Role) -> Result<Catalog> {
         user.require(role).map(|()| self.catalog.on_behalf_of(self.requester_with(user, role)))
     }
 
@@ -293,7 +317,7 @@ impl Users {
     }
 
     /// Returns the user if the password is right.
-    pub(crate) async fn check_password(&self, name: &str, password: Secret) -> Result<Option<User>> {
+    pub async fn check_password(&self, name: &str, password: Secret) -> Result<Option<User>> {
         let (user, verifier) = self.challenge(name);
         let accepted = blocking(move || Ok(verifier.accepts(password.reveal()))).await?;
         Ok(user.filter(|_| accepted))
@@ -414,11 +438,11 @@ impl Users {
         self.directory().refresh(user)
     }
 
-    pub(crate) fn find(&self, name: &str) -> Option<User> {
+    pub fn find(&self, name: &str) -> Option<User> {
         self.directory().find(name)
     }
 
-    pub(crate) fn any_administrator(&self) -> Result<User> {
+    pub fn any_administrator(&self) -> Result<User> {
         let directory = self.directory();
         let found = directory.accounts.iter().find(|(_, account)| account.role == Role::Administer);
         let (name, account) =
@@ -427,7 +451,7 @@ impl Users {
     }
 
     /// Everyone, for those who administer. Others see only themselves.
-    pub(crate) fn visible_to(&self, user: &User) -> Vec<User> {
+    pub fn visible_to(&self, user: &User) -> Vec<User> {
         if user.role < Role::Administer {
             return vec![user.clone()];
         }
@@ -435,7 +459,7 @@ impl Users {
     }
 
     /// A handle that shows the users as they would be after `edits`. One that no longer applies will fail its commit.
-    pub(crate) fn previewing(&self, edits: &[Edit]) -> Self {
+    pub fn previewing(&self, edits: &[Edit]) -> Self {
         let preview = (!edits.is_empty()).then(|| {
             let mut accounts = self.directory().accounts.clone();
             edits.iter().for_each(|edit| _ = edit(&mut accounts));
@@ -445,15 +469,12 @@ impl Users {
     }
 
     /// Commits `edit` by itself.
-    pub(crate) async fn change(
-        &self,
-        edit: impl Fn(&mut Accounts) -> Result<()> + Send + Sync,
-    ) -> Result<()> {
+    pub async fn change(&self, edit: impl Fn(&mut Accounts) -> Result<()> + Send + Sync) -> Result<()> {
         self.catalog.update_value(CATALOG_KEY, |text| Directory::parse(text)?.encoded_after(&edit)).await
     }
 
     /// Has `transaction` commit the `edits`, if `user` then has at least `role`.
-    pub(crate) fn change_within(
+    pub fn change_within(
         transaction: &mut Transaction,
         user: User,
         role: Role,
@@ -532,6 +553,6 @@ impl Account {
     }
 }
 
-pub(crate) fn no_user(name: &str) -> Error {
+fn no_user(name: &str) -> Error {
     ErrorKind::UndefinedObject.with(format!("user \"{name}\" does not exist"))
 }

@@ -39,7 +39,7 @@ pub enum ScalarType {
 }
 
 /// A type as PostgreSQL's own catalog has it.
-pub(crate) struct Definition {
+pub struct Definition {
     scalar: ScalarType,
     pub oid: u32,
     pub array_oid: u32,
@@ -89,7 +89,7 @@ const DEFINITIONS: &[Definition] = &[
 ];
 
 /// The types that `pg_type` lists, in order of oid.
-pub(crate) fn listed_types() -> Vec<&'static Definition> {
+pub fn listed_types() -> Vec<&'static Definition> {
     let mut listed: Vec<_> = DEFINITIONS.iter().collect();
     listed.sort_by_key(|definition| definition.oid);
     listed

@@ -6,11 +6,12 @@
 //! and `system.audit` reads those files as any table is read, on the workers.
 //!
 //! The trail outlasts the erasure of rows. So an event's error and profile hold no value that its SQL does not show.
+//! This crate knows nothing of sessions or statements, and of a user only what [`Sender`] tells.
 
 mod disk;
 mod files;
 mod ledger;
-mod requests;
+mod redactors;
 mod tail;
 
 use std::collections::{BTreeSet, HashMap};
@@ -26,21 +27,22 @@ use crossdock_coordinator::{Coordinator, LastingText, QueryDetail, QuotedNames, 
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 use crossdock_storage::clock;
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::files::Files;
-use crate::{Outcome, Statement, User};
+pub use self::redactors::{without_inserted_values, without_literals};
 
 /// In the schema `system`. Only administrators may read them, or views that they own.
-pub(crate) const TABLES: [&str; 4] = ["audit", "history", STORED, UNSTORED];
+pub const TABLES: [&str; 4] = ["audit", "history", STORED, UNSTORED];
 /// While the store is full, `system.audit` is the union of these two.
-pub(crate) const STORED: &str = "_stored_events";
-pub(crate) const UNSTORED: &str = "_unstored_events";
+pub const STORED: &str = "_stored_events";
+pub const UNSTORED: &str = "_unstored_events";
 
 /// The query of `system.history`.
-pub(crate) const HISTORY: &str = "SELECT query_id, started_at, user_name, address, sql, objects, sqlstate, error, \
+pub const HISTORY: &str = "SELECT query_id, started_at, user_name, address, sql, objects, sqlstate, error, \
     elapsed_seconds, cpu_seconds, input_bytes, result_rows FROM system.audit WHERE query_id IS NOT NULL";
 
 const MAX_TEXT_BYTES: usize = 8 << 10;
@@ -49,7 +51,7 @@ const PROFILED_FROM: Duration = Duration::from_secs(1);
 const MAX_PROFILE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Event {
+struct Event {
     started: SystemTime,
     elapsed: Duration,
     action: String,
@@ -71,6 +73,20 @@ pub(crate) struct Event {
     /// Whether it is known to have neither made a change nor taken one back.
     #[serde(default)]
     changed_nothing: bool,
+}
+
+/// Someone who has proved who they are.
+pub trait Sender {
+    fn id(&self) -> UserId;
+    fn name(&self) -> &str;
+    fn address(&self) -> Option<IpAddr>;
+}
+
+/// What an entry must know of a statement besides its text.
+pub struct StatementFacts {
+    pub has_parameters: bool,
+    pub begins_with_a_query: bool,
+    pub may_change_the_catalog: bool,
 }
 
 /// A cheap handle; clones share everything.
@@ -97,7 +113,7 @@ pub struct Entry {
 
 /// A transaction whose changes are in the trail as done. If the coordinator ends before this is dropped, the trail
 /// gets a commit whose outcome is unknown.
-pub(crate) struct Uncommitted {
+pub struct Uncommitted {
     files: Arc<Files>,
     number: u64,
 }
@@ -121,24 +137,24 @@ struct Draft {
     has_hidden_values: bool,
     /// Whether its transaction has earlier changes, which the trail shows as done and which it may take back.
     follows_changes: bool,
-    /// See [`Statement::begins_with_a_query`].
+    /// See [`StatementFacts::begins_with_a_query`].
     needs_binding: bool,
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Details {
+pub struct Details {
     pub queries: Arc<Mutex<Vec<QueryId>>>,
 }
 
 impl Audit {
-    pub(crate) fn start(coordinator: Coordinator, retention: Duration) -> Self {
+    pub fn start(coordinator: Coordinator, retention: Duration) -> Self {
         let files = Arc::new(Files::new(&coordinator, retention));
         let writer = spawn(essential(files.clone().keep_writing()));
         Self { coordinator, files, open: Arc::default(), _writer: Arc::new(writer) }
     }
 
     /// For a login that failed, whose name may be nobody's.
-    pub(crate) fn begin_as(&self, action: &'static str, name: &str, address: Option<IpAddr>) -> Entry {
+    pub fn begin_as(&self, action: &'static str, name: &str, address: Option<IpAddr>) -> Entry {
         let event = Event {
             started: clock::now(),
             elapsed: Duration::ZERO,
@@ -170,13 +186,13 @@ impl Audit {
         Entry { audit: self.clone(), number, draft }
     }
 
-    pub fn begin(&self, action: &'static str, user: &User) -> Entry {
-        let entry = self.begin_as(action, &user.name, user.address);
-        entry.draft.lock().event.sender = Some(user.id);
+    pub fn begin(&self, action: &'static str, user: &impl Sender) -> Entry {
+        let entry = self.begin_as(action, user.name(), user.address());
+        entry.draft.lock().event.sender = Some(user.id());
         entry
     }
 
-    pub(crate) fn await_commit(&self, user: &User, transaction: &Transaction) -> Uncommitted {
+    pub fn await_commit(&self, user: &impl Sender, transaction: &Transaction) -> Uncommitted {
         let entry = self.begin("commit", user).watching(transaction);
         entry.note_start();
         self.open.drafts.lock().remove(&entry.number);
@@ -184,8 +200,8 @@ impl Audit {
     }
 
     /// Call this before each request of a user's. It returns at once unless they are flooding the trail.
-    pub async fn wait_for_room(&self, user: &User) {
-        self.files.wait_for_room(user.id).await;
+    pub async fn wait_for_room(&self, user: &impl Sender) {
+        self.files.wait_for_room(user.id()).await;
     }
 
     /// Call this before each change, unless it frees space or shuts someone out. It fails while the store takes no batch and the commits carry
@@ -206,7 +222,7 @@ impl Audit {
     }
 
     /// With everything that has ended so far. The rows are the events for which the store has no room.
-    pub(crate) async fn table(&self) -> Result<(Option<Arc<Table>>, Option<RecordBatch>)> {
+    pub async fn table(&self) -> Result<(Option<Arc<Table>>, Option<RecordBatch>)> {
         match self.files.flush().await {
             Ok(()) => Ok((self.files.table().await?, None)),
             Err(error) if error.kind == ErrorKind::DiskFull => {
@@ -217,32 +233,35 @@ impl Audit {
     }
 }
 
-pub(crate) fn empty_table() -> Result<RecordBatch> {
+pub fn empty_table() -> Result<RecordBatch> {
     files::batch_of(&[])
 }
 
 impl Entry {
-    /// See also [`Self::note_start_of`].
-    pub(crate) fn of_statement(self, statement: &Statement) -> Self {
-        self.set_sql(&statement.text_while_waiting());
-        self.draft.lock().has_hidden_values |= statement.parameter_count() > 0;
-        self.draft.lock().needs_binding = statement.begins_with_a_query();
-        self.draft.lock().event.may_change = statement.may_change_the_catalog();
+    pub fn of_sql(self, text: &str, facts: StatementFacts) -> Self {
+        self.set_sql(text);
+        self.draft.lock().has_hidden_values |= facts.has_parameters;
+        self.set_needs_binding(facts.begins_with_a_query);
+        self.draft.lock().event.may_change = facts.may_change_the_catalog;
         self.note_start();
         self
     }
 
-    pub(crate) fn following_changes(self, follows_changes: bool) -> Self {
+    pub fn set_needs_binding(&self, needs_binding: bool) {
+        self.draft.lock().needs_binding = needs_binding;
+    }
+
+    pub fn following_changes(self, follows_changes: bool) -> Self {
         self.draft.lock().follows_changes = follows_changes;
         self
     }
 
-    pub(crate) fn note_no_change(&self) {
+    pub fn note_no_change(&self) {
         let mut draft = self.draft.lock();
         draft.event.changed_nothing = !draft.follows_changes;
     }
 
-    fn set_sql(&self, text: &str) {
+    pub fn set_sql(&self, text: &str) {
         let LastingText { text, hides_values } =
             &self.audit.coordinator.redactor()(text, MAX_TEXT_BYTES, QuotedNames::AreNames);
         self.draft.lock().has_hidden_values |= hides_values;
@@ -261,7 +280,7 @@ impl Entry {
         }
     }
 
-    pub(crate) fn details(&self) -> Details {
+    pub fn details(&self) -> Details {
         self.draft.lock().details.clone()
     }
 
@@ -272,28 +291,25 @@ impl Entry {
         self
     }
 
-    /// A statement lasts until its rows have been sent, or have come.
-    pub(crate) fn until_end_of(self, mut outcome: Outcome) -> Outcome {
-        match &mut outcome {
-            Outcome::Rows(rows) | Outcome::Copy(rows, _) => {
-                self.note_start();
-                let mut batches = std::mem::replace(&mut rows.batches, stream::empty().boxed());
-                if rows.query.is_none() {
-                    // No query's status tells how it ends. A cursor's query belongs to its `DECLARE`.
-                    let draft = self.draft.clone();
-                    batches = batches.inspect(move |batch| draft.lock().event.note_sent(batch)).boxed();
-                }
-                let mut entry = Some(self);
-                let end = stream::poll_fn(move |_| {
-                    entry.take();
-                    Poll::Ready(None)
-                });
-                rows.batches = batches.chain(end).boxed();
-            }
-            Outcome::CopyIn(load, _) => load.entry = Some(self),
-            _ => {}
+    /// Makes the entry last until `batches` end. They are the result of `query`, if there is one.
+    pub fn until_end_of_rows(
+        self,
+        batches: &mut BoxStream<'static, Result<RecordBatch>>,
+        query: Option<QueryId>,
+    ) {
+        self.note_start();
+        let mut watched = std::mem::replace(batches, stream::empty().boxed());
+        if query.is_none() {
+            // No query's status tells how it ends. A cursor's query belongs to its `DECLARE`.
+            let draft = self.draft.clone();
+            watched = watched.inspect(move |batch| draft.lock().event.note_sent(batch)).boxed();
         }
-        outcome
+        let mut entry = Some(self);
+        let end = stream::poll_fn(move |_| {
+            entry.take();
+            Poll::Ready(None)
+        });
+        *batches = watched.chain(end).boxed();
     }
 
     pub fn of_object(self, object: impl ToString) -> Self {
@@ -310,7 +326,7 @@ impl Entry {
         self.note_error_as(error, error);
     }
 
-    fn note_error_as(&mut self, error: &Error, shown: &Error) {
+    pub fn note_error_as(&mut self, error: &Error, shown: &Error) {
         self.draft.lock().event.note_error(shown);
         if !may_have_landed(error) {
             self.note_no_change();

@@ -10,7 +10,7 @@ use arrow::array::{
 use arrow::datatypes::Int16Type;
 use crossdock_protocol::Result;
 
-pub(crate) struct TableBuilder<'a, Row> {
+pub struct TableBuilder<'a, Row> {
     rows: &'a [Row],
     columns: Vec<(&'static str, ArrayRef, bool)>,
 }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use crossdock_sql::ast;
 
-use crate::settings::SERVER_VERSION;
+use crate::SERVER_VERSION;
 use crate::types::{Definition, listed_types};
 
 /// About things that do not exist here: sequences, PostgreSQL's kind of partitions, and functions of a user's.
@@ -206,7 +206,7 @@ pub(super) fn body(name: &str, argument_count: usize) -> Option<&'static ast::Ex
     BODIES.get(format!("{name}/{argument_count}").as_str()).or_else(|| BODIES.get(name))
 }
 
-pub(super) fn names() -> impl Iterator<Item = &'static str> {
+pub fn names() -> impl Iterator<Item = &'static str> {
     BODIES.keys().map(|name| name.split_once('/').map_or(*name, |(name, _)| name))
 }
 

@@ -1,16 +1,11 @@
 //! `SHOW TABLES`, `SHOW SCHEMAS` and `DESCRIBE`, which PostgreSQL lacks and users of other engines type first.
 //! Each becomes a query of the catalog.
 
+use crossdock_pg_catalog::Subject;
 use crossdock_protocol::Result;
 use crossdock_sql::{Statement, StatementKind, ast, identifier};
 
 use crate::tables::declarations::{literal, quoted_name};
-
-/// What one of these statements names, which may lie in another database than the current one.
-pub(crate) enum Subject {
-    Relation(ast::ObjectName),
-    Catalog(String),
-}
 
 /// Leaves any other statement, or one of these with clauses that we would have to ignore, as it is.
 pub(crate) fn expand(statement: &mut Statement) -> Result<Option<Subject>> {

@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{
-    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments,
-    Ident, ObjectName, SelectItem, TableFactor, Value, VisitMut, VisitorMut,
+    self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, FunctionArguments, Ident, ObjectName, SelectItem,
+    TableFactor, Value, VisitMut, VisitorMut,
 };
 use crossdock_sql::{Statement, StatementKind, identifier, table_name};
 
 use super::signals::{Signals, signal_of};
+use super::syntax::{arguments, column_name, is_one_of, local_name, parameter_number};
 use super::wire_types::WireTypes;
 use super::{CatalogQuery, SCHEMAS, emptiness, functions};
-use crate::statement::parameter_number;
 
 /// An argument may be copied several times, so nested calls could otherwise grow without limit.
 const MAX_COPIED_EXPRESSIONS: usize = 20_000;
@@ -24,7 +24,7 @@ const FUNCTION_COLUMNS: [&str; 4] = ["typinput", "typoutput", "typreceive", "typ
 const VECTOR_COLUMNS: [&str; 4] = ["indkey", "indoption", "indclass", "indcollation"];
 
 /// Returns `None`, and touches nothing, if the statement has nothing to do with the catalog.
-pub(crate) fn restate(statement: &mut Statement) -> Result<Option<CatalogQuery>> {
+pub fn restate(statement: &mut Statement) -> Result<Option<CatalogQuery>> {
     let Some(query) = statement.query() else { return Ok(None) };
     let in_catalog =
         |name: &ObjectName| table_name(name).is_ok_and(|table| SCHEMAS.contains(&table.schema.as_str()));
@@ -100,26 +100,6 @@ fn uses_catalog_syntax(expression: &Expr) -> bool {
         }
         Expr::Cast { data_type, .. } => catalog_type(data_type).is_some(),
         _ => false,
-    }
-}
-
-/// The name, if it is bare or in `pg_catalog`.
-pub(super) fn local_name(name: &ObjectName) -> Option<String> {
-    match name.0.iter().map(|part| part.as_ident().map(identifier)).collect::<Option<Vec<_>>>()?.as_slice() {
-        [name] => Some(name.clone()),
-        [schema, name] if schema == "pg_catalog" => Some(name.clone()),
-        _ => None,
-    }
-}
-
-/// The name that PostgreSQL gives a column that has no alias, where that is not `?column?`.
-pub(super) fn column_name(expression: &Expr) -> Option<Ident> {
-    match expression {
-        Expr::Identifier(name) => Some(name.clone()),
-        Expr::CompoundIdentifier(names) => names.last().cloned(),
-        Expr::Function(call) => call.name.0.last()?.as_ident().cloned(),
-        Expr::Cast { expr, .. } | Expr::Nested(expr) | Expr::Collate { expr, .. } => column_name(expr),
-        _ => None,
     }
 }
 
@@ -412,22 +392,8 @@ fn needed_arguments<'a>(function: &str, given: &'a FunctionArguments) -> Vec<&'a
     all
 }
 
-pub(super) fn arguments(arguments: &FunctionArguments) -> Vec<&Expr> {
-    let FunctionArguments::List(list) = arguments else { return Vec::new() };
-    let plain = list.args.iter().filter_map(|argument| match argument {
-        FunctionArg::Unnamed(FunctionArgExpr::Expr(expression)) => Some(expression),
-        _ => None,
-    });
-    plain.collect()
-}
-
 fn unbracketed(expression: &Expr) -> &Expr {
     if let Expr::Nested(inner) = expression { unbracketed(inner) } else { expression }
-}
-
-pub(super) fn is_one_of(column: &Expr, names: &[&str]) -> bool {
-    matches!(column, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
-        && column_name(column).is_some_and(|name| names.contains(&identifier(&name).as_str()))
 }
 
 fn is_expandarray(name: &ObjectName) -> bool {

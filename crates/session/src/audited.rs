@@ -1,16 +1,16 @@
-//! Records the requests that are refused before they run, and keeps secrets out of what is recorded of any failure.
+//! What the audit trail is told of a statement, even of one that is refused before it runs. Secrets are kept out.
 //!
 //! The statements that take a password or a key are known, and are recorded without it. One that was not
 //! understood may be meant for another system, and have one anywhere.
 
 use arrow::datatypes::DataType;
+use crossdock_audit::{Entry, StatementFacts};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::future::BoxFuture;
 
-use super::Entry;
 use crate::pg_catalog::Facts;
 use crate::tables::target_of;
-use crate::{Description, Session, Statement};
+use crate::{Description, Outcome, Session, Statement};
 
 /// Parts of the words that come before a secret, in our dialect and in others.
 const SIGNS_OF_A_SECRET: [&str; 6] =
@@ -80,19 +80,54 @@ impl Statement {
     }
 }
 
-impl Entry {
+/// The parts of an [`Entry`] that need a statement.
+pub(crate) trait StatementEntry {
+    /// See also [`Self::note_start_of`].
+    fn of_statement(self, statement: &Statement) -> Self;
+
+    /// A statement lasts until its rows have been sent, or have come.
+    fn until_end_of(self, outcome: Outcome) -> Outcome;
+
     /// The statement no longer waits for the catalog. It may now commit even if its client leaves, so all its text is
     /// kept unless it fails.
-    pub(crate) fn note_start_of(&self, statement: &Statement) {
+    fn note_start_of(&self, statement: &Statement);
+
+    /// Returns whether the statement's text was left out.
+    fn note_failure_of(&mut self, statement: &Statement, error: &Error) -> bool;
+
+    fn withhold(&mut self, opening: &str, error: &Error);
+}
+
+impl StatementEntry for Entry {
+    fn of_statement(self, statement: &Statement) -> Self {
+        let facts = StatementFacts {
+            has_parameters: statement.parameter_count() > 0,
+            begins_with_a_query: statement.begins_with_a_query(),
+            may_change_the_catalog: statement.may_change_the_catalog(),
+        };
+        self.of_sql(&statement.text_while_waiting(), facts)
+    }
+
+    fn until_end_of(self, mut outcome: Outcome) -> Outcome {
+        match &mut outcome {
+            Outcome::Rows(rows) | Outcome::Copy(rows, _) => {
+                self.until_end_of_rows(&mut rows.batches, rows.query)
+            }
+            Outcome::CopyIn(load, _) => load.entry = Some(self),
+            _ => {}
+        }
+        outcome
+    }
+
+    fn note_start_of(&self, statement: &Statement) {
         if !statement.is_understood() {
             self.set_sql(&statement.text_without_secrets());
         }
     }
 
-    /// Returns whether the statement's text was left out.
-    pub(crate) fn note_failure_of(&mut self, statement: &Statement, error: &Error) -> bool {
+    fn note_failure_of(&mut self, statement: &Statement, error: &Error) -> bool {
         let text = statement.text_without_secrets();
-        self.draft.lock().needs_binding = statement.begins_with_a_query();
+        self.set_needs_binding(statement.begins_with_a_query());
         let is_withheld = match error.kind {
             _ if statement.is_understood() => false,
             ErrorKind::Forbidden => false,
