@@ -9,6 +9,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Libraries](libraries.md): why the plan and the operators are ours, and not DataFusion's.
 - [The build's time](build-time.md): where an hour of CPU went, and how a quarter of it was saved.
 - [The test loop](the-test-loop.md): statements in one process, and what a full run waits for.
+- [Splitting `session`](splitting-session.md): four crates below it, and state apart from the methods that use it.
 - [Splitting the catalog](splitting-the-catalog.md): a crate for Iceberg's metadata, rooms for the rest, and what still ties those together.
 - [The weakened promises](weakened-promises.md): which were restored, and why the others were not.
 

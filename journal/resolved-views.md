@@ -38,7 +38,7 @@ That alone left the copy as wrong as before. Three ways to mend it were weighed:
 
 - Refuse everyone a rename to a name that a view reads. But dbt widens a column by adding one, dropping the old one and renaming, and other engines rename as they like.
 - Mark the views. That writes to other users' views and materialized views, and misses temporary and uncommitted ones.
-- Keep the history of the columns' names under the table's name when the table is dropped or renamed. This was built (`session/src/column_names.rs`).
+- Keep the history of the columns' names under the table's name when the table is dropped or renamed. This was built (`session/src/views/column_names.rs`).
   A view lists the histories that were there when it was written, and heeds the others. A table whose columns were never renamed or added again leaves none.
 
 Nothing tells a copy from a table that was built afresh, so the view fails on both until it is created again.
@@ -57,7 +57,7 @@ follows a replaced table only if the table's owner is unchanged. Read against `t
 - A user replaces the source of a materialized list, and refreshes it. The list is not even replaced.
 
 It would also refuse a replacement by someone who may insert and delete in the schema, which the manual allows. Resolving a view fixes what its text means.
-It says nothing of who chose its sources' rows, so that record and `session/src/view_rights.rs` stay.
+It says nothing of who chose its sources' rows, so that record and `session/src/rights/views.rs` stay.
 
 ## The cost
 

@@ -1,46 +1,32 @@
 //! Runs a logged-in user's statements: who they are, what they may do, and what each statement means.
 //!
 //! Every client protocol opens a [`Session`] on the one [`Database`], and gets [`Outcome`]s back.
-//! [`Session::execute`] is the way in, and `query.rs` takes a `SELECT` from there to the coordinator.
+//! [`Session::execute`] is the way in, and `query` takes a `SELECT` from there to the coordinator.
 //! This crate knows nothing of sockets or message formats, nor of tasks beyond showing them.
 
 mod activity;
-mod audited;
-mod canceller;
-mod column_names;
 mod copy;
 mod cursors;
 mod database;
-mod epoch;
 mod jobs;
 mod maintenance;
-mod narrowing;
-mod pending_commits;
+mod outcome;
 mod pg_catalog;
-mod plan_cache;
 mod query;
-mod quotient_columns;
-mod relations;
-mod resumption;
-mod revocation;
 mod rights;
 mod rows;
-mod search_path;
 mod session;
-mod set_config;
 mod settings;
 mod statement;
 mod system;
+mod system_names;
 mod tables;
 mod transaction;
 mod upgrade;
-mod user_changes;
-mod view_rights;
-mod view_sources;
+mod views;
 
 pub use activity::Backend;
-pub use canceller::Canceller;
-pub use column_names::keep_column_histories;
+pub use activity::canceller::Canceller;
 pub use copy::{BadRow, CopyFormat, LineFormat};
 pub use crossdock_audit::{Audit, Entry, without_inserted_values, without_literals};
 pub use crossdock_pg_catalog::{PostgresType, ScalarType};
@@ -50,13 +36,14 @@ pub use crossdock_sql::{ast::Ident, in_zone, job_literal, parse_name, submission
 pub use crossdock_users::{Role, S3Key, User, Users, Verifier};
 pub use database::Database;
 pub use jobs::{Job, JobState, JobStatus};
-pub use maintenance::MaintenanceStatus;
-pub use query::Description;
-pub use relations::{Relation, RelationKind};
+pub use maintenance::status::MaintenanceStatus;
+pub use outcome::{Description, Outcome};
+pub use pg_catalog::relations::{Relation, RelationKind};
 pub use rows::{Column, Rows};
-pub use session::{Outcome, Session};
+pub use session::Session;
 pub use statement::{Purpose, Statement};
 pub use tables::{IfExists, Load, LoadColumn, check_row_size};
-pub use transaction::{Moment, TransactionState};
+pub use transaction::state::{Moment, TransactionState};
+pub use views::column_names::keep_column_histories;
 
 crossdock_catalog::prove_thread_safe_once!(Database, Session, Statement);

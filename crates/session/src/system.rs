@@ -9,9 +9,8 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, QueryId, Result};
 use crossdock_table_builder::TableBuilder;
 
-use crate::{Database, Role, User, Users, rights};
-
-pub(crate) const SCHEMA: &str = "system";
+use crate::rights::listing::grants_table;
+use crate::{Database, Role, User, Users};
 
 pub(crate) fn table(
     name: &str,
@@ -38,12 +37,6 @@ pub(crate) fn table(
         _ => return Ok(None),
     };
     table.map(Some)
-}
-
-pub(crate) fn shows_cluster_state(table: &TableRef) -> bool {
-    table.origin == crossdock_plan::Origin::Cluster
-        && table.schema == SCHEMA
-        && ["operators", "queries", "stages", "tasks", "workers"].contains(&&*table.name)
 }
 
 /// The tables that are read from the catalog, and so may wait for the store.
@@ -94,7 +87,7 @@ pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 13]> {
         ("attached_tables", attached_tables(&[])?),
         ("audit", crossdock_audit::empty_table()?),
         ("connections", connections(&[])?),
-        ("grants", rights::grants_table(&[])?),
+        ("grants", grants_table(&[])?),
         ("jobs", crate::jobs::jobs_table(&[])?),
         ("operators", operators(&[])?),
         ("queries", queries(&[])?),
@@ -132,7 +125,7 @@ fn connections(connections: &[Connection]) -> Result<RecordBatch> {
         .finish()
 }
 
-fn workers(workers: &[WorkerStatus]) -> Result<RecordBatch> {
+pub(crate) fn workers(workers: &[WorkerStatus]) -> Result<RecordBatch> {
     TableBuilder::new(workers)
         .text("worker_id", |worker| worker.id)
         .text("host", |worker| &worker.host)
@@ -147,7 +140,7 @@ fn workers(workers: &[WorkerStatus]) -> Result<RecordBatch> {
         .finish()
 }
 
-fn queries(queries: &[QueryStatus]) -> Result<RecordBatch> {
+pub(crate) fn queries(queries: &[QueryStatus]) -> Result<RecordBatch> {
     TableBuilder::new(queries)
         .text("query_id", |query| query.id)
         .text("user_name", |query| &query.user)
@@ -176,7 +169,7 @@ fn queries(queries: &[QueryStatus]) -> Result<RecordBatch> {
         .finish()
 }
 
-fn stages(queries: &[QueryDetail]) -> Result<RecordBatch> {
+pub(crate) fn stages(queries: &[QueryDetail]) -> Result<RecordBatch> {
     let stages: Vec<(QueryId, &StageStatus)> =
         queries.iter().flat_map(|query| query.stages.iter().map(|stage| (query.status.id, stage))).collect();
     TableBuilder::new(&stages)
@@ -198,7 +191,7 @@ fn stages(queries: &[QueryDetail]) -> Result<RecordBatch> {
 }
 
 /// One row for each operator of each stage. Operator 0 writes the stage's output.
-fn operators(queries: &[QueryDetail]) -> Result<RecordBatch> {
+pub(crate) fn operators(queries: &[QueryDetail]) -> Result<RecordBatch> {
     struct Row<'a> {
         query: QueryId,
         stage: u32,
@@ -232,7 +225,7 @@ fn operators(queries: &[QueryDetail]) -> Result<RecordBatch> {
 }
 
 /// One row for each attempt at each task.
-fn tasks(queries: &[QueryDetail]) -> Result<RecordBatch> {
+pub(crate) fn tasks(queries: &[QueryDetail]) -> Result<RecordBatch> {
     let attempts: Vec<&AttemptStatus> =
         queries.iter().flat_map(|query| &query.stages).flat_map(|stage| &stage.attempts).collect();
     TableBuilder::new(&attempts)

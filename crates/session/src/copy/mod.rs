@@ -1,6 +1,7 @@
 //! `COPY ... TO STDOUT` and `FROM STDIN`, which psql's `\copy` sends. They never touch a file of the server's.
 
 mod read;
+mod statements;
 
 use arrow::array::{Array, RecordBatch};
 use crossdock_expression::shown;
@@ -10,9 +11,7 @@ use crossdock_sql::identifier;
 
 pub use read::BadRow;
 
-use crate::statement::parse_query;
-use crate::tables::declarations::{always_quoted, quoted_name};
-use crate::{Column, Outcome, Session, Statement};
+use crate::Column;
 
 pub enum CopyFormat {
     Lines(LineFormat),
@@ -33,31 +32,6 @@ pub struct LineFormat {
     force_not_null: Vec<String>,
     /// The CSV columns in which the null marker is null even in quotes.
     force_null: Vec<String>,
-}
-
-impl Session {
-    pub(crate) async fn copy_in(
-        &mut self,
-        statement: &Statement,
-        syntax: &ast::Statement,
-    ) -> Result<Outcome> {
-        let format = CopyFormat::of(syntax)?;
-        let ast::Statement::Copy { source: ast::CopySource::Table { table_name, columns }, .. } = syntax
-        else {
-            return Err(ErrorKind::Syntax.with("COPY FROM needs the name of a table"));
-        };
-        self.permit_change()?;
-        self.begin_implicit_block();
-        let columns: Vec<_> = columns.iter().map(identifier).collect();
-        let load = self.begin_load(&self.resolve_own(table_name)?, &columns, statement.shown_text()).await?;
-        let is_loaded = |name: &String| load.columns().iter().any(|column| column.name == *name);
-        if let Some(name) = format.forced_columns().find(|name| !is_loaded(name)) {
-            return Err(
-                ErrorKind::UndefinedColumn.with(format!("column \"{name}\" is not among those of the COPY"))
-            );
-        }
-        Ok(Outcome::CopyIn(Box::new(load), format))
-    }
 }
 
 impl CopyFormat {
@@ -235,16 +209,6 @@ fn escape(letter: char, delimiter: char, line: &mut String) {
         _ if letter == '\\' || letter == delimiter => line.extend(['\\', letter]),
         _ => line.push(letter),
     }
-}
-
-/// Turns `COPY t (a, b) TO` into `COPY (SELECT a, b FROM t) TO`.
-pub(crate) fn select_from_table(source: &mut ast::CopySource) -> Result<()> {
-    let ast::CopySource::Table { table_name, columns } = source else { return Ok(()) };
-    let names: Vec<_> = columns.iter().map(|name| always_quoted(&identifier(name))).collect();
-    let names = if names.is_empty() { "*".into() } else { names.join(", ") };
-    let query = parse_query(&format!("SELECT {names} FROM {}", quoted_name(table_name)))?;
-    *source = ast::CopySource::Query(Box::new(query));
-    Ok(())
 }
 
 fn unsupported(option: impl std::fmt::Display) -> Error {

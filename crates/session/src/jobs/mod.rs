@@ -5,13 +5,15 @@
 //! running. So it commits at most once, and never after a cancel. The `runner` of each coordinator runs every job that
 //! is still running, so it commits at least once. `requests` are what users ask about jobs.
 
+mod publishing;
 mod record;
 mod requests;
 mod run;
 mod runner;
+mod tasks;
 
 pub use record::{Job, JobState};
 pub use requests::JobStatus;
 pub(crate) use requests::jobs_table;
 pub(crate) use run::JobRun;
-pub(crate) use runner::Runner;
+pub(crate) use tasks::Runner;

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::record::{Job, JobState, Values, no_such_job};
 use super::runner::give_up_orphans;
-use crate::canceller::unless;
+use crate::activity::canceller::unless;
 use crate::{Database, Outcome, Role, Rows, Session, Statement, TransactionState, User};
 
 const MAX_ID_BYTES: usize = 128;

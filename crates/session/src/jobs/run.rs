@@ -1,14 +1,10 @@
 //! Ties the commits of a job's statement to the job's record.
 
-use std::sync::Arc;
-
 use crossdock_catalog::{JobOrigin, Milestone, ReadSet, Receipt, StatementScope};
-use crossdock_protocol::Result;
-use crossdock_sql::{StatementKind, ast};
+use crossdock_sql::ast;
 
-use super::record::{Job, JobState, Values, key_of, pins_key_of, to_json};
-use crate::resumption::Source;
-use crate::{Outcome, Session, Statement};
+use super::record::{Job, JobState, Values, pins_key_of, to_json};
+use crate::Statement;
 
 /// One try at a job's statement.
 pub(crate) struct JobRun {
@@ -17,19 +13,6 @@ pub(crate) struct JobRun {
     pub(super) receipt: Option<Receipt>,
     pub(super) origin: JobOrigin,
     pub read_set: ReadSet,
-}
-
-/// The statement's command tag, without its count of rows.
-fn command_of(statement: &Statement) -> &'static str {
-    match statement.syntax() {
-        Some(ast::Statement::Insert(_)) => "INSERT 0",
-        Some(ast::Statement::Update(_)) => "UPDATE",
-        Some(ast::Statement::Delete(_)) => "DELETE",
-        Some(ast::Statement::Merge(_)) => "MERGE",
-        Some(_) => "SELECT",
-        None if statement.changes_tables() => "OPTIMIZE",
-        None => "COPY",
-    }
 }
 
 impl JobRun {
@@ -61,36 +44,15 @@ impl JobRun {
     }
 }
 
-impl Session {
-    fn job(&self) -> Option<&JobRun> {
-        match &self.execution.as_ref()?.resumption.as_ref()?.source {
-            Source::Job(job) => Some(job),
-            Source::Query(_) => None,
-        }
-    }
-
-    /// For a job that may no longer write outside the cluster. Returns its command tag if the destination bears its mark.
-    /// The count of its rows went with the root that recorded its end.
-    pub(super) async fn find_published(&self, job: JobOrigin, statement: &Statement) -> Option<&'static str> {
-        let catalog = self.database.coordinator().catalog();
-        let has_mark = match &statement.parsed.kind {
-            StatementKind::Export(export) => {
-                catalog.has_export_of(job, &export.url, self.is_administrator()).await
-            }
-            _ => catalog.has_commit_of(job, &self.attached_target(statement)?).await,
-        };
-        command_of(statement).split(' ').next().filter(|_| has_mark == Ok(true))
-    }
-
-    /// Makes a job succeed if, and only if, the session's transaction commits.
-    pub(crate) fn end_job_with_transaction(&mut self, outcome: &Outcome) -> Result<()> {
-        let (Some(job), Outcome::Done(tag)) = (self.job(), outcome) else { return Ok(()) };
-        let id = job.id.clone();
-        let tag = tag.clone();
-        self.catalog.update_value(&pins_key_of(&id), Arc::new(|_| Ok(String::new())))?;
-        let key = key_of(&id);
-        let succeed =
-            move |json: Option<&str>| to_json(&Job::decode(&id, json)?.unless_ended()?.end(Ok(tag.clone())));
-        self.catalog.update_value(&key, Arc::new(succeed))
+/// The statement's command tag, without its count of rows.
+pub(super) fn command_of(statement: &Statement) -> &'static str {
+    match statement.syntax() {
+        Some(ast::Statement::Insert(_)) => "INSERT 0",
+        Some(ast::Statement::Update(_)) => "UPDATE",
+        Some(ast::Statement::Delete(_)) => "DELETE",
+        Some(ast::Statement::Merge(_)) => "MERGE",
+        Some(_) => "SELECT",
+        None if statement.changes_tables() => "OPTIMIZE",
+        None => "COPY",
     }
 }

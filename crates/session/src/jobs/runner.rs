@@ -1,40 +1,24 @@
 //! Runs each job that the catalog says has not ended, whichever coordinator it was submitted to.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_catalog::{ReadSet, Receipt, is_lasting_conflict, may_have_landed};
-use crossdock_protocol::{Epoch, Error, ErrorKind, QueryId, Result};
-use crossdock_resources::{AbortOnDropHandle, spawn};
-use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use crossdock_protocol::{Epoch, Error, ErrorKind, Result};
+use crossdock_resources::spawn;
 use tokio::time::{sleep, timeout};
 
 use super::record::{Job, JobState, pins_key_of, unended_ids};
 use super::run::JobRun;
-use crate::resumption::{Resumption, Source, job_of};
-use crate::{Backend, Database, Outcome};
+use super::tasks::{Runner, Task};
+use crate::query::execution::{Resumption, Source, job_of};
+use crate::{Database, Outcome};
 
 /// A change may land after its author has been told that it failed, so the catalog is looked at this often anyway.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Under one coordinator, a job is tried this often if the cluster is to blame for its failures.
 const MAX_TRIES: u32 = 5;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
-
-#[derive(Default)]
-pub(crate) struct Runner {
-    tasks: Mutex<HashMap<String, Task>>,
-    pub(super) has_news: Notify,
-    /// Signalled after each look at the catalog.
-    pub(super) checks: watch::Sender<()>,
-}
-
-struct Task {
-    _running: AbortOnDropHandle<()>,
-    /// The session of its latest try.
-    session: Option<Arc<Backend>>,
-}
 
 impl Runner {
     pub async fn keep_running(self: Arc<Self>, database: Database) {
@@ -64,16 +48,6 @@ impl Runner {
             }
         });
         self.checks.send_replace(());
-    }
-
-    pub(super) fn is_running(&self, id: &str) -> bool {
-        self.tasks.lock().contains_key(id)
-    }
-
-    /// Returns each job that has begun a query here, with its latest.
-    pub fn queries(&self) -> HashMap<String, QueryId> {
-        let query_of = |task: &Task| Some(task.session.as_ref()?.status.lock().query.as_ref()?.id());
-        self.tasks.lock().iter().filter_map(|(id, task)| Some((id.clone(), query_of(task)?))).collect()
     }
 
     async fn see_through(self: Arc<Self>, database: Database, id: String) {

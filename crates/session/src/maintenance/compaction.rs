@@ -48,7 +48,7 @@ pub(super) async fn run(database: &Database, folder: &str, aim: Aim, has_lost: b
     if files.is_empty() || !is_repair && !table.is_maintained() {
         return Ok(Step::default());
     }
-    let text = format!("OPTIMIZE /* automatic maintenance */ {}", crate::tables::full_name(&name));
+    let text = format!("OPTIMIZE /* automatic maintenance */ {}", crate::statement::text::full_name(&name));
     let statement = session.parse_afresh(text).await?.remove(0);
     let rewrite = session.compact(&statement, &name, &table, &files);
     let new_files = timeout(REWRITE_TIMEOUT, rewrite).await.map_err(busy)??;

@@ -6,17 +6,16 @@
 
 mod compaction;
 mod policy;
+pub(crate) mod status;
 
 use std::collections::HashMap;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use crossdock_catalog::{Catalog, Table};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_storage::clock;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use uuid::Uuid;
 
 use self::policy::Aim;
 use crate::Database;
@@ -27,40 +26,6 @@ const IDLE_AFTER: Duration = Duration::from_secs(30);
 const LONGEST_DELAY: Duration = Duration::from_secs(10 * 60);
 /// These take about four minutes. The next coordinator tries again.
 const ENCODING_TRIES: u32 = 8;
-
-/// What maintenance has done to a table since the coordinator started.
-#[derive(Clone, Debug, Default)]
-pub struct MaintenanceStatus {
-    /// It is `off`, `on`, `compacting`, `waiting` or `failed`.
-    pub state: &'static str,
-    pub last_compaction: Option<SystemTime>,
-    pub rewritten_files: usize,
-    /// Whether nothing more can be done for [`Aim::IcebergEncoding`].
-    is_encoding_settled: bool,
-}
-
-/// By the table's UUID.
-#[derive(Default)]
-pub(crate) struct Statuses(Mutex<HashMap<Uuid, MaintenanceStatus>>);
-
-impl Statuses {
-    pub fn of(&self, table: &Table) -> MaintenanceStatus {
-        let status = self.0.lock().get(&table.uuid()).cloned();
-        let state =
-            if table.is_maintained() { status.as_ref().map_or("on", |status| status.state) } else { "off" };
-        MaintenanceStatus { state, ..status.unwrap_or_default() }
-    }
-
-    fn update(&self, table: &Table, change: impl FnOnce(&mut MaintenanceStatus)) {
-        /// Tables that were dropped would otherwise stay for ever.
-        const MAX_TABLES: usize = 100_000;
-        let mut statuses = self.0.lock();
-        if statuses.len() > MAX_TABLES {
-            statuses.clear();
-        }
-        change(statuses.entry(table.uuid()).or_default());
-    }
-}
 
 struct Schedule {
     due: Instant,

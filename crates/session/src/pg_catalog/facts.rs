@@ -1,32 +1,26 @@
 //! What the catalog views are made from. Every name starts with an underscore, so that inside an
 //! expanded function none can capture a column of the query around it.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use arrow::array::RecordBatch;
 use crossdock_expression::functions;
-use crossdock_pg_catalog::Subject;
-use crossdock_pg_catalog::{TypeDefinition as Definition, listed_types};
+use crossdock_pg_catalog::{Subject, TypeDefinition as Definition, listed_types};
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::Result;
 use crossdock_sql::{DATABASE_NAME, ast};
 use crossdock_table_builder::TableBuilder;
 use datafusion_common::ScalarValue;
 use futures::FutureExt;
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::oids::Oids;
 use super::roles::{self, Owner};
 use super::{SCHEMAS, keys, relevance};
-use crate::User;
 use crate::activity::Status;
 use crate::database::HIDDEN;
 use crate::tables::declarations::{Key, KeyKind, quoted};
 use crate::tables::schema_comment_key;
-use crate::{Column, PostgresType, Relation, RelationKind, Session, Statement, blocking};
-
-/// Those below are PostgreSQL's own.
-const FIRST_OID: u64 = 16_384;
-const OID_LIMIT: u64 = 1 << 31;
+use crate::{Column, PostgresType, Relation, RelationKind, Session, Statement, User, blocking};
 
 /// Serves one statement, so that all its catalog tables agree.
 #[derive(Default)]
@@ -157,27 +151,6 @@ fn numbered(relations: impl IntoIterator<Item = Relation>) -> Vec<(u64, Relation
 
 fn database_oid(name: &str) -> u64 {
     if name == DATABASE_NAME { 1 } else { Oids::default().of(name) }
-}
-
-/// A tool looks an object up in one query and uses its number in the next, so numbers come from names.
-#[derive(Default)]
-pub(super) struct Oids(HashSet<u64>);
-
-impl Oids {
-    pub fn after(taken: impl Iterator<Item = u64>) -> Self {
-        Self(taken.collect())
-    }
-
-    pub fn of(&mut self, name: &str) -> u64 {
-        let mut hash = xxh3_64(name.as_bytes());
-        loop {
-            let oid = FIRST_OID + hash % (OID_LIMIT - FIRST_OID);
-            if self.0.insert(oid) {
-                return oid;
-            }
-            hash = hash.wrapping_add(1);
-        }
-    }
 }
 
 fn scalar_types() -> Result<RecordBatch> {

@@ -5,7 +5,7 @@ use crossdock_plan::TableColumn;
 use crossdock_protocol::Result;
 use crossdock_table_builder::TableBuilder;
 
-use super::facts::Oids;
+use super::oids::Oids;
 use crate::Relation;
 use crate::tables::declarations::{Key, KeyKind, quoted};
 

@@ -4,10 +4,11 @@
 
 mod facts;
 mod keys;
+mod oids;
+pub(crate) mod relations;
 mod relevance;
 mod roles;
 mod sending;
-pub(crate) mod shorthand;
 
 pub(crate) use crossdock_pg_catalog::{
     CatalogQuery, SCHEMAS, is_activity, restate, shows_sessions, view, without_incidentals,

@@ -12,8 +12,7 @@ use std::ops::Range;
 
 use arrow::array::StringArray;
 use arrow::buffer::BooleanBuffer;
-use crossdock_pg_catalog::parameter_number;
-use crossdock_pg_catalog::{arguments, column_name, local_name};
+use crossdock_pg_catalog::{arguments, column_name, local_name, parameter_number};
 use crossdock_sql::ast::{
     self, BinaryOperator, Expr, JoinConstraint, JoinOperator, SelectItem, TableFactor, Visit, Visitor,
 };
@@ -21,7 +20,7 @@ use crossdock_sql::{Statement, any_table_name, identifier, table_name};
 use datafusion_common::ScalarValue;
 
 use super::SCHEMAS;
-use super::facts::Oids;
+use super::oids::Oids;
 use crate::Relation;
 
 /// How many joins away a filter is still followed.

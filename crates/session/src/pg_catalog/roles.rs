@@ -11,7 +11,7 @@ use crossdock_sql::DATABASE_NAME;
 use crossdock_table_builder::TableBuilder;
 use crossdock_users::RoleRow;
 
-use crate::search_path::is_in_every_database;
+use crate::settings::search_path::is_in_every_database;
 use crate::{Relation, RelationKind, Session};
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

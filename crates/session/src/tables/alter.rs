@@ -9,25 +9,21 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::{self, ObjectType};
 use crossdock_sql::{RenameView, identifier, internal_type_name, sql_type};
 
-use super::changes::full_name;
 use super::declarations::{
-    COMMENT, Key, KeyKind, default_property, default_zone_property, properties_of, quoted,
+    COMMENT, Key, KeyKind, default_property, default_zone_property, properties_of, quoted, schema_comment_key,
 };
-use super::definition::{self, DeclaredKey, key_columns, no_column};
+use super::definition::{DeclaredKey, key_columns};
 use super::drop::reads_a_column;
+use super::errors::{missing, no_column, unsupported};
 use super::kinds::wrong_kind;
 use super::rescale::needs_rescaling;
 use super::rewrite::is_foreign_text;
-use super::{layout, missing, simple_name, unsupported};
-use crate::column_names::{keep_column_histories, untrusted_column_property};
+use super::{definition, layout};
 use crate::statement::PrivateTable;
-use crate::view_sources::looks_for_column;
+use crate::statement::text::{full_name, simple_name};
+use crate::views::column_names::{keep_column_histories, untrusted_column_property};
+use crate::views::sources::looks_for_column;
 use crate::{Session, Statement};
-
-/// The key of the catalog's value that holds a schema's comment. An empty one is none.
-pub(crate) fn schema_comment_key(schema: &str) -> String {
-    format!("comment on schema {schema}")
-}
 
 impl Session {
     /// Each operation sees the table as the one before left it.

@@ -13,10 +13,12 @@ use datafusion_common::ScalarValue;
 
 use super::alter::new_name_in;
 use super::attached_views::is_for_a_view;
+use super::errors::unsupported;
+use super::rewritten_by;
 use super::write::{Insertion, run_for_files, writing};
-use super::{rewritten_by, simple_name, unsupported};
-use crate::canceller::unless;
-use crate::query::OUTAGE_PATIENCE;
+use crate::activity::canceller::OUTAGE_PATIENCE;
+use crate::activity::canceller::unless;
+use crate::statement::text::simple_name;
 use crate::{Outcome, Session, Statement};
 
 impl Session {

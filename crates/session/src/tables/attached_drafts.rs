@@ -9,8 +9,8 @@ use crossdock_sql::ast;
 use crossdock_storage::with_outage_patience;
 use datafusion_common::ScalarValue;
 
-use crate::canceller::unless;
-use crate::query::OUTAGE_PATIENCE;
+use crate::activity::canceller::OUTAGE_PATIENCE;
+use crate::activity::canceller::unless;
 use crate::{Outcome, Session, Statement};
 
 impl Session {

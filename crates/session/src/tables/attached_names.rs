@@ -13,9 +13,10 @@ use uuid::Uuid;
 
 use super::attached_views::already_exists;
 use super::declarations::renumbered;
-use super::{definition, missing};
-use crate::canceller::unless;
-use crate::query::OUTAGE_PATIENCE;
+use super::definition;
+use super::errors::missing;
+use crate::activity::canceller::OUTAGE_PATIENCE;
+use crate::activity::canceller::unless;
 use crate::{Outcome, Session, Statement, keep_column_histories};
 
 /// A table that is being created. Another may have its name by the time that it is used.

@@ -11,8 +11,8 @@ use crossdock_sql::ast::{self, ObjectType};
 
 use super::alter::new_name_in;
 use super::kinds::wrong_kind;
-use super::simple_name;
-use crate::canceller::unless;
+use crate::activity::canceller::unless;
+use crate::statement::text::simple_name;
 use crate::{Outcome, Session, Statement};
 
 pub(super) fn is_for_a_view(statement: &Statement) -> bool {

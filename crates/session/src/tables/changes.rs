@@ -10,16 +10,17 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::Table;
-use crossdock_plan::{Assignment, Origin, SqlType, TableColumn, TableRef};
+use crossdock_plan::{Assignment, SqlType, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{self, Expr, MergeClauseKind, TableFactor, TableWithJoins, VisitMut, VisitorMut};
-use crossdock_sql::{DATABASE_NAME, Modifier, any_table_name, default_placeholder, identifier};
+use crossdock_sql::{Modifier, any_table_name, default_placeholder, identifier};
 
+use super::columns::positions_of;
 use super::declarations::quoted;
 use super::defaults::fill_default;
-use super::write::positions_of;
-use super::{simple_name, unsupported};
-use crate::statement::{PrivateTable, parse_expression, parse_query};
+use super::errors::unsupported;
+use crate::statement::text::{full_name, parse_expression, parse_query, simple_name};
+use crate::statement::{PrivateTable, text};
 use crate::{Session, Statement};
 
 const CLAUSE: &str = "\"crossdock clause\"";
@@ -417,18 +418,12 @@ fn with_constants_outside(mut inner: ast::Query) -> Result<ast::Query> {
     Ok(outer)
 }
 
-/// As SQL, with its catalog.
-pub(crate) fn full_name(table: &TableRef) -> String {
-    let catalog = if let Origin::Catalog(name) = &table.origin { name } else { DATABASE_NAME };
-    [catalog, &table.schema, &table.name].map(quoted).join(".")
-}
-
 /// The right side of `SET (a, b) = (1, 2)`.
 fn row_values(row: &Expr, count: usize) -> Result<Vec<Expr>> {
     let values = match row {
         Expr::Tuple(values) => values.clone(),
         Expr::Function(call) if call.name.to_string().eq_ignore_ascii_case("row") => {
-            super::definition::arguments(call).into_iter().flatten().cloned().collect()
+            text::arguments(call).into_iter().flatten().cloned().collect()
         }
         _ => return Err(unsupported("assigning anything but a list of values to a list of columns")),
     };

@@ -15,10 +15,9 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 use serde::{Deserialize, Serialize};
 
+use super::errors::unsupported;
 use super::layout::{PARTITIONING, SORTED_BY};
-use super::rewrite::{COPY_ON_WRITE, DELETE_MODE, MERGE_MODE, MERGE_ON_READ, UPDATE_MODE};
-use super::unsupported;
-use crate::statement::{parse_expression, parse_query};
+use crate::statement::text::{literal, parse_expression, parse_query, quoted_list};
 
 /// The property that Spark and Trino use too.
 pub(crate) const COMMENT: &str = "comment";
@@ -240,16 +239,18 @@ pub(super) fn properties_of<'a>(
     properties.collect()
 }
 
-/// The library's own `Display` does not always double a quote, so what it prints must never be parsed.
-pub(crate) fn quoted_name(name: &ast::ObjectName) -> String {
-    let parts = name.0.iter().filter_map(ast::ObjectNamePart::as_ident);
-    parts.map(|part| always_quoted(&identifier(part))).collect::<Vec<_>>().join(".")
-}
+/// Iceberg's properties that choose the [`Mode`] of `DELETE`, `UPDATE` and `MERGE`.
+pub(super) const DELETE_MODE: &str = "write.delete.mode";
 
-pub(crate) fn quoted_list(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {
-    names.into_iter().map(|name| quoted(name.as_ref())).collect::<Vec<_>>().join(", ")
-}
+pub(super) const UPDATE_MODE: &str = "write.update.mode";
 
-pub(crate) fn literal(text: &str) -> String {
-    format!("'{}'", text.replace('\'', "''"))
+pub(super) const MERGE_MODE: &str = "write.merge.mode";
+
+pub(super) const COPY_ON_WRITE: &str = "copy-on-write";
+
+pub(super) const MERGE_ON_READ: &str = "merge-on-read";
+
+/// The key of the catalog's value that holds a schema's comment. An empty one is none.
+pub(crate) fn schema_comment_key(schema: &str) -> String {
+    format!("comment on schema {schema}")
 }

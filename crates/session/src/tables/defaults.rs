@@ -14,10 +14,10 @@ use crossdock_sql::{ast, default_placeholder, identifier, position_of_default};
 use datafusion_common::ScalarValue;
 
 use super::declarations::{default_of, default_property, default_zone_property};
-use super::unsupported;
+use super::errors::unsupported;
 use crate::pg_catalog::Facts;
-use crate::statement::parse_expression;
-use crate::view_sources::authors_zone;
+use crate::statement::text::parse_expression;
+use crate::views::sources::authors_zone;
 use crate::{Session, Statement};
 
 impl Session {

@@ -2,15 +2,16 @@
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{NewColumn, TableChange, TableDefinition};
-use crossdock_plan::{PartitionKey, TableColumn, Transform, has_part};
+use crossdock_plan::{PartitionKey, TableColumn, has_part};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
 use crossdock_sql::{Bound, ast, copied_table, identifier, inner_limits, sql_type};
 
-use super::declarations::{Key, KeyKind, REFUSE_ROUNDING, properties_of, quoted_name};
-use super::layout::{changes_of, is_layout_option};
-use super::unsupported;
+use super::declarations::{Key, KeyKind, REFUSE_ROUNDING, properties_of};
+use super::errors::{no_column, unsupported};
+use super::layout::{changes_of, is_layout_option, partition_key};
 use crate::Session;
+use crate::statement::text::quoted_name;
 
 fn check_form(create: &ast::CreateTable) -> Result<()> {
     // The parser knows dozens of other systems' clauses. Any of them makes the two differ.
@@ -288,10 +289,6 @@ pub(super) fn key_columns(columns: &[ast::IndexColumn]) -> Result<Vec<String>> {
     names.collect()
 }
 
-pub(super) fn no_column(name: &str) -> Error {
-    ErrorKind::UndefinedColumn.with(format!("column \"{name}\" does not exist"))
-}
-
 fn partitioning(columns: &[NewColumn], partition_by: Option<&ast::Expr>) -> Result<Vec<PartitionKey>> {
     let keys = match partition_by {
         None => &[],
@@ -301,57 +298,4 @@ fn partitioning(columns: &[NewColumn], partition_by: Option<&ast::Expr>) -> Resu
     };
     let names: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
     keys.iter().map(|key| partition_key(&names, key)).collect()
-}
-
-/// `columns` are the names of the table's.
-pub(super) fn partition_key(columns: &[&str], key: &ast::Expr) -> Result<PartitionKey> {
-    let Some((ast::Expr::Identifier(name), transform)) = transform_of(key) else {
-        let hint = "A key is a column c, year(c), month(c), day(c), hour(c), bucket(N, c) or truncate(N, c).";
-        return Err(unsupported(format_args!("PARTITION BY {key}")).with_hint(hint));
-    };
-    let name = identifier(name);
-    let column = columns.iter().position(|column| *column == name).ok_or_else(|| no_column(&name))?;
-    Ok(PartitionKey { column, transform })
-}
-
-fn transform_of(key: &ast::Expr) -> Option<(&ast::Expr, Transform)> {
-    let ast::Expr::Function(call) = key else { return Some((key, Transform::Identity)) };
-    Some(match (call.name.to_string().to_ascii_lowercase().as_str(), arguments(call)?.as_slice()) {
-        ("year", &[column]) => (column, Transform::Year),
-        ("month", &[column]) => (column, Transform::Month),
-        ("day", &[column]) => (column, Transform::Day),
-        ("hour", &[column]) => (column, Transform::Hour),
-        ("bucket", &[count, column]) => (column, Transform::Bucket(positive_number(count)?)),
-        ("truncate", &[width, column]) => (column, Transform::Truncate(positive_number(width)?)),
-        _ => return None,
-    })
-}
-
-/// `None` if the call has anything but a name and plain arguments.
-pub(super) fn arguments(call: &ast::Function) -> Option<Vec<&ast::Expr>> {
-    let ast::Function {
-        args: ast::FunctionArguments::List(list),
-        parameters: ast::FunctionArguments::None,
-        filter: None,
-        null_treatment: None,
-        over: None,
-        within_group,
-        name: _,
-        uses_odbc_syntax: _,
-    } = call
-    else {
-        return None;
-    };
-    if list.duplicate_treatment.is_some() || !list.clauses.is_empty() || !within_group.is_empty() {
-        return None;
-    }
-    let plain = list.args.iter().map(|argument| match argument {
-        ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument)) => Some(argument),
-        _ => None,
-    });
-    plain.collect()
-}
-
-pub(super) fn positive_number(argument: &ast::Expr) -> Option<u32> {
-    argument.to_string().parse::<i32>().ok().filter(|&number| number > 0).map(i32::unsigned_abs)
 }

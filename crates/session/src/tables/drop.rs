@@ -8,7 +8,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast::{Ident, ObjectName, ObjectType};
 use crossdock_sql::identifier;
 
-use super::unsupported;
+use super::errors::unsupported;
 use crate::{Session, keep_column_histories};
 
 impl Session {

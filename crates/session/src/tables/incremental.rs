@@ -148,7 +148,7 @@ fn new_part(table: &TableRef) -> TableRef {
 /// Nobody can create a table in the schema `system`, so this name is no other table's.
 fn part_of(table: &TableRef, part: &str) -> TableRef {
     let name = format!("{part} rows of {:?}.{:?}", table.schema, table.name);
-    TableRef { schema: crate::system::SCHEMA.into(), name, ..table.clone() }
+    TableRef { schema: crate::system_names::SCHEMA.into(), name, ..table.clone() }
 }
 
 /// Whether `relation` reads `table`, and treats each of its rows by itself.

@@ -11,18 +11,18 @@ use crossdock_sql::{
 };
 use crossdock_storage::with_outage_patience;
 
-use super::declarations::{literal, quoted};
-use super::unsupported;
+use super::declarations::quoted;
+use super::errors::unsupported;
 use super::write::{run_for_files, writing};
-use crate::query::OUTAGE_PATIENCE;
-use crate::statement::parse_expression;
-use crate::{Outcome, Role, Session, Statement, copy};
+use crate::activity::canceller::OUTAGE_PATIENCE;
+use crate::statement::text::{literal, parse_expression};
+use crate::{Outcome, Role, Session, Statement};
 
 impl Statement {
     /// The query whose rows an export writes.
     pub(crate) fn with_query_of(&self, export: &Export) -> Result<Self> {
         let mut source = export.source.clone();
-        copy::select_from_table(&mut source)?;
+        crate::statement::shorthand::select_from_table(&mut source)?;
         let ast::CopySource::Query(query) = source else { return Err(unsupported("this form of COPY")) };
         self.with_query(*query)
     }

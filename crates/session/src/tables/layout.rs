@@ -5,17 +5,15 @@ use arrow::compute::{SortColumn, SortOptions, concat, interleave_record_batch, l
 use arrow::datatypes::{DataType, TimeUnit};
 use crossdock_catalog::{Table, TableChange};
 use crossdock_plan::{
-    Batches, Expression, ExpressionKind, PartitionKey, Relation, SortKey, TableColumn, Transform,
+    Batches, Expression, ExpressionKind, PartitionKey, Relation, SortKey, TableColumn, Transform, quoted,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 use datafusion_common::ScalarValue;
 
-use super::declarations::quoted;
-use super::definition::partition_key;
-use super::unsupported;
-use super::write::{converted, positions_of};
-use crate::statement::parse_query;
+use super::columns::{converted, positions_of};
+use super::errors::{no_column, unsupported};
+use crate::statement::text::{arguments, parse_query, positive_number};
 
 pub(super) const PARTITIONING: &str = "partitioning";
 pub(super) const SORTED_BY: &str = "sorted_by";
@@ -173,4 +171,28 @@ pub(super) fn sorted_batches(batches: Vec<RecordBatch>, order: &[SortKey]) -> Re
         });
         Ok(interleave_record_batch(&Vec::from_iter(&batches), &places.collect::<Vec<_>>())?)
     })))
+}
+
+/// `columns` are the names of the table's.
+pub(super) fn partition_key(columns: &[&str], key: &ast::Expr) -> Result<PartitionKey> {
+    let Some((ast::Expr::Identifier(name), transform)) = transform_of(key) else {
+        let hint = "A key is a column c, year(c), month(c), day(c), hour(c), bucket(N, c) or truncate(N, c).";
+        return Err(unsupported(format_args!("PARTITION BY {key}")).with_hint(hint));
+    };
+    let name = identifier(name);
+    let column = columns.iter().position(|column| *column == name).ok_or_else(|| no_column(&name))?;
+    Ok(PartitionKey { column, transform })
+}
+
+pub(super) fn transform_of(key: &ast::Expr) -> Option<(&ast::Expr, Transform)> {
+    let ast::Expr::Function(call) = key else { return Some((key, Transform::Identity)) };
+    Some(match (call.name.to_string().to_ascii_lowercase().as_str(), arguments(call)?.as_slice()) {
+        ("year", &[column]) => (column, Transform::Year),
+        ("month", &[column]) => (column, Transform::Month),
+        ("day", &[column]) => (column, Transform::Day),
+        ("hour", &[column]) => (column, Transform::Hour),
+        ("bucket", &[count, column]) => (column, Transform::Bucket(positive_number(count)?)),
+        ("truncate", &[width, column]) => (column, Transform::Truncate(positive_number(width)?)),
+        _ => return None,
+    })
 }

@@ -12,8 +12,8 @@ use crossdock_protocol::Result;
 use crossdock_sql::ast::{self, CastKind, Expr, Visit, Visitor};
 use datafusion_common::ScalarValue;
 
-use super::declarations::{literal, quoted};
-use crate::statement::parse_query;
+use super::declarations::quoted;
+use crate::statement::text::{literal, parse_query};
 use crate::{Session, in_zone};
 
 impl Session {

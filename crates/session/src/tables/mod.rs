@@ -7,10 +7,12 @@ mod attached_drafts;
 mod attached_names;
 mod attached_views;
 mod changes;
+mod columns;
 pub(crate) mod declarations;
 mod defaults;
 mod definition;
 mod drop;
+mod errors;
 mod incremental;
 mod ingest;
 mod kinds;
@@ -27,41 +29,23 @@ mod versions;
 mod views;
 mod write;
 
-pub(crate) use alter::{new_name_in, schema_comment_key};
-pub(crate) use changes::{full_name, target_of};
+pub(crate) use alter::new_name_in;
+pub(crate) use changes::target_of;
 use crossdock_catalog::TableLock;
 use crossdock_coordinator::Permits;
-use crossdock_plan::TableRef;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast, identifier, table_name};
 use datafusion_common::ScalarValue;
+pub(crate) use declarations::schema_comment_key;
 pub(crate) use ingest::Ingestion;
 pub use ingest::{IfExists, Load, LoadColumn};
 pub(crate) use literals::spliced;
 pub use slices::check_row_size;
-pub(crate) use versions::DeferredExpiry;
 pub(crate) use write::Insertion;
 
+use crate::statement::text;
 use crate::{Outcome, Session, Statement};
-
-pub(crate) fn handles(syntax: &ast::Statement) -> bool {
-    use ast::Statement::*;
-    matches!(
-        syntax,
-        CreateSchema { .. }
-            | CreateTable(_)
-            | CreateView(_)
-            | CreateIndex(_)
-            | Insert(_)
-            | Update(_)
-            | Delete(_)
-            | Merge(_)
-            | Truncate(_)
-            | AlterTable(_)
-            | Comment { .. }
-            | Drop { .. }
-    )
-}
+use errors::unsupported;
 
 /// The tables in which a statement may replace files.
 pub(crate) fn rewritten_by(statement: &Statement) -> Vec<&ast::ObjectName> {
@@ -235,7 +219,7 @@ impl Session {
         };
         if let Some(name) = table_name {
             let names: Vec<_> = columns.iter().map(identifier).collect();
-            write::positions_of(&names, self.table(&self.resolve(name)).await?.columns())?;
+            columns::positions_of(&names, self.table(&self.resolve(name)).await?.columns())?;
         }
         Outcome::done("ANALYZE")
     }
@@ -248,8 +232,9 @@ impl Session {
             let error = ErrorKind::UndefinedFunction.with(format!("procedure {call} does not exist"));
             error.with_hint("To keep a table's newest 3 versions: CALL expire_versions(orders, 3)")
         };
-        let (procedure, arguments) = (table_name(&call.name)?, definition::arguments(call));
-        let is_ours = matches!(procedure.schema.as_str(), "public" | "pg_catalog" | crate::system::SCHEMA);
+        let (procedure, arguments) = (table_name(&call.name)?, text::arguments(call));
+        let is_ours =
+            matches!(procedure.schema.as_str(), "public" | "pg_catalog" | crate::system_names::SCHEMA);
         let procedure = is_ours.then_some(procedure.name).ok_or_else(usage)?;
         let ("expire_versions" | "register_table" | "rollback_to_version", Some([table, second])) =
             (procedure.as_str(), arguments.as_deref())
@@ -267,23 +252,8 @@ impl Session {
         if procedure == "rollback_to_version" {
             return self.roll_back_table(&self.resolve_own(&table.into())?, second).await;
         }
-        let keep = definition::positive_number(second).ok_or_else(usage)?;
+        let keep = text::positive_number(second).ok_or_else(usage)?;
         let table = self.resolve_own(&table.into())?;
         self.expire_versions(statement, &table, keep as usize).await
     }
-}
-
-pub(crate) fn simple_name(name: &ast::ObjectName) -> Result<String> {
-    match name.0.as_slice() {
-        [ast::ObjectNamePart::Identifier(name)] => Ok(identifier(name)),
-        _ => Err(ErrorKind::Syntax.with(format!("{name} must be a name without dots here"))),
-    }
-}
-
-fn unsupported(what: impl std::fmt::Display) -> Error {
-    ErrorKind::Unsupported.with(format!("{what} is not supported"))
-}
-
-fn missing(name: &TableRef) -> Error {
-    ErrorKind::UndefinedTable.with(format!("relation \"{name}\" does not exist"))
 }

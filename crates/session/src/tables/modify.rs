@@ -25,11 +25,12 @@ use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
 use super::changes::ChangeQuery;
-use super::declarations::quoted_list;
+use super::columns::converted;
 use super::replace::urls_of;
 use super::rewrite::{Mode, Rows, taking_any_value};
-use super::write::{converted, run_for_files, writing};
-use crate::statement::{PrivateTable, parse_query};
+use super::write::{run_for_files, writing};
+use crate::statement::PrivateTable;
+use crate::statement::text::{parse_query, quoted_list};
 use crate::{Session, Statement};
 
 /// The columns of the change query, and of the scratch files, that come before a new row's.

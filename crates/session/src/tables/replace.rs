@@ -11,11 +11,12 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{Optimize, ast};
 
 use super::declarations::quoted;
+use super::errors::unsupported;
 use super::layout::sort_keys;
 use super::modify::lone_scan;
 use super::rewrite::{Rows, is_foreign_text};
-use super::unsupported;
-use crate::statement::{PrivateTable, parse_query};
+use crate::statement::PrivateTable;
+use crate::statement::text::parse_query;
 use crate::{Session, Statement};
 
 /// Compaction leaves larger files alone.

@@ -10,7 +10,7 @@ use crossdock_plan::{NUMERIC, Origin, SqlType, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::declarations::{quoted, with_field_ids};
-use crate::column_names::{FIRST_FIELD_ID, first_field_id};
+use crate::views::column_names::{FIRST_FIELD_ID, first_field_id};
 use crate::{Session, Statement};
 
 pub(super) fn needs_rescaling(column: &TableColumn, new_type: &SqlType) -> bool {

@@ -10,17 +10,12 @@ use crossdock_plan::{DeleteFile, Query, Relation, SortKey, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast;
 
-use super::declarations::{quoted, quoted_list};
+use super::declarations::{COPY_ON_WRITE, DELETE_MODE, MERGE_MODE, MERGE_ON_READ, UPDATE_MODE, quoted};
 use super::write::{run_for_files, writing};
-use crate::statement::{PrivateTable, parse_query};
+use crate::statement::PrivateTable;
+use crate::statement::text::{parse_query, quoted_list};
 use crate::{Session, Statement};
 
-/// Iceberg's properties that choose the [`Mode`] of `DELETE`, `UPDATE` and `MERGE`.
-pub(super) const DELETE_MODE: &str = "write.delete.mode";
-pub(super) const UPDATE_MODE: &str = "write.update.mode";
-pub(super) const MERGE_MODE: &str = "write.merge.mode";
-pub(super) const COPY_ON_WRITE: &str = "copy-on-write";
-pub(super) const MERGE_ON_READ: &str = "merge-on-read";
 /// This is also the default of Iceberg's own compaction.
 const REWRITTEN_SHARE: f64 = 0.3;
 

@@ -12,10 +12,11 @@ use crossdock_sql::ast;
 use crossdock_table_builder::TableBuilder;
 
 use super::declarations::{
-    COMMENT, Key, KeyKind, OPTIONS, REFUSE_ROUNDING, default_to_show, literal, query_to_show, quoted,
+    COMMENT, Key, KeyKind, OPTIONS, REFUSE_ROUNDING, default_to_show, query_to_show, quoted,
 };
 use super::layout::{SORTED_BY, sorted_by};
 use crate::Session;
+use crate::statement::text::literal;
 
 impl Session {
     /// One row, whose statements end in semicolons.
@@ -39,7 +40,7 @@ fn with_semicolon(statement: String) -> String {
 fn full_name(name: &TableRef) -> String {
     match name.origin {
         Origin::Cluster => format!("{}.{}", quoted(&name.schema), quoted(&name.name)),
-        _ => super::full_name(name),
+        _ => crate::statement::text::full_name(name),
     }
 }
 

@@ -9,16 +9,9 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
 use futures::future::BoxFuture;
 
-use super::changes::full_name;
+use crate::statement::text::full_name;
+use crate::transaction::block::DeferredExpiry;
 use crate::{Outcome, Session, Statement};
-
-/// A call of `expire_versions` that waits for its transaction to commit.
-pub(crate) struct DeferredExpiry {
-    statement: Statement,
-    /// The table may be renamed before the commit.
-    folder: String,
-    keep: usize,
-}
 
 impl Session {
     /// Waits for the commit if this transaction has changed the table, since the rows that it has deleted are to go too.

@@ -1,6 +1,6 @@
 //! Makes views, and refreshes materialized ones.
 //!
-//! [`crate::view_sources`] says how a view keeps its meaning.
+//! [`crate::views::sources`] says how a view keeps its meaning.
 
 use std::collections::{HashMap, HashSet};
 
@@ -18,18 +18,18 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{ast, identifier};
 use crossdock_storage::with_outage_patience;
 
+use super::columns::positions_of;
 use super::declarations::quoted;
+use super::errors::unsupported;
 use super::incremental::{Inputs, Refresh};
 use super::kinds::wrong_kind;
 use super::replace::urls_of;
-use super::unsupported;
-use super::write::positions_of;
-use crate::canceller::unless;
-use crate::column_names::first_field_id;
+use crate::activity::canceller::OUTAGE_PATIENCE;
+use crate::activity::canceller::unless;
 use crate::pg_catalog::Facts;
-use crate::query::OUTAGE_PATIENCE;
-use crate::statement::parse_query;
-use crate::view_sources::check_resolved;
+use crate::statement::text::parse_query;
+use crate::views::column_names::first_field_id;
+use crate::views::sources::check_resolved;
 use crate::{Session, Statement};
 
 /// Marks a materialized view whose columns of quotients have been declared from its start. Earlier builds' views lack it.

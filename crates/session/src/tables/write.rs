@@ -6,25 +6,24 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, NewColumn, Table};
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::Evaluator;
-use crossdock_plan::{
-    Assignment, Expression, ExpressionKind, Query, Relation, SortKey, TableColumn, TableRef, WriteTarget,
-};
-use crossdock_protocol::{ErrorKind, QueryId, Result};
+use crossdock_plan::{Assignment, Expression, Query, Relation, SortKey, TableRef, WriteTarget};
+use crossdock_protocol::{QueryId, Result};
 use crossdock_sql::ast;
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
+use super::columns::{converted, positions_of, written_files};
 use super::defaults::{fill_default, is_default};
-use super::definition::{self, no_column};
+use super::errors::unsupported;
 use super::slices::Slices;
-use super::{layout, simple_name, unsupported};
-use crate::statement::parse_query;
+use super::{definition, layout};
+use crate::statement::text::{parse_query, simple_name};
 use crate::{Session, Statement};
 
 /// How many tables may have rows gathered for them at once.
@@ -290,35 +289,6 @@ pub(super) async fn run_for_files(
     pinned: Pinned,
 ) -> Result<Vec<WrittenFile>> {
     handle.run(query, pinned).and_then(async |batch| written_files(&batch)).try_concat().await
-}
-
-pub(super) fn written_files(result: &RecordBatch) -> Result<Vec<WrittenFile>> {
-    result.column(0).as_binary_view().iter().flatten().map(WrittenFile::decode).collect()
-}
-
-/// Where the columns with these names are in the table. No names stand for all the columns.
-pub(super) fn positions_of(names: &[String], columns: &[TableColumn]) -> Result<Vec<usize>> {
-    let mut positions = Vec::new();
-    for name in names {
-        let position =
-            columns.iter().position(|column| column.name == *name).ok_or_else(|| no_column(name))?;
-        if positions.contains(&position) {
-            return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
-        }
-        positions.push(position);
-    }
-    Ok(if positions.is_empty() { (0..columns.len()).collect() } else { positions })
-}
-
-pub(super) fn converted(value: Expression, data_type: &DataType) -> Expression {
-    if value.data_type == *data_type {
-        return value;
-    }
-    Expression {
-        kind: ExpressionKind::Cast { null_on_failure: false },
-        operands: vec![value],
-        data_type: data_type.clone(),
-    }
 }
 
 /// Writes `rows`, which have the target's columns. Within a partition they are sorted by `order`.

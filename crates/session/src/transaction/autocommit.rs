@@ -4,8 +4,8 @@ use crossdock_catalog::is_lasting_conflict;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 
-use crate::canceller::unless;
-use crate::resumption::Execution;
+use crate::activity::canceller::unless;
+use crate::query::execution::Execution;
 use crate::{Outcome, Session, Statement};
 
 /// Statements that stand alone take turns, so one can lose only to a block, or to a change of columns.

@@ -4,83 +4,28 @@
 //! they are committed or undone, and which snapshot each statement reads. As in PostgreSQL, statements
 //! that a client sends together form an implicit block.
 
-pub(crate) mod autocommit;
+mod autocommit;
+pub(crate) mod block;
 mod row_locks;
 mod start;
+pub(crate) mod state;
 
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
-use crossdock_audit::Uncommitted;
-use crossdock_catalog::{Claim, Transaction};
 use crossdock_coordinator::Charge;
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_sql::ast::{self, TransactionAccessMode, TransactionIsolationLevel, TransactionMode};
+use crossdock_sql::ast::{self, TransactionMode};
 use parking_lot::Mutex;
 
-use crate::canceller::unless;
-use crate::query::OUTAGE_PATIENCE;
-use crate::settings::Settings;
-use crate::tables::DeferredExpiry;
-use crate::user_changes::AccountChange;
+use crate::activity::canceller::OUTAGE_PATIENCE;
+use crate::activity::canceller::unless;
 use crate::{Outcome, Session, Statement};
+use block::{Block, Mark, Modes, cannot_roll_back};
+use state::{Moment, TransactionState};
 
 const MAX_SAVEPOINTS: usize = 1000;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum TransactionState {
-    #[default]
-    Idle,
-    Open,
-    /// Only the end of the block, or a return to a savepoint, is accepted.
-    Failed,
-}
-
-pub(crate) struct Block {
-    /// Whether the protocol began it, and not `BEGIN`.
-    is_implicit: bool,
-    failed: bool,
-    read_only: bool,
-    /// Whether all its statements read the snapshot that the first one took.
-    repeatable_read: bool,
-    /// Whether a statement has taken a snapshot, after which the isolation level cannot change.
-    has_read: bool,
-    /// When its first statement began. `None` until that has ended.
-    began: Option<DateTime<Utc>>,
-    /// Counts the statements that committed by themselves, such as an export.
-    irreversible: u64,
-    start: Mark,
-    uncommitted: Option<Uncommitted>,
-    /// They keep maintenance from replacing files that this block may replace too.
-    claims: Mutex<Vec<Claim>>,
-    savepoints: Vec<(String, Mark, Arc<Charge>)>,
-    /// They run once the block has committed. Each has the moment of its call.
-    pub(crate) expiries: Vec<(Moment, DeferredExpiry)>,
-    /// They are a part of the block's commit. Each has the moment of its statement.
-    pub(crate) account_changes: Vec<(Moment, AccountChange)>,
-}
-
-/// Orders cursors and portals among a session's blocks and savepoints. A rollback closes those that came later.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Moment(u64);
-
-/// A moment that a rollback may return to.
-#[derive(Clone)]
-struct Mark {
-    moment: Moment,
-    read_only: bool,
-    irreversible: u64,
-    settings: Settings,
-    catalog: Transaction,
-}
-
-/// What `BEGIN` or `SET TRANSACTION` asks for, where it says.
-#[derive(Default)]
-struct Modes {
-    read_only: Option<bool>,
-    repeatable_read: Option<bool>,
-}
 
 impl Session {
     pub fn transaction_state(&self) -> TransactionState {
@@ -469,76 +414,9 @@ impl Session {
     }
 }
 
-impl Block {
-    /// Clients run a transaction again after a conflict, which would repeat what has committed by itself.
-    pub(crate) fn forbid_retry_if_irreversible(&self, error: Error) -> Error {
-        if error.kind != ErrorKind::Conflict || self.irreversible == 0 {
-            return error;
-        }
-        cannot_roll_back(self.irreversible).context(error.message)
-    }
-
-    fn set(&mut self, modes: &Modes) -> Result<()> {
-        let repeatable_read = modes.repeatable_read.unwrap_or(self.repeatable_read);
-        let is_under_way = self.has_read || !self.savepoints.is_empty();
-        if repeatable_read != self.repeatable_read && is_under_way {
-            let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint";
-            return Err(ErrorKind::ActiveTransaction.with(message));
-        }
-        if self.read_only && modes.read_only == Some(false) && is_under_way {
-            let message = "transaction read-write mode must be set before any query or savepoint";
-            return Err(ErrorKind::ActiveTransaction.with(message));
-        }
-        self.repeatable_read = repeatable_read;
-        self.read_only = modes.read_only.unwrap_or(self.read_only);
-        Ok(())
-    }
-
-    fn find(&self, name: &str) -> Result<usize> {
-        let index = self.savepoints.iter().rposition(|(savepoint, ..)| savepoint == name);
-        index.ok_or_else(|| ErrorKind::UndefinedObject.with(format!("savepoint \"{name}\" does not exist")))
-    }
-}
-
-impl Modes {
-    /// Fails on those that we cannot give.
-    fn of(modes: &[TransactionMode]) -> Result<Self> {
-        use TransactionIsolationLevel::{
-            ReadCommitted, ReadUncommitted, RepeatableRead, Serializable, Snapshot,
-        };
-        let mut found = Self::default();
-        for mode in modes {
-            match mode {
-                TransactionMode::AccessMode(access) => {
-                    found.read_only = Some(*access == TransactionAccessMode::ReadOnly)
-                }
-                TransactionMode::IsolationLevel(ReadCommitted | ReadUncommitted) => {
-                    found.repeatable_read = Some(false)
-                }
-                TransactionMode::IsolationLevel(RepeatableRead | Snapshot) => {
-                    found.repeatable_read = Some(true)
-                }
-                TransactionMode::IsolationLevel(Serializable) => {
-                    let error = ErrorKind::Unsupported.with("isolation level SERIALIZABLE is not supported");
-                    return Err(error.with_hint("REPEATABLE READ gives snapshot isolation."));
-                }
-            }
-        }
-        Ok(found)
-    }
-}
-
 /// A `ROLLBACK` that ought to have undone something that it could not fails rather than pretend.
 fn rolled_back(irreversible: u64) -> Result<Outcome> {
     if irreversible > 0 { Err(cannot_roll_back(irreversible)) } else { Outcome::done("ROLLBACK") }
-}
-
-fn cannot_roll_back(irreversible: u64) -> Error {
-    let message =
-        format!("cannot roll back: {irreversible} of this transaction's statements had already committed");
-    let hint = "Exports, jobs, connections, and CREATE and RENAME in another catalog commit by themselves. \
-        Run only the other statements again.";
-    ErrorKind::Unsupported.with(message).with_hint(hint)
 }
 
 fn no_block(command: &str) -> Error {

@@ -8,8 +8,9 @@ use crossdock_protocol::Result;
 use crossdock_sql::ast;
 use crossdock_storage::clock;
 
-use crate::canceller::unless;
-use crate::tables::{new_name_in, rewritten_by, simple_name};
+use crate::activity::canceller::unless;
+use crate::statement::text::simple_name;
+use crate::tables::{new_name_in, rewritten_by};
 use crate::{Session, Statement};
 
 impl Session {

@@ -10,7 +10,7 @@ use futures::StreamExt;
 
 use super::files::with_format_3_readings;
 use super::{CONCURRENT_VIEWS, Resolved, Upgrade};
-use crate::view_sources::key_of;
+use crate::views::sources::key_of;
 
 impl Upgrade {
     /// Fails if any query is left.

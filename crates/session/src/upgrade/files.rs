@@ -6,9 +6,10 @@ use crossdock_catalog::{CsvBuild, Format1Reading, Transaction, View};
 use crossdock_plan::{FileSet, Origin, SqlType, TypeModifier};
 use crossdock_protocol::Result;
 
-use crate::tables::declarations::{literal, quoted};
+use crate::statement::text::literal;
+use crate::tables::declarations::quoted;
 use crate::tables::spliced;
-use crate::view_sources::key_of;
+use crate::views::sources::key_of;
 
 /// Rewrites each call in `query` whose files would be read otherwise than in catalog `format` 1 or 2.
 pub async fn with_readings_of(format: u32, query: &str, catalog: &Transaction) -> Result<String> {

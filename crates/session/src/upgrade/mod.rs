@@ -1,4 +1,7 @@
-//! Resolves the views of a catalog that had format 1 or 2. Nothing else reads what those formats stored of a view.
+//! The migrations of what earlier builds stored.
+//!
+//! This file resolves the views of a catalog that had format 1 or 2.
+//! Nothing else reads what those formats stored of a view.
 //!
 //! The takeover has marked each such view as pending, and a pending view cannot be read. It is bound here as an
 //! administrator, since its meaning does not depend on anyone's rights, and saved with others that are ready. A view that
@@ -7,6 +10,7 @@
 mod csv;
 mod files;
 mod notes;
+pub(crate) mod quotient_columns;
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -15,12 +19,12 @@ use crossdock_catalog::{CsvBuild, QueryEnvironment, Transaction, Unresolved, Vie
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::{AbortOnDropHandle, spawn};
-use crossdock_sql::Context;
 use futures::StreamExt;
 use tokio::sync::{mpsc, watch};
 
 use crate::pg_catalog::Facts;
-use crate::view_sources::authors_zone;
+use crate::views::pending::names_in;
+use crate::views::sources::authors_zone;
 use crate::{Database, Session};
 use files::with_readings_of;
 pub(crate) use notes::Notes;
@@ -228,25 +232,4 @@ async fn resolve(session: &Session, name: &TableRef, mut view: View, format: u32
 
 fn names_outside_source(view: &View) -> bool {
     names_in(&view.query).iter().any(|name| name.origin != Origin::Cluster)
-}
-
-fn names_in(query: &str) -> Vec<TableRef> {
-    let Ok(query) = crossdock_sql::parse_stored_query(query, |_| Ok(())) else { return Vec::new() };
-    crossdock_sql::table_references(&query, &Context::default())
-}
-
-/// Finds a view that the upgrade has failed, and for which the pending view with this `query` waits.
-pub(crate) fn failed_view_below(query: &str, catalog: &Transaction) -> Option<TableRef> {
-    let mut names = names_in(query);
-    let mut seen = HashSet::new();
-    while let Some(name) = names.pop() {
-        let is_new = name.origin == Origin::Cluster && seen.insert(name.clone());
-        let Some(view) = catalog.view(&name).filter(|_| is_new) else { continue };
-        match view.environment.unresolved {
-            Some(Unresolved::Failed { .. }) => return Some(name),
-            Some(Unresolved::Pending { .. }) => names.extend(names_in(&view.query)),
-            None => {}
-        }
-    }
-    None
 }

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use uuid::Uuid;
 
 use crate::Statement;
-use crate::view_sources::Sources;
+use crate::views::sources::Sources;
 
 #[derive(Clone, Default, Deserialize)]
 #[serde(default)]
