@@ -44,6 +44,8 @@ two counters of takeovers, and calls to the old addresses. Each guess failed whe
 - **A fork never deletes an export that was under way in its parent.** That replaces the lease that every export renewed, and the 15 s for which every
   takeover on S3 waited before it cleaned up. Forgetting the export instead would let queries read a part of it. The markers of `publication.rs` stay,
   since a restore in place must still find out whether an export was completed.
+- **Nor does a fork undo a write to an attached table.** At first it spared only exports, and a drill from a live snapshot gave a table its name back
+  just before the original dropped it.
 - **Marks without addresses** pass in a takeover, unless only some look like copies, by their inodes or by the list that 084df81f recorded. `recover` demands a choice.
 
 `commit/src/branch.rs`, the proofs in `lineage.rs` and the calls to old addresses are gone.
@@ -55,7 +57,7 @@ Two planted faults show that it sees what it should: a copy that keeps its timel
 
 ## Cost, and what is left
 
-If the original is gone, the files of an export that it left unfinished stay until they are deleted by hand. The log names them.
+If the original is gone, the files of an export that it left unfinished stay until they are deleted by hand, and an attached table keeps its temporary name. The log names both.
 Moving a store takes a command. A second drill on the same machines needs empty folders for its coordinator and workers.
 
 - A clone of whole machines with the same addresses is no copy to this rule. It cannot reach the original's nodes, but it can make an export

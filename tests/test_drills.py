@@ -1,11 +1,16 @@
 """A copy of the stores at new addresses is a new timeline. It cannot harm the original, whatever it is given by mistake."""
 import json
 import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 from harness import Relay, wait_until
 from harness.s3 import CREDENTIALS
+from lake.parties import error_of, refuse_staging
 from test_bucket_restores import download, upload
+from test_exports import start_drill as start_drill_from_snapshot
 from test_store_upkeep import (
     Service,
     back_up,
@@ -279,3 +284,33 @@ def test_recover_refuses_a_mixed_list_though_only_an_earlier_release_has_served_
     assert "recorded no addresses" in refusal_of_recover(drill, with_one_live_store(live, drill, 2))
     live.coordinator.start()
     assert serves_or_exits(live), end_of_log(live.coordinator)
+
+
+def names_in(lake):
+    return [name for _, name in lake.theirs.list_tables("sales")]
+
+
+@pytest.mark.parametrize("statement, outcome", [
+    ("DROP TABLE lake.sales.t", {}),
+    ("ALTER TABLE lake.sales.t RENAME TO u", {"u": [1]}),
+    ("CREATE TABLE lake.sales.u AS SELECT 2::bigint AS n", {"t": [1], "u": [2]})], ids=["drop", "rename", "create"])
+def test_a_drill_leaves_the_originals_temporary_attached_tables_alone(lake, start_cluster, statement, outcome):
+    """The statement's last request waits until a drill from a live snapshot has judged the table."""
+    lake.make([1])
+    refuse_staging(lake)
+    is_held, may_go_on = threading.Event(), threading.Event()
+    lake.catalog.once(lambda request: request.method == "DELETE" or request.path.endswith("/rename") and b'"u"' in request.body,
+                      lambda _: is_held.set() or may_go_on.wait(120) and None)
+    with ThreadPoolExecutor(1) as threads, ExitStack() as ending:
+        ending.callback(may_go_on.set)
+        error = threads.submit(error_of, lake.cluster, statement)
+        wait_until(is_held.is_set, "the last request")
+        names = names_in(lake)
+        [temporary] = set(names) - {"t"}
+        drill = start_drill_from_snapshot(lake, start_cluster)
+        wait_until(lambda: temporary in drill.coordinator.log() or names_in(lake) != names, "the drill to judge the table")
+        assert bool(error_of(drill, "SELECT * FROM lake.sales.t")) == ("t" not in names)
+        assert names_in(lake) == names
+        may_go_on.set()
+        assert error.result() is None
+    assert {name: lake.their_numbers(f"sales.{name}") for name in names_in(lake)} == outcome

@@ -86,7 +86,7 @@ pub(crate) struct Leftovers {
     /// The record is of an export that was under way in a root which may be a backup, so no successor may inherit it.
     #[serde(rename = "may_be_alive", skip_serializing_if = "std::ops::Not::not")]
     pub may_be_from_backup: bool,
-    /// The export was under way on the timeline from which this one was forked. See [`leave_to_parent`].
+    /// The write was under way on the timeline from which this one was forked. See [`leave_to_parent`].
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_of_parent: bool,
     /// The write may have made rows visible, or was cancelled, so no successor may inherit it. Only writes that could be
@@ -104,7 +104,7 @@ impl Leftovers {
 
     /// For the first root of a new timeline.
     pub fn fork(&mut self) {
-        self.is_of_parent |= !self.has_ended && self.table.is_none();
+        self.is_of_parent |= !self.has_ended;
     }
 
     /// For a root that may be from a backup. A write that was under way then may have finished since, and is not
@@ -525,9 +525,12 @@ async fn clean(shared: &Arc<Shared>, id: Uuid, mut record: Leftovers) -> Result<
     }
 }
 
-/// The original may still be writing the export, so nothing of it is ever deleted. This fails for as long as the export
-/// is unfinished, which keeps the record by which queries pass over its files.
-async fn leave_to_parent(shared: &Shared, id: Uuid, record: &Leftovers) -> Result<()> {
+/// The original may still be at the write, so nothing of it is ever deleted or undone. This fails for as long as the write
+/// is unfinished, which keeps the record by which queries pass over an export's files.
+async fn leave_to_parent(shared: &Arc<Shared>, id: Uuid, record: &Leftovers) -> Result<()> {
+    if let Some(TableRef { origin: Origin::Catalog(catalog), .. }) = &record.table {
+        return shared.attached(catalog)?.leave_to_parent(id, record).await;
+    }
     let Some((hidden_folder, destination)) = record.folder.as_ref().zip(record.destination.as_ref()) else {
         return Ok(());
     };

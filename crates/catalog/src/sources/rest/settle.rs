@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 
 use crossdock_plan::{Origin, TableRef};
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 use tokio::sync::OwnedRwLockReadGuard;
 use uuid::Uuid;
 
@@ -130,7 +130,7 @@ impl AttachedCatalog {
     /// For a drop or a rename that has ended. A table that is still aside gets its name back, and a renamed one its rights.
     pub(crate) async fn settle(&self, id: Uuid, record: &Leftovers) -> Result<()> {
         let Some((aside, name)) = record.table.as_ref().zip(record.true_name.as_ref()) else { return Ok(()) };
-        if self.uuid_under(aside).await?.is_some() {
+        if !record.is_of_parent && self.uuid_under(aside).await?.is_some() {
             if self.uuid_under(name).await?.is_some() {
                 return self.leave_aside(id, aside).await;
             }
@@ -140,6 +140,21 @@ impl AttachedCatalog {
             }
         }
         self.let_rights_follow(id, record).await
+    }
+
+    /// Fails for as long as a table has the temporary name that the original of this cluster gave it.
+    pub(crate) async fn leave_to_parent(&self, id: Uuid, record: &Leftovers) -> Result<()> {
+        let remedy = match &record.true_name {
+            Some(name) => format!("rename it to {name}"),
+            None if record.drops_table => "drop it".to_owned(),
+            None => return Ok(()),
+        };
+        match &record.table {
+            Some(table) if self.uuid_under(table).await?.is_some() => Err(ErrorKind::Io.with(format!(
+                "the original of this cluster may still be using the table {table}. If that cluster is gone, {remedy}"
+            ))),
+            _ => self.let_rights_follow(id, record).await,
+        }
     }
 
     /// Ends the record of a table whose name is in use, unless that is because it has just got the name back.
