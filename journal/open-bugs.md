@@ -304,6 +304,8 @@ Worst first.
 | n1e | A `DROP` that was never sent blocks its name for an hour | Fixed |
 | n3a | A failed job with a quoted name loses its message (a regression of 5f1f2548) | Open. The fix stays, since the name leaked |
 | n3c | The trail keeps quoted names of a failed `CREATE VIEW` | Open |
+| tl2 | Once a copy has been restored in place, a worker of the original that remembers more joins it instead of stopping it, and is then lost to the original. `Lineage::includes` excuses every timeline's lower revisions | Open, `test_open_copies.py` |
+| tl3 | A copy of a home of `up` keeps its timeline, and fails an export that the original has under way with 58030. So would a clone with the same addresses | Open, `test_open_copies.py` |
 
 Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k and op5. They were not merged, since no time was left to test them together.
 
