@@ -29,7 +29,11 @@ Comparing at every read would have left an upgraded cluster unable to read other
 both stores, which clear the mark in the attribute. Writing the file again would have done the same without a new request, but copies all its bytes.
 
 A twin's store that answers, and lacks the file, leaves nothing to compare. The copy is then served, which is also how an operator gives up a damaged one.
-With three stores, catching up still copies a file from a store that has not been compared, once its twin has been excluded. Both fall under the assumption that files without checksums are undamaged.
+That falls under the assumption that files without checksums are undamaged.
+
+The first try took the next place for the twin's. With three stores the twin may be a stand-in on the third, so a copy was served unchecked while the second store caught up,
+and not at all while it was away. Every other place is now asked. Catching up also copied a stand-in unchecked, and the new copy's checksums were not late, so its damage was served for good.
+It now copies the twin if that overrules the stand-in, and neither if the two differ and both are late. A repair heeds the same.
 
 ## Summaries of partitions (kn14)
 

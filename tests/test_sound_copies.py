@@ -5,12 +5,13 @@ import shutil
 
 import psycopg
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from harness import wait_until
 from lake.files import catalog_of
 from test_damage import flip
 from test_iceberg_commits import bucket_of
-from test_lost_store import CREATE, SQUARES, exclude, has_two_copies_of_each_file
+from test_lost_store import CREATE, SQUARES, exclude, has_two_copies_of_each_file, readmit
 from test_store_upkeep import NO_CACHE, Service, data_files, is_ready, rows_or_error, serves_or_exits, stop, write_many_files
 
 NUMBER = 0x1234567890ABCDEF
@@ -119,6 +120,62 @@ def test_a_copy_with_late_checksums_is_not_served_while_its_twin_is_away(start_c
     cluster.restore()
     wait_until(lambda: is_ready(cluster), "the second store to catch up")
     assert cluster.query(READ) == ROWS
+
+
+def with_foreign_files_written_without_the_third_store(start_cluster):
+    """Numbered files are dealt to the stores in turn, so two of the three get a stand-in on their spare place."""
+    cluster = start_cluster(workers=1, stores=3, worker_options=NO_CACHE)
+    cluster.query("CREATE TABLE t (n bigint)")
+    exclude(cluster, cluster.stores[2].kill)
+    table = catalog_of(cluster).load_table("public.t")
+    urls = [f"{table.location()}/data/{number}.parquet" for number in range(3)]
+    for url in urls:
+        with table.io.new_output(url).create() as output:
+            pq.write_table(pa.table({"n": [n for n, in ROWS]}), output, compression="none")
+    table.add_files(urls)
+    assert [len(data_files(store)) for store in cluster.stores] == [3, 3, 0]
+    return cluster
+
+
+def test_late_checksums_are_compared_with_a_stand_in(start_cluster):
+    cluster = with_foreign_files_written_without_the_third_store(start_cluster)
+    stop(*cluster.workers)
+    for file in data_files(cluster.stores[0]) + data_files(cluster.stores[1]):
+        os.removexattr(file, ATTRIBUTE)
+    cluster.workers[0].start()
+    with cluster.connect() as connection:
+        connection.execute("SET statement_timeout = '30s'")
+        assert connection.execute(READ).fetchall() == sorted(ROWS * 3)
+
+
+@pytest.mark.parametrize("damaged", [0, 1])
+def test_a_store_does_not_catch_up_from_a_stand_in_that_got_its_checksums_after_its_damage(start_cluster, damaged):
+    cluster = with_foreign_files_written_without_the_third_store(start_cluster)
+    files = data_files(cluster.stores[damaged])
+    sound = files[0].read_bytes()
+    for file in files:
+        os.removexattr(file, ATTRIBUTE)
+        change_a_number(file)
+    readmit(cluster, cluster.stores[2].start)
+    assert [file.read_bytes() == sound for file in data_files(cluster.stores[2])] == [True, True]
+    assert restart(cluster).query(READ) == sorted(ROWS * 3)
+
+
+@pytest.mark.parametrize("damaged", [0, 1])
+def test_a_store_does_not_catch_up_from_either_of_two_copies_that_differ_and_have_lost_their_checksums(start_cluster, damaged):
+    cluster = with_foreign_files_written_without_the_third_store(start_cluster)
+    copies = [data_files(store) for store in cluster.stores[:2]]
+    for file in copies[0] + copies[1]:
+        os.removexattr(file, ATTRIBUTE)
+    for file in copies[damaged]:
+        change_a_number(file)
+    readmit(cluster, cluster.stores[2].start)
+    assert not data_files(cluster.stores[2])
+    with pytest.raises(psycopg.errors.DataCorrupted, match="copies of .* differ"):
+        cluster.query(READ)
+    for file in copies[damaged]:
+        file.unlink()
+    assert cluster.query(READ) == sorted(ROWS * 3)
 
 
 def test_copies_with_late_checksums_that_have_been_compared_are_served_alone(start_cluster):

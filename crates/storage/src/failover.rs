@@ -72,6 +72,8 @@ impl Storage {
                 }
                 Err(error) if error.kind == Corrupt => {
                     faulty.push(position);
+                    // That two copies differ says more than that a third is missing.
+                    failure.take_if(|first| first.kind == Corrupt && error.hint.is_some());
                     failure.get_or_insert(error);
                 }
                 // An object is not called damaged while a store that may have it whole is away.

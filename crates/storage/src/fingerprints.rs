@@ -59,7 +59,7 @@ impl Storage {
     }
 
     /// Reads the copy at `position`. If its checksums are late, it fails with `Corrupt` if the twin differs, and with
-    /// `StoreUnavailable` if the twin's store is away.
+    /// `StoreUnavailable` if a store that may have the twin is away.
     pub(crate) async fn read_unless_contradicted<'a, T>(
         &self,
         position: usize,
@@ -68,49 +68,65 @@ impl Storage {
     ) -> Result<Option<T>> {
         let (found, own) = join(read(position), self.fingerprint_in(position, path)).await;
         let (Some(found), own) = (found?, own?) else { return Ok(None) };
-        // An excluded store counts, since it may hold the only sound copy.
-        let mut places = self.places_of(path).into_iter();
-        let Some(twin) = places.find(|&other| other != position && self.relies_on_store(other, path)) else {
-            return Ok(Some(found));
-        };
-        let twin_is_away = || self.shards[twin].until_away(Direction::Read);
         match own {
-            Some(own) if own.is_late => tokio::select! {
-                biased;
-                () = twin_is_away() => Err(uncompared(path)),
-                compared = self.compare(path, position, twin, &own) => compared.map(|()| Some(found)),
-            },
-            Some(_) => Ok(Some(found)),
+            Some(own) if own.is_late => self.compare(path, position, &own).await?,
+            Some(_) => {}
             // This store can take no checksums of the file, so a copy that has them is better.
             None => {
-                let checked = async {
-                    self.fingerprint_in(twin, path).await.ok()??;
-                    read(twin).await.ok()?
-                };
-                tokio::select! {
-                    biased;
-                    () = twin_is_away() => Ok(Some(found)),
-                    checked = checked => Ok(checked.or(Some(found))),
+                for twin in self.places_of_twin(position, path) {
+                    let checked = async {
+                        self.fingerprint_in(twin, path).await.ok()??;
+                        read(twin).await.ok()?
+                    };
+                    if let Some(checked) = self.unless_away(twin, checked).await.flatten() {
+                        return Ok(Some(checked));
+                    }
                 }
             }
         }
+        Ok(Some(found))
     }
 
-    /// Compares the late checksums of the copy at `position` with those of its `twin`, if that store has any.
-    async fn compare(&self, path: &str, position: usize, twin: usize, own: &Fingerprint) -> Result<()> {
-        let Some(theirs) = self.fingerprint_in(twin, path).await.map_err(|_| uncompared(path))? else {
-            return Ok(());
-        };
-        if *own != theirs {
-            let error = ErrorKind::Corrupt.with(format!("the two copies of {path} differ"));
-            return Err(error.with_hint("Delete the damaged one from its store's folder."));
-        }
-        for bulk in [position, twin].into_iter().filter_map(|holder| self.shards[holder].bulk.as_ref()) {
-            // A store that cannot record it, as on a full disk, has its copy compared at the next read too.
-            bulk.confirm(path, &own.hash).await.ok();
-        }
-        Ok(())
+    /// The twin moves to a spare place while a store is excluded. That store counts too, since it may hold the only sound copy.
+    fn places_of_twin(&self, position: usize, path: &str) -> Vec<usize> {
+        let mut places = self.places_of(path);
+        places.retain(|&other| other != position && self.relies_on_store(other, path));
+        places
     }
+
+    async fn unless_away<T>(&self, position: usize, request: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            () = self.shards[position].until_away(Direction::Read) => None,
+            answer = request => Some(answer),
+        }
+    }
+
+    /// Succeeds if another copy agrees with the late checksums of that at `position`, or if no store has another.
+    async fn compare(&self, path: &str, position: usize, own: &Fingerprint) -> Result<()> {
+        let mut outcome = Ok(());
+        for twin in self.places_of_twin(position, path) {
+            match self.unless_away(twin, self.fingerprint_in(twin, path)).await {
+                Some(Ok(Some(theirs))) if theirs == *own => {
+                    for bulk in [position, twin].into_iter().filter_map(|at| self.shards[at].bulk.as_ref()) {
+                        // A store that cannot record it, as on a full disk, has its copy compared at the next read too.
+                        self.unless_away(twin, bulk.confirm(path, &own.hash)).await;
+                    }
+                    return Ok(());
+                }
+                Some(Ok(Some(_))) => outcome = Err(contradicted(path)),
+                Some(Ok(None)) => {}
+                Some(Err(_)) | None => outcome = outcome.and(Err(uncompared(path))),
+            }
+        }
+        outcome
+    }
+}
+
+fn contradicted(path: &str) -> Error {
+    ErrorKind::Corrupt
+        .with(format!("the two copies of {path} differ"))
+        .with_hint("Delete the damaged one from its store's folder.")
 }
 
 fn uncompared(path: &str) -> Error {

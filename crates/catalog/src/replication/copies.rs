@@ -9,7 +9,9 @@ use crossdock_storage::{HISTORY_FOLDER, Storage, TABLES_FOLDER, may_be_reused};
 use futures::future::{join_all, try_join_all};
 use tokio::time::sleep;
 
-use crate::replication::soundness::{Examined, Soundness, is_unsound, unless_unsound, were_written_alike};
+use crate::replication::soundness::{
+    Examined, Soundness, copies_differ, is_unsound, unless_unsound, were_written_alike,
+};
 
 /// The folders whose files have two copies.
 pub(crate) const COPIED_FOLDERS: &[&str] = &[TABLES_FOLDER, HISTORY_FOLDER];
@@ -37,6 +39,8 @@ pub(crate) struct MissingCopy<'a> {
     pub bytes: u64,
     /// Whether the store at `to` may hold an earlier file of this name, which must go even if it is whole.
     pub may_be_outdated: bool,
+    /// For another tool's file, the other holder, if that has it too and is as fresh as the store at `from`.
+    pub twin: Option<usize>,
 }
 
 /// A copy that was cut short is left out, as if it were missing. So is all that an excluded store holds.
@@ -91,6 +95,20 @@ impl MissingCopy<'_> {
         let last_byte = store.get_range(self.path, self.bytes.saturating_sub(1)..self.bytes).await;
         Ok(unless_unsound(last_byte)?.is_none())
     }
+
+    /// The new copy's checksums will not be late, so damage that late ones hide must not be copied.
+    async fn best_source(&self, storage: &Storage) -> Result<usize> {
+        let Some(twin) = self.twin else { return Ok(self.from) };
+        if !storage.store(self.from).fingerprint(self.path).await?.is_some_and(|own| own.is_late) {
+            return Ok(self.from);
+        }
+        let source = Examined::read(storage, self.from, self.path).await?;
+        match Examined::read(storage, twin, self.path).await? {
+            other if other.overrules(&source) => Ok(twin),
+            other if source.is_contradicted_by(&other) => Err(copies_differ(self.path)),
+            _ => Ok(self.from),
+        }
+    }
 }
 
 /// A store that is behind may hold an earlier file under a reusable name, so the source is the freshest store that has it.
@@ -122,6 +140,10 @@ pub(crate) fn missing_copies<'a>(
             // Our own files never change, so one of the two is damaged. `copy` finds out which.
             Some(&held_bytes) => held_bytes < bytes,
         };
+        let is_twin = |&other: &usize| {
+            other != from && freshness(other) == freshness(from) && listings[other].contains_key(path)
+        };
+        let twin = storage.holders_of(path).find(is_twin).filter(|_| may_be_reused(path));
         let targets = storage.holders_of(path).filter(is_needed_by);
         copies.extend(targets.map(|to| MissingCopy {
             from,
@@ -129,6 +151,7 @@ pub(crate) fn missing_copies<'a>(
             path,
             bytes,
             may_be_outdated: may_be_reused(path) && freshness(to) < freshness(from),
+            twin,
         }));
     }
     copies
@@ -198,7 +221,7 @@ async fn copy(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> {
 }
 
 async fn try_to_copy(storage: &Storage, missing: &MissingCopy<'_>) -> Result<()> {
-    let &MissingCopy { from, to, path, .. } = missing;
+    let (from, to, path) = (missing.best_source(storage).await?, missing.to, missing.path);
     if storage.store(to).find(path).await?.is_some() {
         let source = Examined::read(storage, from, path).await?;
         let held = Examined::read(storage, to, path).await?;

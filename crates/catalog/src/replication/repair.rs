@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Shared;
 use crate::garbage::sweep::TICK;
-use crate::replication::soundness::{Examined, Soundness};
+use crate::replication::soundness::{Examined, Soundness, copies_differ};
 
 /// A file that cannot be repaired is reported by every read, and a repair reads all of it.
 const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_secs(60);
@@ -52,6 +52,10 @@ async fn repair(shared: &Shared, storage: &Storage, path: &str) -> Result<()> {
         let stand_in = Examined::read(storage, third, path).await?;
         if copies.iter().any(|copy| copy.is_same_file(&stand_in)) {
             copies.push(stand_in);
+        } else if copies.iter().any(|copy| copy.soundness == Soundness::Missing)
+            && copies.iter().any(|copy| copy.is_contradicted_by(&stand_in))
+        {
+            return Err(copies_differ(path));
         }
     }
     // A read may have met the damage just before an earlier repair.

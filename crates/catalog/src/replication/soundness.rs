@@ -99,6 +99,15 @@ impl<'a> Examined<'a> {
             && fingerprints.is_some_and(|(own, theirs)| !own.is_late && theirs.is_late && own != theirs)
     }
 
+    /// Whether this copy has only late checksums, and `other` differs from it as by damage to either.
+    pub fn is_contradicted_by(&self, other: &Self) -> bool {
+        let fingerprints = self.fingerprint.as_ref().zip(other.fingerprint.as_ref());
+        self.soundness == Soundness::Served
+            && other.soundness == Soundness::Served
+            && self.bytes == other.bytes
+            && fingerprints.is_some_and(|(own, theirs)| own.is_late && own != theirs)
+    }
+
     async fn ends_better_than(&self, other: &Self) -> Result<bool> {
         Ok(Box::pin(self.ends_properly()).await? == Some(true)
             && Box::pin(other.ends_properly()).await? == Some(false))
@@ -119,6 +128,11 @@ impl<'a> Examined<'a> {
             _ => self.store.send_to(self.path, self.bytes, output).await,
         }
     }
+}
+
+/// A further copy of either would look as if it had arrived so, and would then overrule the other.
+pub(crate) fn copies_differ(path: &str) -> Error {
+    ErrorKind::Corrupt.with(format!("the two copies of {path} differ, and nothing shows which is sound"))
 }
 
 /// Whether the stores at two positions say that they were given the same bytes for `path`.

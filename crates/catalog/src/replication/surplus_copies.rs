@@ -107,7 +107,7 @@ pub(crate) async fn delete_outdated(
 
 /// Returns whether the store at `to` holds another file than the source, which may now be deleted.
 async fn release_outdated(storage: &Storage, missing: &MissingCopy<'_>) -> Result<bool> {
-    let &MissingCopy { from, to, path, bytes, may_be_outdated } = missing;
+    let &MissingCopy { from, to, path, bytes, may_be_outdated, .. } = missing;
     if !may_be_outdated {
         return Ok(false);
     }
