@@ -61,7 +61,7 @@ def test_a_table_that_cannot_be_set_aside_is_neither_dropped_nor_renamed(lake, a
     lake.make([1])
     lake.list_endpoints(None)
     lake.catalog.always(lambda request: is_rename(request) and not is_last_step(request), lambda _: answer)
-    assert_is_refused(lake, *EVERY_FORM)
+    assert_is_refused(lake, *EVERY_FORM, f"BEGIN; TABLE lake.sales.t; {DROP}; COMMIT")
 
 
 @pytest.mark.parametrize("status", [400, 403, 500])

@@ -69,6 +69,15 @@ def test_a_folder_whose_parent_cannot_be_listed_needs_the_word_of_the_query_or_o
         read("", ", plain_folder => false")
 
 
+def test_a_partition_is_refused_if_only_its_parent_can_be_listed(place):  # noqa: F811
+    place.put("orders/day=1/hour=2/a.parquet", parquet_of(n=[1]))
+    allow_only(place, "orders/day")
+    query = f"SELECT n FROM read_parquet('{place.url}/orders/day=1/hour=2'{{}})"
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="/orders may not be listed"):
+        place.cluster.query(query.format(""))
+    assert place.cluster.query(query.format(", plain_folder => true")) == [(1,)]
+
+
 @pytest.mark.parametrize("sign", ["deletion vector", "mapped column", "Iceberg's name", "log"])
 def test_a_folder_whose_parent_can_be_listed_is_read_until_something_shows_a_table(place, sign):  # noqa: F811
     key = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"

@@ -73,6 +73,20 @@ def test_maintenance_waits_for_a_transaction_that_it_would_fail(start_cluster, f
     assert cluster.query("SELECT * FROM t ORDER BY id") == [(id,) for id in range(1, 90)]
 
 
+def test_maintenance_is_no_write_to_a_transaction_that_puts_a_version_back(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT 0 AS id")
+    with cluster.connect() as obstacle, cluster.connect() as connection:
+        obstacle.execute("BEGIN; DELETE FROM t WHERE id = 0")
+        trickle(cluster, "t", range(1, 90))
+        wait_until(lambda: status(cluster, "t")["state"] == "waiting", "maintenance to give way")
+        connection.execute("BEGIN")
+        obstacle.execute("ROLLBACK")
+        wait_until(lambda: latest(cluster, "t") == ("replace", 90, 1), "a compaction")
+        connection.execute("INSERT OVERWRITE t SELECT * FROM t FOR VERSION AS OF 1; COMMIT")
+    assert cluster.query("TABLE t") == [(0,)]
+
+
 def test_transactions_that_always_overlap_neither_starve_maintenance_nor_fail(start_cluster):
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE t (id int) WITH (maintenance = 'off')")

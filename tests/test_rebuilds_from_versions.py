@@ -109,6 +109,28 @@ def test_a_block_that_has_changed_an_attached_table_cannot_read_its_versions(tab
     assert table.numbers() == [1, 2]
 
 
+@attached
+def test_a_refused_read_of_a_version_undoes_no_deletion(table):
+    table.cluster.query("INSERT INTO lake.sales.t VALUES (3)")
+    with transaction_before(table, "INSERT INTO {t} VALUES (2)") as run:
+        run("DELETE FROM {t} WHERE n = 1; DELETE FROM {t} WHERE n = 2; SAVEPOINT s")
+        with table.refused():
+            run(COPY)
+        run("ROLLBACK TO s")
+        assert run("COMMIT").statusmessage == "COMMIT"
+    assert table.numbers() == [3]
+
+
+@attached
+def test_a_refill_that_is_refused_takes_no_write_with_it(table):
+    with transaction_before(table, "INSERT INTO {t} VALUES (2)") as run:
+        run("TRUNCATE {t}")
+        table.cluster.query("INSERT INTO lake.sales.t VALUES (3)")
+        with table.refused():
+            run(REFILL)
+    assert table.numbers() == [1, 2, 3]
+
+
 @at_home
 def test_a_write_between_the_read_and_the_change_is_kept(table):
     with transaction_before(table, "SELECT 1") as run:
