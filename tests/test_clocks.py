@@ -314,7 +314,7 @@ def test_another_tool_can_write_after_a_coordinator_whose_clock_was_ahead(start_
     cluster.query(f"CREATE CATALOG lake '{cluster.http_url}/iceberg' WITH (user = 'admin', password = '{cluster.password}')")
     with pytest.raises(psycopg.errors.UndefinedObject):
         cluster.query("SELECT sum(n) FROM lake.public.t FOR TIMESTAMP AS OF now()")
-    with cluster.connect() as reader, pytest.raises(psycopg.errors.SerializationFailure):
+    with cluster.connect() as reader, pytest.raises(psycopg.errors.FeatureNotSupported, match="first query"):
         reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t")
         cluster.query("INSERT INTO t VALUES (5)")
         reader.execute("SELECT sum(n) FROM lake.public.t")

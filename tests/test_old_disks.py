@@ -50,11 +50,14 @@ def wait_until_it_waits_for(coordinator, workers):
     wait_until(lambda: words in this_life_of(coordinator), "the coordinator to say whom it waits for")
 
 
-def prepare_a_jump(coordinator, tmp_path):
-    """Returns a function that moves every clock of the coordinator's next life by two minutes, and sees that it still waits."""
-    marker = tmp_path / "asleep"
+def prepare_a_jump(cluster, tmp_path):
+    """Returns a function that moves every clock of the coordinator's next life by two minutes, and sees that it still waits.
+    The stores' clocks move with it, or it would wait for them to agree, and not for its witness."""
+    coordinator, marker = cluster.coordinator, tmp_path / "asleep"
     marker.write_bytes(bytes(121_000))
-    coordinator.environment |= preloading(tmp_path, STOPPED_CLOCKS) | {"MILLISECONDS_ASLEEP": str(marker)}
+    stopped_clocks = preloading(tmp_path, STOPPED_CLOCKS) | {"MILLISECONDS_ASLEEP": str(marker)}
+    for node in coordinator, *cluster.stores:
+        node.environment = node.environment | stopped_clocks
 
     def jump():
         reminders = coordinator.log().count("run: crossdock")
@@ -178,7 +181,7 @@ def test_old_snapshots_are_not_served_however_late_the_last_worker_is(start_clus
     wait_until_it_knows(witness, cluster)
     for node in cluster.nodes:
         node.kill()
-    jump = prepare_a_jump(cluster.coordinator, tmp_path)
+    jump = prepare_a_jump(cluster, tmp_path)
     for node, backup in zip(put_back, backups):
         put_in(node, backup).start()
     wait_until_it_waits_for(cluster.coordinator, [witness])
@@ -373,7 +376,7 @@ def test_a_backup_of_every_node_is_not_served_though_all_its_workers_are_heard(s
     wait_until_it_knows(witness, cluster)
     for node in cluster.nodes:
         node.kill()
-    jump = prepare_a_jump(cluster.coordinator, tmp_path)
+    jump = prepare_a_jump(cluster, tmp_path)
     for node, backup in backups.items():
         node.swap_disk(backup).start()
     wait_until(lambda: re.search("every folder is a copy.*crossdock recover", this_life_of(cluster.coordinator)), "the first to be heard")
@@ -558,7 +561,7 @@ def test_emptied_stores_are_not_served_however_late_the_only_witness_is(start_cl
     *emptied, witness = cluster.nodes
     for node in cluster.nodes:
         node.kill()
-    jump = prepare_a_jump(cluster.coordinator, tmp_path)
+    jump = prepare_a_jump(cluster, tmp_path)
     for node in emptied:
         node.dir.rename(tmp_path / node.name)
         node.log_path.unlink()
