@@ -10,7 +10,6 @@ import pytest
 from harness import Reading, Running, require, wait_until
 from harness.exchange import (ANSWER, EXPORT, JOIN, ROWS, SMALL_TASKS, committed_spool_files, lose_the_spool_and_the_copies,
                               numbers_and_error, paused_reader, tasks)
-from harness.forgery import forge
 from lake.files import catalog_of
 
 # With no other machine to hold a second copy, every output goes to the spool at once.
@@ -144,17 +143,18 @@ def test_a_result_waits_for_a_store_that_is_gone_only_once(start_cluster):
 
 
 def test_a_result_whose_new_rows_contradict_those_sent_waits_for_its_store(start_cluster):
-    """The table's file has no checksums, and is changed behind the cluster's back, so a second run gives other rows."""
+    """The table's file is swapped for another, checksums and all, behind the cluster's back. So a second run gives other rows."""
     cluster = start_cluster(workers=1, cores=1, stores=2, worker_options=["--cache-limit", "0"])
     cluster.query("CREATE TABLE t (word text)")
     table = catalog_of(cluster).load_table("public.t")
-    with table.io.new_output(f"{table.location()}/data/word.parquet").create() as file:
-        pyarrow.parquet.write_table(pyarrow.table({"word": ["before"]}), file, compression="none", write_statistics=False)
+    for name, word in ("word", "before"), ("forged", "behind"):
+        with table.io.new_output(f"{table.location()}/data/{name}.parquet").create() as file:
+            pyarrow.parquet.write_table(pyarrow.table({"word": [word]}), file, compression="none", write_statistics=False)
     table.add_files([f"{table.location()}/data/word.parquet"])
     sql = f"SELECT n, md5(word || n) FROM generate_series(1, {ROWS}) s(n), t"
     client = paused_reader(cluster, sql, {"crossdock.task_bytes": 1 << 40})
     [path] = cluster.stores[0].dir.glob("objects/tables/*/data/word.parquet")
-    forge(path, path.read_bytes().replace(b"before", b"behind"))
+    path.with_name("forged.parquet").replace(path)
     store = cluster.stores[1]
     assert any(file.is_relative_to(store.dir) for file in cluster.spool_files())
     store.kill()

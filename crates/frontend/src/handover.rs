@@ -138,6 +138,10 @@ impl Handover {
             self.flight.forward_to(flight),
             self.http.forward_to(http)
         );
+        // The health check is last, so whoever sees it fail finds every port lingering.
+        for gate in [&self.postgres, &self.flight, &self.http] {
+            gate.lingering.cancel();
+        }
         let close_http = async {
             // The console cancels any protocol's queries.
             self.postgres.closed.cancelled().await;
@@ -322,7 +326,6 @@ impl Gate {
         self.successor.set(successor.clone()).ok();
         timeout(SUCCESSOR_TIMEOUT, connect(&successor)).await.ok();
         sleep(LAST_CALL).await;
-        self.lingering.cancel();
     }
 
     /// A login that is waiting when the last session ends may become one, and then others may follow it. This is
