@@ -85,7 +85,7 @@ class WorkerFaults(Faults):
             if not since or time.time() <= max(began, since) + OVERLAP_S:
                 return False
             # A successor that is slow for any other reason gets no help.
-            return "may not know that it has been replaced" in self.testbed.coordinator.log().rpartition("starting role")[2]
+            return "may not know that it has been replaced" in self.testbed.successor.log().rpartition("starting role")[2]
 
         wait_until(lambda: self.has_every_client_finished(began) or blocks_a_successor(), "every statement in flight to end", PATIENCE_S)
         if not self.has_every_client_finished(began):
@@ -165,8 +165,9 @@ class CoreFaults(Faults):
         self.client.recorder.note("succeeded")
 
     @contextmanager
-    def needing_most_workers(self):
+    def needing_most_workers(self, successor):
         """Tells the workers' lane that this one waits for a write which may need them, as while a predecessor is paused."""
+        self.testbed.successor = successor
         self.testbed.successor_waits_since = time.time()
         try:
             yield
@@ -269,7 +270,7 @@ class CoreFaults(Faults):
 
     def wait_for_a_write(self, what):
         """A commit that adds files needs every store to be up to date. Stores that have all restarted may need every worker."""
-        with self.needing_most_workers():
+        with self.needing_most_workers(self.testbed.coordinator):
             wait_until(lambda: self.client.send(self.append()).complete, what, PATIENCE_S)
 
     def hide_the_only_disk(self, store, coordinator):
@@ -318,7 +319,7 @@ class CoreFaults(Faults):
                 testbed.appoint(successor.start())
                 self.wait_for(successor)
                 # It is the soonest that a successor can acknowledge anything.
-                with self.needing_most_workers() if state == "paused" else nullcontext():
+                with self.needing_most_workers(successor) if state == "paused" else nullcontext():
                     self.client.send(empty_table(next(self.client.numbers)), host=successor.host)
                 statements = [Statement("listing", LISTING), Statement("ledger", LEDGER), self.append()]
                 for connection, statement in zip(loyal, statements):

@@ -52,7 +52,7 @@ class Successions(CoreFaults):
         with self.noted("pause", [serving]), self.noted("replace", [serving]):
             serving.pause()
             self.wait_for(standby)
-            with self.needing_most_workers():
+            with self.needing_most_workers(standby):
                 self.client.send(self.append(), host=standby.host)
             serving.resume()
             wait_until(lambda: is_standing_by(serving), "the old coordinator to step down", PATIENCE_S)
@@ -77,7 +77,7 @@ class Successions(CoreFaults):
             serving.pause()
             self.wait_for(standby)
             cancel = Statement("append", texts[cancelled], "job", Manner("CANCEL JOB", 0), {"write": cancelled, "size": 1})
-            with self.needing_most_workers():
+            with self.needing_most_workers(standby):
                 self.client.send(cancel, cancelled)
             serving.resume()
             self.client.send(Statement("append", texts[revoked], "wait", facts={"write": revoked, "size": 1, "must_fail": "42501"}), revoked)

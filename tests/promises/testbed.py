@@ -37,7 +37,7 @@ class Testbed:
         self._environment = base_environment() | {"CROSSDOCK_SECRET": secrets.token_hex(24), "CROSSDOCK_PASSWORD": self.password}
         self._environment["CROSSDOCK_PLAIN_PASSWORDS"] = "true"  # The nodes share a private network, without TLS.
         self.exports, self.has_standby = folder.with_name("exports"), has_standby
-        self.successor_waits_since = None
+        self.successor, self.successor_waits_since = None, None
         folder.mkdir(parents=True)
         self.exports.mkdir()
         shell("""mount -t tmpfs run /run; touch /run/hosts; mount --bind /run/hosts /etc/hosts; ip link set lo up
