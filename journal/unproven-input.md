@@ -16,7 +16,7 @@ Now such a folder needs `plain_folder`, from the query or from its location. The
 | Look only at the parent | `t/y=1/m=2` under keys for `t/y=1` would be read, though it was refused before. So a way down through partitions, or to Iceberg's file names, still counts from any height |
 
 A filter on partitions lists only some of them. The parent is still that of the folder which the query names, so that a filter does not decide the refusal.
-The cost falls on keys for one folder (r14). Its test now reads `read_parquet('.../raw', plain_folder => true)` in place of `'.../raw'`.
+The cost falls on keys for one folder (r14). Its test now reads `read_parquet(URL, plain_folder => true)` in place of `'URL'`, for both `.../raw` and `.../raw/`.
 
 The search for a log drops the location's exceptions. Otherwise every local location inside one for administrators would count as having a parent that cannot be listed.
 
