@@ -20,7 +20,9 @@ use crossdock_protocol::{
     TaskId, WinnerSet, WorkerId,
 };
 use crossdock_resources::EssentialMutex;
-use crossdock_scheduler::{AttemptState, Capacity, Command, Event, Failure, Output, Scheduler, StageSpec};
+use crossdock_scheduler::{
+    AttemptState, Capacity, Command, Event, Failure, Output, Scheduler, StageSpec, Team,
+};
 use crossdock_storage::Storage;
 use tokio::sync::watch;
 
@@ -176,10 +178,10 @@ impl Control {
         state.held_bytes += run.held_bytes();
         let query = record.run_id();
         state.runs.insert(query, run);
-        let floor = record.floor();
-        let (user, percent) = floor.map_or((record.user_id, 0), |Floor { group, percent }| (group, percent));
-        self.apply(state, Event::FloorSet { user, percent }, None);
-        self.apply(state, Event::QueryStarted { query, user }, None);
+        let user = record.user_id;
+        let with_floor = |Floor { group, percent }| Team { id: group, weight: 1, floor_percent: percent };
+        let team = record.floor().map_or(Team::of_one(user), with_floor);
+        self.apply(state, Event::QueryStarted { query, user, team }, None);
         if query != record.id {
             self.orphans.remove(query);
             state.checkpointed.insert(query);

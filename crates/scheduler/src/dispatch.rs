@@ -27,7 +27,7 @@ impl Scheduler {
                 let Some(id) = self.turns[lane as usize].next(lane) else { break };
                 let Some(task) = self.take_work(id, lane) else {
                     let query = &self.queries[&id];
-                    self.turns[lane as usize].update(query.user, id, None, query.running);
+                    self.turns[lane as usize].update(query.team.id, id, None, query.running);
                     passed_over.push(id);
                     continue;
                 };
@@ -186,7 +186,7 @@ impl Scheduler {
         self.last_staffed = self.now;
         self.last_answered = self.now;
         self.last_start[grant.lane as usize] = self.now;
-        self.turns[query.lane as usize].charge(query.user, id.stage.query, prepaid);
+        self.turns[query.lane as usize].charge(query.team.id, id.stage.query, prepaid);
         let lane = query.lane;
         let priority = self.pool.change(worker, |worker| {
             assert!(worker.has_room(grant), "{attempt} does not fit on {}", worker.spec.id);

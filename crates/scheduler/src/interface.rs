@@ -51,15 +51,10 @@ pub enum Event {
         /// The winners that the worker could not get whole. It has copied all the others.
         outcome: Result<WinnerSet, Error>,
     },
-    /// From now on, whenever the user has tasks to start, this many in a hundred running attempts are owed to them.
-    /// Zero removes the floor.
-    FloorSet {
-        user: UserId,
-        percent: u32,
-    },
     QueryStarted {
         query: QueryId,
         user: UserId,
+        team: Team,
     },
     /// Its inputs have been complete, and have not been released.
     StageAdded(StageSpec),
@@ -92,6 +87,23 @@ pub enum Event {
     },
     /// It succeeded, failed or was cancelled.
     QueryEnded(QueryId),
+}
+
+/// Those who share one part of the cluster. A team's latest query sets its weight and its floor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Team {
+    /// A role's or a user's.
+    pub id: UserId,
+    /// Teams that have tasks to start share the cluster in proportion to this. It is at least 1.
+    pub weight: u32,
+    /// Whenever the team has tasks to start, it is owed this much of what is in use.
+    pub floor_percent: u32,
+}
+
+impl Team {
+    pub fn of_one(user: UserId) -> Self {
+        Self { id: user, weight: 1, floor_percent: 0 }
+    }
 }
 
 /// What a worker says of itself.

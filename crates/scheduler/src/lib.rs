@@ -75,8 +75,8 @@ use fairness::{Lane, Turns};
 use hangs::Hangs;
 use homes::Homes;
 pub use interface::{
-    AttemptCause, AttemptState, Capacity, Command, Event, Failure, Health, Output, StageSpec, WorkerLoad,
-    WorkerSpec, WorkerState,
+    AttemptCause, AttemptState, Capacity, Command, Event, Failure, Health, Output, StageSpec, Team,
+    WorkerLoad, WorkerSpec, WorkerState,
 };
 use locality::Locality;
 pub use log_cursors::{CatchUp, LogCursors};
@@ -189,9 +189,6 @@ impl Scheduler {
             }
             Event::Copied { worker, id, outcome } => self.finish_order(worker, id, outcome),
             Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
-            Event::FloorSet { user, percent } => {
-                self.turns.iter_mut().for_each(|turns| turns.set_floor(user, percent));
-            }
             Event::Flushing { worker, attempt } => self.take_back_grant(worker, attempt),
             Event::Stalled { worker, attempt } => self.note_stall(worker, attempt),
             Event::RowsSent(query) => {
@@ -207,8 +204,9 @@ impl Scheduler {
                 self.reject_output(task, error);
                 self.review(task.stage.query);
             }
-            Event::QueryStarted { query, user } => {
-                self.queries.entry(query).or_insert_with(|| Query::new(user, now));
+            Event::QueryStarted { query, user, team } => {
+                self.turns.iter_mut().for_each(|turns| turns.set_floor(team.id, team.floor_percent));
+                self.queries.entry(query).or_insert_with(|| Query::new(user, team, now));
             }
             Event::QueryContinued { query, epoch } => self.continue_in(query, epoch),
             Event::StagesAdopted(stages) => self.adopt(stages),
@@ -365,7 +363,7 @@ impl Scheduler {
     fn end_query(&mut self, id: QueryId) {
         let Some(query) = self.live_query(id) else { return };
         query.ended = true;
-        let (user, stages) = (query.user, std::mem::take(&mut query.stages));
+        let (user, stages) = (query.team.id, std::mem::take(&mut query.stages));
         self.turns.iter_mut().for_each(|turns| turns.remove(user, id));
         for stage in stages.into_values() {
             stage.unsettled.into_values().for_each(|task| self.stop_attempts(task));
@@ -401,7 +399,7 @@ impl Scheduler {
         let (user, after) = (query.user, query.standing);
         let waiting = after != Standing::Waiting && query.has_work();
         let cost = waiting.then(|| query.cpu_in_sight());
-        self.turns[query.lane as usize].update(user, id, cost, query.running);
+        self.turns[query.lane as usize].update(query.team.id, id, cost, query.running);
         match (before, after) {
             (Standing::Small | Standing::Parked, Standing::Waiting) => {
                 self.admission.join(id, user);
@@ -418,7 +416,7 @@ impl Scheduler {
     fn make_bulk(&mut self, id: QueryId) {
         if let Some(query) = self.queries.get_mut(&id).filter(|query| query.lane == Lane::Express) {
             query.lane = Lane::Bulk;
-            self.turns[Lane::Express as usize].remove(query.user, id);
+            self.turns[Lane::Express as usize].remove(query.team.id, id);
             self.requeue(id);
         }
     }

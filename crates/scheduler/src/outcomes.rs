@@ -160,7 +160,11 @@ impl Scheduler {
         let query = self.queries.get_mut(&id.query()).expect("a query outlasts its attempts");
         query.running -= 1;
         query.cpu += cpu;
-        self.turns[query.lane as usize].charge(query.user, id.query(), cpu.saturating_sub(attempt.prepaid));
+        self.turns[query.lane as usize].charge(
+            query.team.id,
+            id.query(),
+            cpu.saturating_sub(attempt.prepaid),
+        );
         if let Some(task) = query.task(id.task) {
             task.running.retain(|&(running, _)| running != id);
             if attempt.preempted {

@@ -218,7 +218,7 @@ impl Scheduler {
         let mut all: BTreeSet<_> = hosts.iter().flat_map(|host| candidates_on(host)).collect();
         all.retain(|victim| task.is_large() || victim.attempt.query() != id.stage.query);
         let mut own = all.clone();
-        own.retain(|victim| self.queries[&victim.attempt.query()].user == query.user);
+        own.retain(|victim| self.queries[&victim.attempt.query()].team.id == query.team.id);
         let mut exposed = if has_room(&own) { own } else { all };
         let younger = exposed.iter().skip(exposed.len() / 2).copied().collect();
         if exposed.len() > 1 && has_room(&younger) {

@@ -66,7 +66,7 @@ impl Scheduler {
             if !self.is_useful(attempt) {
                 continue;
             }
-            let user = self.queries[&id].user;
+            let user = self.queries[&id].team.id;
             self.turns[Lane::Bulk as usize].charge(user, id, BILLING_PERIOD);
         }
     }
@@ -88,7 +88,7 @@ impl Scheduler {
             self.last_preemption[lane as usize] = self.now;
             let victims = self.victims_for(starved, lane, standstill);
             if !victims.is_empty() {
-                self.turns[lane as usize].put_first(self.queries[&starved].user);
+                self.turns[lane as usize].put_first(self.queries[&starved].team.id);
             }
             victims.into_iter().for_each(|victim| self.stop_victim(victim));
         }
@@ -101,7 +101,7 @@ impl Scheduler {
         }
         let parties = self.parties();
         waiting.into_iter().min_by_key(|id| {
-            let party = &parties[&self.queries[id].user];
+            let party = &parties[&self.queries[id].team.id];
             (party.attempts.len() >= party.floor, party.attempts.len(), *id)
         })
     }
@@ -124,7 +124,7 @@ impl Scheduler {
     fn unfair_attempts(&self, starved: QueryId, least_age: Duration) -> Vec<Victim> {
         let query = &self.queries[&starved];
         let mut users = self.parties();
-        let own = users.remove(&query.user).expect("the query is known");
+        let own = users.remove(&query.team.id).expect("the query is known");
         let mut siblings = BTreeMap::<QueryId, Party>::new();
         for victim in &own.attempts {
             siblings.entry(victim.attempt.query()).or_default().attempts.push(*victim);
@@ -178,9 +178,9 @@ impl Scheduler {
             let percent = self.turns[Lane::Bulk as usize].floor(user) as usize;
             (user, Party { attempts: Vec::new(), floor: (all.len() * percent).div_ceil(100) })
         };
-        let mut parties: BTreeMap<_, _> = self.queries.values().map(|query| party(query.user)).collect();
+        let mut parties: BTreeMap<_, _> = self.queries.values().map(|query| party(query.team.id)).collect();
         for victim in all {
-            parties.entry(self.queries[&victim.attempt.query()].user).or_default().attempts.push(victim);
+            parties.entry(self.queries[&victim.attempt.query()].team.id).or_default().attempts.push(victim);
         }
         parties
     }

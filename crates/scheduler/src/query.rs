@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use crossdock_protocol::{TaskId, UserId, WorkerId};
 
-use crate::Near;
 use crate::admission::Standing;
 use crate::fairness::Lane;
 use crate::homes::Homes;
@@ -16,6 +15,7 @@ use crate::pool::Pool;
 use crate::stage::Stage;
 use crate::task::Task;
 use crate::worker::Worker;
+use crate::{Near, Team};
 
 /// A query that has used this much CPU, or is about to, leaves the express lane. A large cluster holds large
 /// tables, so there the limit is what all its cores do in a moment.
@@ -28,6 +28,7 @@ const MIN_LARGE_CPU: Duration = Duration::from_secs(5);
 
 pub(crate) struct Query {
     pub(crate) user: UserId,
+    pub(crate) team: Team,
     pub(crate) lane: Lane,
     pub(crate) standing: Standing,
     pub(crate) started: Instant,
@@ -69,9 +70,10 @@ pub(crate) fn heavy_cpu(cluster_cores: u32) -> Duration {
 }
 
 impl Query {
-    pub(crate) fn new(user: UserId, now: Instant) -> Self {
+    pub(crate) fn new(user: UserId, team: Team, now: Instant) -> Self {
         Self {
             user,
+            team,
             lane: Lane::Express,
             standing: Standing::Small,
             started: now,

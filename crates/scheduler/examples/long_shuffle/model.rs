@@ -13,7 +13,7 @@ use crossdock_protocol::{
 };
 use crossdock_scheduler::{
     AttemptState, CatchUp, Command, Event, Health, LogCursors, Near, Output, Scheduler, StageSpec, TICK,
-    WorkerSpec,
+    Team, WorkerSpec,
 };
 use itertools::Itertools;
 use rand::rngs::StdRng;
@@ -92,7 +92,7 @@ impl Model {
         (0..model.setup.workers).for_each(|_| model.join());
         faults.iter().for_each(|&fault| model.at(fault.first, Happening::Strike(fault)));
         model.at(TICK, Happening::Tick);
-        model.tell(Event::QueryStarted { query: QUERY, user: UserId(1) });
+        model.tell(Event::QueryStarted { query: QUERY, user: UserId(1), team: Team::of_one(UserId(1)) });
         model.add_stage(0);
         while !model.scheduler.is_idle() {
             let ((at, _), happening) = model.agenda.pop_first().expect("a tick is always due");

@@ -12,7 +12,7 @@ use crossdock_protocol::{
     AttemptId, Epoch, Fingerprint, Location, QueryId, Stray, UserId, WinnerSet, WorkerId,
 };
 use crossdock_scheduler::{
-    AdoptedStage, AttemptState, Command, Event, Health, Output, Scheduler, StageImage, StageSpec, TICK,
+    AdoptedStage, AttemptState, Command, Event, Health, Output, Scheduler, StageImage, StageSpec, TICK, Team,
     WorkerSpec,
 };
 use rand::prelude::*;
@@ -114,7 +114,10 @@ impl Coordinator {
             };
             coordinator.tell(Event::WorkerJoined(spec), world);
         }
-        coordinator.tell(Event::QueryStarted { query: QUERY, user: UserId(1) }, world);
+        coordinator.tell(
+            Event::QueryStarted { query: QUERY, user: UserId(1), team: Team::of_one(UserId(1)) },
+            world,
+        );
         coordinator
     }
 

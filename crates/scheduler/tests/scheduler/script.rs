@@ -20,7 +20,8 @@ use crossdock_protocol::{
     WinnerSet, WorkerId,
 };
 use crossdock_scheduler::{
-    AttemptCause, AttemptState, Command, Event, Failure, Near, Output, Scheduler, StageSpec, TICK, WorkerSpec,
+    AttemptCause, AttemptState, Command, Event, Failure, Near, Output, Scheduler, StageSpec, TICK, Team,
+    WorkerSpec,
 };
 use itertools::Itertools;
 
@@ -357,7 +358,9 @@ impl Player {
             ["congest", name] => return self.set_health(worker(name), Health::DownloadBound),
             ["heal", name] => return self.set_health(worker(name), Health::Well),
             ["query", name, ..] => {
-                Event::QueryStarted { query: query(name), user: UserId(number("user").unwrap_or(1) as u32) }
+                let user = UserId(number("user").unwrap_or(1) as u32);
+                let team = Team { floor_percent: number("floor").unwrap_or(0) as u32, ..Team::of_one(user) };
+                Event::QueryStarted { query: query(name), user, team }
             }
             ["stage", name, ..] => {
                 Event::StageAdded(StageSpec {
@@ -403,9 +406,6 @@ impl Player {
                 task: attempt(name).task,
                 error: ErrorKind::Corrupt.with("other rows"),
             },
-            ["floor", user, percent] => {
-                Event::FloorSet { user: UserId(user.parse().unwrap()), percent: percent.parse().unwrap() }
-            }
             ["end", name] => Event::QueryEnded(query(name)),
             ["ok" | "fail", name, ..] => {
                 let rows = number("rows").unwrap_or(1);

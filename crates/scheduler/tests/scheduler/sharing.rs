@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, UserId, WorkerId};
-use crossdock_scheduler::{Command, Event, Failure, Health, Output, Scheduler, StageSpec, TICK, WorkerSpec};
+use crossdock_scheduler::{
+    Command, Event, Failure, Health, Output, Scheduler, StageSpec, TICK, Team, WorkerSpec,
+};
 
 struct Cluster {
     scheduler: Scheduler,
@@ -17,6 +19,8 @@ struct Cluster {
     /// Of each query's latest attempt.
     priority: BTreeMap<QueryId, Priority>,
     guessed_task_ms: u64,
+    /// By user. Any other is a team of one.
+    teams: BTreeMap<u32, Team>,
     affinity: BTreeMap<QueryId, Vec<Option<u64>>>,
     /// The files that each worker has read, and how much longer a task takes that reads another.
     cached: BTreeSet<(WorkerId, u64)>,
@@ -41,6 +45,7 @@ impl Cluster {
             served: BTreeMap::new(),
             priority: BTreeMap::new(),
             guessed_task_ms: 20,
+            teams: BTreeMap::new(),
             affinity: BTreeMap::new(),
             cached: BTreeSet::new(),
             miss_time: Duration::ZERO,
@@ -108,7 +113,8 @@ impl Cluster {
         let query = QueryId { epoch: Epoch(1), number: self.task_time.len() as u64 };
         self.task_time.insert(query, Duration::from_millis(task_ms));
         self.affinity.insert(query, affinity.clone());
-        self.handle(Event::QueryStarted { query, user: UserId(user) });
+        let team = self.teams.get(&user).copied().unwrap_or(Team::of_one(UserId(user)));
+        self.handle(Event::QueryStarted { query, user: UserId(user), team });
         let id = query.stage(1);
         let spec = StageSpec {
             id,
@@ -412,7 +418,7 @@ fn warm_workers_take_over_the_scans_of_one_that_has_restarted_without_its_cache(
 fn a_floor_holds_against_many_users_and_leaves_them_the_rest() {
     let mut cluster = Cluster::new(16, 4, 1600);
     let others: Vec<_> = (10..30).map(|user| cluster.submit(user, 100_000, 500, Vec::new())).collect();
-    cluster.handle(Event::FloorSet { user: UserId(1), percent: 40 });
+    cluster.teams.insert(1, Team { floor_percent: 40, ..Team::of_one(UserId(1)) });
     let nightly = cluster.submit(1, 100_000, 500, Vec::new());
     cluster.tick_for(60_000);
     let share = cluster.share(nightly, &others);

@@ -281,7 +281,6 @@ impl Checker {
             Event::ResultUnreadable { .. } => self.count("result lost"),
             Event::ResultContradicted { .. } => self.count("result contradicted"),
             Event::Tick
-            | Event::FloorSet { .. }
             | Event::QueryContinued { .. }
             | Event::StagesAdopted(_)
             | Event::Copied { .. }

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, LEASE};
 use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, StageId, TaskId, UserId, WorkerId};
 use crossdock_scheduler::{
-    AttemptState, Command, Event, Failure, Health, Near, Output, Scheduler, TICK, WorkerSpec,
+    AttemptState, Command, Event, Failure, Health, Near, Output, Scheduler, TICK, Team, WorkerSpec,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -440,7 +440,7 @@ impl World {
             self.queries.get_mut(&id).unwrap().task_time = Duration::from_secs(1);
         }
         let user = self.add_partial_flaw(id).unwrap_or(UserId((id.number % 3) as u32));
-        self.tell(Event::QueryStarted { query: id, user });
+        self.tell(Event::QueryStarted { query: id, user, team: Team::of_one(user) });
         self.within(Duration::from_millis(5), Happening::Plan(id));
         self.after(Duration::ZERO, Happening::Read(id));
         if self.random.random_ratio(1, 4) {
