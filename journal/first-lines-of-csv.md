@@ -47,7 +47,9 @@ Of 114 respellings of two small files, none lost or gained a row through its fir
 The root lists the queries of files that an earlier build stored, and the upgrade visits each once. It removes `guess_layout`. If today's rule would refuse or change
 the reading, and all sampled files agree, it writes down `header` or `delimiter`. For undeclared columns the evidence is a recorded fact: the names that the view's author saw.
 For declared columns every file is read first, since `header => true` drops a line unseen: by a sample alone, a file without a header lost its first row.
-An external table without declared columns has no such record, so it follows today's rule.
+An external table without declared columns has no such record. At first it followed today's rule, and so gained its header `shop,0` as a row (cs1). Now the upgrade gives it
+`header => 'unrecorded'`, which fails with a hint, if a sampled file has a first line on which the two rules can differ. That is a run of labels, which 084df81f took for a header or refused,
+or a `nan` or `inf`, which it took for a value. Replaying the old rule would have spared the refusal, but needs its 221 names, and the file may have changed since.
 
 ## Times without a zone
 
@@ -61,4 +63,6 @@ A member's name counts first in such a file, as long as the name has never chang
 compared with the pairs of id and name that the table has had. A name under a strange id fails, and so do two members that have traded names. A sound file is still read after a plain rename.
 
 Files that other engines would misread are rewritten half a minute after an upgrade, even where maintenance is off. The cost is one commit that another tool's writer may have to retry.
-A file that an earlier build has rewritten with swapped members cannot be recognised.
+A file that an earlier build has rewritten with swapped members cannot be recognised (kn17). It has the table's ids and names, and so the bytes of a sound file of other values.
+The loaded file is the only evidence, and goes when its version expires. While it lasts, it shows that a swap once happened, but not in which of today's rows: rewrites mix files,
+and a user may have swapped the members back. Swapping them again, or refusing the table, would harm those who did. So such a struct must be loaded again.

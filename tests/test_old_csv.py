@@ -123,6 +123,29 @@ def test_a_first_line_keeps_the_meaning_that_a_views_columns_show(cluster, tmp_p
         assert cluster.query(f"TABLE v{number} ORDER BY 1") == rows, text
 
 
+# 084df81f took each first line for the header, but the last for a row.
+DOUBTFUL = ["shop,0\nKiel,5\nUlm,7\n", "shop,10,20,30\nKiel,5,9,2\n", ",0.5,1.5\nKiel,50,90\n", "2023,2024\n5,6\n", "nan,Ann\n3,Bob\n"]
+PLAIN = {"id,name\n1,Ann\n": 1, "1,Ann\n2,Bob\n": 2, "Ann,7,3,9\nBob,1,2,3\n": 2, "Ann,2024-01-01\nBob,2024-01-02\n": 2, WORDS: 1}
+
+
+@pytest.mark.parametrize("keys", [["csv-queries-of-084df81f"], ["csv-queries-of-084df81f", "earlier-csv-queries"]], ids=["084df81f", "a3f88f76"])
+def test_an_external_table_whose_first_line_may_have_changed_its_meaning_is_refused(cluster, tmp_path, keys):
+    for number, text in enumerate([*DOUBTFUL, *PLAIN]):
+        cluster.query(f"CREATE EXTERNAL TABLE t{number} LOCATION '{write(tmp_path / f'{number}.csv', text)}'")
+    store_without(cluster, *keys)
+    cluster.restore()
+    wait_until(lambda: "upgraded the catalog" in cluster.coordinator.log(), "the upgrade")
+    for number in range(len(DOUBTFUL)):
+        with pytest.raises(psycopg.errors.BadCopyFileFormat, match="header or a row") as refusal:
+            cluster.query(f"TABLE t{number}")
+        assert "header = true or false" in refusal.value.diag.message_hint
+    for number, (text, rows) in enumerate(PLAIN.items(), len(DOUBTFUL)):
+        assert cluster.value(f"SELECT count(*) FROM t{number}") == rows, text
+    assert cluster.query("SELECT * FROM information_schema.columns WHERE table_schema = 'public'")
+    cluster.query(cluster.query("SHOW CREATE TABLE t0")[0][-1].replace("CREATE", "CREATE OR REPLACE").replace("unrecorded", "true"))
+    assert cluster.value('SELECT sum("0") FROM t0') == 12
+
+
 def test_the_upgrade_takes_no_row_outside_the_sample_for_a_header(cluster, tmp_path):
     write(tmp_path / "mixed/001x.csv", "7,Bob\n")
     for name in "mixed", "alike":

@@ -252,6 +252,35 @@ pub(super) fn first_line_by_kinds(lines: &[Line], dialect: &CsvDialect) -> Optio
     Signs::of(lines, dialect).first_line(&lines[0])
 }
 
+/// Whether builds up to 084df81f may have read the first of `lines` otherwise than today's rule, without declared columns.
+/// They took no run of labels for a row, and they took `inf` and `nan` for values.
+pub(super) fn was_read_otherwise(lines: &[Line], dialect: &CsvDialect) -> bool {
+    let Some(first) = lines.first() else { return false };
+    match first_line_by_kinds(lines, dialect) {
+        Some(FirstLine::Row) => has_run_of_labels(lines, dialect),
+        Some(FirstLine::AssumedHeader) => first.filled().any(is_number_in_letters),
+        Some(FirstLine::Header) | None => false,
+    }
+}
+
+/// Whether the first line has sorted numbers after a corner, as `shop,0` has, or periods above other values.
+fn has_run_of_labels(lines: &[Line], dialect: &CsvDialect) -> bool {
+    let columns = (0..lines[0].record.field_count()).filter_map(|place| Column::of(lines, place, dialect));
+    let labels: Vec<_> = columns.filter(|column| column.first.kind != Kind::Word).collect();
+    let Some((first, last)) = labels.first().zip(labels.last()) else { return false };
+    let numbers: Option<Vec<f64>> = labels.iter().map(|label| label.first.text.parse().ok()).collect();
+    let are_sorted = numbers
+        .as_ref()
+        .is_some_and(|numbers| numbers.is_sorted_by(|a, b| a < b) || numbers.is_sorted_by(|a, b| a > b));
+    let is_period = |field: &Field| field.text.split(|it: char| !it.is_ascii_digit()).any(is_year);
+    let are_periods = (are_sorted || numbers.is_none())
+        && labels.iter().all(|label| is_period(&label.first))
+        && labels.iter().any(|label| !label.below.iter().all(is_period));
+    let has_corner = first.place > 0;
+    last.place - first.place < labels.len()
+        && (has_corner && are_sorted || are_periods && (has_corner || labels.len() > 1))
+}
+
 pub(super) fn doubt_about(first: &Line, dialect: &CsvDialect) -> Error {
     let undeclared =
         first.filled().find(|field| !dialect.declared.is_empty() && !is_declared(field, dialect));

@@ -10,7 +10,7 @@ use crossdock_plan::CsvDialect;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::faults::{ENCODING_HINT, Fault, Position};
-use super::header::{FirstLine, Line, doubt_about, first_line, is_value_of};
+use super::header::{FirstLine, Line, doubt_about, first_line, is_value_of, was_read_otherwise};
 use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK, Text};
 use super::quoting::{USUAL_DELIMITERS, named_delimiter};
 use super::records::{Record, RecordReader, Syntax};
@@ -112,6 +112,10 @@ impl Layout {
     pub(super) fn likeliest_syntax(bytes: &[u8], is_whole: bool, dialect: &CsvDialect) -> (Syntax, bool) {
         let (_, heads) = Head::candidates(bytes, is_whole, dialect);
         (heads[0].syntax, heads[1..].iter().any(|other| other.rivals(&heads[0], dialect)))
+    }
+
+    pub(super) fn was_read_otherwise(bytes: &[u8], is_whole: bool, dialect: &CsvDialect) -> bool {
+        was_read_otherwise(&Head::candidates(bytes, is_whole, dialect).1[0].lines, dialect)
     }
 
     fn of_table(

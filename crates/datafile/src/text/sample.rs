@@ -84,6 +84,11 @@ impl Sample {
         Layout::likeliest_syntax(&self.text, self.is_whole_file, dialect)
     }
 
+    /// Whether builds up to 084df81f may have taken a header for today's first row, or a row for today's header.
+    pub fn was_read_otherwise(&self, dialect: &CsvDialect) -> bool {
+        Layout::was_read_otherwise(&self.text, self.is_whole_file, dialect)
+    }
+
     pub fn survey(&self, format: &TextFormat) -> Result<Survey> {
         let survey =
             Rows::open(Text::new(Cursor::new(self.text.clone())), format)?.survey(self.is_whole_file)?;

@@ -15,7 +15,7 @@ use crossdock_storage::ListedFile;
 use crossdock_table_format::files::Files;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::options::{Given, format_to_read, own_name};
+use super::options::{Given, UNRECORDED_HEADER, format_to_read, own_name};
 use super::shape::{TEXTS_SAMPLED, sampled_files};
 use super::{Folder, OPTIONS, declared_fields};
 use crate::{CsvBuild, Transaction};
@@ -55,13 +55,17 @@ impl Transaction {
     }
 
     /// Gives `set` the options that keep its reading by `build`, where today's rule would refuse or change it and the
-    /// files agree. `seen` are the columns that the query's author found, if they were recorded.
+    /// files agree. `seen` are the columns that the query's author found, if they were recorded. Without them, a first
+    /// line that may have changed its meaning makes the query fail until its author has said what it is.
     pub async fn with_format_3_csv(
         &self,
         mut set: FileSet,
         build: CsvBuild,
         seen: &[String],
     ) -> Result<FileSet> {
+        if set.options.get("header").is_some_and(|header| header == UNRECORDED_HEADER) {
+            return Ok(set);
+        }
         // 084df81f gave this option to the queries of a3f88f76.
         let guessed_delimiter = set.options.remove("guess_layout").is_some() || build == CsvBuild::A3f88f76;
         let Some(CsvFiles { files, listed, sampled, mut format }) = self.csv_files(&set).await? else {
@@ -85,6 +89,12 @@ impl Transaction {
         let dialect = &dialect.clone();
         let has_header = match dialect.has_header {
             Some(_) => None,
+            None if dialect.declared.is_empty() && seen.is_empty() => {
+                if samples.iter().any(|sample| sample.was_read_otherwise(dialect)) {
+                    set.options.insert("header".to_owned(), UNRECORDED_HEADER.to_owned());
+                }
+                None
+            }
             None if dialect.declared.is_empty() => header_that_gives(seen, &samples, dialect),
             None if samples.iter().all(|sample| sample.layout(&format).is_some()) => None,
             None => header_above_declared(&files, &listed, &format).await?,

@@ -9,6 +9,9 @@ use crate::sources::connections::Options;
 /// Other engines' names for the same options.
 const SYNONYMS: &[(&str, &str)] = &[("delim", "delimiter"), ("sep", "delimiter"), ("nullstr", "null")];
 
+/// The upgrade gives `header` this value if it cannot tell how an earlier build read the first line.
+pub(super) const UNRECORDED_HEADER: &str = "unrecorded";
+
 pub(super) fn own_name(option: &str) -> &str {
     SYNONYMS.iter().find(|(synonym, _)| *synonym == option).map_or(option, |(_, name)| name)
 }
@@ -63,6 +66,13 @@ impl Given {
     }
 
     fn dialect(&self, url: &str) -> Result<CsvDialect> {
+        if self.text("header") == Some(UNRECORDED_HEADER) {
+            return Err(ErrorKind::BadFile
+                .with(format!(
+                    "the first line of {url} could be a header or a row, and an earlier version did not record which it was"
+                ))
+                .with_hint("Create the table or view again with header = true or false. SHOW CREATE gives its text."));
+        }
         let usual = usual_dialect(url);
         let skipped_lines = self.text("skip").map(str::parse).transpose();
         let given = self.text("delimiter");
