@@ -23,6 +23,8 @@ An `INSERT` reads no row, and is spared: otherwise no `executemany` could finish
 At first it did not, and its values went to a column that had given up the name since.
 
 A table that the block has created is written at once, since dbt fills, renames and comments on it beside the table that it replaces. It is known by its UUID.
+Others can write to it meanwhile, and a `DELETE` or `DROP` then destroyed their rows before `COMMIT` (bl2). So the block records the snapshots that hold only its own rows.
+Once the table has any other, all but an `INSERT` waits like a change to any table. A row that comes between that look and the commit fails the statement.
 
 A catalog may be attached twice, so names are compared by its URL and warehouse. The URL alone once made `prod.sales.t` show the draft of `dev.sales.t`.
 
@@ -48,6 +50,12 @@ root's value was simpler, but every later statement would have parsed the whole 
 `rollback_to_version` is refused after `BEGIN`. So is `expire_versions`, unless the block has changed that table: that call has always waited, and is how rows are erased.
 Letting the others wait needs the kept versions fixed at the call, and an erasure needs the opposite. In statements that are only sent together, both still run at once, with a warning,
 so scripts of several calls keep working.
+
+## Connections and files
+
+`DROP` and `CREATE OR REPLACE` of a connection lost its secret at once, and an export replaced a file (bl1). After `BEGIN` they are refused if there is something to destroy.
+Letting them wait was not built: later statements of the block would need connections of their own, and a file would be a third party to `COMMIT`.
+An export looks when it begins, and again just before it shows its file. Not every service has a conditional copy, so a file that comes between those two requests is still replaced.
 
 ## What it costs
 

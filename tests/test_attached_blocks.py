@@ -9,7 +9,7 @@ from harness import wait_until
 from harness.clients import flight, new_user
 from harness.s3 import ACCESS_KEY, SECRET_KEY
 from lake.catalogs import KEYS, Warehouse
-from lake.parties import admits_doubt, error_of, kill_coordinator
+from lake.parties import admits_doubt, conflict_after_a_commit, error_of, kill_coordinator
 from lake.proxy import is_commit, lose_the_answer
 from psycopg import errors
 from test_attached_drops import is_drop, is_rename, names
@@ -388,3 +388,66 @@ def test_views_are_dropped_and_replaced_only_by_the_commit(lake, session, change
     assert lake.our_numbers(view) == [1, 2]
     session.execute(f"BEGIN; {change.format(v=view)}; COMMIT")
     assert error_of(lake.cluster, f"TABLE {view}") if change == "DROP VIEW {v}" else lake.our_numbers(view) == [7]
+
+
+MADE = "lake.sales.made"
+DESTRUCTIONS = [f"DELETE FROM {MADE}", f"TRUNCATE {MADE}", f"UPDATE {MADE} SET n = 0", f"ALTER TABLE {MADE} DROP COLUMN n", f"DROP TABLE {MADE}"]
+
+
+def make_in_a_block(session):
+    session.execute(f"BEGIN; CREATE TABLE {MADE} AS SELECT 1::bigint AS n, 'a' AS note")
+
+
+@pytest.mark.parametrize("sql", DESTRUCTIONS)
+def test_others_rows_in_a_table_that_the_block_has_created_last_until_its_commit(lake, session, sql):
+    make_in_a_block(session)
+    lake.append([2], "sales.made")
+    session.execute(f"INSERT INTO {MADE} VALUES (3)")
+    session.execute(sql)
+    assert lake.their_numbers("sales.made") == [1, 2, 3]
+    session.execute("COMMIT")
+    assert error_of(lake.cluster, f"SELECT n FROM {MADE}") or set(lake.our_numbers(MADE)) <= {0}
+
+
+@pytest.mark.parametrize("sql", DESTRUCTIONS)
+def test_a_row_that_comes_as_a_block_changes_its_new_table_is_kept(lake, session, sql):
+    def append_first(request):
+        lake.append([2], "sales.made")
+        return request.forward()
+
+    make_in_a_block(session)
+    lake.catalog.once(lambda request: is_commit(request) or is_rename(request), append_first)
+    with conflict_after_a_commit():
+        session.execute(sql)
+    assert lake.their_numbers("sales.made") == [1, 2]
+
+
+def test_a_block_neither_drops_nor_replaces_a_connection(lake, session, tmp_path):
+    credential = "CREATE OR REPLACE CREDENTIAL keys WITH (access_key_id = 'a', secret_access_key = 'b')"
+    session.execute(f"BEGIN; DROP CREDENTIAL IF EXISTS keys; {credential}; CREATE LOCATION files '{tmp_path}'; COMMIT")
+    before = lake.cluster.query("TABLE system.connections")
+    for sql in "DROP CATALOG lake", "DROP CREDENTIAL IF EXISTS keys", "DROP LOCATION files", credential, "CREATE OR REPLACE LOCATION files '/elsewhere'":
+        with pytest.raises(errors.ActiveSqlTransaction) as refusal:
+            session.execute(f"BEGIN; {sql}")
+        assert "after COMMIT" in refusal.value.diag.message_hint
+        session.execute("ROLLBACK")
+    assert lake.cluster.query("TABLE system.connections") == before
+    session.execute("DROP CREDENTIAL keys; DROP LOCATION files")
+
+
+@pytest.mark.parametrize("rival", ["DROP TABLE {0}", "DROP TABLE {0}; CREATE TABLE {0} (n bigint)", "ALTER TABLE {0} ALTER n SET NOT NULL"])
+def test_a_block_that_only_inserts_conflicts_if_its_table_is_replaced_or_narrowed(lake, session, rival):
+    session.execute(f"BEGIN; INSERT INTO {T} VALUES (7), (NULL)")
+    lake.cluster.query(rival.format(T))
+    with pytest.raises(errors.SerializationFailure):
+        session.execute("COMMIT")
+
+
+@pytest.mark.parametrize("change", [f"DELETE FROM {T}", f"INSERT INTO {T} VALUES (3)", f"DROP TABLE {T}; CREATE TABLE {T} (n int)"])
+def test_a_change_keeps_a_block_from_its_tables_versions_only_until_it_is_undone(lake, session, change):
+    version = f"{T} FOR VERSION AS OF {lake.theirs.load_table('sales.t').current_snapshot().snapshot_id}"
+    session.execute(f"BEGIN; SAVEPOINT a; {change}; SELECT 1")
+    with pytest.raises((errors.FeatureNotSupported, errors.UndefinedTable)):
+        numbers(session, version)
+    session.execute("ROLLBACK TO a")
+    assert numbers(session, version) == [1, 2]

@@ -172,6 +172,25 @@ def test_repeatable_read_lists_a_folder_once_and_shows_its_own_exports(place):
         assert connection.execute(f"SELECT n FROM '{place.url}/events' ORDER BY n").fetchall() == [(1,), (3,)]
 
 
+@pytest.mark.parametrize("comes_late", [False, True], ids=["before", "meanwhile"])
+def test_an_export_in_a_block_replaces_no_file(place, comes_late):
+    def put_theirs_first(request):
+        place.put("report.csv", b"theirs")
+        return request.forward()
+
+    with place.cluster.connect() as connection:
+        connection.execute(f"BEGIN; COPY (SELECT 1 AS n) TO '{place.url}/new.csv'; COMMIT")
+        if comes_late:
+            place.proxy.once(lambda request: request.method in ("PUT", "POST") and "_temporary" in request.path, put_theirs_first)
+        else:
+            place.put("report.csv", b"theirs")
+        with pytest.raises(psycopg.errors.ActiveSqlTransaction, match="replaces a file"):
+            connection.execute(f"BEGIN; COPY (SELECT 2 AS n) TO '{place.url}/report.csv'")
+        connection.execute("ROLLBACK")
+    assert place.get("report.csv") == b"theirs"
+    wait_until(lambda: place.keys() == ["new.csv", "report.csv"], "the hidden file to be deleted")
+
+
 def test_a_conflict_after_an_export_does_not_invite_a_retry(place):
     place.cluster.query("CREATE TABLE outbox AS SELECT 1 AS n")
     for ending in "COMMIT", "UPDATE outbox SET n = 3; COMMIT":

@@ -12,7 +12,7 @@ use crossdock_datafile::WrittenFile;
 use crossdock_plan::{
     CsvDialect, FileFormat, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget, type_name,
 };
-use crossdock_protocol::{Access, ErrorKind, Result};
+use crossdock_protocol::{Access, Error, ErrorKind, Result};
 use crossdock_storage::{ListedFile, Storage};
 use crossdock_table_format::limits::CONCURRENT_READS;
 use crossdock_table_format::types::refuse_nested_time_tz;
@@ -44,6 +44,8 @@ pub struct Export {
     storage: Storage,
     target: WriteTarget,
     staging: Staging,
+    /// The answer if a file has the destination's name. Without one, that file is replaced.
+    refusal_to_replace: Option<Error>,
 }
 
 /// A URL that ends as a file's name does, such as in `.parquet` or `.csv.gz`, gets one file. Any other is a folder.
@@ -156,7 +158,7 @@ impl Catalog {
             columns,
             partitioning,
         };
-        Ok(Export { destination, storage, target, staging })
+        Ok(Export { destination, storage, target, staging, refusal_to_replace: None })
     }
 
     fn storage_for_export(&self, destination: &str, is_administrator: bool) -> Result<Storage> {
@@ -296,6 +298,21 @@ impl Export {
             .format(format_of_name(&destination).unwrap_or("parquet"), &destination)
     }
 
+    /// Makes the export fail with `refusal` if it would replace a file, now or when it is about to show its own.
+    pub async fn sparing_any_file(mut self, refusal: Error) -> Result<Self> {
+        self.refusal_to_replace = self.target.is_one_file.then_some(refusal);
+        self.check_may_take_name().await.map(|()| self)
+    }
+
+    async fn check_may_take_name(&self) -> Result<()> {
+        match &self.refusal_to_replace {
+            Some(refusal) if self.storage.find_file(&self.destination).await?.is_some() => {
+                Err(refusal.clone())
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn target(&self) -> WriteTarget {
         self.target.clone()
     }
@@ -367,6 +384,7 @@ impl Export {
         let receipt = Receipt::Export(ExportReceipt::File { destination: destination.clone() });
         staging.begin_publishing(Milestone::Publishing { rows: file.rows, receipt }).await?;
         transaction.catalog.confirm_epoch().await?;
+        self.check_may_take_name().await?;
         transaction.note_export(destination, [destination.clone()].into_iter());
         note_sent();
         let job = JobOrigin::current();

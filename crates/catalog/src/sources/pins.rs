@@ -388,7 +388,7 @@ impl Transaction {
 
     /// Lets later statements see an attached table that this transaction has created.
     pub fn note_creation(&self, name: &TableRef, uuid: uuid::Uuid) {
-        self.reads.lock().created_attached.insert(uuid);
+        self.reads.lock().created_attached.entry(uuid).or_default();
         self.unpin(name);
         self.pins.iter().for_each(|pins| _ = pins.tables.lock().insert(name.clone(), Pin::Defined(None)));
     }

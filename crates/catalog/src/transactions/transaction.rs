@@ -60,8 +60,9 @@ pub(crate) struct Reads {
     pub versions: BTreeMap<String, String>,
     /// Of attached tables, by their names without a version.
     pub attached: HashMap<TableRef, BranchesRead>,
-    /// The UUIDs of the attached tables that it has created. No rollback undoes that.
-    pub created_attached: BTreeSet<uuid::Uuid>,
+    /// By their UUIDs, the attached tables that it has created, each with the snapshots that hold only its own rows. No
+    /// rollback undoes that.
+    pub created_attached: BTreeMap<uuid::Uuid, BTreeSet<i64>>,
     /// What each committed name meant. A table is known by its folder alone, so that no files are held.
     meanings: BTreeMap<(String, String), Entry>,
 }

@@ -50,8 +50,10 @@ struct Seen {
     versions: HashSet<(TableRef, Uuid)>,
     /// The cluster's tables that the present statement is to change. Earlier statements' changes are in the drafts.
     targets: Vec<TableRef>,
-    /// The names under which attached tables were changed, or are about to be.
-    attached: HashSet<TableRef>,
+    /// The same for attached tables.
+    attached_targets: HashSet<TableRef>,
+    /// The attached targets of the statements that have committed by themselves.
+    committed_targets: HashSet<TableRef>,
 }
 
 /// Whether every further try of the statement would end in the same conflict.
@@ -101,15 +103,27 @@ impl Transaction {
         self.check_attached(&versions, &attached.iter().cloned().collect()).await?;
         let is_a_change = !own.is_empty();
         self.version_reads.seen.lock().targets = own;
-        self.version_reads.seen.lock().attached.extend(attached);
+        self.version_reads.seen.lock().attached_targets = attached.into_iter().collect();
         if is_a_change { self.check_version_reads().await } else { Ok(()) }
+    }
+
+    /// Call it when a statement has committed by itself in an attached catalog. No rollback undoes that.
+    pub fn note_targets_committed(&self) {
+        let Seen { attached_targets, committed_targets, .. } = &mut *self.version_reads.seen.lock();
+        committed_targets.extend(attached_targets.drain());
+    }
+
+    /// The names under which attached tables have been changed, or are about to be.
+    fn changed_attached(&self) -> HashSet<TableRef> {
+        let seen = self.version_reads.seen.lock();
+        let targets = seen.attached_targets.iter().chain(&seen.committed_targets);
+        targets.chain(self.changes.attached.names()).cloned().collect()
     }
 
     /// Call it for each `table` that a query reads as of some version, also below a view.
     pub async fn note_version_read(&self, name: &TableRef, table: &Table) -> Result<()> {
         let read = (name.clone(), table.uuid());
-        let attached = self.version_reads.seen.lock().attached.clone();
-        self.check_attached(&[read.clone()].into(), &attached).await?;
+        self.check_attached(&[read.clone()].into(), &self.changed_attached()).await?;
         self.version_reads.seen.lock().versions.insert(read);
         self.check_version_reads().await
     }

@@ -92,7 +92,7 @@ impl Session {
         let catalog = self.catalog.outside().catalog_of(name)?;
         let tag = match statement.syntax() {
             Some(Sql::Insert(insert)) if !insert.overwrite && insert.on.is_none() => {
-                if self.defers_changes_to(name).await? {
+                if self.defers_inserts_into(name).await? {
                     return Box::pin(self.insert_into_draft(statement, insert, name, parameters)).await;
                 }
                 format!("INSERT 0 {}", self.insert_attached(statement, insert, &catalog, parameters).await?)
@@ -151,6 +151,7 @@ impl Session {
     /// Ends a statement that has committed by itself.
     pub(super) fn changed_attached(&mut self, tag: impl Into<String>) -> Result<Outcome> {
         let tag = tag.into();
+        self.catalog.note_targets_committed();
         tracing::info!(user = %self.user.name, change = tag, "changed another catalog");
         self.changed(tag)
     }
@@ -212,6 +213,9 @@ impl Session {
         };
         let count = tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(0);
         self.catalog.guard_rows_read(write)?;
+        if self.block.is_some() {
+            self.catalog.guard_others_rows(write)?;
+        }
         self.send_commit(statement, name, write, count).await.map(|()| tag)
     }
 

@@ -14,7 +14,13 @@ use crate::activity::canceller::unless;
 use crate::{Outcome, Session, Statement};
 
 impl Session {
-    /// Whether a change to the attached table `name` waits for the end of a block.
+    /// Whether an insert into the attached table `name` waits for the end of a block.
+    pub(super) async fn defers_inserts_into(&self, name: &TableRef) -> Result<bool> {
+        Ok(self.block.is_some()
+            && unless(self.interruption(), self.catalog.defers_inserts_into(name)).await?)
+    }
+
+    /// Whether any other change to the attached table `name` waits for the end of a block.
     pub(super) async fn defers_changes_to(&self, name: &TableRef) -> Result<bool> {
         Ok(self.block.is_some() && unless(self.interruption(), self.catalog.defers_changes_to(name)).await?)
     }

@@ -1,6 +1,7 @@
 //! Statements that reach outside the cluster: its connections, external tables and exports.
 //!
-//! Only an external table is part of the session's transaction. The others commit by themselves.
+//! Only an external table is part of the session's transaction. The others commit by themselves, so after `BEGIN` they
+//! may neither drop nor replace anything.
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{Connection, ConnectionKind, Object, Privilege, View};
@@ -48,11 +49,21 @@ impl Session {
                 let options =
                     options.iter().map(|(name, value)| (name.clone(), value.reveal().to_owned())).collect();
                 let connection = Connection { kind, name: name.clone(), url: url.clone(), options };
-                let outcome = catalog.create_connection(connection, *or_replace).await;
+                let replacing = format!("CREATE OR REPLACE of an existing {kind}");
+                let refusal = self.refusal_after_begin(&replacing).filter(|_| *or_replace);
+                let outcome = catalog.create_connection(connection, *or_replace && refusal.is_none()).await;
+                let outcome = outcome.map_err(|error| {
+                    refusal.filter(|_| error.kind == ErrorKind::AlreadyExists).unwrap_or(error)
+                });
                 self.unless_it_exists(*if_not_exists, outcome).map(|_| "CREATE")?
             }
             ConnectionChange::Drop { if_exists } => {
-                catalog.drop_connection(kind, name, *if_exists).await.map(|()| "DROP")?
+                let is_named = |found: &Connection| found.kind == kind && found.name == *name;
+                match self.refusal_after_begin(&format!("DROP {}", statement.kind)) {
+                    None => catalog.drop_connection(kind, name, *if_exists).await.map(|()| "DROP")?,
+                    Some(_) if *if_exists && !catalog.list_connections().iter().any(is_named) => "DROP",
+                    Some(refusal) => return Err(refusal),
+                }
             }
         };
         self.warnings.extend(catalog.void_locations().iter().map(|name| {
@@ -113,7 +124,14 @@ impl Session {
             let (Bound { query, column_names, .. }, pinned) = bind.await?;
             let columns = columns_to_export(&column_names, &query.root)?;
             let catalog = self.database.coordinator().catalog();
-            let begin = catalog.begin_export(&export.url, &export.options, columns, self.is_administrator());
+            let begin = async {
+                let (url, options) = (&export.url, &export.options);
+                let files = catalog.begin_export(url, options, columns, self.is_administrator()).await?;
+                match self.refusal_after_begin("an export that replaces a file") {
+                    Some(refusal) => files.sparing_any_file(refusal).await,
+                    None => Ok(files),
+                }
+            };
             let files = with_outage_patience(OUTAGE_PATIENCE, Box::pin(begin)).await?;
             Ok((Query { root: writing(query.root, files.target(), Vec::new()), ..query }, pinned, files))
         });

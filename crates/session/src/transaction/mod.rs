@@ -214,13 +214,17 @@ impl Session {
 
     /// For a statement that destroys something at once, which no `ROLLBACK` could bring back.
     pub(crate) fn refuse_after_begin(&self, what: &str) -> Result<()> {
-        if self.transaction_state() == TransactionState::Idle {
-            return Ok(());
-        }
+        self.refusal_after_begin(what).map_or(Ok(()), Err)
+    }
+
+    /// The same, for a statement that destroys only if it finds something in its way.
+    pub(crate) fn refusal_after_begin(&self, what: &str) -> Option<Error> {
         let hint = "Run it after COMMIT. If your driver sends BEGIN by itself, turn on its autocommit.";
-        Err(ErrorKind::ActiveTransaction
-            .with(format!("{what} cannot run inside a transaction block"))
-            .with_hint(hint))
+        (self.transaction_state() != TransactionState::Idle).then(|| {
+            ErrorKind::ActiveTransaction
+                .with(format!("{what} cannot run inside a transaction block"))
+                .with_hint(hint)
+        })
     }
 
     /// Ends a statement whose change is no part of any transaction.

@@ -34,6 +34,11 @@ impl Transaction {
     pub(crate) fn follow_own_write(&self, name: &TableRef, write: &AttachedWrite, snapshot: Option<i64>) {
         let uuid = write.table.base.uuid();
         let mut reads = self.reads.lock();
+        if let Some(own) = reads.created_attached.get_mut(&uuid)
+            && write.parents().all(|parent| own.contains(&parent))
+        {
+            own.extend(snapshot);
+        }
         for (read_as, read) in &mut reads.attached {
             if read_as == name || read.is_of(uuid) {
                 read.follow(write, snapshot);

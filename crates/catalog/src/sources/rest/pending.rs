@@ -9,7 +9,8 @@ use std::sync::{Arc, Weak};
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_table_format::names::{missing, quoted};
+use crossdock_table_format::names::{changed_meanwhile, missing, quoted};
+use iceberg::spec::TableMetadata;
 use parking_lot::Mutex;
 use uuid::Uuid;
 
@@ -49,6 +50,12 @@ pub(crate) struct Replacement {
 impl PendingAttached {
     pub fn is_empty(&self) -> bool {
         self.table.is_none() && self.drops.is_empty()
+    }
+
+    /// Every name whose table the commit changes, renames or drops.
+    pub fn names(&self) -> impl Iterator<Item = &TableRef> {
+        let drafted = self.table.iter().map(|table| &table.open.name);
+        drafted.chain(self.renamed()).chain(self.drops.iter().map(|(name, _)| name))
     }
 
     /// The name that the table of the draft is to give up.
@@ -192,16 +199,45 @@ impl Transaction {
 
     /// Whether this transaction has created the attached table that has `uuid`.
     pub fn has_created_attached(&self, uuid: Uuid) -> bool {
-        !uuid.is_nil() && self.reads.lock().created_attached.contains(&uuid)
+        !uuid.is_nil() && self.reads.lock().created_attached.contains_key(&uuid)
     }
 
-    /// Whether a change to the attached table `name` waits for the commit. One that this transaction has created is changed
-    /// at once, so that it can be filled and then renamed.
-    pub async fn defers_changes_to(&self, name: &TableRef) -> Result<bool> {
+    /// Whether an insert into the attached table `name` waits for the commit. One that this transaction has created is
+    /// written at once, so that it can be filled and then renamed.
+    pub async fn defers_inserts_into(&self, name: &TableRef) -> Result<bool> {
         if self.pending_table(name).is_some() || self.reads.lock().created_attached.is_empty() {
             return Ok(true);
         }
         Ok(!self.uuid_of_attached(name).await?.is_some_and(|uuid| self.has_created_attached(uuid)))
+    }
+
+    /// The same for any other change, and for a drop. Those wait too once the table has had another writer.
+    pub async fn defers_changes_to(&self, name: &TableRef) -> Result<bool> {
+        let has_created_any = !self.reads.lock().created_attached.is_empty();
+        if !has_created_any || self.pending_table(name).is_some() || self.hides_attached(name) {
+            return Ok(true);
+        }
+        let found = self.catalog.catalog_of(name)?.current_metadata(name).await?;
+        let Some(table) = found.filter(|table| self.has_only_own_rows(table)) else { return Ok(true) };
+        // A drop requires that what has been read still holds.
+        self.reads.lock().attached.entry(name.clone()).or_default().note_main(table.current_snapshot_id());
+        Ok(false)
+    }
+
+    fn has_only_own_rows(&self, table: &TableMetadata) -> bool {
+        let reads = self.reads.lock();
+        let own = reads.created_attached.get(&table.uuid()).filter(|_| !table.uuid().is_nil());
+        own.is_some_and(|own| table.snapshots().all(|snapshot| own.contains(&snapshot.snapshot_id())))
+    }
+
+    /// For a change that has not been deferred. Makes it fail with `Conflict` if another writer comes before its commit.
+    pub fn guard_others_rows(&self, write: &mut AttachedWrite) -> Result<()> {
+        write.needs_same_rows = true;
+        if self.has_only_own_rows(&write.table.base) {
+            Ok(())
+        } else {
+            Err(changed_meanwhile(&write.table.name))
+        }
     }
 }
 

@@ -136,7 +136,7 @@ impl Commit {
         if let Some(table) = &self.renaming {
             write.table = Arc::new(write.table.copy_as(&table.aside));
         }
-        Box::pin(write.commit(0)).await?;
+        Box::pin(write.commit(0)).await.map_err(|failure| write.as_conflict_if_overtaken(failure))?;
         let has_landed = write.snapshot_after_commit().is_some();
         self.write = None;
         if has_landed {

@@ -246,6 +246,15 @@ impl AttachedWrite {
         }
     }
 
+    /// For the `failure` of a block's commit. Its statements found the table, and their rows fitted it, so if either no
+    /// longer holds, another writer has come between.
+    pub(super) fn as_conflict_if_overtaken(&self, failure: Error) -> Error {
+        let is_overtaken = matches!(failure.kind, ErrorKind::UndefinedTable | ErrorKind::TypeMismatch)
+            && self.creation == Creation::None
+            && !self.may_have_landed();
+        if is_overtaken { ErrorKind::Conflict.with(failure.message) } else { failure }
+    }
+
     /// Returns whether the statement may run again after a conflict. The write must be sure never to land, and the root
     /// must know that it has ended, or a successor could resume it after the next one has committed.
     pub async fn make_way_for_retry(&mut self) -> bool {
@@ -282,6 +291,11 @@ impl AttachedWrite {
     pub(crate) fn snapshot_after_commit(&self) -> Option<Option<i64>> {
         let parent = *self.parents.iter().next()?;
         Some(if self.adds_snapshot() { Some(self.snapshot_id) } else { parent })
+    }
+
+    /// The snapshots on which the commit may have been made.
+    pub(crate) fn parents(&self) -> impl Iterator<Item = i64> {
+        self.parents.iter().flatten().copied()
     }
 
     /// Whether the commit is certain to have been made on `parent`.
