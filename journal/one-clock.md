@@ -37,3 +37,10 @@ The next versions inherited such a date, so `FOR TIMESTAMP AS OF now()` missed t
 - A `time with time zone` that names a place takes that place's present offset from the clock of the node that computes it. Only the season matters there.
 
 The tests are in `tests/test_clocks.py`.
+
+## The offset of a `timetz`
+
+A time without an offset gets the one that its zone has today. The kernel read its machine's clock for that, so two workers could disagree within one query (ck1).
+The date now travels in the type's zone, as in `Europe/Berlin@20828`, for the one cast that reads the value. `AT TIME ZONE` gets `now()` as an argument.
+A function with a second argument was the first idea, but it would not reach inside arrays and structs, nor the scans of text files. Where no statement gives a date, a value that needs one fails.
+Such a plan counts as having read the clock, so the plan cache no longer expires everything each quarter of an hour.

@@ -1,6 +1,8 @@
 """Nodes need not agree on the time of day, and it may jump."""
 import os
 import time
+from datetime import timedelta
+from zoneinfo import ZoneInfo
 
 import boto3
 import psycopg
@@ -26,6 +28,30 @@ def test_a_wrong_clock_fails_nothing(start_cluster, tmp_path, role):
         clock.move_to(minutes)
         cluster.query(f"{INSERT}; ALTER TABLE notes ADD COLUMN c{number} int; CALL expire_versions(notes, 2); {INSERT}")
     assert cluster.value("SELECT count(*) FROM notes") == 2000 * len(shifts)
+
+
+def test_a_timetz_takes_its_offset_from_the_transactions_time_and_not_from_a_workers(start_cluster, tmp_path):
+    clock, zone = ShiftedClock(tmp_path), ZoneInfo("Europe/Berlin")
+    cluster = start_cluster(start=False, workers=1)
+    cluster.workers[0].environment |= clock.environment
+    cluster.restore().query(f"CREATE LOCATION files '{tmp_path}'; CREATE TABLE clocks (at timetz)")
+    cluster.query("CREATE TABLE t AS SELECT '12:00' AS words, time '12:00' AS plain, timetz '12:00+00' AS zoned")
+    (tmp_path / "a.csv").write_text("at\n12:00\n")
+    with cluster.connect(options=f"-c TimeZone={zone}") as connection:
+        connection.execute("BEGIN")
+        now = connection.execute("SELECT now()").fetchone()[0].astimezone(zone)
+        noon = now.replace(hour=12, minute=0)
+        clock.move_to(minutes=1440 * next(days for days in range(2, 366) if (noon + timedelta(days)).utcoffset() != noon.utcoffset()) + 1440)
+        values = ["words::timetz", "plain::timetz", "try_cast(words AS timetz)", "(ARRAY[words]::timetz[])[1]", "coalesce(plain, zoned)", "timetz '12:00'",
+                  f"(words || ' {zone}')::timetz", f"(SELECT at FROM read_csv('{tmp_path}/a.csv', columns => 'at timetz'))"]
+        for value in values:
+            assert connection.execute(f"SELECT {value} FROM t").fetchone()[0].utcoffset() == noon.utcoffset(), value
+        assert connection.execute(f"SELECT zoned AT TIME ZONE '{zone}' FROM t").fetchone()[0].utcoffset() == now.utcoffset()
+        connection.execute("INSERT INTO clocks SELECT plain FROM t; INSERT INTO clocks VALUES ('12:00')")
+        connection.execute("INSERT INTO clocks VALUES (%s)", ["12:00"])
+        with connection.cursor().copy("COPY clocks FROM STDIN") as copy:
+            copy.write("12:00\n")
+        assert [at.utcoffset() for at, in connection.execute("TABLE clocks")] == [noon.utcoffset()] * 4
 
 
 def test_a_worker_whose_clock_s3_refuses_leaves_its_work_to_the_others(start_cluster, bucket, tmp_path):

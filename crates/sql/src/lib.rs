@@ -98,6 +98,8 @@ pub fn describe(statement: &Statement, context: &Context) -> Result<Description>
 
 fn in_zones_of<T>(context: &Context, work: impl FnOnce() -> T) -> T {
     typing::zone::within(context.time_zone.as_deref(), || {
-        typing::zone::reading_literals_in(context.zone_of_literals.as_deref(), work)
+        typing::zone::reading_literals_in(context.zone_of_literals.as_deref(), || {
+            typing::zone::at_time(context.now, context.clock_read.clone(), work)
+        })
     })
 }

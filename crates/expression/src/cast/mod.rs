@@ -42,7 +42,7 @@ pub use spelling::plain_spelling;
 pub use text::shown;
 pub(crate) use text::{write_hex, write_padded};
 pub(crate) use zone::{Zone, offset_text};
-pub use zone::{zone_abbreviation, zone_label, zone_spelling};
+pub use zone::{dated_zone_label, zone_abbreviation, zone_label, zone_spelling};
 
 use crate::kernels::out_of_range;
 use crate::kernels::temporal::{DAY_MICROSECONDS, interval_of_microseconds};

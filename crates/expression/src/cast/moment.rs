@@ -198,16 +198,16 @@ impl<'a> Scanner<'a> {
             .ok_or(OutOfRange)
     }
 
-    /// The rest of the text, as seconds east of Greenwich. If there is none, the time is in the `usual` zone.
-    fn zone(mut self, local: NaiveDateTime, usual: Zone) -> Result<i64, Failure> {
+    /// The zone that the rest of the text names. If there is none, the time is in the `usual` zone.
+    fn zone(mut self, usual: Zone) -> Result<Zone, Failure> {
         self.skip_spaces();
         if self.0.is_empty() {
-            return Ok(usual.offset_of_local_time(local));
+            return Ok(usual);
         }
         let Some(sign) = self.sign() else {
             let unknown = || if Zone::is_refused(self.0) { Unsupported } else { Malformed };
             let zone = Zone::named(self.0).filter(|_| self.0.starts_with(char::is_alphabetic));
-            return Ok(zone.ok_or_else(unknown)?.offset_of_local_time(local));
+            return zone.ok_or_else(unknown);
         };
         let is_packed = Scanner(self.0).digits().len() > 2;
         let seconds = match self.number()? {
@@ -217,7 +217,11 @@ impl<'a> Scanner<'a> {
             _ if self.0.ends_with(':') => return Err(Unsupported),
             hours => hours * 3600 + self.within_the_hour()? / SECOND,
         };
-        if self.0.is_empty() && seconds < 16 * 3600 { Ok(sign * seconds) } else { Err(Malformed) }
+        if self.0.is_empty() && seconds < 16 * 3600 {
+            Ok(Zone::Fixed(sign * seconds))
+        } else {
+            Err(Malformed)
+        }
     }
 }
 
@@ -331,11 +335,11 @@ fn usual_timestamp(text: &str, reading: Reading, is_bc: bool) -> Result<i64, Fai
     let local = midnight + TimeDelta::microseconds(time.unwrap_or(0));
     let microseconds = |moment: NaiveDateTime| moment.and_utc().timestamp_micros();
     match reading {
-        Reading::Date => scanner.zone(local, Zone::UTC).map(|_| microseconds(midnight)),
-        Reading::Time => scanner.zone(local, Zone::UTC).map(|_| time.unwrap_or(0)),
-        Reading::Local => scanner.zone(local, Zone::UTC).map(|_| microseconds(local)),
+        Reading::Date => scanner.zone(Zone::UTC).map(|_| microseconds(midnight)),
+        Reading::Time => scanner.zone(Zone::UTC).map(|_| time.unwrap_or(0)),
+        Reading::Local => scanner.zone(Zone::UTC).map(|_| microseconds(local)),
         Reading::Instant(zone) => {
-            scanner.zone(local, zone).map(|offset| microseconds(local) - offset * SECOND)
+            scanner.zone(zone).map(|zone| microseconds(local) - zone.offset_of_local_time(local) * SECOND)
         }
     }
 }
@@ -344,17 +348,18 @@ pub(super) fn parse_time(text: &str) -> Result<i64, Failure> {
     let mut scanner = Scanner(text.strip_prefix('T').unwrap_or(text));
     match scanner.time() {
         Err(Malformed) if text.contains(':') => parse_timestamp(text, Reading::Time),
-        time => time.and_then(|time| scanner.zone(NaiveDateTime::default(), Zone::UTC).map(|_| time)),
+        time => time.and_then(|time| scanner.zone(Zone::UTC).map(|_| time)),
     }
 }
 
-/// The seconds east of Greenwich that a time's text names. `local` has that time, on the day for a text without a date.
-pub(super) fn parse_offset(text: &str, local: NaiveDateTime, usual: Zone) -> Result<i64, Failure> {
+/// The zone of a time of day's text. If the text has a date, that is the offset which it has then.
+pub(super) fn parse_zone(text: &str, usual: Zone) -> Result<Zone, Failure> {
     let mut scanner = Scanner(text.strip_prefix('T').unwrap_or(text));
     if scanner.time().is_ok() {
-        return scanner.zone(local, usual);
+        return scanner.zone(usual);
     }
-    Ok((parse_timestamp(text, Reading::Local)? - parse_timestamp(text, Reading::Instant(usual))?) / SECOND)
+    let offset = parse_timestamp(text, Reading::Local)? - parse_timestamp(text, Reading::Instant(usual))?;
+    Ok(Zone::Fixed(offset / SECOND))
 }
 
 #[derive(Default)]

@@ -1,19 +1,18 @@
 //! Conversions to and from `timetz`. Its type names the session's zone, as that of a `timestamptz` does.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, StringViewArray, StructArray, Time64MicrosecondArray, TimestampMicrosecondArray,
 };
 use arrow::datatypes::{DataType, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType};
-use chrono::{DateTime, TimeDelta, Utc};
-use crossdock_plan::{Extension, TimeTz};
-use crossdock_protocol::Result;
+use chrono::TimeDelta;
+use crossdock_plan::{Extension, TimeTz, has_part};
+use crossdock_protocol::{ErrorKind, Result};
 
-use super::moment::parse_offset;
+use super::moment::parse_zone;
+use super::zone::midnight_of;
 use super::{OnFailure, Zone, convert, offset_text, unwrapped};
-use crate::kernels::temporal::DAY_MICROSECONDS;
 
 const TIME: DataType = DataType::Time64(TimeUnit::Microsecond);
 
@@ -55,36 +54,38 @@ pub(super) fn from_time_tz(array: &ArrayRef, target: &DataType, on_failure: OnFa
     convert(&(Arc::new(texts) as ArrayRef), target, on_failure)
 }
 
-#[expect(
-    clippy::disallowed_methods,
-    reason = "it only picks a zone's offset, and a worker has no other clock"
-)]
-pub(crate) fn today_microseconds() -> i64 {
-    DateTime::<Utc>::from(SystemTime::now()).timestamp_micros()
+/// Whether there is a `timetz` anywhere in a type.
+pub fn is_part_of(data_type: &DataType) -> bool {
+    has_part(data_type, &|part| Extension::of(part) == Some(Extension::TimeTz))
 }
 
-/// As in PostgreSQL, a time that names no offset gets the one that the session's zone has at that time today.
+/// As in PostgreSQL, a time that names no offset gets the one that the session's zone has at that time today. `target`
+/// says [which day that is](super::dated_zone_label).
 pub(super) fn to_time_tz(array: &ArrayRef, target: &DataType, on_failure: OnFailure) -> Result<ArrayRef> {
-    let zone = Zone::of(member_type(target));
-    let now = zone.local(today_microseconds());
-    let midnight = DateTime::UNIX_EPOCH.naive_utc() + TimeDelta::days(now.div_euclid(DAY_MICROSECONDS));
-    let offset_of = |row: usize, microseconds: i64| {
-        let today = midnight + TimeDelta::microseconds(microseconds);
-        match array.data_type() {
-            DataType::Utf8View => {
-                parse_offset(array.as_string_view().value(row).trim_ascii(), today, zone).ok()
-            }
-            DataType::Timestamp(_, Some(_)) => {
-                let instant = array.as_primitive::<TimestampMicrosecondType>().value(row);
-                Some((Zone::of(array.data_type()).local(instant) - instant) / 1_000_000)
-            }
-            _ => Some(zone.offset_of_local_time(today)),
+    let (usual, midnight) = (Zone::of(member_type(target)), midnight_of(member_type(target)));
+    let zone_of = |row: usize| match array.data_type() {
+        DataType::Utf8View => parse_zone(array.as_string_view().value(row).trim_ascii(), usual).ok(),
+        DataType::Timestamp(_, Some(_)) => {
+            let instant = array.as_primitive::<TimestampMicrosecondType>().value(row);
+            Some(Zone::Fixed((Zone::of(array.data_type()).local(instant) - instant) / 1_000_000))
         }
+        _ => Some(usual),
+    };
+    let packed_at = |row: usize, microseconds: i64| {
+        let offset_seconds = match zone_of(row)? {
+            Zone::Fixed(seconds) => seconds,
+            place => place.offset_of_local_time(midnight? + TimeDelta::microseconds(microseconds)),
+        };
+        TimeTz { microseconds, offset_seconds }.packed()
     };
     let times = convert(array, &TIME, on_failure)?;
-    let values =
-        times.as_primitive::<Time64MicrosecondType>().iter().enumerate().map(|(row, time)| {
-            TimeTz { microseconds: time?, offset_seconds: offset_of(row, time?)? }.packed()
-        });
-    from_packed(values.collect(), target)
+    let values = times.as_primitive::<Time64MicrosecondType>().iter().enumerate();
+    let values = from_packed(values.map(|(row, time)| packed_at(row, time?)).collect(), target)?;
+    on_failure.check(&times, values, |_| {
+        ErrorKind::InvalidArgument
+            .with(
+                "the offset of a time with time zone is out of range, or depends on a date that is not known",
+            )
+            .with_hint("Write the time with its offset, as in 12:00+01.")
+    })
 }

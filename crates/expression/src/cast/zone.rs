@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::DataType;
-use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
+use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone, Utc};
 use chrono_tz::{TZ_VARIANTS, Tz};
 use crossdock_batch::{Bounds, map_values};
 
@@ -46,6 +46,8 @@ const REFUSED_ABBREVIATIONS: &str = "\
     pgt pkst pmdt pmst pont pwt pyst pyt ret sadt sct sgt taht tft tjt tkt tmt tot trut tvt ulast ulat \
     uyst uyt uzst uzt vet vlast vlat volt vut wadt wakt wast wdt wetdst wft wgst wgt xjt yakst yakt yapt \
     yekst yekt";
+/// In a [dated label](dated_zone_label), the days since 1970 follow it.
+const DAY_MARK: char = '@';
 /// The library's tables of summer time end soon after this year.
 const MAX_TABULATED_YEAR: i32 = 2095;
 
@@ -86,6 +88,23 @@ pub fn zone_label(name: &str) -> Option<String> {
     })
 }
 
+/// A [label](zone_label) that also says which day it is in that zone at the instant `now`. `None` stands for UTC.
+///
+/// A place's offset at a time of day depends on the date, and no kernel reads a clock. So a cast to `timetz` goes through
+/// a type with such a label.
+pub fn dated_zone_label(label: Option<&str>, now: DateTime<Utc>) -> String {
+    let label = label.unwrap_or("UTC");
+    let day = Zone::labelled(label).local(now.timestamp_micros()).div_euclid(DAY_MICROSECONDS);
+    format!("{label}{DAY_MARK}{day}")
+}
+
+/// The start of the day that a timestamp's type names, if it has a [dated label](dated_zone_label).
+pub(super) fn midnight_of(data_type: &DataType) -> Option<NaiveDateTime> {
+    let DataType::Timestamp(_, Some(label)) = data_type else { return None };
+    let days = TimeDelta::try_days(label.split_once(DAY_MARK)?.1.parse().ok()?)?;
+    DateTime::UNIX_EPOCH.naive_utc().checked_add_signed(days)
+}
+
 /// How `SHOW` spells a session's zone. `None` if there is no such zone.
 pub fn zone_spelling(name: &str) -> Option<String> {
     zone_label(name)?;
@@ -116,11 +135,17 @@ impl Zone {
     /// The zone in which values of a type are read, shown and taken apart. It is UTC if the type has none.
     pub fn of(data_type: &DataType) -> Self {
         match data_type {
-            DataType::Timestamp(_, Some(label)) if &**label != "UTC" => match Self::place_or_offset(label) {
-                Some(Self::Fixed(seconds)) if label.starts_with(['+', '-']) => Self::Fixed(-seconds),
-                zone => zone.unwrap_or(Self::UTC),
-            },
+            DataType::Timestamp(_, Some(label)) if &**label != "UTC" => Self::labelled(label),
             _ => Self::UTC,
+        }
+    }
+
+    fn labelled(label: &str) -> Self {
+        let label = label.split_once(DAY_MARK).map_or(label, |(label, _)| label);
+        match Self::place_or_offset(label) {
+            _ if label == "UTC" => Self::UTC,
+            Some(Self::Fixed(seconds)) if label.starts_with(['+', '-']) => Self::Fixed(-seconds),
+            zone => zone.unwrap_or(Self::UTC),
         }
     }
 

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, TimestampMicrosecondArray};
-use arrow::datatypes::{DataType, Int64Type, Time64MicrosecondType};
+use arrow::datatypes::{DataType, Int64Type, Time64MicrosecondType, TimestampMicrosecondType};
 use crossdock_plan::TimeTz;
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
 use super::calendar::zones_in;
-use super::signature::Parameter::{Any, Interval, Text, Time};
+use super::signature::Parameter::{Any, Interval, Text, Time, Timestamp};
 use super::signature::{Function, Returns, builtin, overload};
-use crate::cast::time_tz::{from_packed, packed, today_microseconds};
+use crate::cast::time_tz::{from_packed, packed};
 use crate::kernels::temporal::DAY_MICROSECONDS;
 
 pub(super) fn all() -> Vec<Function> {
@@ -20,8 +20,8 @@ pub(super) fn all() -> Vec<Function> {
         builtin("timetz.with_time", [overload(&[Time, Any], Returns::SameAs(1), with_time)]),
         builtin(
             "timetz.in_zone",
-            [&[Text, Any], &[Interval, Any]]
-                .map(|parameters| overload(parameters, Returns::SameAs(1), in_zone)),
+            [&[Text, Timestamp, Any], &[Interval, Timestamp, Any]]
+                .map(|parameters| overload(parameters, Returns::SameAs(2), in_zone)),
         ),
     ]
 }
@@ -55,12 +55,12 @@ fn with_time(arguments: &Arguments) -> Result<ArrayRef> {
     changed(arguments, |row, value| Ok(TimeTz { microseconds: time(row), ..value }))
 }
 
-/// `AT TIME ZONE`. As in PostgreSQL, a place stands for the offset that it has now.
+/// `AT TIME ZONE`. As in PostgreSQL, a place stands for the offset that it has now, which is the second argument.
 fn in_zone(arguments: &Arguments) -> Result<ArrayRef> {
-    let now = today_microseconds();
+    let now = arguments.read::<TimestampMicrosecondType>(1);
     let mut zone = zones_in(arguments);
     changed(arguments, |row, value| {
-        let offset_seconds = (zone(row)?.local(now) - now) / 1_000_000;
+        let offset_seconds = (zone(row)?.local(now(row)) - now(row)) / 1_000_000;
         let moved = value.microseconds + (offset_seconds - value.offset_seconds) * 1_000_000;
         Ok(TimeTz { microseconds: moved.rem_euclid(DAY_MICROSECONDS), offset_seconds })
     })

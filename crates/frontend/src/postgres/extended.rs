@@ -160,7 +160,8 @@ impl Connection {
         let formats = Format::from_codes(&bind.parameter_format_codes, given)?;
         let sent = bind.parameters.into_iter().zip(&prepared.parameter_types).zip(formats);
         let sent = sent.map(|((bytes, &oid), format)| parameters::Sent { bytes, oid, format }).collect();
-        let values = parameters::decode_all(sent, self.session.time_zone(), self.session.allowance()).await?;
+        let values =
+            parameters::decode_all(sent, self.session.dated_time_zone(), self.session.allowance()).await?;
         let prepared = self.extended.statement(&name)?;
         let name = bind.portal_name.unwrap_or_default();
         let bytes = name.len()

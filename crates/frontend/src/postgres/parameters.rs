@@ -40,11 +40,7 @@ pub struct Sent {
     pub format: Format,
 }
 
-pub async fn decode_all(
-    sent: Vec<Sent>,
-    zone: Option<String>,
-    allowance: Allowance,
-) -> Result<Vec<ScalarValue>> {
+pub async fn decode_all(sent: Vec<Sent>, zone: String, allowance: Allowance) -> Result<Vec<ScalarValue>> {
     let needed = |Sent { bytes, oid, format }: &Sent| {
         let bytes = bytes.as_deref().unwrap_or_default();
         bytes.len() + decoding_bytes(bytes, &PostgresType::from_oid(*oid).data_type(), *format)
@@ -54,7 +50,7 @@ pub async fn decode_all(
     let work = move || {
         let _charge = charge;
         let value = |(Sent { bytes, oid, format }, number): (&Sent, usize)| {
-            decode(bytes.as_deref(), *oid, *format, zone.as_deref())
+            decode(bytes.as_deref(), *oid, *format, Some(&zone))
                 .map_err(|error| error.context(format_args!("parameter ${number}")))
         };
         sent.iter().zip(1..).map(value).collect()
@@ -105,7 +101,8 @@ fn from_text(text: &str, postgres_type: PostgresType, zone: Option<&str>) -> Res
             list(values, PostgresType { is_array: false, ..postgres_type })
         }
         _ => {
-            let value = parse(text, crossdock_session::in_zone(&postgres_type.data_type(), zone))?;
+            let data_type = postgres_type.data_type();
+            let value = cast(&parse(text, crossdock_session::in_zone(&data_type, zone))?, &data_type)?;
             Ok(ScalarValue::try_from_array(&value, 0)?)
         }
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use arrow::datatypes::DataType;
 use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
+use crossdock_expression::time_tz;
 use crossdock_plan::{Assignment, FileFormat, Origin, Query, TableColumn, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_resources::{blocking_with_permit, spawn};
@@ -572,7 +573,10 @@ impl Session {
         if let (Origin::Files(_), Table::Stored { columns, files, .. }) = (&name.origin, &mut found) {
             let zone = self.time_zone();
             match &mut files.format {
-                FileFormat::Text(text) => text.time_zone = zone,
+                FileFormat::Text(text) => {
+                    let needs_date = columns.iter().any(|column| time_tz::is_part_of(&column.input_type()));
+                    text.time_zone = needs_date.then(|| self.dated_time_zone()).or(zone);
+                }
                 _ => columns.iter_mut().for_each(|column| column.read_local_times_in(zone.as_deref())),
             }
         }

@@ -18,8 +18,6 @@ use crate::{Column, Session, Statement};
 const MAX_TEXT_BYTES: usize = 32 << 10;
 const MAX_PLAN_BYTES: usize = 4 << 20;
 
-/// A folded `timetz` has the offset that its zone has today. Offsets and dates change only at these steps of the clock.
-const QUARTER_HOUR_SECONDS: i64 = 900;
 /// About what a context takes for each column of its tables.
 const CONTEXT_BYTES_PER_COLUMN: usize = 1 << 10;
 
@@ -154,7 +152,6 @@ fn key_of(kind: &str, statement: &Statement, context: &Context) -> Option<Key> {
     }
     let parameters: Vec<_> = context.parameters.iter().cloned().map(Literal).collect();
     let key = Key::builder(kind).with(text).with(&parameters);
-    let key = key.with(&(context.statement_time.timestamp() / QUARTER_HOUR_SECONDS));
     key.with(&(&context.user, &context.search_path, &context.time_zone)).finish()
 }
 

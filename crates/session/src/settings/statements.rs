@@ -53,7 +53,12 @@ impl Session {
         self.settings.time_zone()
     }
 
-    /// The same, as it is kept beside stored SQL.
+    /// The zone with the transaction's date, which a `timetz` needs to find a place's offset.
+    pub fn dated_time_zone(&self) -> String {
+        crossdock_expression::dated_zone_label(self.time_zone().as_deref(), self.times().0)
+    }
+
+    /// The zone as it is kept beside stored SQL.
     pub(crate) fn time_zone_to_store(&self) -> String {
         self.time_zone().unwrap_or_else(|| "UTC".into())
     }

@@ -73,7 +73,7 @@ impl Binder<'_> {
                 |zone: Option<&str>| typing::evaluate(&cast_by(typing::zone::literal_type(&data_type, zone)));
             Expression::literal(typing::zone::read_literals(read)?)
         } else {
-            cast_by(data_type.clone())
+            cast_by(typing::zone::reading_type(&operand.data_type, &data_type))
         };
         Ok(with_kind(with_modifier(value, name)?, names::string_type(name)))
     }

@@ -258,7 +258,8 @@ pub fn convert(value: Expression, data_type: &DataType) -> Result<Expression> {
     } else if zone::local_type(&value.data_type) == target {
         Ok(scalar::cast(value, data_type))
     } else if can_cast(&value.data_type, data_type) {
-        Ok(scalar::cast(scalar::cast(zone::local(value), &target), data_type))
+        let read_as = zone::reading_type(&value.data_type, data_type);
+        Ok(scalar::cast(scalar::cast(zone::local(value), &read_as), data_type))
     } else {
         let (from, to) = (type_name(&value.data_type), type_name(data_type));
         Err(ErrorKind::TypeMismatch.with(format!("cannot cast type {from} to {to}")))
@@ -343,7 +344,8 @@ pub fn assign_to_column(value: Expression, column: &Assignment) -> Result<Expres
         return Ok(assigned);
     }
     let cast = if column.rounds == crossdock_plan::Rounds::Quotients { QUOTIENT_CAST } else { EXACT_CAST };
-    let exact = scalar::call(cast, vec![zone::local(value)], zone::local_type(&column.data_type));
+    let read_as = zone::reading_type(&value.data_type, &column.data_type);
+    let exact = scalar::call(cast, vec![zone::local(value)], read_as);
     Ok(scalar::cast(exact, &column.data_type))
 }
 

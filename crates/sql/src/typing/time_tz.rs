@@ -4,6 +4,7 @@ use arrow::datatypes::DataType;
 use crossdock_plan::BinaryOperator::{self, Add, Divide, Multiply, Remainder, Subtract};
 use crossdock_plan::{Expression, Extension};
 use crossdock_protocol::{ErrorKind, Result};
+use datafusion_common::ScalarValue;
 
 use super::calls::scalar_call;
 use super::operators::binary;
@@ -51,8 +52,10 @@ fn seconds(count: Expression) -> Result<Expression> {
 /// `None` unless the call is one that needs the offset of a `timetz`.
 pub fn call(name: &str, arguments: &[Expression]) -> Result<Option<Expression>> {
     Ok(Some(match (name, arguments) {
-        ("timezone", [_, value]) if is_time_tz(&value.data_type) => {
-            scalar_call("timetz.in_zone", arguments.to_vec())?
+        ("timezone", [place, value]) if is_time_tz(&value.data_type) => {
+            let now = zone::now().map(|now| now.timestamp_micros());
+            let now = Expression::literal(ScalarValue::TimestampMicrosecond(now, Some("UTC".into())));
+            scalar_call("timetz.in_zone", vec![place.clone(), now, value.clone()])?
         }
         ("round_seconds", [value, digits]) if is_time_tz(&value.data_type) => {
             let rounded = scalar_call(name, vec![time_of_day(value.clone()), digits.clone()])?;

@@ -6,9 +6,12 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
-use crossdock_plan::Expression;
+use chrono::{DateTime, Utc};
+use crossdock_expression::{dated_zone_label, time_tz};
+use crossdock_plan::{Expression, has_part};
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::list_of;
@@ -19,6 +22,9 @@ thread_local!(static ZONE: RefCell<Arc<str>> = RefCell::new("UTC".into()));
 
 // Set while stored SQL is bound.
 thread_local!(static ZONE_OF_LITERALS: RefCell<Option<String>> = const { RefCell::new(None) });
+
+// The transaction's time, and what to set when it is read. See `Context::clock_read`.
+thread_local!(static CLOCK: RefCell<Option<(DateTime<Utc>, Arc<AtomicBool>)>> = const { RefCell::new(None) });
 
 /// Stands for the zone of an author of stored SQL, where that was not recorded. No real zone has this name.
 pub const UNRECORDED_ZONE: &str = "(unrecorded)";
@@ -34,6 +40,27 @@ pub fn reading_literals_in<T>(zone: Option<&str>, work: impl FnOnce() -> T) -> T
     }
     let _restore = Restore(ZONE_OF_LITERALS.replace(zone.map(str::to_owned)));
     work()
+}
+
+/// A `timetz` takes a place's offset from `now`. `is_read` is set if `work` makes use of that.
+pub fn at_time<T>(now: DateTime<Utc>, is_read: Arc<AtomicBool>, work: impl FnOnce() -> T) -> T {
+    struct Restore(Option<(DateTime<Utc>, Arc<AtomicBool>)>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            CLOCK.set(self.0.take());
+        }
+    }
+    let _restore = Restore(CLOCK.replace(Some((now, is_read))));
+    work()
+}
+
+/// `None` unless a statement is being bound.
+pub fn now() -> Option<DateTime<Utc>> {
+    CLOCK.with_borrow(|clock| {
+        let (now, is_read) = clock.as_ref()?;
+        is_read.store(true, Relaxed);
+        Some(*now)
+    })
 }
 
 /// Calls `read` with the zone of literals. If that was not recorded, what it reads must be the same in any zone.
@@ -53,7 +80,19 @@ pub fn read_literals<T: PartialEq>(read: impl Fn(Option<&str>) -> Result<T>) -> 
 
 /// The type in which a quoted literal is read on its way to `data_type`. `None` stands for the session's zone.
 pub fn literal_type(data_type: &DataType, zone: Option<&str>) -> DataType {
-    zone.map_or_else(|| local_type(data_type), |zone| in_zone(data_type, Some(zone)))
+    let zone = zone.map_or_else(|| ZONE.with_borrow(Arc::clone), Arc::from);
+    match time_tz::is_part_of(data_type).then(now).flatten() {
+        Some(now) => in_zone(data_type, Some(&dated_zone_label(Some(&zone), now))),
+        None => in_zone(data_type, Some(&zone)),
+    }
+}
+
+/// The type in which a value of the type `from` is read on its way to `to`. Only text and times of day can lack an offset.
+pub fn reading_type(from: &DataType, to: &DataType) -> DataType {
+    match has_part(from, &|part| part.is_string() || matches!(part, DataType::Time64(_))) {
+        true => literal_type(to, None),
+        false => local_type(to),
+    }
 }
 
 /// `None` stands for UTC.

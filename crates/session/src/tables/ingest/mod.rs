@@ -123,6 +123,8 @@ pub struct LoadColumn {
     pub name: String,
     /// In the session's time zone.
     pub data_type: DataType,
+    /// The same with today's date, if it has a `timetz`.
+    read_as: DataType,
     may_round: bool,
     /// Whether the column was declared with fewer than six digits of a second.
     rounds_seconds: bool,
@@ -133,11 +135,11 @@ pub struct LoadColumn {
 impl LoadColumn {
     /// Converts values as PostgreSQL's `COPY` does.
     pub fn assign(&self, values: &ArrayRef) -> Result<ArrayRef> {
-        if self.may_round {
-            cast(values, &self.data_type)
-        } else {
-            cast_exactly(values, &self.data_type, false)
-        }
+        let read = match self.may_round {
+            true => cast(values, &self.read_as)?,
+            false => cast_exactly(values, &self.read_as, false)?,
+        };
+        if self.read_as == self.data_type { Ok(read) } else { cast(&read, &self.data_type) }
     }
 
     /// Of the conversions that are allowed here, only that of text to `jsonb` can far outgrow its input.
@@ -159,7 +161,7 @@ impl LoadColumn {
         if has_instants(&canonical) {
             sent = cast(&sent, &in_zone(&canonical, self.zone.as_deref()))?;
         }
-        cast(&cast_with_all_digits(&sent, &self.data_type, self.may_round)?, &in_zone(&self.data_type, None))
+        cast(&cast_with_all_digits(&sent, &self.read_as, self.may_round)?, &in_zone(&self.data_type, None))
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use crossdock_catalog::{NewColumn, Object, Privilege, Table, TableDefinition};
-use crossdock_expression::Evaluator;
+use crossdock_expression::{Evaluator, time_tz};
 use crossdock_plan::{TableColumn, TableRef};
 use crossdock_protocol::{QueryId, Result, StageId, TaskId};
 use crossdock_sql::ast::ObjectType;
@@ -69,11 +69,13 @@ impl Session {
             Ok((sent, values.iter().map(Evaluator::new).collect::<Result<_>>()?, ingestion))
         });
         let (columns, evaluators, ingestion) = prepare.await?;
-        let zone = self.time_zone();
+        let (zone, dated_zone) = (self.time_zone(), self.dated_time_zone());
         let local = |column: TableColumn| {
             let assignment = column.assignment();
             let (may_round, data_type) = (assignment.may_round(), assignment.data_type);
+            let read_in = time_tz::is_part_of(&data_type).then_some(&*dated_zone).or(zone.as_deref());
             LoadColumn {
+                read_as: in_zone(&data_type, read_in),
                 rounds_seconds: column.sql_type.rounds_seconds(),
                 name: column.name,
                 data_type: in_zone(&data_type, zone.as_deref()),
