@@ -47,7 +47,10 @@ That alone would only have delayed the wrong answer by one commit, since our nex
 | Record from which version on all lists are ours | No existing table has that record, so all would lose their summaries |
 
 So the first commit after another program's reads our manifests again, and computes their summaries. Unpartitioned tables skip that. The cost was not measured.
-Lists in attached catalogs are never believed without `trust_statistics`. A list that an earlier build wrote keeps what it had inherited.
+Lists in attached catalogs are never believed without `trust_statistics`.
+
+An earlier build's list has our name, and may hold what it inherited (ml1). So a snapshot now records `crossdock.checked-list`, and any other list is treated as another program's.
+That is the third option after all, but a table gets its summaries back with its next commit. Until then its manifests are still skipped by their columns' bounds, and its files by their partitions.
 
 ## `REPEATABLE READ` (kn13)
 

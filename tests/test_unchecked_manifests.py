@@ -60,7 +60,11 @@ def test_a_false_summary_of_partitions_hides_no_manifest(start_cluster, tmp_path
         cluster.query("INSERT INTO t VALUES (2, 6)")
 
 
-def test_a_false_summary_of_our_own_manifest_is_neither_believed_nor_inherited(start_cluster, monkeypatch):
+@pytest.mark.parametrize("author", ["another program", "an earlier build"])
+def test_a_false_summary_of_our_own_manifest_is_neither_believed_nor_inherited(start_cluster, monkeypatch, author):
+    if author == "an earlier build":
+        # It gave its lists this name, and copied their entries from the parent's.
+        monkeypatch.setattr("pyiceberg.table.update.snapshot._new_manifest_list_file_name", lambda snapshot_id, **_: f"snapshot-{snapshot_id}.avro")
     monkeypatch.setenv("no_proxy", "*")
     cluster = start_cluster(workers=1)
     cluster.query("CREATE TABLE t (k bigint, n bigint) PARTITION BY (k)")

@@ -17,7 +17,7 @@ use crate::manifest_schema::ManifestSchemas;
 use crate::outline;
 use crate::properties::LAST_ROLLBACK;
 use crate::snapshot_manifests::{Destination, Dropped, ManifestWriter, Manifests, live_files};
-use crate::summary::{EXCLUSIVE, LAST_EXCLUSIVE};
+use crate::summary::{CHECKED_LIST, EXCLUSIVE, LAST_EXCLUSIVE};
 
 /// In a snapshot's summary.
 pub const TOTAL_POSITION_DELETES: &str = "total-position-deletes";
@@ -236,6 +236,7 @@ fn summary_of(
 
 fn add_own_marks(summary: &mut Summary, removals: &Removals, base: &TableMetadata) {
     let marks = &mut summary.additional_properties;
+    marks.insert(CHECKED_LIST.to_owned(), "true".to_owned());
     let has_deletes = marks.get(TOTAL_POSITION_DELETES).is_some_and(|count| count != "0");
     if has_deletes && base.current_snapshot().is_none_or(|parent| stated_rows(parent).is_some()) {
         marks.insert(EXACT_DELETES.to_owned(), "true".to_owned());

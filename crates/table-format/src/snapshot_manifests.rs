@@ -92,9 +92,9 @@ impl ManifestWriter<'_> {
     }
 
     async fn inherit(&self, mut listed: ManifestFile) -> Result<Inherited> {
-        // The new list will be believed, so it cannot take over what another program's says of one of our manifests.
-        let is_from_other_list = self.base.current_snapshot().is_some_and(|parent| !has_own_list(parent));
-        if is_from_other_list && !self.destination.is_attached && is_named_by_us(&listed.manifest_path) {
+        // The new list will be believed, so it cannot take over what an unchecked one says of one of our manifests.
+        let is_unchecked = self.base.current_snapshot().is_some_and(|parent| !has_checked_list(parent));
+        if is_unchecked && !self.destination.is_attached && is_named_by_us(&listed.manifest_path) {
             let spec = self.schemas.of(&listed)?.spec.clone();
             if !spec.is_empty() {
                 let schema = schema_with_sources(self.base, self.base.current_schema(), &spec).clone();
@@ -350,9 +350,10 @@ pub(crate) fn is_named_by_us(url: &str) -> bool {
     id.is_some_and(|id| Uuid::try_parse(id).is_ok())
 }
 
-/// Whether the snapshot's manifest list has a name such as Crossdock gives in the cluster's own tables.
-pub(crate) fn has_own_list(snapshot: &Snapshot) -> bool {
+/// Whether the snapshot's manifest list is one of ours whose summaries of our own manifests were all computed by us.
+pub(crate) fn has_checked_list(snapshot: &Snapshot) -> bool {
     let id =
         snapshot.manifest_list().rsplit_once("/snapshot-").and_then(|(_, name)| name.strip_suffix(".avro"));
     id.is_some_and(|id| id.parse::<i64>().is_ok())
+        && snapshot.summary().additional_properties.contains_key(crate::summary::CHECKED_LIST)
 }

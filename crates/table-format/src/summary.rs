@@ -9,6 +9,10 @@ pub(crate) const EXCLUSIVE: &str = "crossdock.exclusive";
 /// Other tools' snapshots lack it. For them it is a property too, followed by `/` and the last sequence number that it covers.
 pub(crate) const LAST_EXCLUSIVE: &str = "crossdock.last-exclusive";
 
+/// In the summary of a snapshot whose manifest list took over no summary of our manifests from another program's list.
+/// Builds up to 084df81f did take them over.
+pub(crate) const CHECKED_LIST: &str = "crossdock.checked-list";
+
 pub fn is_ours(snapshot: &Snapshot) -> bool {
     [EXCLUSIVE, LAST_EXCLUSIVE].iter().any(|key| snapshot.summary().additional_properties.contains_key(*key))
 }

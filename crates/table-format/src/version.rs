@@ -25,7 +25,7 @@ use crate::outline::{self, Outline};
 use crate::partitions::{self, PartitionBounds};
 use crate::past_types::{self, DatedColumns};
 use crate::snapshot::TOTAL_POSITION_DELETES;
-use crate::snapshot_manifests::{has_own_list, is_named_by_us};
+use crate::snapshot_manifests::{has_checked_list, is_named_by_us};
 use crate::statistics::{ColumnStatistics, TableStatistics};
 use crate::types::sql_literal;
 
@@ -84,7 +84,7 @@ pub struct ListedManifest {
     pub in_memory: Option<Arc<Manifest>>,
     pub schema: Arc<ManifestSchema>,
     pub counts: LiveCounts,
-    /// Whether the list's summary of its partitions is one that Crossdock has computed: both it and the list are ours.
+    /// Whether the list's summary of its partitions is one that Crossdock has computed: it is ours, and the list is checked.
     pub has_checked_summary: bool,
     /// How many of its files' rows are sure not to have been deleted.
     pub surviving_rows: u64,
@@ -135,11 +135,11 @@ impl Version {
         let (data, deletes): (Vec<_>, Vec<_>) =
             manifests.into_iter().partition(|manifest| manifest.content == ManifestContentType::Data);
         let schemas = ManifestSchemas::new(metadata, schema);
-        let is_own_list = snapshot.is_some_and(|snapshot| has_own_list(snapshot));
+        let is_checked_list = snapshot.is_some_and(|snapshot| has_checked_list(snapshot));
         let list_of = |manifests: &[ManifestFile]| -> Result<_> {
             let mut list = ManifestList::of(manifests, metadata, schema, &schemas)?;
             for listed in &mut list.manifests {
-                listed.has_checked_summary = is_own_list && is_named_by_us(&listed.url);
+                listed.has_checked_summary = is_checked_list && is_named_by_us(&listed.url);
             }
             Ok(list)
         };
