@@ -56,6 +56,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Jobs publish once](jobs-publish-once.md): a mark proves success, and nothing proves the opposite.
 - [Quorums instead of deadlines](quorums.md): no timer decides whether a disk is current.
 - [Timelines](timelines.md): the operator says what is a copy, and nothing guesses.
+- [Reserved ports](reserved-ports.md): `crossdock up` holds its ports while its nodes are down.
 - [One clock](one-clock.md): the time is read at takeover, and nobody votes on it.
 - [Revisions decide what is concurrent](revisions-decide.md): a change from a version conflicts with every write after `BEGIN`.
 - [One lost store](one-lost-store.md): reads and writes go on without it.

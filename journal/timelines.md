@@ -41,6 +41,9 @@ two counters of takeovers, and calls to the old addresses. Each guess failed whe
 - **A standby learns nothing from a lease of another timeline, or with no memory of its own, until its list is checked.** It exits if its memory is a stray.
 - **`up` always says `--moved`,** since its store's port changes whenever another program has taken it. It first gives the coordinator the latest memory of any
   folder in its home, because it may start fewer workers than last time.
+- **`up` records its home's path, and takes a new one for a copy** (tl3). It gives the store another port, and says `--copy`. The path is recorded only once the copy serves, so a start
+  that is cut short forks again. An inode would also fork at a restore in place, and a host name at each start of a container. A move forks too, which costs only an unfinished export's files.
+- **A restore gives up revisions of its own timeline** (tl2), and an ancestor's only if a lost memory of that ancestor was at hand. One number for all excused the original's later commits.
 - **A fork never deletes an export that was under way in its parent.** That replaces the lease that every export renewed, and the 15 s for which every
   takeover on S3 waited before it cleaned up. Forgetting the export instead would let queries read a part of it. The markers of `publication.rs` stay,
   since a restore in place must still find out whether an export was completed.
@@ -61,7 +64,7 @@ If the original is gone, the files of an export that it left unfinished stay unt
 Moving a store takes a command. A second drill on the same machines needs empty folders for its coordinator and workers.
 
 - A clone of whole machines with the same addresses is no copy to this rule. It cannot reach the original's nodes, but it can make an export
-  that was under way fail. So can a copy of a home of `up`.
+  that was under way fail. Its bytes, addresses and paths are those of a restart, so nothing can tell.
 - If only earlier versions have served both sides, and snapshots hide the copy from the inode test, a coordinator cannot tell a mixed list from an upgrade in place.
   `recover` refuses it until it is given a choice, which it then believes.
 - A standby with an empty folder and another cluster's whole list is simply that cluster's standby.

@@ -1,9 +1,16 @@
 """`up` while the folder of its store is away, as in the middle of a restore."""
+import errno
+import json
+import os
 import shutil
+import signal
+import socket
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
-from harness import BINARY, crossdock
+import pytest
+from harness import BINARY, crossdock, wait_until
 from harness.cluster import base_environment
 
 
@@ -43,3 +50,27 @@ def test_up_starts_beside_the_tls_variables_of_another_cluster(tmp_path):
     with up(tmp_path / "home", **variables) as has_started:
         assert has_started
         assert crossdock("sql", "--home", tmp_path / "home", "CREATE TABLE t AS SELECT 1 AS a", timeout=60).returncode == 0
+
+
+def test_no_other_program_can_take_a_port_of_up_while_its_node_is_down(tmp_path):
+    home = tmp_path / "home"
+    with up(home) as has_started:
+        assert has_started
+        owner = int((home / "local/owner").read_text())
+        # It starts no node again while it is stopped.
+        os.kill(owner, signal.SIGSTOP)
+        try:
+            for node in Path(f"/proc/{owner}/task/{owner}/children").read_text().split():
+                os.kill(int(node), signal.SIGKILL)
+            for port in (port for name, port in json.loads((home / "local/access.json").read_text()).items() if name.endswith("_port")):
+                wait_until(lambda: is_refused_at(port), "the node to be gone")  # noqa: B023
+                with pytest.raises(OSError, match="in use"):
+                    socket.create_server(("127.0.0.1", port))
+        finally:
+            os.kill(owner, signal.SIGCONT)
+        wait_until(lambda: crossdock("sql", "--home", home, "SELECT 1", timeout=30).returncode == 0, "the nodes to start again")
+
+
+def is_refused_at(port):
+    with socket.socket() as client:
+        return client.connect_ex(("127.0.0.1", port)) == errno.ECONNREFUSED

@@ -77,3 +77,15 @@ def test_up_needs_no_command_if_its_stores_port_has_been_taken(tmp_path):
         access.write_text(json.dumps(json.loads(access.read_text()) | {"store_port": taken.getsockname()[1]}))
         assert "the row" in (said := up_and_ask(home, "TABLE t")), said
     assert "timeline" not in json.loads((home / "local/store/objects/catalog/root.json").read_text())
+
+
+def test_a_moved_home_begins_one_timeline_and_keeps_its_tables(tmp_path):
+    home, moved = tmp_path / "home", tmp_path / "moved"
+    assert "the row" in (said := up_and_ask(home, "CREATE TABLE t AS SELECT 'the row' AS a; TABLE t")), said
+    home.rename(moved)
+    home.symlink_to(moved)
+    timelines = set()
+    for path in moved, moved, home:
+        assert "the row" in (said := up_and_ask(path, "INSERT INTO t TABLE t; TABLE t")), said
+        timelines.add(json.loads((moved / "local/store/objects/catalog/root.json").read_text())["timeline"])
+    assert len(timelines) == 1

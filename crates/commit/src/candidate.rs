@@ -311,7 +311,8 @@ impl Candidate {
             lineage.last_cold_start = head.epoch.0;
         }
         if let Some(restore) = restore {
-            lineage.give_up(restore.given_up);
+            let lost: Vec<_> = self.memories(survey).filter(|memory| !last.includes(*memory)).collect();
+            lineage.give_up(restore.given_up, &lost);
             // The restored history begins above these, so that no second restore with the same option excuses it.
             let excused = restore.given_up + UNWITNESSED_REVISIONS;
             head.epoch.0 = self.memories(survey).map(|memory| memory.epoch).fold(last.epoch, Ord::max).0 + 1;

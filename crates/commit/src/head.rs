@@ -156,7 +156,7 @@ impl Head {
     /// Begins `timeline`. The nodes that this head names may still serve the original, so none is ever called or fenced.
     pub(crate) fn fork(&mut self, timeline: Timeline) {
         let parent = std::mem::replace(&mut self.timeline, timeline);
-        Arc::make_mut(self.lineage.get_or_insert_default()).ancestors.push(parent);
+        Arc::make_mut(self.lineage.get_or_insert_default()).fork_from(parent);
         Arc::make_mut(&mut self.workers).values_mut().for_each(|member| member.address = None);
         self.addresses.clear();
         self.predecessors.clear();

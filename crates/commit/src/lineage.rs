@@ -30,6 +30,10 @@ pub struct Lineage {
     /// The timelines from which this one was forked, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ancestors: Vec<Timeline>,
+    /// What takes the place of `since` for each of them. Their revisions go on by themselves, so a restore of this
+    /// timeline says nothing of theirs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    since_of_ancestors: Vec<(Timeline, u64)>,
 }
 
 impl Lineage {
@@ -38,9 +42,22 @@ impl Lineage {
     }
 
     /// No memory of a commit up to `revision` counts against the root from now on. That of a later one still does.
-    pub fn give_up(&mut self, revision: u64) {
-        self.since = self.since.max(revision);
+    /// For an ancestor that holds only if one of the `lost` memories, which the operator was told of, is of its timeline.
+    pub fn give_up(&mut self, revision: u64, lost: &[Checkpoint]) {
+        self.forget_up_to(revision, |ancestor| lost.iter().any(|memory| memory.timeline == ancestor));
         self.given_up = self.given_up.max(Some(revision));
+    }
+
+    fn forget_up_to(&mut self, revision: u64, includes_ancestor: impl Fn(Timeline) -> bool) {
+        self.since = self.since.max(revision);
+        for (_, since) in self.since_of_ancestors.iter_mut().filter(|(it, _)| includes_ancestor(*it)) {
+            *since = revision.max(*since);
+        }
+    }
+
+    pub fn fork_from(&mut self, parent: Timeline) {
+        self.ancestors.push(parent);
+        self.since_of_ancestors.push((parent, self.since));
     }
 
     /// Whether `commit` may be one that no worker saw, at the end of a history that was given up.
@@ -54,12 +71,14 @@ impl Lineage {
         if self.terms.len() > MAX_TERMS
             && let Some((_, revision)) = self.terms.pop_front()
         {
-            self.since = self.since.max(revision);
+            self.forget_up_to(revision, |_| true);
         }
     }
 
     pub fn includes(&self, commit: Checkpoint) -> bool {
         let is_in_term = |&(coordinator, last)| coordinator == commit.coordinator && commit.revision <= last;
-        commit.revision <= self.since || self.terms.iter().any(is_in_term)
+        let of_ancestor = self.since_of_ancestors.iter().find(|(ancestor, _)| *ancestor == commit.timeline);
+        commit.revision <= of_ancestor.map_or(self.since, |(_, since)| *since)
+            || self.terms.iter().any(is_in_term)
     }
 }

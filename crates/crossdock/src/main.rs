@@ -63,6 +63,9 @@ enum Command {
 }
 
 fn main() {
+    if std::env::var_os(settings::RESERVED_PORTS_VARIABLE).is_some() {
+        crossdock_link::use_reserved_ports();
+    }
     let outcome = match CommandLine::parse().command {
         Command::Demo(options) => demo::run(options),
         Command::Up(options) => local::up(options),

@@ -2,7 +2,7 @@
 //! writes only under its folder, and leaves in good order on SIGTERM.
 
 use std::ffi::OsStr;
-use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::net::{IpAddr, SocketAddr};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -273,9 +273,7 @@ fn check_ports(host: IpAddr, ports: &[u16]) -> Result<()> {
     let mut held = Vec::new();
     for &port in ports {
         let address = SocketAddr::new(host, port);
-        held.push(
-            TcpListener::bind(address).map_err(|error| crossdock_link::cannot_listen(address, &error))?,
-        );
+        held.push(crossdock_link::bind(address)?);
     }
     Ok(())
 }

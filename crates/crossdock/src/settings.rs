@@ -10,6 +10,8 @@ pub const URL_VARIABLE: &str = "CROSSDOCK_URL";
 /// Where `crossdock load` connects.
 pub const SERVER_VARIABLE: &str = "CROSSDOCK_SERVER";
 pub const PASSWORD_VARIABLE: &str = "CROSSDOCK_PASSWORD";
+/// Set by `crossdock up` for the nodes whose ports it has reserved.
+pub const RESERVED_PORTS_VARIABLE: &str = "CROSSDOCK_RESERVED_PORTS";
 
 /// Whoever can reach a node can test guesses at the secret offline, so it must not be guessable.
 const MIN_SECRET_BYTES: usize = 16;

@@ -11,6 +11,7 @@ mod frames;
 mod handshake;
 mod lobby;
 pub mod pacing;
+mod ports;
 mod replay;
 pub mod sentinel;
 mod tcp;
@@ -20,12 +21,13 @@ mod window;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 
-use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+use crossdock_protocol::{Result, Secret};
 pub use fingerprint::{RUNNING_EXECUTABLE, build_fingerprint, is_outdated};
 pub use frames::{MAX_MESSAGE_BYTES, Receiver, Sender, decode, encode, encoded_bytes};
 pub use lobby::{Guest, Lobby};
+pub use ports::{Reservation, bind, listen, use_reserved_ports};
 pub use replay::ReplayingSender;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 pub use window::{MAX_PARTS_UNDER_WAY, PART_BYTES, Window};
@@ -116,30 +118,5 @@ impl<Out, In> Listener<Out, In> {
                 },
             }
         }
-    }
-}
-
-/// Binds a port, with an error that an operator can act on.
-pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
-    // Clients and workers come in bursts of hundreds. One that finds the queue full waits a second
-    // before it tries again, and the usual length is 128. The kernel lowers this to its own limit.
-    const QUEUED_CONNECTIONS: u32 = 16_384;
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(QUEUED_CONNECTIONS)
-    };
-    bind().map_err(|error| cannot_listen(address, &error))
-}
-
-pub fn cannot_listen(address: SocketAddr, error: &std::io::Error) -> Error {
-    let refusal = ErrorKind::Configuration.with(format!("cannot listen on {address}: {error}"));
-    match error.kind() {
-        std::io::ErrorKind::AddrInUse => refusal.with_hint("Stop what uses that port, or choose another."),
-        std::io::ErrorKind::AddrNotAvailable => {
-            refusal.with_hint("--host must be an address of this machine.")
-        }
-        _ => refusal,
     }
 }

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use crossdock_coordinator::Relocation;
+use crossdock_link::Reservation;
 use crossdock_protocol::{ErrorKind, Secret};
 use crossdock_resources::CheckpointFile;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -15,7 +16,7 @@ use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal
 use super::Shape;
 use super::home::{Access, Claim, HOST, Home, Purpose};
 use crate::client::{Client, ServerError};
-use crate::settings::{PASSWORD_VARIABLE, SECRET_VARIABLE};
+use crate::settings::{PASSWORD_VARIABLE, RESERVED_PORTS_VARIABLE, SECRET_VARIABLE};
 
 const START_LIMIT: Duration = Duration::from_secs(60);
 const STOP_LIMIT: Duration = Duration::from_secs(15);
@@ -31,6 +32,7 @@ const FIRST_WORKER: usize = 2;
 pub struct LocalCluster {
     // Dropped in this order: the folder is released only when the processes are gone.
     nodes: Vec<Node>,
+    _ports: Vec<Reservation>,
     claim: Claim,
     access: Access,
     /// Until a login shows that `admin` has been given another.
@@ -53,7 +55,7 @@ impl LocalCluster {
         restore_revision: Option<u64>,
     ) -> Result<Self> {
         let claim = home.claim(purpose)?;
-        let access = Access::prepare(&claim)?;
+        let (access, _ports) = Access::prepare(&claim)?;
         let unfinished = claim.folder.join(FIRST_START_FILE);
         // A cluster whose store is away, as during a restore, is not new: the folder of another node is still there.
         let earlier_nodes = node_folders(&claim.folder)?;
@@ -61,7 +63,7 @@ impl LocalCluster {
             File::create(&unfinished)?;
         }
         let Access { postgres_port, http_port, flight_port, worker_port, store_port, .. } = access;
-        let mut cluster = Self { nodes: Vec::new(), claim, access, has_generated_password: true };
+        let mut cluster = Self { nodes: Vec::new(), _ports, claim, access, has_generated_password: true };
         cluster.add("store", &format!("store --host {HOST} --port {store_port}"))?;
         let mut coordinator = format!(
             "coordinator --host {HOST} --store http://{HOST}:{store_port} --postgres-port {postgres_port} \
@@ -84,7 +86,16 @@ impl LocalCluster {
         let has_served = gather_memories(&earlier_nodes, &cluster.nodes[COORDINATOR].folder).await?;
         let stores = [format!("http://{HOST}:{store_port}")];
         let secret = Secret::new(&cluster.access.secret);
-        tokio::try_join!(cluster.restore(), vouch_for(&stores, &secret, unfinished.exists() && !has_served))?;
+        let is_from_elsewhere = cluster.access.is_from_elsewhere(&cluster.claim);
+        let start = match () {
+            _ if unfinished.exists() && !has_served => Start::First,
+            _ if is_from_elsewhere => Start::OfCopy,
+            _ => Start::InPlace,
+        };
+        tokio::try_join!(cluster.restore(), vouch_for(&stores, &secret, start))?;
+        if is_from_elsewhere {
+            cluster.access.settle_in(&cluster.claim)?;
+        }
         if unfinished.exists() && cluster.has_generated_password {
             cluster.allow_local_files().await?;
             fs::remove_file(unfinished)?;
@@ -206,6 +217,9 @@ impl LocalCluster {
         for variable in ["CROSSDOCK_TLS_CERTIFICATE", "CROSSDOCK_TLS_KEY", "CROSSDOCK_REQUIRE_TLS"] {
             command.env_remove(variable);
         }
+        if self.nodes.len() < FIRST_WORKER {
+            command.env(RESERVED_PORTS_VARIABLE, "true");
+        }
         command.stdin(Stdio::null());
         command.args(arguments.split(' ')).arg("--dir").arg(&folder).stdout(log.try_clone()?).stderr(log);
         // In a group of its own, a node does not get the terminal's Ctrl-C: we stop it ourselves.
@@ -256,21 +270,33 @@ async fn gather_memories(nodes: &[PathBuf], coordinator: &Path) -> Result<bool> 
     Ok(own.latest().is_some())
 }
 
-/// Does what an operator would.
-async fn vouch_for(stores: &[String], secret: &Secret, is_new: bool) -> Result<()> {
-    if !is_new {
+enum Start {
+    First,
+    InPlace,
+    /// The folder is at another path, and the original may still run. A move leaves the same bytes, and loses nothing by this.
+    OfCopy,
+}
+
+/// Does what an operator would. If a recovery fails, the coordinator's log has the better explanation.
+async fn vouch_for(stores: &[String], secret: &Secret, start: Start) -> Result<()> {
+    let recover =
+        |relocation, may_be_backup| crossdock_coordinator::recover(stores, secret, relocation, may_be_backup);
+    match start {
+        // An earlier start may have created the cluster, and then been interrupted.
+        Start::First => match crossdock_coordinator::init(stores, secret).await {
+            Err(error) if error.kind != ErrorKind::AlreadyExists => return Err(error.into()),
+            _ => {}
+        },
         // The store may have been given another port. Every node is in this home, so none serves it at the old one, and
-        // the coordinator remembers all that an absent worker does. If this fails, its log has the better explanation.
-        for relocation in [Relocation::Moved, Relocation::Unsaid] {
-            crossdock_coordinator::recover(stores, secret, relocation, false).await.ok();
+        // the coordinator remembers all that an absent worker does.
+        Start::InPlace => {
+            for relocation in [Relocation::Moved, Relocation::Unsaid] {
+                recover(relocation, false).await.ok();
+            }
         }
-        return Ok(());
+        Start::OfCopy => _ = recover(Relocation::Copied, true).await,
     }
-    // An earlier start may have created the cluster, and then been interrupted.
-    match crossdock_coordinator::init(stores, secret).await {
-        Err(error) if error.kind != ErrorKind::AlreadyExists => Err(error.into()),
-        _ => Ok(()),
-    }
+    Ok(())
 }
 
 /// Each worker has an address of its own, which tells them apart in `system.workers`.

@@ -5,7 +5,7 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::Write;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::thread::sleep;
@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use crossdock_link::Reservation;
 use crossdock_protocol::{FOLDER_MARK, Secret};
 use crossdock_resources::{is_marked_folder, mark_folder};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -164,7 +165,9 @@ impl Home {
         // Written in place and at a fixed width, which needs no new room on a full disk.
         lock.write_all_at(format!("{:10}", std::process::id()).as_bytes(), 0)?;
         let wants_usual_ports = self.home.is_none() && purpose != Purpose::Bench;
-        let claim = Claim { folder, wants_usual_ports, is_temporary: purpose != Purpose::Local, _lock: lock };
+        let place = folder.canonicalize()?.to_string_lossy().into_owned();
+        let claim =
+            Claim { folder, place, wants_usual_ports, is_temporary: purpose != Purpose::Local, _lock: lock };
         claim.clear_if_temporary()?;
         Ok(claim)
     }
@@ -200,6 +203,8 @@ fn owner(folder: &Path) -> Option<(File, Pid)> {
 /// The right to run the cluster in one folder.
 pub(super) struct Claim {
     pub(super) folder: PathBuf,
+    /// The folder's path without links.
+    place: String,
     /// Clusters in other homes may be starting at the same moment, and would race for them.
     wants_usual_ports: bool,
     is_temporary: bool,
@@ -239,6 +244,9 @@ pub struct Access {
     pub(super) flight_port: u16,
     pub(super) worker_port: u16,
     pub(super) store_port: u16,
+    /// Where the cluster's folder was when it last started. Earlier builds did not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    folder: Option<String>,
 }
 
 impl Access {
@@ -278,8 +286,9 @@ impl Access {
         }
     }
 
-    /// Keeps the credentials and ports of the last run, but moves off any port that is now taken.
-    pub(super) fn prepare(claim: &Claim) -> Result<Self> {
+    /// Keeps the credentials and ports of the last run, but moves off any port that is now taken. The ports are the
+    /// cluster's for as long as their reservations are held.
+    pub(super) fn prepare(claim: &Claim) -> Result<(Self, Vec<Reservation>)> {
         // Below the range from which the kernel gives ports to outgoing connections.
         let any_port = || rand::random_range(10_000..30_000);
         let usual = |port| if claim.wants_usual_ports { port } else { any_port() };
@@ -293,21 +302,42 @@ impl Access {
             flight_port: usual(8815),
             worker_port: usual(7400),
             store_port: usual(9000),
+            folder: None,
         });
+        access.folder.get_or_insert_with(|| claim.place.clone());
+        // Only a store at a new address can begin a timeline.
+        while last
+            .as_ref()
+            .is_some_and(|last| last.is_from_elsewhere(claim) && last.store_port == access.store_port)
+        {
+            access.store_port = any_port();
+        }
         let Self { postgres_port, http_port, flight_port, worker_port, store_port, .. } = &mut access;
         let mut held = Vec::new();
         for port in [postgres_port, http_port, flight_port, worker_port, store_port] {
             let others = std::iter::repeat_with(any_port).take(100);
-            let free =
-                std::iter::once(*port).chain(others).find_map(|port| TcpListener::bind((HOST, port)).ok());
-            let listener = free.context("cannot find a free port")?;
-            *port = listener.local_addr()?.port();
-            held.push(listener);
+            let free = std::iter::once(*port)
+                .chain(others)
+                .find_map(|port| Some((port, Reservation::of((HOST, port).into()).ok()?)));
+            let (free, reservation) = free.context("cannot find a free port")?;
+            *port = free;
+            held.push(reservation);
         }
         if last.as_ref() != Some(&access) {
             access.write(folder)?;
         }
-        Ok(access)
+        Ok((access, held))
+    }
+
+    /// Whether the cluster's folder has been copied or moved since it last started.
+    pub(super) fn is_from_elsewhere(&self, claim: &Claim) -> bool {
+        self.folder.as_ref().is_some_and(|folder| *folder != claim.place)
+    }
+
+    /// Call it once a cluster [from elsewhere](Self::is_from_elsewhere) serves on a timeline of its own.
+    pub(super) fn settle_in(&mut self, claim: &Claim) -> Result<()> {
+        self.folder = Some(claim.place.clone());
+        self.write(&claim.folder)
     }
 
     fn read(folder: &Path) -> Result<Option<Self>> {

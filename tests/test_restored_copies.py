@@ -1,4 +1,4 @@
-"""What timelines leave open between a cluster and its copies. Each test asserts what should hold."""
+"""A copy that has been restored, or that `up` starts from a copied home, keeps apart from its original."""
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -13,12 +13,7 @@ from test_local_restore import up
 from test_store_upkeep import back_up, comes_true, restore, start_drill, stop, with_small_files
 
 
-def is_open(bug):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"{bug} in journal/open-bugs.md")
-
-
-@is_open("tl2")
-def test_tl2_a_worker_of_the_original_stops_a_copy_that_has_been_restored_in_place(start_cluster, tmp_path):
+def test_a_worker_of_the_original_stops_a_copy_that_has_been_restored_in_place(start_cluster, tmp_path):
     live = with_small_files(start_cluster(workers=1), 1)
     drill = start_drill(start_cluster, live, back_up(live, tmp_path / "of the original"))
     live.query("INSERT INTO t VALUES (2)")
@@ -34,8 +29,7 @@ def test_tl2_a_worker_of_the_original_stops_a_copy_that_has_been_restored_in_pla
     assert not drill.coordinator.is_running()
 
 
-@is_open("tl3")
-def test_tl3_a_copy_of_a_local_clusters_home_leaves_its_export_alone(seaweedfs, tmp_path, monkeypatch):
+def test_a_copy_of_a_local_clusters_home_leaves_its_export_alone(seaweedfs, tmp_path, monkeypatch):
     monkeypatch.setenv("no_proxy", "*")
     home, copy = tmp_path / "home", tmp_path / "copy"
     is_copied, may_answer = threading.Event(), threading.Event()
