@@ -13,7 +13,7 @@ expected failure there, or none yet.
 
 | Id | What happens | State |
 |---|---|---|
-| kn17 | Other engines may misread files that earlier versions wrote. Structs loaded with another table's field ids must be loaded again | Partly fixed. Left: files that an earlier build has rewritten already |
+| kn17 | Other engines may misread files that earlier versions wrote. Structs loaded with another table's field ids must be loaded again | Partly fixed. Left: files that an earlier build has rewritten already, which [nothing can recognise](first-lines-of-csv.md#structs-that-were-loaded-with-foreign-ids) |
 | kn25 | A version's date can be wrong if all clocks were, or another tool wrote it. Old changes of columns have no date. `FOR TIMESTAMP AS OF` then picks wrongly | An assumption: [two clocks are not wrong alike](one-clock.md). Left: old changes of columns |
 
 ## Security
@@ -104,8 +104,6 @@ Worst first.
 | m3d | SIGTERM of a lone coordinator gives writers no SQLSTATE | Open |
 | n3a | A failed job with a quoted name loses its message (a regression of 5f1f2548) | Open. The fix stays, since the name leaked |
 | n3c | The trail keeps quoted names of a failed `CREATE VIEW` | Open |
-| tl2 | Once a copy has been restored in place, a worker of the original that remembers more joins it instead of stopping it, and is then lost to the original. `Lineage::includes` excuses every timeline's lower revisions | Open, `test_open_copies.py` |
-| tl3 | A copy of a home of `up` keeps its timeline, and fails an export that the original has under way with 58030. So would a clone with the same addresses | Open, `test_open_copies.py` |
 
 Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k and op5. They were not merged, since no time was left to test them together.
 
@@ -113,17 +111,10 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 
 | Id | What happens | State |
 |---|---|---|
-| bl1 | `DROP CATALOG` inside a block commits at once. By the code, so do `DROP CREDENTIAL` and an export that replaces a file | Open |
-| bl2 | By the code, an attached table that a block has created can be emptied before `COMMIT`, with the rows that others have added to it since | Open, only read |
-| bl3 | A block that only inserts, into an attached table that is replaced or narrowed meanwhile, fails with 42P01 or 42804, and not 40001 | Open |
-| rv1 | Another session's `OPTIMIZE` fails a repair from a version with 40001, and a job cannot repair a busy table. An attached change that `ROLLBACK TO` has undone still keeps the block from reading that table's versions | Open |
+| rv1 | Another session's `OPTIMIZE` fails a repair from a version with 40001, and a job cannot repair a busy table. | Open. Both are refusals that lose nothing, and the second is [the rule's cost](revisions-decide.md#what-it-costs) |
 | tl4 | `recover` on a drill's stores in the wrong order says that they hold no cluster. A fork that goes back to a backup from before it is offered no `--restore-revision`, and after `--moved` waits for a worker that is running | Open |
 | tl5 | If only earlier versions have served a cluster and its copy, and snapshots hide the copy, a coordinator cannot tell a list that mixes them from an upgrade. `recover` demands a choice, and believes it | Open |
-| cs1 | An old external table without declared columns, whose header has numbers as in `shop,0`, shows that line as a row after the upgrade | Open. No record says how it was read |
 | qu1 | An old table whose quotients were all short, or inside structs, refuses longer ones with 22003 until it is altered | Open |
-| ck1 | `timetz` takes a zone's present offset from the clock of the node that computes it | Open |
-| ml1 | Manifest lists of earlier builds keep the summaries that they inherited from another program's | Open |
-| up2 | `crossdock up` gives up the ports that it has chosen before its nodes bind them, so a start can fail with "address in use" | Open |
 
 ## No fix is asked for
 
@@ -159,7 +150,7 @@ m3d, n3a, n3c, those under "Found as the rules were tried", and what is left of 
 ## Fixes that no outside test has tried
 
 The fixes that came of trying the eight rules, each of which has only its own test. Rule 1 was tried only with drills, and rule 6 not on buckets or in failovers.
-The fixes of ci1, m3g, m1k, n1a, n1d and n1e.
+The fixes of bl1 to bl3, ck1, cs1, ml1, rv1, tl2, tl3, up2, ci1, m3g, m1k, n1a, n1d and n1e.
 tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those of t4a to t7f. k1b, k1d, k1f, k2k, k4a to k4d, k5b, k5d, k5g to k5i, k6a to k6c, and k6e.
 
 ## Tests that a checker found weaker
