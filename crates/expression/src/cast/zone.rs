@@ -135,15 +135,17 @@ impl Zone {
     /// The zone in which values of a type are read, shown and taken apart. It is UTC if the type has none.
     pub fn of(data_type: &DataType) -> Self {
         match data_type {
-            DataType::Timestamp(_, Some(label)) if &**label != "UTC" => Self::labelled(label),
+            DataType::Timestamp(_, Some(label)) => Self::labelled(label),
             _ => Self::UTC,
         }
     }
 
     fn labelled(label: &str) -> Self {
         let label = label.split_once(DAY_MARK).map_or(label, |(label, _)| label);
+        if label == "UTC" {
+            return Self::UTC;
+        }
         match Self::place_or_offset(label) {
-            _ if label == "UTC" => Self::UTC,
             Some(Self::Fixed(seconds)) if label.starts_with(['+', '-']) => Self::Fixed(-seconds),
             zone => zone.unwrap_or(Self::UTC),
         }
