@@ -138,7 +138,7 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 - Seen once under load: in `test_a_standby_serves_reads_after_…[2-a worker returns]` the standby took no write for 60 s. 64 more runs passed. Two clusters may have drawn the same addresses, which the harness now prevents.
 - Seen once: a `TRUNCATE` that `ROLLBACK TO` had undone still caused 40001.
 - Seen once, in a check of promises on S3 (seed 1090104): a cancel took 9 s to pass a draining coordinator, which breaks D56.
-- Seen once each: a dbt snapshot with a quotient gains a false row, and a false warning of equality deletes.
+- Seen once each: a dbt snapshot with a quotient gains a false row, and a false warning of equality deletes. A stored `a / b * c` is rounded to its declared scale, and so differs from a fresh one, which would explain the first.
 - Seen once: `test_exports.py::test_the_patterns_of_one_query_agree_about_a_file_that_another_program_changes[moved]` failed. Its output was not kept, and 40 more runs passed.
 - Seen once each: a first `up` failed beside other `up`s, and `up --workers 1` served an old store though other workers' folders were kept.
 - In runs of the check of promises: a client died once. In three runs a paused node exited, just as the shell that had started them ended.
