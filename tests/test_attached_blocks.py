@@ -435,10 +435,15 @@ def test_a_block_neither_drops_nor_replaces_a_connection(lake, session, tmp_path
     session.execute("DROP CREDENTIAL keys; DROP LOCATION files")
 
 
-@pytest.mark.parametrize("rival", ["DROP TABLE {0}", "DROP TABLE {0}; CREATE TABLE {0} (n bigint)", "ALTER TABLE {0} ALTER n SET NOT NULL"])
+@pytest.mark.parametrize("rival", ["drops", "replaces", "narrows"])
 def test_a_block_that_only_inserts_conflicts_if_its_table_is_replaced_or_narrowed(lake, session, rival):
     session.execute(f"BEGIN; INSERT INTO {T} VALUES (7), (NULL)")
-    lake.cluster.query(rival.format(T))
+    if rival == "narrows":
+        lake.theirs.load_table("sales.t").update_schema(allow_incompatible_changes=True).update_column("n", required=True).commit()
+    else:
+        lake.theirs.drop_table("sales.t")
+    if rival == "replaces":
+        lake.make([3])
     with pytest.raises(errors.SerializationFailure):
         session.execute("COMMIT")
 
