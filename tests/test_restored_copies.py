@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from types import SimpleNamespace
 
-import pytest
 from harness import crossdock, wait_until
 from lake.parties import Place
 from test_exports import EXPORT, is_copy_to
