@@ -14,7 +14,7 @@ groups:
       - alert: CrossdockWorkersAreCutOff
         expr: sum(crossdock_workers{state!~"active|draining"}) > 0
         for: 5m
-        annotations: {summary: Some workers are silent or cannot reach the store.}
+        annotations: {summary: Some workers are silent or slow or cannot reach the store.}
       - alert: CrossdockQueriesAreQueued
         expr: crossdock_queries{state="queued"} > 0
         for: 15m

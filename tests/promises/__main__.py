@@ -170,7 +170,7 @@ def parse():
     command(observe).add_argument("nodes", type=Path, help="the folder that holds the nodes' folders")
     options = command(note)
     options.add_argument("event", choices=["fault", "mended"])
-    options.add_argument("kind", choices=["kill", "power", "drain", "handover", "pause", "cut", "replace", "empty", "old", "damage"])
+    options.add_argument("kind", choices=["kill", "power", "drain", "handover", "pause", "slow", "cut", "replace", "empty", "old", "damage"])
     options.add_argument("nodes", help="NAME,...: the names of their folders, such as worker2 or coordinator0")
     options.add_argument("--peers", choices=["coordinators", "stores", "workers", "nodes"], help="from whom a cut parts them")
     command(judge)

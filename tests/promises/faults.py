@@ -1,7 +1,7 @@
 """What is done to a testbed while clients use it. Each fault is noted with its kind, its nodes and its span.
 
 Two seeded sequences run at once, so faults overlap: one harms up to half of the workers, the other the
-coordinator and the stores. Each goes through all of its faults in every round.
+coordinator and the stores. Each goes through all of its faults in every round. The first then makes workers slow.
 """
 import random
 import shutil
@@ -12,6 +12,7 @@ from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 
 from harness import wait_until
+from harness.slowness import has_link_been_full, slow_link, slow_processor
 
 from .protocols import PATIENCE_S, Manner, connect, is_serving, over_postgres
 from .workload import LEDGER, LISTING, Statement, empty_table, small_append
@@ -149,6 +150,38 @@ class WorkerFaults(Faults):
                 self.let_every_client_finish()
             # Long enough for the judge to see whether they stop by themselves.
             time.sleep(max(0, began + 6 - time.monotonic()))
+
+
+class SlowWorkers(WorkerFaults):
+    def all(self):
+        return [self.slow_link, self.slow_processor, self.slow_disk]
+
+    def minority(self):
+        """Only a minority can be told from the usual worker."""
+        return self.busy_victims()[:(len(self.testbed.workers) - 1) // 2]
+
+    @contextmanager
+    def slowed(self, victims, part, fault):
+        with self.noted("slow", victims, part=part), ExitStack() as faults:
+            for victim in victims:
+                faults.enter_context(fault(victim))
+            yield
+            self.let_every_client_finish()
+
+    def slow_link(self):
+        victims = self.minority()
+        with self.slowed(victims, "link", slow_link):
+            wait_until(lambda: any(map(has_link_been_full, victims)), "a link to hold packets back", PATIENCE_S, interval_s=0.2)
+
+    def slow_processor(self):
+        victims = self.minority()
+        with self.slowed(victims, "processor", slow_processor):
+            wait_for_workers(self.client, len(victims), "slow")
+
+    def slow_disk(self):
+        victims = self.minority()
+        with self.slowed(victims, "disk", lambda victim: victim.disk.slow()):
+            wait_until(lambda: any(victim.disk.has_delayed_a_call() for victim in victims), "a disk to delay a call", PATIENCE_S)
 
 
 class CoreFaults(Faults):
@@ -332,15 +365,18 @@ class CoreFaults(Faults):
         return small_append(next(self.client.numbers))
 
 
-def wait_for_workers(client, count):
-    sql = "SELECT count(*) FROM system.workers WHERE state = 'active'"
-    are_active = lambda host: over_postgres(host, client.password, sql, Manner("drop", 2)).rows == [[str(count)]]
-    wait_until(lambda: any(is_serving(host) and are_active(host) for host in list(client.hosts)),
-               f"{count} active workers", PATIENCE_S)
+def wait_for_workers(client, count, state="active"):
+    sql = f"SELECT count(*) FROM system.workers WHERE state = '{state}'"
+    are_there = lambda host: over_postgres(host, client.password, sql, Manner("drop", 2)).rows == [[str(count)]]
+    wait_until(lambda: any(is_serving(host) and are_there(host) for host in list(client.hosts)),
+               f"{count} {state} workers", PATIENCE_S)
 
 
 def play(testbed, crowd, seed, rounds, outage_s, core_faults=CoreFaults):
-    lanes = [lane(testbed, crowd, random.Random(f"{seed} {lane.__name__}"), outage_s) for lane in (WorkerFaults, core_faults)]
+    def play_in_turn(*kinds):
+        for kind in kinds:
+            kind(testbed, crowd, random.Random(f"{seed} {kind.__name__}"), outage_s).play(rounds)
+
     with ThreadPoolExecutor() as pool:
-        for playing in [pool.submit(lane.play, rounds) for lane in lanes]:
+        for playing in [pool.submit(play_in_turn, WorkerFaults, SlowWorkers), pool.submit(play_in_turn, core_faults)]:
             playing.result()

@@ -14,6 +14,7 @@ from harness import Bucket, Node, SeaweedFS
 from harness.clock import ShiftedClock
 from harness.cluster import base_environment
 from harness.exchange import COPIES_ON_DISK
+from harness.slowness import Disk
 
 # Workers know the coordinator by this name, and so follow it when it moves.
 COORDINATOR_NAME = "coordinator.test"
@@ -53,6 +54,7 @@ class Testbed:
         options = ["--coordinator", ",".join(f"{host}:7400" for host in hosts), "--cores", cores, "--memory", f"{memory_mib}MiB"]
         self.workers = [self._add("worker", number, options) for number in range(workers)]
         for number, worker in enumerate(self.workers):
+            worker.disk = Disk(worker, folder.with_name("disks") / worker.name)
             worker.machine = f"machine{number // workers_a_machine}"
             worker.options = [*options, "--machine", worker.machine]
             if has_half_on_disk and number % 2:

@@ -307,6 +307,7 @@ impl Control {
                 Command::Stop { worker, attempt } => {
                     state.send(worker, Outgoing::Message(ToWorker::Stop { attempt }));
                 }
+                Command::Probe(worker) => state.send(worker, Outgoing::Message(ToWorker::Probe)),
                 Command::Expel(worker) => state.forget_worker(worker),
                 Command::Ended { attempt, state: ending } => {
                     state.attempt_ended(attempt, ending, report.take())

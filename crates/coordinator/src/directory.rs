@@ -52,6 +52,11 @@ impl Directory {
         for worker in workers {
             let status = status_of(&worker);
             if let Some(peer) = self.listed.get_mut(&worker.id).filter(|peer| peer.status != status) {
+                if let Some(symptom) = worker.symptom.filter(|_| peer.status == PeerStatus::Well) {
+                    tracing::warn!(worker = %worker.id, reason = symptom.name(), "leaving out a slow worker");
+                } else if (peer.status, status) == (PeerStatus::Slow, PeerStatus::Well) {
+                    tracing::info!(worker = %worker.id, "a slow worker is in use again");
+                }
                 peer.status = status;
                 changes.push(PeerChange::Updated(*peer));
             }
@@ -89,6 +94,7 @@ fn status_of(worker: &WorkerLoad) -> PeerStatus {
         WorkerState::Silent => PeerStatus::Silent,
         _ if !worker.health.reaches_peers => PeerStatus::Isolated,
         WorkerState::Draining | WorkerState::CutOff | WorkerState::Hanging => PeerStatus::Retiring,
+        WorkerState::Slow => PeerStatus::Slow,
         WorkerState::Active => PeerStatus::Well,
     }
 }

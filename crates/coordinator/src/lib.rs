@@ -78,7 +78,7 @@ pub use crossdock_planner::is_repeatable;
 use crossdock_protocol::messages::Stores;
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret, UserId};
 use crossdock_resources::{AbortOnDropHandle, CheckpointFile, Scratch, essential};
-pub use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
+pub use crossdock_scheduler::{AttemptCause, AttemptState, Symptom, WorkerState};
 use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 use futures::future::BoxFuture;

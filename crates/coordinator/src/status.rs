@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use crossdock_protocol::messages::Usage;
 use crossdock_protocol::{AttemptId, Error, OperatorUsage, QueryId, UserId, WorkerId};
-use crossdock_scheduler::{AttemptCause, AttemptState, WorkerState};
+use crossdock_scheduler::{AttemptCause, AttemptState, Symptom, WorkerState};
 use serde::Serialize;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -46,6 +46,7 @@ pub struct WorkerStatus {
     pub id: WorkerId,
     pub host: String,
     pub state: WorkerState,
+    pub slow_reason: Option<Symptom>,
     pub cores: u32,
     pub running_attempts: u32,
     pub budget_bytes: u64,

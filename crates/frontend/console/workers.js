@@ -15,7 +15,7 @@ const gauge = (worker, side) => [
 ];
 
 const COLUMNS = [
-  ["State", worker => state(worker.state), "status"],
+  ["State", worker => [state(worker.state), worker.slow_reason && ` (${worker.slow_reason})`], "status"],
   ["Worker", worker => h("span.id", worker.id)],
   ["Host", worker => worker.host, "minor"],
   ["Memory", worker => h("span.gauge", gauge(worker, "width")), "wide"],
@@ -34,7 +34,7 @@ const tile = worker => h("span.tile", {
 }, gauge(worker, "height"));
 
 const MEMORY_KEYS = [["resident", "Resident"], ["granted", "Granted to attempts"], ["tight", "Over 90% of its budget"]];
-const TILE_KEYS = [...MEMORY_KEYS, ["unwell", "Silent, cut off or hanging"], ["draining", "Draining"]];
+const TILE_KEYS = [...MEMORY_KEYS, ["unwell", "Silent, slow, cut off or hanging"], ["draining", "Draining"]];
 const legend = keys => h("div.legend", keys.map(([kind, label]) => h("span", h("i", { class: kind }), label)));
 
 function byConcern(a, b) {

@@ -13,6 +13,7 @@ use std::collections::HashMap;
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{LazyLock, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
@@ -48,6 +49,27 @@ const UPDATE_PAUSE: Duration = Duration::from_millis(1);
 
 /// A process has one network link, as far as it can tell.
 static BUDGET: LazyLock<Mutex<Budget>> = LazyLock::new(|| Mutex::new(Budget::new(Instant::now())));
+
+static RECEIVED_BYTES: AtomicU64 = AtomicU64::new(0);
+static SENT_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// The bulk data that this process has moved.
+#[derive(Clone, Copy)]
+pub struct Traffic {
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+}
+
+impl Traffic {
+    pub fn so_far() -> Self {
+        Self { received_bytes: RECEIVED_BYTES.load(Relaxed), sent_bytes: SENT_BYTES.load(Relaxed) }
+    }
+}
+
+fn count_sent(bytes: usize) -> usize {
+    SENT_BYTES.fetch_add(bytes as u64, Relaxed);
+    bytes
+}
 
 struct Budget {
     /// The highest recent rate, in bytes a second.
@@ -156,6 +178,7 @@ impl<S> Paced<S> {
     }
 
     fn note_read(&mut self, bytes: usize) {
+        RECEIVED_BYTES.fetch_add(bytes as u64, Relaxed);
         self.unreported_bytes += bytes as u64;
         if self.unreported_bytes < UPDATE_BYTES {
             return;
@@ -210,7 +233,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+        Pin::new(&mut self.stream).poll_write(context, bytes).map_ok(count_sent)
     }
 
     fn poll_write_vectored(
@@ -218,7 +241,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices).map_ok(count_sent)
     }
 
     fn is_write_vectored(&self) -> bool {

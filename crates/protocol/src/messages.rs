@@ -75,6 +75,8 @@ pub enum ToCoordinator {
         /// The winners of which some part was missing or damaged everywhere. All the others have been copied.
         outcome: Result<WinnerSet, Error>,
     },
+    /// Answers a `Probe`.
+    Probed(ProbeTimes),
     /// A `Relay` of these entries has failed. There is no answer if the query has ended.
     AskWinners {
         stage: StageId,
@@ -161,6 +163,8 @@ pub enum ToWorker {
         attempt: AttemptId,
     },
     Copy(CopyOrder),
+    /// Time a fixed piece of work, unless one is already under way.
+    Probe,
     /// Answers the `AskHoldings` with this number.
     Holdings {
         number: u64,
@@ -244,6 +248,8 @@ pub enum PeerStatus {
     Well,
     /// It serves the copies that it has, but should be given no more.
     Retiring,
+    /// It is far slower than the others, so its copies are the last resort.
+    Slow,
     /// It answers the coordinator, but reaches no other worker.
     Isolated,
     Silent,
@@ -261,6 +267,7 @@ pub struct Heartbeat {
     /// How many messages the worker has received, from the `Welcome` on.
     pub received: u64,
     pub vitals: Vitals,
+    pub pace: Pace,
     /// By their positions in [`Stores::urls`].
     pub unreachable_stores: Vec<usize>,
     /// The paths of the files of which the worker has just found one copy damaged or missing.
@@ -282,6 +289,30 @@ pub struct Heartbeat {
     pub kept_stages: Vec<StageId>,
     /// Those of which it has a plan, homes or a log.
     pub known_stages: Vec<StageId>,
+}
+
+/// How a worker has got on since its previous heartbeat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Pace {
+    /// On its own clock.
+    pub interval: Duration,
+    pub cpu: Duration,
+    /// The CPU time that it has lately had work and cores for, over what it got. It is set every few busy seconds.
+    pub slowdown: Option<f32>,
+    /// What it has received or sent, whichever is more, the stores included.
+    pub link_bytes: u64,
+    /// A few workers that have kept its calls waiting, while others have not.
+    pub late_peers: Vec<WorkerId>,
+    /// Whether it has kept others' calls waiting on purpose, as for room.
+    pub has_held_calls: bool,
+}
+
+/// How long a worker took over a fixed piece of work of each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeTimes {
+    pub processor: Duration,
+    pub disk: Duration,
+    pub network: Duration,
 }
 
 /// What a worker's process uses, for those who watch the cluster.

@@ -110,7 +110,7 @@ impl Scheduler {
         let is_worth_waiting = match worker.state {
             WorkerState::Active => !worker.has_room(grant),
             WorkerState::Silent | WorkerState::CutOff => true,
-            WorkerState::Hanging | WorkerState::Draining => false,
+            WorkerState::Hanging | WorkerState::Slow | WorkerState::Draining => false,
         };
         let wanted = self.may_start(task);
         if wanted && is_worth_waiting {

@@ -38,7 +38,10 @@ impl Hangs {
 impl Scheduler {
     /// Due every tick. A worker that hangs counts once, and its tasks will prefer other machines.
     pub(crate) fn check_for_hang(&mut self, id: WorkerId) {
-        let is_suspect = |worker: &&Worker| worker.has_stalled && !worker.has_hung && worker.is_responsive();
+        let is_suspect = |worker: &&Worker| {
+            let is_heard = worker.is_responsive() || worker.state == WorkerState::Slow;
+            worker.has_stalled && !worker.has_hung && is_heard
+        };
         let Some(worker) = self.pool.get(id).filter(is_suspect) else { return };
         let mut stops = worker.attempts.iter().filter_map(|attempt| attempt.stopped);
         if stops.any(|stopped| self.now - stopped >= STOP_PATIENCE) {
@@ -49,14 +52,18 @@ impl Scheduler {
         }
     }
 
-    /// It does so only while at least half of the workers can take tasks.
     pub(crate) fn sits_out(&self, worker: &Worker) -> bool {
+        self.now < worker.sits_out_until && self.are_half_active_without(worker)
+    }
+
+    pub(crate) fn are_half_active_without(&self, worker: &Worker) -> bool {
         let others = self.active_workers().filter(|other| other.spec.id != worker.spec.id);
-        self.now < worker.sits_out_until && 2 * others.count() >= self.pool.capacity().workers as usize
+        2 * others.count() >= self.pool.capacity().workers as usize
     }
 
     pub(crate) fn join(&mut self, spec: WorkerSpec) {
         let (id, bytes, until) = (spec.id, spec.grantable_bytes, self.now + self.hangs.pause_for(&spec));
+        self.health.add(id, spec.machine);
         self.pool.add(spec, self.now);
         self.pool.change(id, |worker| worker.sits_out_until = until);
         if self.pool.get(id).is_some_and(|worker| self.sits_out(worker)) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_protocol::messages::Priority;
+use crossdock_protocol::messages::{Pace, Priority, ProbeTimes};
 use crossdock_protocol::{
     AttemptId, CopyTarget, Epoch, Error, Fingerprint, Holding, Location, Near, QueryId, StageId, TaskId,
     UserId, WinnerSet, WorkerId,
@@ -13,6 +13,7 @@ use crossdock_protocol::{
 use serde::{Serialize, Serializer};
 
 use crate::AdoptedStage;
+use crate::health::Symptom;
 
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -26,6 +27,16 @@ pub enum Event {
     Heartbeat {
         worker: WorkerId,
         health: Health,
+    },
+    /// It comes just before each heartbeat.
+    Paced {
+        worker: WorkerId,
+        pace: Pace,
+    },
+    /// Answers [`Command::Probe`].
+    Probed {
+        worker: WorkerId,
+        times: ProbeTimes,
     },
     /// Success means that the output would outlast the worker's machine.
     Finished {
@@ -180,6 +191,8 @@ pub enum Command {
         stage: StageId,
         winners: WinnerSet,
     },
+    /// Have this worker time a fixed piece of work.
+    Probe(WorkerId),
     /// Close this worker's connection. The scheduler has already forgotten it.
     Expel(WorkerId),
     /// Issued once for every `Start`. An attempt that is committed is appended to its stage's log.
@@ -265,6 +278,8 @@ pub struct Capacity {
 pub struct WorkerLoad {
     pub id: WorkerId,
     pub state: WorkerState,
+    /// Set while its state is `Slow`.
+    pub symptom: Option<Symptom>,
     pub health: Health,
     pub attempts: u32,
     pub granted_bytes: u64,
@@ -305,6 +320,8 @@ named! {
         CutOff = "cut off",
         /// It has had to restart again and again because attempts hung, and gets no work for a while.
         Hanging = "hanging",
+        /// It is far slower than its peers, and gets no work until probes show that it has recovered.
+        Slow = "slow",
         /// It is finishing what it has.
         Draining = "draining",
     }
@@ -325,6 +342,7 @@ named! {
         First = "first",
         WorkerLost = "worker lost",
         WorkerSilent = "worker silent",
+        WorkerSlow = "worker slow",
         StoreUnreachable = "store unreachable",
         PeersUnreachable = "peers unreachable",
         /// The one before could not read one of its inputs.

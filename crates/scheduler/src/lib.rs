@@ -19,7 +19,7 @@
 //! `fairness` chooses, where `pool` has room and `locality` or `affinity` has their input. `claims` places
 //! those that have had trouble. `outcomes` decides what follows an attempt, and `timers`, `stragglers`,
 //! `preemption` and `overdue` what follows from time passing. `hangs` keeps tasks from machines that
-//! keep hanging.
+//! keep hanging, and `health` finds the workers that are far slower than their peers.
 //!
 //! `homes` says where outputs are pushed, and each stage's `ledger` where they are. `durability` has what is left with
 //! one copy copied again, `checkpoints` has outputs saved when their `risk` pays for it, and `recovery` has those
@@ -38,6 +38,7 @@ mod dispatch;
 mod durability;
 mod fairness;
 mod hangs;
+mod health;
 mod homes;
 mod interface;
 mod job;
@@ -73,6 +74,8 @@ pub use crossdock_protocol::Near;
 use crossdock_protocol::{AttemptId, Error, Holding, Layout, QueryId, StageId, TaskId, WorkerId};
 use fairness::{Lane, Turns};
 use hangs::Hangs;
+use health::HealthMonitor;
+pub use health::Symptom;
 use homes::Homes;
 pub use interface::{
     AttemptCause, AttemptState, Capacity, Command, Event, Failure, Health, Output, StageSpec, Team,
@@ -99,6 +102,7 @@ pub struct Scheduler {
     admission: Admission,
     affinities: Affinities,
     hangs: Hangs,
+    health: HealthMonitor,
     network_partition: NetworkPartition,
     /// Whose turn it is, in each lane.
     turns: [Turns; 2],
@@ -144,6 +148,7 @@ impl Scheduler {
             admission: Admission::default(),
             affinities: Affinities::new(),
             hangs: Hangs::default(),
+            health: HealthMonitor::default(),
             network_partition: NetworkPartition::default(),
             turns: Default::default(),
             delayed: BTreeSet::new(),
@@ -187,6 +192,12 @@ impl Scheduler {
                     return Vec::new();
                 }
             }
+            // What follows from these two is left to the worker's next heartbeat.
+            Event::Paced { worker, pace } => return self.note_pace(worker, &pace),
+            Event::Probed { worker, times } => {
+                self.health.note_probe(worker, times, now);
+                return Vec::new();
+            }
             Event::Copied { worker, id, outcome } => self.finish_order(worker, id, outcome),
             Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
             Event::Flushing { worker, attempt } => self.take_back_grant(worker, attempt),
@@ -227,7 +238,7 @@ impl Scheduler {
     }
 
     pub fn workers(&self) -> impl Iterator<Item = WorkerLoad> {
-        self.pool.iter().map(worker::Worker::load)
+        self.pool.iter().map(|worker| worker.load(self.health.symptom(worker.spec.id)))
     }
 
     /// Whether workers have lacked room for any output that the query still has.

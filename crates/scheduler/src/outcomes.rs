@@ -89,6 +89,7 @@ impl Scheduler {
 
     pub(crate) fn lose_worker(&mut self, id: WorkerId) {
         let Some(worker) = self.pool.remove(id) else { return };
+        self.health.remove(id);
         let is_quarantined = |attempt: &Attempt| {
             self.queries[&attempt.id.query()].unsettled(attempt.id.task).is_some_and(Task::is_quarantined)
         };
@@ -182,6 +183,7 @@ impl Scheduler {
             self.pool.change(worker, |host| host.note_express_scan(elapsed, cpu));
         }
         self.pool.change(worker, |host| host.note_win(elapsed, cpu));
+        self.compare_with_rivals(attempt, worker);
         let winner = self.log_winner(attempt, worker, &output);
         let stage = self.stage(id.stage).expect("the task is unsettled");
         stage.history(id.number).winning_bytes = attempt.grant.bytes;

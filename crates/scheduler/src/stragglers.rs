@@ -1,4 +1,4 @@
-//! Duplicates attempts that take too long on workers which seem well.
+//! Duplicates attempts that take too long on workers which seem well, and leaves out the workers that `health` finds slow.
 //!
 //! An attempt that is slow gets one duplicate, on an idle core: it may be the task that is slow.
 //! An attempt that also uses no CPU is stalled, as on a disk that hangs. Its task goes back in line
@@ -7,12 +7,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crossdock_protocol::messages::Pace;
 use crossdock_protocol::{AttemptId, WorkerId};
 
+use crate::affinity::Warmth;
 use crate::fairness::Lane;
 use crate::stage::Stage;
-use crate::worker::Attempt;
-use crate::{AttemptCause, Scheduler};
+use crate::worker::{Attempt, Worker};
+use crate::{AttemptCause, Command, Scheduler, WorkerState};
 
 /// A straggler has taken this many times as long as its stage's winners, and `STRAGGLER_SLACK` more.
 const STRAGGLER_FACTOR: u32 = 3;
@@ -26,7 +28,60 @@ const STRAGGLER_WITHOUT_PEERS: Duration = Duration::from_secs(10);
 const STRAGGLER_IN_A_CROWD: Duration = Duration::from_secs(60);
 const FEW_TASKS: usize = 4;
 
+/// A shorter task is on time even on a slow worker, given that slack.
+const MIN_TELLING_TASK: Duration = Duration::from_millis(50);
+
 impl Scheduler {
+    pub(crate) fn note_pace(&mut self, worker: WorkerId, pace: &Pace) -> Vec<Command> {
+        self.health.note_pace(worker, pace, self.now);
+        let is_active = |id| self.pool.get(id).is_some_and(|worker| worker.state == WorkerState::Active);
+        Vec::from_iter(self.health.take_due_probe(worker, is_active, self.now).map(Command::Probe))
+    }
+
+    /// A slow worker stays in use if fewer than half of the workers would be left, or if a task has no other hope.
+    pub(crate) fn is_left_out_as_slow(&self, worker: &Worker) -> bool {
+        self.health.symptom(worker.spec.id).is_some()
+            && self.are_half_active_without(worker)
+            && !self.is_last_resort(worker)
+    }
+
+    /// Whether some task has outgrown every active worker, or has had more trouble on each of them than on this one.
+    fn is_last_resort(&self, worker: &Worker) -> bool {
+        let stages = self.queries.values().flat_map(|query| query.stages.values());
+        let mut troubled = stages.flat_map(|stage| stage.unsettled.values()).filter(|task| !task.is_plain());
+        troubled.any(|task| {
+            let wanted_bytes =
+                task.outgrown_bytes.map(|bytes| bytes + 1).max(task.winning_bytes).unwrap_or(0);
+            let rank = |worker: &Worker| {
+                (wanted_bytes.saturating_sub(worker.spec.grantable_bytes), task.aversion_to(&worker.spec))
+            };
+            let mut others = self.active_workers().filter(|other| other.spec.id != worker.spec.id);
+            others.all(|other| rank(other) > rank(worker))
+        })
+    }
+
+    /// Due as `winner` wins on `worker`. A duplicate does the very same work, so if it is far quicker, the task was not to blame.
+    pub(crate) fn compare_with_rivals(&mut self, winner: &Attempt, worker: WorkerId) {
+        let id = winner.id.task;
+        let stage = &self.queries[&id.stage.query].stages[&id.stage.number];
+        let elapsed = self.now - winner.started;
+        // The mean so far is what the stage's quickest tasks took, so a slow worker does not pass by it.
+        let usual = stage.mean_elapsed().unwrap_or(elapsed);
+        if elapsed >= MIN_TELLING_TASK && elapsed <= usual * STRAGGLER_FACTOR {
+            self.health.note_attempt(worker, winner.started, false, self.now);
+        }
+        for &(rival, host) in &stage.unsettled[&id.number].running {
+            let attempts = self.pool.get(host).filter(|host| host.is_responsive()).map(|host| &host.attempts);
+            let Some(rival) = attempts.into_iter().flatten().find(|attempt| attempt.id == rival) else {
+                continue;
+            };
+            let is_fair = rival.warmth != Some(Warmth::Cold) || winner.warmth == Some(Warmth::Cold);
+            if is_fair && self.now - rival.started > elapsed * STRAGGLER_FACTOR + STRAGGLER_SLACK / 2 {
+                self.health.note_attempt(host, rival.started, true, self.now);
+            }
+        }
+    }
+
     pub(crate) fn duplicate_stragglers(&mut self) {
         let open = self.pool.open(Lane::Bulk);
         let mut idle: VecDeque<_> =

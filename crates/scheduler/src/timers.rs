@@ -58,8 +58,13 @@ impl Scheduler {
             Health { draining: true, .. } => (WorkerState::Draining, Reach::Leaving),
             Health { .. } => (WorkerState::Active, Reach::Full),
         };
-        let sits_out = state == WorkerState::Active && self.pool.get(id).is_some_and(|it| self.sits_out(it));
-        let state = if sits_out { WorkerState::Hanging } else { state };
+        let (state, reach) = match self.pool.get(id).filter(|_| state == WorkerState::Active) {
+            Some(worker) if self.sits_out(worker) => (WorkerState::Hanging, reach),
+            Some(worker) if self.is_left_out_as_slow(worker) => {
+                (WorkerState::Slow, reach.max(Reach::Leaving))
+            }
+            _ => (state, reach),
+        };
         self.set_reach(id, reach);
         self.set_state(id, state);
         let has_homes_changed = self.pool.get(id).is_some_and(|worker| worker.can_be_home() != could_be_home);
@@ -75,7 +80,7 @@ impl Scheduler {
         let useful = || {
             let heard = self.pool.iter().filter(|worker| self.now - worker.last_heard <= SILENT_AFTER);
             let able = heard.filter(|worker| worker.health.reaches_stores && !worker.health.draining);
-            able.filter(|worker| worker.state != WorkerState::Hanging)
+            able.filter(|worker| !matches!(worker.state, WorkerState::Hanging | WorkerState::Slow))
         };
         2 * useful().filter(|worker| !worker.health.reaches_peers).count() >= useful().count()
     }
@@ -159,6 +164,7 @@ impl Scheduler {
         let cause = match state {
             WorkerState::Active | WorkerState::Draining | WorkerState::Hanging => return,
             WorkerState::Silent => AttemptCause::WorkerSilent,
+            WorkerState::Slow => AttemptCause::WorkerSlow,
             WorkerState::CutOff if reaches_stores => AttemptCause::PeersUnreachable,
             WorkerState::CutOff => AttemptCause::StoreUnreachable,
         };
@@ -167,8 +173,10 @@ impl Scheduler {
 
     fn note_largest_worker(&mut self) {
         let (remembered, when) = self.largest_worker;
-        let largest =
-            self.active_workers().map(|worker| worker.spec.grantable_bytes).max().unwrap_or(remembered);
+        // A slow worker is taken back for a task that fits no other.
+        let able =
+            self.pool.iter().filter(|worker| matches!(worker.state, WorkerState::Active | WorkerState::Slow));
+        let largest = able.map(|worker| worker.spec.grantable_bytes).max().unwrap_or(remembered);
         if largest >= remembered || self.now - when > WORKER_PATIENCE {
             self.largest_worker = (largest, self.now);
         }

@@ -13,6 +13,7 @@ use crossdock_protocol::{AttemptId, TaskId, WorkerId};
 
 use crate::affinity::Warmth;
 use crate::fairness::Lane;
+use crate::health::Symptom;
 use crate::transfer::Orders;
 use crate::{Health, TICK, WorkerLoad, WorkerSpec, WorkerState};
 
@@ -78,7 +79,7 @@ pub(crate) struct Worker {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reach {
     Full,
-    /// It serves them, but not for long.
+    /// It serves them, but slowly or not for long.
     Leaving,
     /// Other workers cannot fetch them, but it can still upload its own.
     Isolated,
@@ -190,9 +191,17 @@ impl Worker {
         }
     }
 
-    pub(crate) fn load(&self) -> WorkerLoad {
+    pub(crate) fn load(&self, symptom: Option<Symptom>) -> WorkerLoad {
+        let symptom = symptom.filter(|_| self.state == WorkerState::Slow);
         let (attempts, granted_bytes) = (self.attempts.len() as u32, self.granted_bytes());
-        WorkerLoad { id: self.spec.id, state: self.state, health: self.health, attempts, granted_bytes }
+        WorkerLoad {
+            id: self.spec.id,
+            state: self.state,
+            symptom,
+            health: self.health,
+            attempts,
+            granted_bytes,
+        }
     }
 
     pub(crate) fn bulk_share_bytes(&self) -> u64 {

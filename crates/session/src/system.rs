@@ -137,6 +137,7 @@ pub(crate) fn workers(workers: &[WorkerStatus]) -> Result<RecordBatch> {
         .integer("resident_bytes", |worker| worker.resident_bytes)
         .time("joined_at", |worker| worker.joined)
         .integer("copy_memory_bytes", |worker| worker.copy_memory_bytes)
+        .optional_text("slow_reason", |worker| worker.slow_reason.map(|reason| reason.name()))
         .finish()
 }
 

@@ -30,6 +30,8 @@ pub(crate) struct Attempts {
     any_abandoned: AtomicBool,
     /// Whether other programs take the cores, so that no attempt should lower its priority.
     is_contended: AtomicBool,
+    /// The watchdog's latest measurement, until a heartbeat takes it.
+    slowdown: Mutex<Option<f32>>,
     scratch: Arc<Scratch>,
     flush_budget: FlushBudget,
     io: Handle,
@@ -51,6 +53,7 @@ impl Attempts {
             running: Mutex::default(),
             any_abandoned: AtomicBool::new(false),
             is_contended: AtomicBool::new(false),
+            slowdown: Mutex::default(),
             scratch,
             flush_budget,
             io,
@@ -123,6 +126,14 @@ impl Attempts {
 
     pub(crate) fn set_contended(&self, is_contended: bool) {
         self.is_contended.store(is_contended, SeqCst);
+    }
+
+    pub(crate) fn set_slowdown(&self, slowdown: f32) {
+        *self.slowdown.lock() = Some(slowdown);
+    }
+
+    pub(crate) fn take_slowdown(&self) -> Option<f32> {
+        self.slowdown.lock().take()
     }
 
     pub(crate) fn snapshot(&self) -> Vec<Arc<Attempt>> {

@@ -24,12 +24,21 @@ pub(crate) struct Contention {
     /// How long each attempt had waited in all at the last sample, by the id of its thread.
     waits: HashMap<i32, Duration>,
     last_starved: Option<Instant>,
+    /// Of the last window, if the worker was busy in it.
+    slowdown: Option<f32>,
 }
 
 impl Contention {
     pub(crate) fn new(cores: u32, now: Instant, process_cpu: Duration) -> Self {
         let window_start = (now, process_cpu);
-        Self { cores, window_start, waited: Duration::ZERO, waits: HashMap::new(), last_starved: None }
+        Self {
+            cores,
+            window_start,
+            waited: Duration::ZERO,
+            waits: HashMap::new(),
+            last_starved: None,
+            slowdown: None,
+        }
     }
 
     /// Takes the totals so far. Returns whether other programs have lately starved the attempts.
@@ -55,10 +64,18 @@ impl Contention {
                 }
                 self.last_starved = Some(now);
             }
+            let wanted = (used + self.waited).min(self.cores * elapsed);
+            let slowdown = wanted.div_duration_f32(used.max(Duration::from_millis(1))).max(1.0);
+            self.slowdown = (wanted >= elapsed / 2).then_some(slowdown);
             self.window_start = (now, process_cpu);
             self.waited = Duration::ZERO;
         }
         self.is_contended(now)
+    }
+
+    /// See [`crossdock_protocol::messages::Pace::slowdown`]. Each window's is given once.
+    pub(crate) fn take_slowdown(&mut self) -> Option<f32> {
+        self.slowdown.take()
     }
 
     fn is_contended(&self, now: Instant) -> bool {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use crossdock_exchange::Inquiry;
 use crossdock_link::{MAX_PARTS_UNDER_WAY, Receiver, ReplayingSender};
 use crossdock_protocol::messages::{
-    GRACE_PERIOD, HEARTBEAT_INTERVAL, Heartbeat, LEASE, ToCoordinator, ToWorker, Usage, Vitals,
+    GRACE_PERIOD, HEARTBEAT_INTERVAL, Heartbeat, LEASE, ProbeTimes, ToCoordinator, ToWorker, Usage, Vitals,
 };
 use crossdock_protocol::{
     AttemptId, CopyOrder, Error, ErrorKind, Holding, Profile, Result, StageId, WinnerSet,
@@ -25,7 +25,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
+use crate::pace::{self, PaceMeter};
 use crate::send_queue::SendQueue;
+use crate::threads::process_cpu_time;
 use crate::witness::{Connection, OpenRounds};
 use crate::{
     Worker, coordinators, memory, registration::Registered, stages::Stages, stages::Work, stalls::Stalls,
@@ -66,6 +68,8 @@ pub(crate) async fn hold(worker: &Worker, registered: Registered, stores: &Store
         unanswered: VecDeque::new(),
         draining_since: None,
         copy_orders: JoinSet::new(),
+        probe: JoinSet::new(),
+        pace: PaceMeter::new(),
         next_inquiry: 0,
         inquirers: HashMap::new(),
         parts: Vec::new(),
@@ -177,6 +181,9 @@ struct Lease<'a> {
     draining_since: Option<Instant>,
     /// Each gives its report. The coordinator orders only a few at a time.
     copy_orders: JoinSet<ToCoordinator>,
+    /// At most one.
+    probe: JoinSet<ProbeTimes>,
+    pace: PaceMeter,
     next_inquiry: u64,
     /// The readers that wait for holdings, by the numbers of their inquiries.
     inquirers: HashMap<u64, oneshot::Sender<Vec<Holding>>>,
@@ -211,6 +218,10 @@ impl Lease<'_> {
                 }
                 Some(report) = self.copy_orders.join_next() => {
                     self.send(report.map_err(|error| ErrorKind::Internal.with(error.to_string()))?)?;
+                    continue;
+                }
+                Some(Ok(times)) = self.probe.join_next() => {
+                    self.send(ToCoordinator::Probed(times))?;
                     continue;
                 }
                 round = self.open_rounds.next_recorded(self.worker) => {
@@ -293,8 +304,9 @@ impl Lease<'_> {
                 resident_bytes: memory::resident_bytes(),
                 copy_memory_bytes: self.worker.regions.memory_bytes(),
                 scratch_bytes: self.worker.scratch.used_bytes(),
-                cpu: process_cpu(),
+                cpu: process_cpu_time(),
             },
+            pace: self.pace.take(&self.stores.membership.peers, attempts.take_slowdown()),
             unreachable_stores: self.stores.unreachable(),
             suspect_files: self.stores.clients().storage.take_suspects(),
             reaches_peers: self.worker.port.is_some() && self.stores.membership.peers.are_reachable(),
@@ -363,6 +375,7 @@ impl Lease<'_> {
                 _ = self.inquirers.remove(&number).map(|inquirer| inquirer.send(holdings));
             }
             ToWorker::Copy(order) => self.start_copy(order),
+            ToWorker::Probe => self.start_probe(),
             ToWorker::Saved { stage, winners } => self.mark_saved(stage, winners),
             ToWorker::Remember { checkpoint, round } => {
                 crate::witness::advance(self.worker, checkpoint)?;
@@ -405,6 +418,13 @@ impl Lease<'_> {
         self.copy_orders.spawn_on(copying, &self.worker.io);
     }
 
+    fn start_probe(&mut self) {
+        if self.probe.is_empty() {
+            let probe = pace::probe(self.stores.membership.peers.clone(), self.worker.scratch.clone());
+            self.probe.spawn_on(probe, &self.worker.io);
+        }
+    }
+
     /// This goes through all of the stage's copies, which would take too long for the control thread.
     fn mark_saved(&mut self, stage: StageId, winners: WinnerSet) {
         let copies = self.worker.copies.clone();
@@ -424,8 +444,4 @@ impl Lease<'_> {
         }
         is_farewell
     }
-}
-
-fn process_cpu() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }

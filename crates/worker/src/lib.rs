@@ -26,6 +26,7 @@ mod flushing;
 mod lease;
 mod memory;
 mod oom_kills;
+mod pace;
 mod peers;
 mod registration;
 mod retention;

@@ -79,6 +79,9 @@ impl Watchdog {
         }
         let is_contended = self.sample_contention(&attempts);
         self.attempts.set_contended(is_contended);
+        if let Some(slowdown) = self.contention.take_slowdown() {
+            self.attempts.set_slowdown(slowdown);
+        }
         for attempt in &attempts {
             let Some(thread) = attempt.thread.get() else { continue };
             if let Some(error) = crashes::of_thread(*thread) {

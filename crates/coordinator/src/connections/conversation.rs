@@ -99,6 +99,7 @@ impl Host {
                 Ok(ToCoordinator::Copied { id, outcome, .. }) => {
                     self.control.finish_copy(worker, id, outcome)
                 }
+                Ok(ToCoordinator::Probed(times)) => self.control.finish_probe(worker, times),
                 Ok(ToCoordinator::AskWinners { stage, positions }) => {
                     self.control.send_winners(worker, stage, positions)
                 }

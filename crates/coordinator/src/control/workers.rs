@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::time::SystemTime;
 
-use crossdock_protocol::messages::{Heartbeat, Registration, ToWorker, Vitals, Welcome};
+use crossdock_protocol::messages::{Heartbeat, ProbeTimes, Registration, ToWorker, Vitals, Welcome};
 use crossdock_protocol::{StageId, WinnerSet, WorkerId};
 use crossdock_scheduler::{Event, Health, REMEMBERED_DEATHS, WorkerSpec};
 use crossdock_storage::{Storage, clock};
@@ -115,6 +115,7 @@ impl Control {
             number,
             received: _,
             vitals,
+            pace,
             unreachable_stores,
             suspect_files,
             reaches_peers,
@@ -143,6 +144,8 @@ impl Control {
             is_short_of_room,
             is_download_bound,
         };
+        tracing::trace!(%worker, ?pace);
+        self.apply(state, Event::Paced { worker, pace }, None);
         self.apply(state, Event::Heartbeat { worker, health }, None);
         for attempt in stalled {
             self.apply(state, Event::Stalled { worker, attempt }, None);
@@ -181,6 +184,11 @@ impl Control {
             state.change_run(attempt.query(), |run| run.attempt_spooled(attempt, bytes));
             self.enforce_limits(state, attempt.query());
         }
+    }
+
+    pub(crate) fn finish_probe(&self, worker: WorkerId, times: ProbeTimes) {
+        tracing::debug!(%worker, ?times, "a worker has run a probe");
+        self.apply(&mut self.state.lock(), Event::Probed { worker, times }, None);
     }
 
     pub(crate) fn send_winners(&self, worker: WorkerId, stage: StageId, positions: Range<u32>) {
@@ -228,6 +236,7 @@ impl Control {
                 id: load.id,
                 host: peer.registration.host.clone(),
                 state: load.state,
+                slow_reason: load.symptom,
                 cores: peer.registration.cores,
                 running_attempts: load.attempts,
                 budget_bytes: peer.registration.budget_bytes,

@@ -365,6 +365,7 @@ pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
         number: 0,
         received: u64::MAX,
         vitals: Default::default(),
+        pace: Default::default(),
         unreachable_stores: Vec::new(),
         suspect_files: Vec::new(),
         reaches_peers: true,

@@ -52,7 +52,7 @@ pub(super) struct Origins {
     /// It is `None` if the reader does better to ask the store itself.
     restoring_peers: Option<Arc<Peers>>,
     restorers: OnceLock<Vec<WorkerId>>,
-    /// These have failed us once, and so are tried last.
+    /// These are slow or have failed us once, and so are tried last.
     suspects: HashSet<Origin>,
 }
 
@@ -85,7 +85,12 @@ impl Origins {
                 && exchange.storage.unreadable_store_count() == 0,
             restoring_peers,
             restorers: OnceLock::new(),
-            suspects: HashSet::new(),
+            suspects: exchange
+                .peers
+                .iter()
+                .flat_map(|peers| peers.slow_workers())
+                .map(Origin::Worker)
+                .collect(),
         }
     }
 

@@ -34,6 +34,17 @@ impl Peers {
         workers.into_iter().find(|&worker| is_suitable(worker))
     }
 
+    pub(crate) fn is_slow(&self, worker: WorkerId) -> bool {
+        self.directory.borrow().get(worker).is_some_and(|contact| contact.is_slow())
+    }
+
+    /// Those other than this one.
+    pub(crate) fn slow_workers(&self) -> Vec<WorkerId> {
+        let directory = self.directory();
+        let slow = directory.iter().filter(|contact| contact.is_slow()).map(|contact| contact.peer.id);
+        slow.filter(|&worker| Some(worker) != self.own_id).collect()
+    }
+
     pub(crate) fn well_workers(&self) -> Vec<WorkerId> {
         let directory = self.directory();
         let well = directory.iter().filter(|contact| contact.peer.status == PeerStatus::Well);

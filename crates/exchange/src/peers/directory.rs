@@ -84,7 +84,11 @@ impl Contact {
 
     /// Whether the coordinator expects it to answer.
     pub(super) fn is_serving(&self) -> bool {
-        matches!(self.peer.status, PeerStatus::Well | PeerStatus::Retiring)
+        matches!(self.peer.status, PeerStatus::Well | PeerStatus::Retiring | PeerStatus::Slow)
+    }
+
+    pub(super) fn is_slow(&self) -> bool {
+        self.peer.status == PeerStatus::Slow
     }
 
     pub(super) fn is_worth_asking(&self) -> bool {

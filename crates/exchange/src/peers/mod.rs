@@ -2,7 +2,8 @@
 //!
 //! No request is ever repeated here. When one fails, its caller has another worker or the store to
 //! turn to, and the worker that failed is avoided for a while, and for as long as probes cannot connect to it. A request
-//! also ends as soon as the coordinator says that its worker is silent or gone, which is sooner than any timeout could.
+//! also ends as soon as the coordinator says that its worker has become slow, silent or gone, which is sooner than any
+//! timeout could.
 //!
 //! A node's sockets are bounded whatever the size of the cluster. A call first waits for one of a few places, and its
 //! connection is kept afterwards only while there are fewer than [`MAX_IDLE_STREAMS`].
@@ -11,6 +12,7 @@ mod bodies;
 mod choice;
 mod client;
 mod directory;
+mod lateness;
 mod server;
 #[cfg(test)]
 mod tests;
@@ -32,13 +34,14 @@ use crossdock_storage::window::Window;
 use directory::{Contact, Directory};
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
+use lateness::Lateness;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub(crate) use server::{Service, serve};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{sleep, timeout};
-use wire::Kind;
+use wire::{ECHO_BYTES, Kind};
 
 use crate::regions::Region;
 
@@ -79,6 +82,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 const PROBE_PAUSE: Duration = Duration::from_millis(500);
 const FAILED_WORKERS_PROBED_AT_ONCE: usize = 32;
 
+/// Together they are several times the burst that a throttled link lets through.
+const ECHOES: usize = 48;
+const ECHOES_TIMEOUT: Duration = Duration::from_secs(3);
+
 const CONNECTIONS_OPENED_AT_ONCE: usize = 8;
 
 pub struct Peers {
@@ -98,6 +105,7 @@ pub struct Peers {
     last_success: Mutex<Instant>,
     doubt: Notify,
     is_isolated: AtomicBool,
+    lateness: Lateness,
 }
 
 pub(crate) struct Call<'a, R> {
@@ -136,6 +144,7 @@ impl Peers {
             last_success: Mutex::new(Instant::now()),
             doubt: Notify::new(),
             is_isolated: AtomicBool::new(false),
+            lateness: Lateness::default(),
         })
     }
 
@@ -148,6 +157,37 @@ impl Peers {
     /// False while this node reaches none of the other workers, as [`Self::watch`] finds.
     pub fn are_reachable(&self) -> bool {
         !self.is_isolated.load(Relaxed)
+    }
+
+    /// See [`crossdock_protocol::messages::Pace::late_peers`].
+    pub fn take_late_workers(&self) -> Vec<WorkerId> {
+        self.lateness.take_late_workers()
+    }
+
+    /// See [`crossdock_protocol::messages::Pace::has_held_calls`].
+    pub fn take_has_held_calls(&self) -> bool {
+        self.lateness.take_has_held_calls()
+    }
+
+    /// Moves a fixed number of bytes to a few well workers and back. Only the time that it takes is of interest.
+    pub async fn exchange_echoes(&self) {
+        let directory = self.directory();
+        let mut others: Vec<_> = directory
+            .iter()
+            .filter(|contact| contact.takes_copies() && Some(contact.peer.id) != self.own_id)
+            .collect();
+        rand::seq::SliceRandom::shuffle(&mut others[..], &mut rand::rng());
+        let body = &[Region::from(Bytes::from(vec![0; ECHO_BYTES]))];
+        let echo_with = async |contact: &Contact| {
+            for _ in 0..ECHOES / PROBED_WORKERS {
+                let echo = self.send::<()>(contact, Kind::Echo, &(), body);
+                if self.supervise(contact, ECHOES_TIMEOUT, echo).await.is_none() {
+                    break;
+                }
+            }
+        };
+        let echoes = Vec::from_iter(others.into_iter().cycle().take(PROBED_WORKERS).map(echo_with));
+        _ = timeout(ECHOES_TIMEOUT, futures::future::join_all(echoes)).await;
     }
 
     /// Looks after the connections. It never returns.
@@ -276,13 +316,15 @@ impl Peers {
 
         // The worker may have failed or filled up while this call waited.
         let is_possible = self.are_reachable() || Some(worker) == self.own_id;
-        let is_useless = body_bytes > 0 && contact.has_refused_lately();
+        let is_useless = body_bytes > 0 && (contact.has_refused_lately() || self.is_slow(worker));
         if !is_possible || is_useless || !self.directory().get(worker)?.is_worth_asking() {
             return None;
         }
         let kind = if is_bulk_push && body_bytes >= MIN_OFFER_BYTES { Kind::Offer } else { Kind::Request };
         let request = self.send(&contact, kind, call.request, &call.body);
+        let timed = self.lateness.time_call(worker);
         let answer = self.supervise(&contact, patience_for(body_bytes + call.answer_bytes), request).await?;
+        timed.answered();
         if let Some(place) = in_window {
             place.delivered();
         }
@@ -342,7 +384,8 @@ impl Peers {
         }
     }
 
-    /// Gives up on a request that outlasts `patience`, or whose worker the coordinator has lost.
+    /// Gives up on a request that outlasts `patience`, or whose worker the coordinator loses or finds slow meanwhile.
+    /// A worker that was known to be slow is only asked as a last resort, and so is waited for.
     async fn supervise<T>(
         &self,
         contact: &Contact,
@@ -351,7 +394,9 @@ impl Peers {
     ) -> Option<T> {
         let id = contact.peer.id;
         let mut directory = self.directory.subscribe();
-        let is_lost = |directory: &Arc<Directory>| !directory.get(id).is_some_and(Contact::is_serving);
+        let was_slow = contact.is_slow();
+        let is_awaited = |contact: &Contact| contact.is_serving() && (was_slow || !contact.is_slow());
+        let is_lost = |directory: &Arc<Directory>| !directory.get(id).is_some_and(is_awaited);
         let too_long = async {
             sleep(DOUBT_AFTER).await;
             self.doubt.notify_one();

@@ -6,6 +6,7 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use super::wire::{self, Header, Kind, STALL_LIMIT};
+use super::wire::{self, ECHO_BYTES, Header, Kind, STALL_LIMIT};
 use super::{Peers, bodies};
 use crate::regions::{Region, RegionWriter};
 
@@ -100,6 +101,7 @@ impl<S: Service> Server<S> {
         let last_kind = if is_crowded { Kind::LastAnswer } else { Kind::Answer };
         match header.kind {
             Kind::Ping => return signal(stream, last_kind).await.map(|()| last_kind),
+            Kind::Echo => return echo(stream, &header, last_kind).await.map(|()| last_kind),
             Kind::Offer if is_crowded && self.offers.available_permits() == 0 => {
                 header.receive_head::<S::Request>(stream).await?;
                 return signal(stream, Kind::Busy).await.map(|()| Kind::Busy);
@@ -112,7 +114,14 @@ impl<S: Service> Server<S> {
             0 => Some(Region::from(Bytes::new())),
             _ => self.receive_body(stream, &header, &request).await?,
         };
-        let (answer, body) = keep_waiting(stream, self.service.answer(request, body)).await?;
+        let mut answering = pin!(self.service.answer(request, body));
+        let (answer, body) = match futures::poll!(&mut answering) {
+            Poll::Ready(answer) => answer,
+            Poll::Pending => {
+                let _held = self.peers.lateness.hold_call();
+                keep_waiting(stream, answering).await?
+            }
+        };
         let start = wire::encode(last_kind, &answer, bodies::length_of(&body))?;
         bodies::send(stream, start, &body).await?;
         Ok(last_kind)
@@ -134,6 +143,15 @@ impl<S: Service> Server<S> {
         signal(stream, Kind::Continue).await?;
         bodies::receive(stream, bytes, Some(writer)).await
     }
+}
+
+async fn echo(stream: &mut BulkStream, header: &Header, kind: Kind) -> io::Result<()> {
+    if header.body_bytes > ECHO_BYTES as u64 {
+        return Err(header.unexpected());
+    }
+    let mut body = Vec::new();
+    wire::receive_into(stream, &mut body, header.body_bytes as usize).await?;
+    bodies::send(stream, wire::encode(kind, &(), body.len())?, &[Region::from(Bytes::from(body))]).await
 }
 
 /// Sends a frame that has neither head nor body.

@@ -26,6 +26,8 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 /// A transfer that moves no byte for this long has failed. It allows for a few lost packets in a row.
 pub(super) const STALL_LIMIT: Duration = Duration::from_millis(2500);
 
+pub(super) const ECHO_BYTES: usize = 64 << 10;
+
 const HEADER_BYTES: usize = 13;
 const MAX_HEAD_BYTES: usize = 16 << 20;
 
@@ -35,6 +37,8 @@ pub(super) enum Kind {
     /// A request whose body follows only after `Continue`.
     Offer,
     Ping,
+    /// A request that is answered with its own body.
+    Echo,
     Wait,
     Continue,
     Answer,

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use crossdock_coordinator::{QueryState, QueryStatus, Totals, WorkerState, WorkerStatus};
+use crossdock_coordinator::{QueryState, QueryStatus, Symptom, Totals, WorkerState, WorkerStatus};
 use crossdock_session::{Database, Role};
 
 use super::LoggedIn;
@@ -111,9 +111,15 @@ impl Page {
             WorkerState::Silent,
             WorkerState::CutOff,
             WorkerState::Hanging,
+            WorkerState::Slow,
             WorkerState::Draining,
         ] {
             self.by_state(state.name(), workers.iter().filter(|worker| worker.state == state).count());
+        }
+        self.family("slow_workers", "gauge", "The workers that are left out as slow, by the reason.");
+        for reason in Symptom::ALL {
+            let count = workers.iter().filter(|worker| worker.slow_reason == Some(reason)).count();
+            self.sample(format!("{{reason=\"{}\"}}", reason.name()), count);
         }
         self.family("worker_cpu_seconds_total", "counter", "A worker's CPU time, running attempts included.");
         for worker in workers {

@@ -63,6 +63,7 @@ pub(super) async fn workers(State(database): State<Database>, _: LoggedIn) -> An
             "id": worker.id.to_string(),
             "host": worker.host,
             "state": worker.state.name(),
+            "slow_reason": worker.slow_reason,
             "cores": worker.cores,
             "attempts": worker.running_attempts,
             "budget_bytes": worker.budget_bytes,

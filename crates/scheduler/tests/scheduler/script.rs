@@ -519,6 +519,7 @@ fn show(command: &Command) -> String {
             format!("start {attempt} on {worker} with {} MiB{priority}{cause}", memory_bytes >> 20)
         }
         Command::Stop { worker, attempt } => format!("stop {attempt} on {worker}"),
+        Command::Probe(worker) => format!("probe {worker}"),
         Command::Expel(worker) => format!("expel {worker}"),
         Command::Ended { attempt, state } => format!("{} {attempt}", state.name()),
         Command::StageComplete { stage, tasks } => format!("complete {stage} with {tasks}"),

@@ -281,6 +281,8 @@ impl Checker {
             Event::ResultUnreadable { .. } => self.count("result lost"),
             Event::ResultContradicted { .. } => self.count("result contradicted"),
             Event::Tick
+            | Event::Paced { .. }
+            | Event::Probed { .. }
             | Event::QueryContinued { .. }
             | Event::StagesAdopted(_)
             | Event::Copied { .. }
@@ -381,6 +383,7 @@ impl Checker {
             Command::Reinstate(attempt) => self.reinstate(event, attempt),
             Command::Discard(stage) => self.discard(stage),
             Command::Deliver(query) => self.deliver(query),
+            Command::Probe(_) => self.count("probe"),
             Command::Queued(_) => self.count("query queued"),
             Command::Fail { query, ref error } => {
                 assert_eq!(

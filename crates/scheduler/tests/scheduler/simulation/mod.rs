@@ -58,6 +58,8 @@ struct Scenario {
     churn: Option<Churn>,
     /// Whether the only fault is that of `world::partition`.
     is_partitioned: bool,
+    /// If set, some machines are those of `world::slow_nodes`.
+    slowness: Option<Slowness>,
     /// Whether a worker is always short of room for copies.
     is_short_of_room: bool,
     /// Changes the scheduler's answer to an event, to show that the checker notices.
@@ -77,6 +79,12 @@ enum Churn {
     Reclaims,
     /// From two to half of them crash.
     MassCrashes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Slowness {
+    Alone,
+    BesideOtherFaults,
 }
 
 impl Scenario {
@@ -105,6 +113,7 @@ impl Scenario {
             spares_nobody: false,
             churn: None,
             is_partitioned: false,
+            slowness: None,
             is_short_of_room: workers < 100 && random.random_ratio(1, 4),
             defect: None,
             planning_defect: None,
@@ -158,6 +167,19 @@ impl Scenario {
         }
     }
 
+    fn with_slow_nodes(seed: u64) -> Self {
+        let (base, slowness) = match seed % 4 {
+            0 => (
+                Self { churn: Some(Churn::None), workers_per_machine: 1, ..Self::with_churn(seed / 4) },
+                Slowness::Alone,
+            ),
+            1 => (Self::from_seed(seed), Slowness::BesideOtherFaults),
+            2 => (Self::with_partial_faults(seed), Slowness::BesideOtherFaults),
+            _ => (Self::sparing_nobody(seed), Slowness::BesideOtherFaults),
+        };
+        Self { slowness: Some(slowness), ..base }
+    }
+
     fn sparing_nobody(seed: u64) -> Self {
         Self { spares_nobody: true, ..Self::with_partial_faults(seed) }
     }
@@ -190,6 +212,14 @@ fn queries_end_under_steady_losses_and_lose_nothing_that_there_was_time_to_copy(
 #[test]
 fn queries_end_after_few_failed_fetches_when_the_workers_are_split_into_groups() {
     run_seeds(Scenario::with_partition, &["fetch across a partition", "save of whole rows", "output lost"]);
+}
+
+#[test]
+fn only_slow_workers_are_left_out_and_a_wrong_suspicion_costs_only_time() {
+    run_seeds(
+        Scenario::with_slow_nodes,
+        &["pauses", "processor", "transfers", "tasks", "probe", "worker slow"],
+    );
 }
 
 /// Each of these seeds once showed a bug, but is an ordinary run now that the world draws differently.

@@ -9,6 +9,7 @@ mod churn;
 mod copies;
 mod partial;
 mod partition;
+mod slow_nodes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -28,10 +29,11 @@ use self::churn::CHURN_INTERVAL;
 use self::copies::{Copies, CopyOrder, Input};
 use self::partial::PartialFaults;
 use self::partition::Partition;
+use self::slow_nodes::SlowNodes;
 use super::checker::Checker;
 use super::queries::{Flaw, LOOKAHEAD, Query};
 use super::rows::{Rows, StageRows};
-use super::{Churn, Scenario};
+use super::{Churn, Scenario, Slowness};
 
 const FAULTS_END: Duration = Duration::from_secs(10);
 const DEADLINE: Duration = Duration::from_secs(600);
@@ -90,6 +92,7 @@ enum Order {
     Start(AttemptId, u64),
     Stop(AttemptId),
     Copy(Rc<CopyOrder>),
+    Probe,
     LeaseUntil(Duration),
 }
 
@@ -144,6 +147,7 @@ pub struct World {
     shape: (u32, u64),
     partial: PartialFaults,
     partition: Partition,
+    slow_nodes: SlowNodes,
     machines: Vec<Machine>,
     /// By worker id.
     hosts: Vec<usize>,
@@ -179,6 +183,7 @@ impl World {
             shape: (shape.0, shape.1 << 20),
             partial: PartialFaults::default(),
             partition: Partition::default(),
+            slow_nodes: SlowNodes::default(),
             machines: (0..scenario.workers).map(|_| Machine::default()).collect(),
             hosts: Vec::new(),
             queries: BTreeMap::new(),
@@ -194,6 +199,9 @@ impl World {
 
     pub fn run(mut self) -> Checker {
         self.after(TICK, Happening::Tick);
+        if let Some(slowness) = self.scenario.slowness {
+            self.draw_slow_nodes(slowness);
+        }
         if self.scenario.has_partial_faults {
             self.draw_partial_faults();
         } else if self.scenario.is_partitioned {
@@ -211,7 +219,7 @@ impl World {
         for number in 0..self.scenario.queries {
             self.within(FAULTS_END, Happening::Submit(QueryId { epoch: Epoch(1), number }));
         }
-        while self.unfinished > 0 || !self.scheduler.is_idle() {
+        while self.unfinished > 0 || !self.scheduler.is_idle() || self.awaits_slow_nodes() {
             let ((at, _), happening) = self.agenda.pop_first().unwrap();
             self.now = at;
             assert!(
@@ -274,6 +282,9 @@ impl World {
             Happening::Tick => {
                 self.after(TICK, Happening::Tick);
                 self.tell(Event::Tick);
+                if self.scenario.slowness.is_some() {
+                    self.check_slow_nodes();
+                }
             }
             Happening::Fault if self.now < FAULTS_END => self.strike(),
             Happening::Fault | Happening::Stall => {}
@@ -325,14 +336,17 @@ impl World {
             let cost = began.elapsed();
             let kind = match event {
                 Event::Tick => "ticks",
-                Event::Heartbeat { .. } => "heartbeats",
+                Event::Heartbeat { .. } | Event::Paced { .. } => "heartbeats",
                 Event::Finished { .. } => "reports",
                 _ => "other events",
             };
             self.costs.entry(kind).or_default().push(cost);
         }
         self.scenario.defect.inspect(|defect| defect(&event, &mut commands));
-        if self.verbose && !(commands.is_empty() && matches!(event, Event::Tick | Event::Heartbeat { .. })) {
+        if self.verbose
+            && !(commands.is_empty()
+                && matches!(event, Event::Tick | Event::Heartbeat { .. } | Event::Paced { .. }))
+        {
             println!("{:?} {event:?}", self.now);
             commands.iter().for_each(|command| println!("    {command:?}"));
         }
@@ -353,15 +367,15 @@ impl World {
             Command::Copy { worker, stage, id, shards, winners, sources, target } => {
                 let result = self.queries[&stage.query].result();
                 let is_awaited = result.tasks > LOOKAHEAD && result.inputs.contains(&stage.number);
-                assert!(
-                    self.scenario.churn != Some(Churn::None) || is_awaited,
-                    "{stage} was copied in a calm run"
-                );
+                let is_calm = self.scenario.churn == Some(Churn::None)
+                    && self.scenario.slowness != Some(Slowness::Alone);
+                assert!(!is_calm || is_awaited, "{stage} was copied in a calm run");
                 let order = CopyOrder { stage, id, shards, winners, sources, target };
                 self.send_down(worker, Order::Copy(Rc::new(order)));
             }
             Command::Saved { stage, winners } => self.evict(stage, &winners),
             Command::Ended { attempt, state: AttemptState::Lost } => _ = self.lost.insert(attempt),
+            Command::Probe(worker) => self.send_down(worker, Order::Probe),
             Command::Expel(_) | Command::Ended { .. } | Command::Queued(_) => {}
             Command::StageComplete { stage, tasks } => {
                 // A later command of the same step may have discarded the stage already.
@@ -572,6 +586,9 @@ impl World {
                     is_short_of_room,
                     is_download_bound: self.scenario.is_short_of_room,
                 };
+                if self.scenario.slowness.is_some() {
+                    self.report_pace(index, worker);
+                }
                 self.send_up(index, Event::Heartbeat { worker, health });
             }
             (None, Some(Harm::Crashed | Harm::Unheard | Harm::Deaf | Harm::Isolated | Harm::Draining)) => {}
@@ -638,12 +655,17 @@ impl World {
                     self.within(Duration::from_millis(20), Happening::AttemptDone(worker, attempt, 0));
                 }
             }
+            Order::Probe => self.run_probe(index, worker),
             Order::Copy(order) => self.begin_copy(index, worker, order),
             Order::Start(attempt, memory_bytes) => {
                 machine.attempts.insert(attempt, false);
                 let slowdown = if machine.harm == Some(Harm::Slow) { 40 } else { 2 };
                 let longest = self.queries[&attempt.query()].task_time * slowdown;
-                self.within(longest, Happening::AttemptDone(worker, attempt, memory_bytes));
+                let time = match self.scenario.slowness {
+                    Some(_) => self.attempt_time(index, longest / 2),
+                    None => longest.mul_f64(self.random.random()),
+                };
+                self.after(time, Happening::AttemptDone(worker, attempt, memory_bytes));
                 // About half of these come after the attempt's report, and must then be ignored.
                 if attempt.task.number % 3 == 1 {
                     self.after(longest / 2, Happening::Up(Event::Flushing { worker, attempt }, self.now));

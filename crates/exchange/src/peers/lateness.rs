@@ -1,0 +1,100 @@
+//! Notes which workers keep this one's calls waiting, and whether this one keeps theirs waiting on purpose.
+//!
+//! Neither proves anything alone. The scheduler weighs what all workers say.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use crossdock_protocol::WorkerId;
+use parking_lot::Mutex;
+
+/// More than a push takes behind a full window, and less than TCP's shortest timeout for a lost packet.
+const LATE_AFTER: Duration = Duration::from_millis(150);
+
+const REMEMBERED_PROMPT_WORKERS: usize = 8;
+/// A worker that has answered promptly shows for this long that our own end is well.
+const PROMPT_FOR: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Lateness {
+    calls: Mutex<Calls>,
+    held_calls: AtomicUsize,
+    has_held_calls: AtomicBool,
+}
+
+#[derive(Default)]
+struct Calls {
+    begun: u64,
+    under_way: HashMap<u64, (WorkerId, Instant)>,
+    /// Since the last report.
+    ended_late: BTreeSet<WorkerId>,
+    /// The last few workers whose latest answer was prompt, and when it came.
+    prompt: VecDeque<(WorkerId, Instant)>,
+}
+
+/// A call that is under way until this is dropped.
+pub(super) struct TimedCall<'a> {
+    lateness: &'a Lateness,
+    number: u64,
+}
+
+pub(super) struct HeldCall<'a>(&'a Lateness);
+
+impl Lateness {
+    pub(super) fn time_call(&self, worker: WorkerId) -> TimedCall<'_> {
+        let calls = &mut *self.calls.lock();
+        calls.begun += 1;
+        calls.under_way.insert(calls.begun, (worker, Instant::now()));
+        TimedCall { lateness: self, number: calls.begun }
+    }
+
+    /// The workers with a call that has been late since this was last asked. It names none unless as many others are
+    /// prompt, since the fault is otherwise likely to be our own.
+    pub(super) fn take_late_workers(&self) -> Vec<WorkerId> {
+        let calls = &mut *self.calls.lock();
+        let mut late = std::mem::take(&mut calls.ended_late);
+        let overdue = calls.under_way.values().filter(|(_, began)| began.elapsed() > LATE_AFTER);
+        late.extend(overdue.map(|&(worker, _)| worker));
+        calls.prompt.retain(|(worker, answered)| !late.contains(worker) && answered.elapsed() < PROMPT_FOR);
+        if late.len() <= calls.prompt.len() { Vec::from_iter(late) } else { Vec::new() }
+    }
+
+    /// Another worker's call waits here for room or for data, until the result is dropped.
+    pub(super) fn hold_call(&self) -> HeldCall<'_> {
+        self.held_calls.fetch_add(1, Relaxed);
+        HeldCall(self)
+    }
+
+    /// Whether any call has been held since this was last asked.
+    pub(super) fn take_has_held_calls(&self) -> bool {
+        self.has_held_calls.swap(false, Relaxed) || self.held_calls.load(Relaxed) > 0
+    }
+}
+
+impl TimedCall<'_> {
+    pub(super) fn answered(self) {
+        let calls = &mut *self.lateness.calls.lock();
+        let (worker, began) = calls.under_way[&self.number];
+        calls.prompt.retain(|&(other, _)| other != worker);
+        if began.elapsed() > LATE_AFTER {
+            calls.ended_late.insert(worker);
+        } else {
+            calls.prompt.truncate(REMEMBERED_PROMPT_WORKERS - 1);
+            calls.prompt.push_front((worker, Instant::now()));
+        }
+    }
+}
+
+impl Drop for TimedCall<'_> {
+    fn drop(&mut self) {
+        self.lateness.calls.lock().under_way.remove(&self.number);
+    }
+}
+
+impl Drop for HeldCall<'_> {
+    fn drop(&mut self) {
+        self.0.has_held_calls.store(true, Relaxed);
+        self.0.held_calls.fetch_sub(1, Relaxed);
+    }
+}
