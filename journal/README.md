@@ -158,6 +158,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The console says only what it knows](console-outcomes.md): cancels that wait for the answer, and buttons that stay in place.
 - [Passing clients on](passing-clients-on.md): one tunnel to the successor.
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
+- [Single sign-on](single-sign-on.md): a directory's word counts for a stated time, and is kept in the catalog.
 - [Rights, and a record of their use](rights.md): checked by the transaction, lent by views, and written to plain files.
 - [A full audit backlog](full-audit-backlog.md): changes are refused, but for those that free space or shut someone out.
 - [What one user can do to the others](one-user-too-many.md): calls that would not stop, the coordinator's memory, and clients that vanish.

@@ -477,5 +477,6 @@ pub(super) fn batch_of(events: &[Event]) -> Result<RecordBatch> {
         .integer("input_bytes", |event| event.input_bytes)
         .integer("result_rows", |event| event.result_rows)
         .optional_text("profile", |event| event.profile.as_ref())
+        .optional_text("acted_by", |event| event.acted_by.as_ref())
         .finish()
 }

@@ -56,6 +56,9 @@ struct Event {
     elapsed: Duration,
     action: String,
     user: String,
+    /// Who had logged in, if they acted as another user.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    acted_by: Option<String>,
     /// `None` unless they have proved who they are.
     sender: Option<UserId>,
     address: Option<IpAddr>,
@@ -80,6 +83,8 @@ pub trait Sender {
     fn id(&self) -> UserId;
     fn name(&self) -> &str;
     fn address(&self) -> Option<IpAddr>;
+    /// It differs from the name after `SET ROLE`.
+    fn login_name(&self) -> &str;
 }
 
 /// What an entry must know of a statement besides its text.
@@ -160,6 +165,7 @@ impl Audit {
             elapsed: Duration::ZERO,
             action: action.into(),
             user: shortened(name),
+            acted_by: None,
             sender: None,
             address,
             objects: Vec::new(),
@@ -189,6 +195,8 @@ impl Audit {
     pub fn begin(&self, action: &'static str, user: &impl Sender) -> Entry {
         let entry = self.begin_as(action, user.name(), user.address());
         entry.draft.lock().event.sender = Some(user.id());
+        entry.draft.lock().event.acted_by =
+            (user.login_name() != user.name()).then(|| user.login_name().into());
         entry
     }
 

@@ -7,6 +7,7 @@ mod bench;
 mod client;
 mod coordinate;
 mod demo;
+mod directories;
 mod generate;
 mod job;
 mod load;
@@ -51,7 +52,7 @@ enum Command {
     /// Take the stores as they are, without the nodes that are gone for good. If all have new addresses, they are a copy
     Recover(operate::RecoverOptions),
     /// Run the coordinator, which serves clients and schedules their queries
-    Coordinator(node::CoordinatorOptions),
+    Coordinator(Box<node::CoordinatorOptions>),
     /// Run a worker
     Worker(node::WorkerOptions),
     /// Append Parquet or CSV files to a table, as one new version
@@ -75,7 +76,7 @@ fn main() {
         Command::Store(options) => node::store(options),
         Command::Init(stores) => operate::init(stores),
         Command::Recover(options) => operate::recover(options),
-        Command::Coordinator(options) => node::coordinator(options),
+        Command::Coordinator(options) => node::coordinator(*options),
         Command::Worker(options) => node::worker(options),
         Command::Load(options) => load::run(options),
         Command::Generate(options) => generate::run(options),

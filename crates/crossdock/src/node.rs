@@ -20,6 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio_util::sync::CancellationToken;
 
 use crate::coordinate;
+use crate::directories::DirectoryOptions;
 use crate::operate::Stores;
 use crate::process::{self, LogFormat};
 use crate::settings::{self, parse_bytes};
@@ -137,6 +138,8 @@ pub struct CoordinatorOptions {
     /// Accept stores that were put back to a backup, and give up later writes. The refusal without it names the revision
     #[arg(long, env = "CROSSDOCK_RESTORE_REVISION", value_name = "NUMBER")]
     restore_revision: Option<u64>,
+    #[command(flatten)]
+    directories: DirectoryOptions,
 }
 
 #[derive(Args)]
@@ -227,6 +230,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         admin_password,
         tls,
         allows_plain_passwords: options.plain_passwords,
+        directories: options.directories.checked()?,
         token_secret: options.standby.then(|| node.secret.clone()),
         history_retention: Duration::from_hours(24 * u64::from(options.history_days)),
         max_sessions: options.max_sessions as usize,

@@ -28,7 +28,11 @@ pub fn secret() -> Result<Secret> {
 }
 
 pub fn password() -> Option<Secret> {
-    std::env::var(PASSWORD_VARIABLE).ok().filter(|text| !text.is_empty()).map(|text| Secret::new(&text))
+    secret_in(PASSWORD_VARIABLE)
+}
+
+pub fn secret_in(variable: &str) -> Option<Secret> {
+    std::env::var(variable).ok().filter(|text| !text.is_empty()).map(|text| Secret::new(&text))
 }
 
 pub fn required_password() -> Result<Secret> {

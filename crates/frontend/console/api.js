@@ -5,6 +5,7 @@ export const login = () => JSON.parse(sessionStorage.getItem("login"));
 export async function signIn(user, password) {
   const credentials = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${password}`)));
   const answer = await call("login", { method: "POST", headers: { authorization: `Basic ${credentials}` } });
+  sessionStorage.removeItem("renewal");
   sessionStorage.setItem("login", JSON.stringify(answer));
 }
 

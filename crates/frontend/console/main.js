@@ -7,6 +7,7 @@ import { login, signIn, signOut } from "./api.js";
 import { h, problem, render } from "./dom.js";
 import { editorPage } from "./editor.js";
 import { jobsPage } from "./jobs.js";
+import { finishSignIn, keepRenewing, leaveForProvider, offer } from "./provider.js";
 import { queriesPage } from "./queries.js";
 import { queryPage } from "./query.js";
 import { tablesPage } from "./tables.js";
@@ -49,11 +50,17 @@ function start() {
   show();
 }
 
+const showRefusal = error => byId("sign-in-error").textContent = error.message;
+
+byId("provider").onclick = () => leaveForProvider().catch(showRefusal);
 byId("sign-out").onclick = signOut;
 byId("sign-in").onsubmit = event => {
   event.preventDefault();
   const { user, password } = event.target.elements;
-  signIn(user.value, password.value).then(start, error => byId("sign-in-error").textContent = error.message);
+  signIn(user.value, password.value).then(start, showRefusal);
   password.value = "";
 };
+await finishSignIn().catch(showRefusal);
 start();
+keepRenewing();
+if (!login()) offer().then(found => byId("provider").hidden = !found, showRefusal);

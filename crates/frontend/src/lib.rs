@@ -21,7 +21,7 @@ use std::net::{IpAddr, SocketAddr};
 use crossdock_coordinator::Coordinator;
 use crossdock_protocol::{Result, Secret};
 use crossdock_session::Database;
-pub use crossdock_session::{without_inserted_values, without_literals};
+pub use crossdock_session::{Directories, without_inserted_values, without_literals};
 use futures::future::BoxFuture;
 pub use handover::Handover;
 pub use sockets::Tls;
@@ -39,6 +39,7 @@ pub struct FrontendConfig {
     pub token_secret: Option<Secret>,
     /// Whether other hosts may send passwords and tokens without TLS.
     pub allows_plain_passwords: bool,
+    pub directories: Directories,
     /// How long the audit trail is kept.
     pub history_retention: std::time::Duration,
     /// How many PostgreSQL clients may be logged in at once.
@@ -57,6 +58,7 @@ pub fn serve(config: FrontendConfig, coordinator: Coordinator) -> BoxFuture<'sta
             config.admin_password.as_ref(),
             config.token_secret.as_ref(),
             config.history_retention,
+            config.directories,
         )
         .await?
         .taking_remote_passwords(config.tls.is_some() || config.allows_plain_passwords);

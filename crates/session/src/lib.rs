@@ -33,7 +33,7 @@ pub use crossdock_pg_catalog::{PostgresType, ScalarType};
 pub use crossdock_resources::blocking;
 pub use crossdock_sql::DATABASE_NAME;
 pub use crossdock_sql::{ast::Ident, in_zone, job_literal, parse_name, submission, with_numbered_parameters};
-pub use crossdock_users::{Role, S3Key, User, Users, Verifier};
+pub use crossdock_users::{Directories, Role, S3Key, SignOn, User, Users, Verifier};
 pub use database::Database;
 pub use jobs::{Job, JobState, JobStatus};
 pub use maintenance::status::MaintenanceStatus;

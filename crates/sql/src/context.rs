@@ -38,6 +38,8 @@ pub struct Context {
     /// The binder sets this when it uses either time. Clones share it.
     pub clock_read: Arc<AtomicBool>,
     pub user: String,
+    /// Who has logged in, if they act as `user`.
+    pub session_user: Option<String>,
     /// The current database, if it is an attached catalog.
     pub attached_database: Option<String>,
     /// For `current_schema`. The caller has already written a schema before each name that is not in `public`.
@@ -96,6 +98,7 @@ impl Context {
             statement_time: _,
             clock_read: _,
             user,
+            session_user,
             attached_database,
             search_path,
             time_zone,
@@ -117,6 +120,7 @@ impl Context {
             && self.parameter_types == *parameter_types
             && self.defaults == *defaults
             && self.user == *user
+            && self.session_user == *session_user
             && self.attached_database == *attached_database
             && self.search_path == *search_path
             && self.time_zone == *time_zone

@@ -40,7 +40,8 @@ pub use syntax::{
     with_quoted_names_masked, with_secrets_masked, with_urls_masked, without_comments,
 };
 pub use syntax::{
-    Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query, parse_within,
+    MembershipKind, Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query,
+    parse_within,
 };
 pub use syntax::{default_placeholder, position_of_default, written_text};
 pub use tree::safety::cannot_fail;

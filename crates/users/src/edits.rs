@@ -36,6 +36,9 @@ pub async fn creation(name: &str, password: Option<&Secret>, role: Role) -> Resu
             member_of: BTreeSet::new(),
             limits: BTreeMap::new(),
             sign_outs: Default::default(),
+            directory_groups: BTreeSet::new(),
+            impersonates: BTreeSet::new(),
+            enrolment: None,
             verifier: verifier.clone(),
         };
         accounts.insert(name.clone(), account);
@@ -46,6 +49,11 @@ pub async fn creation(name: &str, password: Option<&Secret>, role: Role) -> Resu
 pub fn alteration(name: String, verifier: Option<String>, role: Option<Role>) -> Edit {
     Arc::new(move |accounts| {
         let account = accounts.get_mut(&name).ok_or_else(|| no_user(&name))?;
+        if verifier.is_some() && account.enrolment.is_some() {
+            return Err(
+                ErrorKind::Forbidden.with(format!("the password of \"{name}\" is kept by a directory"))
+            );
+        }
         account.role = role.unwrap_or(account.role);
         account.verifier = verifier.clone().or(account.verifier.take());
         Ok(())

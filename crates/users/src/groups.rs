@@ -38,6 +38,34 @@ pub(crate) struct Standing {
     pub principal: Principal,
     /// With the role that sets each, in the order of those.
     limits: Vec<(UserId, Limit, u32)>,
+    impersonates: BTreeSet<UserId>,
+}
+
+impl Standing {
+    /// As in PostgreSQL, a member may act as its role. But nobody becomes an administrator that way.
+    pub fn may_act_as(&self, role: &Self) -> bool {
+        let (own, role) = (&self.principal, &role.principal);
+        let is_granted = own.roles.contains(&role.id) || !self.impersonates.is_disjoint(&role.roles);
+        own.is_administrator || (is_granted && !role.is_administrator)
+    }
+}
+
+pub(crate) fn granted_groups(accounts: &BTreeMap<String, Account>) -> BTreeSet<String> {
+    accounts.values().flat_map(|account| &account.directory_groups).cloned().collect()
+}
+
+/// The roles that each account is in directly, by a grant or by a directory's group.
+fn memberships(accounts: &BTreeMap<String, Account>) -> HashMap<UserId, BTreeSet<UserId>> {
+    let mut by_group = HashMap::<_, Vec<_>>::new();
+    for role in accounts.values() {
+        role.directory_groups.iter().for_each(|group| by_group.entry(group).or_default().push(role.id));
+    }
+    let roles_of = |account: &Account| {
+        let groups = account.enrolment.iter().flat_map(|enrolment| enrolment.groups());
+        let by_directory = groups.filter_map(|group| by_group.get(group)).flatten();
+        (account.id, account.member_of.iter().chain(by_directory).copied().collect())
+    };
+    accounts.values().map(roles_of).collect()
 }
 
 /// By the role, with the number of queries that it was made for.
@@ -49,17 +77,20 @@ pub struct RoleRow {
     /// The roles that it is in directly.
     pub member_of: Vec<Principal>,
     limits: BTreeMap<Limit, u32>,
+    directory_groups: Vec<String>,
+    impersonates: Vec<Arc<str>>,
 }
 
 pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<UserId, Standing> {
     let by_id: HashMap<_, _> = accounts.values().map(|account| (account.id, account)).collect();
+    let memberships = memberships(accounts);
     let standing = |(name, account): (&String, &Account)| {
         let mut roles = BTreeSet::from([PUBLIC]);
         let mut pending = vec![account.id];
         while let Some(id) = pending.pop() {
             let is_new = roles.insert(id);
             if let Some(role) = by_id.get(&id).filter(|_| is_new) {
-                pending.extend(&role.member_of);
+                pending.extend(&memberships[&id]);
                 pending.extend((role.role >= Role::Read).then_some(READERS));
                 pending.extend((role.role >= Role::Write).then_some(WRITERS));
             }
@@ -68,6 +99,8 @@ pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<User
         let limits = setters
             .flat_map(|role| role.limits.iter().map(|(&limit, &value)| (role.id, limit, value)))
             .collect();
+        let holders = roles.iter().filter_map(|id| by_id.get(id));
+        let impersonates = holders.flat_map(|role| &role.impersonates).copied().collect();
         let is_administrator = account.role == Role::Administer;
         let administers = |id: &UserId| by_id.get(id).is_some_and(|role| role.role == Role::Administer);
         let principal = Principal {
@@ -77,7 +110,7 @@ pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<User
             roles: Arc::new(roles),
             is_administrator,
         };
-        (account.id, Standing { principal, limits })
+        (account.id, Standing { principal, limits, impersonates })
     };
     accounts.iter().map(standing).collect()
 }
@@ -99,20 +132,49 @@ impl Users {
         built_in.or_else(|| self.principal(id).map(|principal| principal.name.to_string()))
     }
 
+    /// Whether `user` may act for people other than their own roles.
+    pub fn impersonates_anyone(&self, user: &User) -> bool {
+        let may = |it: &Standing| it.principal.is_administrator || !it.impersonates.is_empty();
+        self.directory().standings.get(&user.id).is_some_and(may)
+    }
+
+    /// Whose limits hold for `user`. Nobody sheds theirs by acting as one of their own roles.
+    pub fn limited_as<'a>(&self, user: &'a User) -> &'a User {
+        let login = user.session_user();
+        let is_own = || self.principal(login.id).is_some_and(|login| login.roles.contains(&user.id));
+        if user.is_acted_for() && is_own() { login } else { user }
+    }
+
     pub fn membership_edit(&self, roles: &[String], members: &[String], are_members: bool) -> Result<Edit> {
+        self.grant_edit(roles, members, are_members, |account| &mut account.member_of)
+    }
+
+    pub fn impersonation_edit(&self, roles: &[String], grantees: &[String], is_grant: bool) -> Result<Edit> {
+        self.grant_edit(roles, grantees, is_grant, |account| &mut account.impersonates)
+    }
+
+    pub fn directory_group_edit(&self, roles: &[String], groups: &[String], is_grant: bool) -> Result<Edit> {
+        self.grantable(roles)?;
+        Ok(set_edit(roles, groups.iter().cloned().collect(), is_grant, |role| &mut role.directory_groups))
+    }
+
+    fn grant_edit(
+        &self,
+        roles: &[String],
+        to: &[String],
+        is_grant: bool,
+        set: SetOf<UserId>,
+    ) -> Result<Edit> {
+        Ok(set_edit(to, self.grantable(roles)?, is_grant, set))
+    }
+
+    fn grantable(&self, roles: &[String]) -> Result<BTreeSet<UserId>> {
         let roles = roles.iter().map(|name| self.role_id(name)).collect::<Result<BTreeSet<_>>>()?;
         if BUILT_IN.iter().any(|(_, id)| roles.contains(id)) {
             let error = ErrorKind::InvalidArgument.with("a built-in role is not granted or revoked");
             return Err(error.with_hint("Use ALTER USER name ROLE none, read, write or administer."));
         }
-        let members = members.to_vec();
-        Ok(Arc::new(move |accounts| {
-            for name in &members {
-                let member_of = &mut accounts.get_mut(name).ok_or_else(|| no_user(name))?.member_of;
-                *member_of = if are_members { &*member_of | &roles } else { &*member_of - &roles };
-            }
-            Ok(())
-        }))
+        Ok(roles)
     }
 
     /// The strictest limits of all the user's roles, with the highest floor.
@@ -153,14 +215,41 @@ impl Users {
             .accounts
             .values()
             .filter(|account| principal.is_administrator || principal.roles.contains(&account.id));
+        let memberships = memberships(&directory.accounts);
         let row = |account: &Account| RoleRow {
             principal: directory.standings[&account.id].principal.clone(),
-            can_log_in: account.verifier.is_some(),
-            member_of: account.member_of.iter().filter_map(principal_of).collect(),
+            can_log_in: account.credential().is_some(),
+            member_of: memberships[&account.id].iter().filter_map(principal_of).collect(),
+            directory_groups: account.directory_groups.iter().cloned().collect(),
+            impersonates: account
+                .impersonates
+                .iter()
+                .filter_map(principal_of)
+                .map(|role| role.name)
+                .collect(),
             limits: account.limits.clone(),
         };
         visible.map(row).collect()
     }
+}
+
+type SetOf<T> = fn(&mut Account) -> &mut BTreeSet<T>;
+
+/// Adds `items` to one of the sets of each named account, or takes them out.
+fn set_edit<T: Ord + Clone + Send + Sync + 'static>(
+    names: &[String],
+    items: BTreeSet<T>,
+    adds: bool,
+    set: SetOf<T>,
+) -> Edit {
+    let names = names.to_vec();
+    Arc::new(move |accounts| {
+        for name in &names {
+            let set = set(accounts.get_mut(name).ok_or_else(|| no_user(name))?);
+            *set = if adds { &*set | &items } else { &*set - &items };
+        }
+        Ok(())
+    })
 }
 
 pub fn limit_edit(role: &str, name: &str, value: Option<u64>) -> Result<Edit> {
@@ -198,5 +287,7 @@ pub fn roles_table(rows: &[RoleRow]) -> Result<RecordBatch> {
         .integer("max_seconds", limit(Limit::MaxSeconds))
         .integer("max_scanned_mib", limit(Limit::MaxScannedMib))
         .integer("floor_percent", limit(Limit::FloorPercent))
+        .text("directory_groups", |row| row.directory_groups.join(", "))
+        .text("impersonates", |row| row.impersonates.join(", "))
         .finish()
 }

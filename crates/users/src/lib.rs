@@ -5,7 +5,9 @@
 
 mod claims;
 mod edits;
+mod enrolment;
 mod groups;
+mod sign_on;
 mod throttle;
 mod verifier;
 
@@ -23,13 +25,16 @@ use crossdock_audit::{Audit, Sender};
 use crossdock_catalog::{Catalog, Principal, Requester, Transaction};
 use crossdock_protocol::{Error, ErrorKind, Result, Secret, UserId};
 use crossdock_resources::blocking;
+use crossdock_storage::clock;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::claims::{SignIn, SignOuts};
 pub use crate::edits::{Edit, MAX_USERS, alteration, creation, removal, verifier_of};
-use crate::groups::{Gates, Limit, Standing, standings_of};
+use crate::enrolment::Enrolment;
+use crate::groups::{Gates, Limit, Standing, granted_groups, standings_of};
 pub use crate::groups::{RoleRow, limit_edit, roles_table};
+pub use crate::sign_on::{Directories, Proof, SignOn};
 use crate::throttle::Throttle;
 pub use crate::verifier::Verifier;
 
@@ -84,13 +89,33 @@ pub struct User {
     pub id: UserId,
     /// Where they logged in from.
     pub address: Option<IpAddr>,
-    /// That of the password which they logged in with.
+    /// That of the password which they logged in with, or what stands for it if a directory has let them in.
     pub verifier: Option<Secret>,
     /// Present if they logged in with a token or a key. What that buys ends with it.
     sign_in: Option<SignIn>,
+    /// Present after `SET ROLE`: the one who has logged in, and acts as this user.
+    session_user: Option<Arc<User>>,
 }
 
 impl User {
+    /// The one who has logged in.
+    pub fn session_user(&self) -> &Self {
+        self.session_user.as_deref().unwrap_or(self)
+    }
+
+    pub fn is_acted_for(&self) -> bool {
+        self.session_user.is_some()
+    }
+
+    /// The same login, working as `role`. [`Users::refresh`] checks whether it may.
+    pub fn acting_as(&self, role: &Self) -> Self {
+        let login = self.session_user().clone();
+        if role.id == login.id {
+            return login;
+        }
+        Self { address: login.address, sign_in: None, session_user: Some(Arc::new(login)), ..role.clone() }
+    }
+
     pub fn at(self, address: Option<IpAddr>) -> Self {
         Self { address, ..self }
     }
@@ -102,7 +127,9 @@ impl User {
 
     /// Tells the password with which they logged in from every other that they have had, or will have.
     pub fn login_mark(&self) -> u64 {
-        xxhash_rust::xxh3::xxh3_64(self.verifier.as_ref().map_or("", Secret::reveal).as_bytes())
+        xxhash_rust::xxh3::xxh3_64(
+            self.session_user().verifier.as_ref().map_or("", Secret::reveal).as_bytes(),
+        )
     }
 
     /// For a statement that goes on under another coordinator. A new password has cancelled it, even if no record says so.
@@ -139,6 +166,10 @@ impl Sender for User {
 
     fn address(&self) -> Option<IpAddr> {
         self.address
+    }
+
+    fn login_name(&self) -> &str {
+        &self.session_user().name
     }
 }
 
@@ -195,6 +226,9 @@ pub struct Directory {
     /// Worked out from the accounts.
     #[serde(skip)]
     standings: HashMap<UserId, Standing>,
+    /// The directories' groups that give some role.
+    #[serde(skip)]
+    granted_groups: BTreeSet<String>,
     /// The catalog's value that it was parsed from.
     #[serde(skip)]
     source: Option<String>,
@@ -211,7 +245,16 @@ pub struct Account {
     limits: BTreeMap<Limit, u32>,
     #[serde(default, skip_serializing_if = "SignOuts::is_empty")]
     sign_outs: SignOuts,
-    /// A user without one cannot log in.
+    /// The directories' groups whose people are members of this role.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    directory_groups: BTreeSet<String>,
+    /// The roles for whose members this account's members may act.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    impersonates: BTreeSet<UserId>,
+    /// Present for a person from a directory, who never has a verifier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    enrolment: Option<Enrolment>,
+    /// A local user without one cannot log in.
     pub verifier: Option<String>,
 }
 
@@ -328,17 +371,26 @@ impl Users {
         let name = &shortened(name);
         // The password may have been changed since the challenge.
         let proved = proved.filter(|user| self.refresh(user).is_ok());
+        self.give_verdict(name, proved.ok_or_else(|| wrong_password(name)), address).await
+    }
+
+    async fn give_verdict(&self, name: &str, user: Result<User>, address: IpAddr) -> Result<User> {
         // A guesser who hangs up is recorded too.
-        let user = match proved.map(|user| user.at(Some(address))) {
-            Some(user) => self.audit.begin("login", &user).note(Ok(user)),
-            None => self.audit.begin_as("login", name, Some(address)).note(Err(wrong_password(name))),
-        };
+        let user = self.record_login(name, user, address);
         self.throttle.wait_for_verdict(name, address, user.is_ok()).await;
         user
     }
 
+    fn record_login(&self, name: &str, user: Result<User>, address: IpAddr) -> Result<User> {
+        match user.map(|user| user.at(Some(address))) {
+            Ok(user) => self.audit.begin("login", &user).note(Ok(user)),
+            refusal => self.audit.begin_as("login", &shortened(name), Some(address)).note(refusal),
+        }
+    }
+
     /// Stands in for a password for a day, or until the password changes.
     pub fn issue_token(&self, user: &User) -> String {
+        let user = user.session_user();
         let claim = new_claim(user);
         format!("{claim}.{}", self.sign(Purpose::Token, &claim, user))
     }
@@ -379,7 +431,7 @@ impl Users {
 
     /// Fails if the user has been dropped since, or has another password.
     pub fn accept_voucher(&self, name: &str, voucher: &str) -> Result<User> {
-        self.challenge(name).0.filter(|user| self.vouch_for(user) == voucher).ok_or_else(expired)
+        self.directory().login_of(name).filter(|user| self.vouch_for(user) == voucher).ok_or_else(expired)
     }
 
     /// Lasts as long as a token. Its id appears in URLs and logs, so it proves nothing without the secret.
@@ -419,7 +471,7 @@ impl Users {
     }
 
     fn still_signed_in(&self, name: &str, sign_in: SignIn) -> Option<User> {
-        let user = User { sign_in: Some(sign_in), ..self.challenge(name).0? };
+        let user = User { sign_in: Some(sign_in), ..self.directory().login_of(name)? };
         (!self.directory().accounts.get(name)?.sign_outs.contains(sign_in)).then_some(user)
     }
 
@@ -504,7 +556,12 @@ impl Directory {
         let stored: Self = serde_json::from_str(text).map_err(|_| {
             ErrorKind::Corrupt.with("the list of users is damaged, or was written by a later version")
         })?;
-        Ok(Self { standings: standings_of(&stored.accounts), source: Some(text.to_owned()), ..stored })
+        Ok(Self {
+            standings: standings_of(&stored.accounts),
+            granted_groups: granted_groups(&stored.accounts),
+            source: Some(text.to_owned()),
+            ..stored
+        })
     }
 
     fn encoded_after(mut self, edit: impl Fn(&mut Accounts) -> Result<()>) -> Result<String> {
@@ -527,11 +584,49 @@ impl Directory {
         self.accounts.get(name).map(|account| account.user(name))
     }
 
+    /// `None` unless they can log in now.
+    fn login_of(&self, name: &str) -> Option<User> {
+        self.find(name).filter(|user| user.verifier.is_some() && !self.is_shut_out(name))
+    }
+
+    fn is_shut_out(&self, name: &str) -> bool {
+        self.enrolment_of(name).is_some_and(|enrolment| enrolment.is_shut_out(clock::now()))
+    }
+
+    fn enrolment_of(&self, name: &str) -> Option<&Enrolment> {
+        self.accounts.get(name)?.enrolment.as_ref()
+    }
+
+    /// Whether a person has since lost one of the groups that they had in `earlier`.
+    pub fn has_lost_a_group(&self, name: &str, earlier: &Self) -> bool {
+        let both = earlier.enrolment_of(name).zip(self.enrolment_of(name));
+        both.is_some_and(|(earlier, now)| !earlier.groups().is_subset(&now.groups()))
+    }
+
+    /// `login` acting as `name`. Says the same whether or not that name exists.
+    pub fn act_as(&self, login: &User, name: &str) -> Result<User> {
+        let login = self.refresh(login.session_user())?;
+        let is_allowed = |role: &User| self.standings[&login.id].may_act_as(&self.standings[&role.id]);
+        let role = self.find(name).filter(|role| is_allowed(role) && !self.is_shut_out(name));
+        role.map(|role| login.acting_as(&role)).ok_or_else(|| may_not_act_as(name))
+    }
+
     pub fn refresh(&self, user: &User) -> Result<User> {
+        if user.is_acted_for() {
+            let current = self.act_as(user, &user.name)?;
+            return if current.id == user.id { Ok(current) } else { Err(may_not_act_as(&user.name)) };
+        }
         let Some(current) = self.find(&user.name).filter(|current| current.id == user.id) else {
             return Err(ErrorKind::Authentication.with(format!("user \"{}\" has been dropped", user.name)));
         };
-        if current.verifier.as_ref().map(Secret::reveal) != user.verifier.as_ref().map(Secret::reveal) {
+        let is_same =
+            current.verifier.as_ref().map(Secret::reveal) == user.verifier.as_ref().map(Secret::reveal);
+        let has_run_out = user.verifier.is_some() && self.is_shut_out(&user.name);
+        if self.enrolment_of(&user.name).is_some() && (has_run_out || !is_same) {
+            let message = format!("the directory no longer confirms a group of \"{}\"", user.name);
+            return Err(ErrorKind::Authentication.with(message).with_hint("Sign in again."));
+        }
+        if !is_same {
             let error =
                 ErrorKind::Authentication.with(format!("the password of \"{}\" has been changed", user.name));
             return Err(error.with_hint("Connect again with the new one."));
@@ -541,6 +636,11 @@ impl Directory {
 }
 
 impl Account {
+    /// What its logins are tied to. `None` if it cannot log in.
+    fn credential(&self) -> Option<String> {
+        self.verifier.clone().or_else(|| self.enrolment.as_ref()?.credential())
+    }
+
     pub fn user(&self, name: &str) -> User {
         User {
             name: name.into(),
@@ -548,9 +648,18 @@ impl Account {
             id: self.id,
             address: None,
             sign_in: None,
-            verifier: self.verifier.as_deref().map(Secret::new),
+            session_user: None,
+            verifier: self.credential().as_deref().map(Secret::new),
         }
     }
+}
+
+fn may_not_act_as(name: &str) -> Error {
+    let hint = "It must be one of your roles, or a member of one that you may IMPERSONATE. \
+        A person from a directory must have a group here.";
+    ErrorKind::Forbidden
+        .with(format!("permission denied to set role \"{}\"", shortened(name)))
+        .with_hint(hint)
 }
 
 fn no_user(name: &str) -> Error {

@@ -4,6 +4,7 @@
 //! tag that tells a commit from a rollback, the state of the transaction, and how the server asked for the password.
 
 mod login;
+mod sign_in;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use tokio_postgres::fallible_iterator::FallibleIterator;
 use tokio_postgres::types::Type;
 
 use self::login::Stream;
-pub use self::login::config_for;
+pub use self::login::{config_for, config_of_person};
 use crate::progress;
 
 /// A query that ends sooner than this never costs a second connection.
@@ -210,6 +211,15 @@ impl Backend {
     /// Another connection like this one.
     pub async fn reconnect(&self) -> Result<Client> {
         Client::connect(Config::clone(&self.config)).await
+    }
+
+    /// Shows the server fresh tokens of a person who has signed in at a provider, so that their roles last.
+    pub async fn keep_signed_in(self) {
+        while let Some(interval) = sign_in::renewal_interval().await {
+            tokio::time::sleep(interval).await;
+            // If these go on failing, the server ends the session, and says why.
+            self.reconnect().await.ok();
+        }
     }
 
     /// Later connections also have these settings, which are given as in libpq's `options`.

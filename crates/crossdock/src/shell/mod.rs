@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use crossdock_resources::AbortOnDropHandle;
 use tokio::runtime::Runtime;
 
 use self::output::Format;
@@ -21,7 +22,8 @@ use crate::settings::URL_VARIABLE;
 
 #[derive(Args)]
 #[command(
-    after_help = "The password comes from CROSSDOCK_PASSWORD. A local cluster needs neither it nor --url."
+    after_help = "The password comes from CROSSDOCK_PASSWORD. Without one, you are sent to the cluster's identity provider. \
+        A local cluster needs neither it nor --url."
 )]
 pub struct Options {
     /// Statements to run. Without them, they are read from standard input
@@ -56,9 +58,11 @@ impl Connection {
 
 /// Runs a statement that is safe to repeat, and repeats it whenever the coordinator is lost.
 pub fn run_through_failovers(connection: Connection, sql: &str) -> Result<()> {
-    let config = client::config_for(&connection.url()?)?;
+    let url = connection.url()?;
     Runtime::new()?.block_on(async {
+        let config = client::config_of_person(&url).await?;
         let mut client = Client::connect(config.clone()).await?;
+        let _renewing = crossdock_resources::spawn(client.backend().keep_signed_in());
         loop {
             let mut session = Session::new(client, connection.format, false)?;
             match session.execute(sql).await {
@@ -85,7 +89,8 @@ pub fn run_through_failovers(connection: Connection, sql: &str) -> Result<()> {
 pub fn run(Options { sql, connection: options }: Options) -> Result<()> {
     let url = options.url()?;
     let runtime = Runtime::new()?;
-    let client = runtime.block_on(Client::connect(client::config_for(&url)?))?;
+    let client = runtime.block_on(async { Client::connect(client::config_of_person(&url).await?).await })?;
+    let _renewing = AbortOnDropHandle::new(runtime.spawn(client.backend().keep_signed_in()));
     let script = match sql {
         Some(sql) => sql,
         None if std::io::stdin().is_terminal() => {

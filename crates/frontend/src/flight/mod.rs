@@ -131,6 +131,13 @@ async fn attend(socket: Socket, door: Arc<Door>) -> Result<()> {
 }
 
 impl Door {
+    async fn identify_as(&self, role: Option<&str>, path: &str, headers: &HeaderMap) -> Result<(User, bool)> {
+        match (self.identify(path, headers).await?, role) {
+            ((user, true), Some(role)) => Ok((self.database.act_from_login(&user, role).await?, true)),
+            (identified, _) => Ok(identified),
+        }
+    }
+
     /// Also returns whether their login still holds. One that has run out lasts for the results that it was reading.
     async fn identify(&self, path: &str, headers: &HeaderMap) -> Result<(User, bool)> {
         self.database.check_way_of_password(self.arrival.client.ip())?;
@@ -198,7 +205,9 @@ async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) 
             status(error).into_http()
         });
     }
-    match door.identify(request.uri().path(), request.headers()).await {
+    let options = Options::of(request.uri(), request.headers());
+    let role = options.as_ref().ok().and_then(|options| options.role.as_deref());
+    match door.identify_as(role, request.uri().path(), request.headers()).await {
         Ok((user, is_logged_in)) => {
             door.open();
             let allowance = door.database.allowance(&user);
@@ -207,7 +216,6 @@ async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) 
             if is_logged_in {
                 request.extensions_mut().insert(user);
             }
-            let options = Options::of(request.uri(), request.headers());
             request.extensions_mut().insert(options);
             let (mut head, body) = request.into_parts();
             let (body, charge) = bodies::incoming(body, &allowance, status);
@@ -230,7 +238,7 @@ fn status(error: Error) -> Status {
         // Not `Cancelled`, which a driver may take for its own doing and so for no error.
         Cancelled | Conflict => Code::Aborted,
         OutOfMemory | DiskFull | Overloaded => Code::ResourceExhausted,
-        NotEnoughWorkers | StoreUnavailable | Superseded => Code::Unavailable,
+        NotEnoughWorkers | StoreUnavailable | Superseded | CannotConnectNow => Code::Unavailable,
         Corrupt => Code::DataLoss,
         CrashesWorkers | Configuration | Io | Internal => Code::Internal,
         _ => Code::InvalidArgument,

@@ -26,6 +26,8 @@ pub struct Options {
     /// the program knows that each statement commits by itself. See
     /// journal/bugs/flight-jdbc-driver-stores-other-values.md.
     accepts_autocommit: bool,
+    /// Stands for `SET ROLE`, since no session outlasts a call.
+    pub role: Option<String>,
 }
 
 impl Options {
@@ -37,7 +39,7 @@ impl Options {
             if headers[name] != value {
                 return Err(invalid(name.as_str(), "given only one value"));
             }
-            options.set(name.as_str(), value.to_str().unwrap_or_default(), uri)?;
+            options.set(name.as_str(), str::from_utf8(value.as_bytes()).unwrap_or_default(), uri)?;
         }
         Ok(options)
     }
@@ -52,6 +54,7 @@ impl Options {
             "crossdock-autocommit" => {
                 self.accepts_autocommit = value.parse().map_err(|_| invalid(name, "true or false"))?
             }
+            "crossdock-role" => self.role = Some(value.to_owned()),
             "crossdock-exact-numeric" => {
                 self.exact_numeric = value.parse().map_err(|_| invalid(name, "true or false"))?
             }

@@ -25,6 +25,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("jobs.js", SCRIPT),
     embed!("main.js", SCRIPT),
     embed!("profile.js", SCRIPT),
+    embed!("provider.js", SCRIPT),
     embed!("queries.js", SCRIPT),
     embed!("query.js", SCRIPT),
     embed!("tables.js", SCRIPT),

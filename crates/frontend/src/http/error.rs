@@ -27,7 +27,9 @@ impl IntoResponse for HttpError {
             Forbidden => StatusCode::FORBIDDEN,
             UndefinedTable | UndefinedObject => StatusCode::NOT_FOUND,
             AlreadyExists | Conflict => StatusCode::CONFLICT,
-            Overloaded | NotEnoughWorkers | StoreUnavailable | Superseded => StatusCode::SERVICE_UNAVAILABLE,
+            Overloaded | NotEnoughWorkers | StoreUnavailable | Superseded | CannotConnectNow => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             DiskFull => StatusCode::INSUFFICIENT_STORAGE,
             OutOfMemory | CrashesWorkers | Corrupt | StoreLostData | Configuration | Io | Internal => {
                 StatusCode::INTERNAL_SERVER_ERROR

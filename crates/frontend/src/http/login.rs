@@ -101,13 +101,11 @@ impl FromRequestParts<Database> for LoggedIn {
     }
 }
 
-/// Takes a name and password, or a token that was issued for them.
+/// Takes a name and password, a token that was issued for them, or a provider's token.
 pub(crate) async fn authenticate(headers: &HeaderMap, peer: IpAddr, database: &Database) -> Result<User> {
     database.check_way_of_password(peer)?;
     if let Some(token) = bearer_token(headers) {
-        let holder = database.users().redeem_token(token, peer);
-        database.confirm_token(holder.as_ref().ok()).await?;
-        return holder;
+        return database.log_in_by_token(token, peer).await;
     }
     let (name, password) = authorization(headers).and_then(basic_credentials).ok_or_else(|| {
         ErrorKind::Authentication.with("a login is required").with_hint("Use HTTP Basic authentication.")

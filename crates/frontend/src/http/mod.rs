@@ -1,5 +1,5 @@
 //! The HTTP port. A handler that takes [`LoggedIn`] is closed to strangers. Those that do not, the
-//! health checks and the console's own files, say nothing of the cluster's data or queries.
+//! health checks, the console's own files and its way to the identity provider, say nothing of the cluster's data or queries.
 
 mod console;
 mod error;
@@ -8,6 +8,7 @@ mod jobs;
 mod load;
 mod login;
 mod metrics;
+mod provider;
 mod runs;
 mod sql;
 mod status;
@@ -78,6 +79,7 @@ fn router(database: Database, has_tls: bool) -> Router {
     // The others show the cluster's state, or go through a session, which confirms for itself.
     from_the_catalog
         .merge(console::files())
+        .merge(provider::routes())
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(ready))
         .route("/metrics", get(metrics::render))

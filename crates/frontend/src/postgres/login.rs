@@ -1,14 +1,19 @@
-//! The start of a connection: encryption, then either a cancel request or a SCRAM login. A predecessor that passes a
+//! The start of a connection: encryption, then either a cancel request or a login. A predecessor that passes a
 //! client on says instead how far that has got.
+//!
+//! A local user logs in by SCRAM. A directory needs the password or the token itself.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use bytes::Bytes;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_identity::Offer;
+use crossdock_protocol::{ErrorKind, Result, Secret};
 use crossdock_session::{Session, User};
 use pgwire::api::auth::sasl::scram::{ScramSecret, ScramServerAuth};
-use pgwire::messages::startup::{Authentication, NegotiateProtocolVersion, PasswordMessageFamily};
+use pgwire::messages::startup::{
+    Authentication, NegotiateProtocolVersion, ParameterStatus, PasswordMessageFamily,
+};
 use pgwire::messages::{PgWireFrontendMessage as Request, SslNegotiationMetaMessage as Encryption};
 use serde::{Deserialize, Serialize};
 
@@ -95,7 +100,7 @@ async fn resume_session(
 ) -> Result<Greeting> {
     server.database.confirm_token(None).await?;
     let user = server.database.users().accept_voucher(&introduction.user, &introduction.voucher)?;
-    let user = user.at(Some(arrival.client.ip()));
+    let user = in_role(server, user.at(Some(arrival.client.ip())), &introduction.parameters).await?;
     let mut session =
         server.database.session_numbered(user, Some(introduction.key.process)).after_waiting(arrival.waited);
     // It is another only if that one was taken.
@@ -144,10 +149,18 @@ async fn start_session(
         wire.output.send(NegotiateProtocolVersion::new(VERSION_3_0, extensions))?;
     }
 
+    if parameters.contains_key(Offer::PARAMETER) {
+        let offer = serde_json::json!(server.database.sign_on().offer());
+        wire.output.send(ParameterStatus::new(Offer::PARAMETER.into(), offer.to_string()))?;
+        return Err(ErrorKind::Cancelled.with("the client has asked only for the identity provider"));
+    }
     let name = parameters.get("user").ok_or_else(|| ErrorKind::Protocol.with("no user name was given"))?;
-    let user = authenticate(server, wire, name, &login, client).await?;
+    let user = match server.database.sign_on().judges(name) {
+        true => authenticate_by_directory(server, wire, name, client).await?,
+        false => authenticate(server, wire, name, &login, client).await?,
+    };
     let (name, voucher) = (user.name.to_string(), server.database.users().vouch_for(&user));
-    let mut session = server.database.session(user);
+    let mut session = server.database.session(in_role(server, user, parameters).await?);
     if let Some(database) = parameters.get("database") {
         session.connect_to(database)?;
     }
@@ -157,21 +170,48 @@ async fn start_session(
     Ok((session, Introduction { user: name, voucher, parameters: login.parameters, key }))
 }
 
-/// Applies the startup parameters that are settings, with `options` spread into its own.
-fn apply_settings(session: &mut Session, parameters: &BTreeMap<String, String>) -> Result<()> {
+/// The startup parameters that are settings, with `options` spread into its own.
+fn settings_of(parameters: &BTreeMap<String, String>) -> Result<Vec<(String, String)>> {
+    let mut settings = Vec::new();
     for (name, value) in parameters {
         match name.as_str() {
             "user" | "database" => {}
-            "options" => {
-                for (name, value) in settings_in(value)? {
-                    session.set_at_login(&name, &value)?;
-                }
-            }
+            "options" => settings.extend(settings_in(value)?),
             name if name.starts_with(EXTENSION_PREFIX) => {}
-            name => session.set_at_login(name, value)?,
+            name => settings.push((name.to_owned(), value.clone())),
         }
     }
-    Ok(())
+    Ok(settings)
+}
+
+fn is_role((name, _): &(String, String)) -> bool {
+    name.eq_ignore_ascii_case("role")
+}
+
+async fn in_role(server: &Server, user: User, parameters: &BTreeMap<String, String>) -> Result<User> {
+    match settings_of(parameters)?.into_iter().rfind(is_role) {
+        Some((_, role)) => server.database.act_from_login(&user, &role).await,
+        None => Ok(user),
+    }
+}
+
+fn apply_settings(session: &mut Session, parameters: &BTreeMap<String, String>) -> Result<()> {
+    let mut settings = settings_of(parameters)?.into_iter().filter(|setting| !is_role(setting));
+    settings.try_for_each(|(name, value)| session.set_at_login(&name, &value))
+}
+
+async fn authenticate_by_directory(
+    server: &Server,
+    wire: &mut Wire,
+    name: &str,
+    client: IpAddr,
+) -> Result<User> {
+    // The client is not even asked for what could be overheard.
+    server.database.check_way_of_password(client)?;
+    let answer = ask(wire, Authentication::CleartextPassword).await?.into_password().map_err(malformed)?;
+    let user = server.database.log_in(name, Secret::new(&answer.password), client).await?;
+    wire.output.send(Authentication::Ok)?;
+    Ok(user)
 }
 
 async fn authenticate(
@@ -214,6 +254,6 @@ async fn ask(wire: &mut Wire, question: Authentication) -> Result<PasswordMessag
     wire.output.flush().await?;
     match wire.input.next().await? {
         Request::PasswordMessageFamily(answer) => Ok(answer),
-        _ => Err(ErrorKind::Protocol.with("expected a SCRAM message")),
+        _ => Err(ErrorKind::Protocol.with("expected a password or a SCRAM message")),
     }
 }

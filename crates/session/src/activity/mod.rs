@@ -146,6 +146,11 @@ impl Backend {
         user
     }
 
+    pub(crate) fn cancel_query(&self, cancellation: Error) {
+        let query = self.status.lock().query.clone();
+        query.inspect(|query| query.cancel(cancellation));
+    }
+
     pub(crate) fn revoke(&self, reason: Error, cancellation: Error) {
         self.canceller.interrupt(cancellation);
         // The first reason stands.

@@ -16,13 +16,15 @@ use crate::activity::Backends;
 use crate::activity::revocation::Revoker;
 use crate::jobs::Runner;
 use crate::maintenance::status::Statuses;
-use crate::{Audit, Role, User, Users};
+use crate::{Audit, Role, SignOn, User, Users};
 
 /// A cheap handle; clones share everything.
 #[derive(Clone)]
 pub struct Database {
     coordinator: Coordinator,
     users: Users,
+    sign_on: Arc<SignOn>,
+    _following_directories: Arc<AbortOnDropHandle<()>>,
     audit: Audit,
     backends: Arc<Backends>,
     revoker: Arc<Revoker>,
@@ -44,6 +46,10 @@ impl Database {
 
     pub fn users(&self) -> &Users {
         &self.users
+    }
+
+    pub fn sign_on(&self) -> &SignOn {
+        &self.sign_on
     }
 
     pub fn audit(&self) -> &Audit {
@@ -92,12 +98,57 @@ impl Database {
         ))
     }
 
-    /// For protocols that send the password itself.
+    /// For protocols that send the password itself. It may be a directory's, or a provider's token.
     pub async fn log_in(&self, name: &str, password: Secret, address: IpAddr) -> Result<User> {
         self.check_way_of_password(address)?;
+        if self.sign_on.judges(name) {
+            return Box::pin(self.log_in_by_directory(name, &password, address)).await;
+        }
         let proved = self.users().check_password(name, password).await?;
         self.confirm_login(proved.as_ref()).await?;
         self.users().conclude_login(name, proved, address).await
+    }
+
+    /// Takes one of our tokens, or one of the provider's.
+    pub async fn log_in_by_token(&self, token: &str, address: IpAddr) -> Result<User> {
+        self.check_way_of_password(address)?;
+        if self.sign_on.judges_token(token) {
+            return Box::pin(self.log_in_by_directory("", &Secret::new(token), address)).await;
+        }
+        let holder = self.users.redeem_token(token, address);
+        self.confirm_token(holder.as_ref().ok()).await?;
+        holder
+    }
+
+    async fn log_in_by_directory(&self, name: &str, secret: &Secret, address: IpAddr) -> Result<User> {
+        let proof = self.sign_on.prove(name, secret).await;
+        let known = proof.as_ref().ok().and_then(|proof| self.users.find(proof.name()));
+        match self.sign_on.judges_token(secret.reveal()) {
+            true => self.confirm_token(known.as_ref()).await?,
+            false => self.confirm_login(known.as_ref()).await?,
+        }
+        let (name, user) = match &proof {
+            Ok(proof) => (proof.name(), self.sign_on.admit(proof).await),
+            Err(error) => (name, Err(error.clone())),
+        };
+        // If this login has cost them a group, that must not cancel the statement that follows it.
+        self.revoker.revoke_void_logins();
+        self.sign_on.conclude(name, secret, user, address).await
+    }
+
+    /// The login of `user`, working as `role` if it may. Someone in LDAP need never have logged in themselves.
+    pub async fn act_as(&self, user: &User, role: &str) -> Result<User> {
+        if self.users.impersonates_anyone(user.session_user()) {
+            Box::pin(self.sign_on.admit_absent(role)).await?;
+            self.revoker.revoke_void_logins();
+        }
+        self.users.directory().act_as(user, role)
+    }
+
+    /// [`Self::act_as`] for a role that comes with a login or a request, and so has no statement to record its refusal.
+    pub async fn act_from_login(&self, user: &User, role: &str) -> Result<User> {
+        let acting = self.act_as(user, role).await;
+        acting.inspect_err(|error| self.audit.begin("login", user).note_error(error))
     }
 
     /// Call it before saying whether a password is right. `proved` is the user whose it is, if it is.

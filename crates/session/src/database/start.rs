@@ -11,7 +11,7 @@ use crossdock_storage::clock;
 use super::Database;
 use crate::activity::Backends;
 use crate::activity::revocation::Revoker;
-use crate::{Audit, Session, User, Users, maintenance};
+use crate::{Audit, Directories, Session, SignOn, User, Users, maintenance};
 
 impl Database {
     /// `admin_password` is needed, and used, only by a cluster's first coordinator. Tokens outlast
@@ -21,14 +21,21 @@ impl Database {
         admin_password: Option<&Secret>,
         token_secret: Option<&Secret>,
         history_retention: Duration,
+        directories: Directories,
     ) -> Result<Self> {
         let audit = Audit::start(coordinator.clone(), history_retention);
         let users =
             Users::open(coordinator.catalog().clone(), audit.clone(), admin_password, token_secret).await?;
+        let sign_on = Arc::new(Box::pin(SignOn::open(users.clone(), directories)).await);
         let backends = Arc::<Backends>::default();
         let revoker = Arc::new(Revoker::new(coordinator.clone(), users.clone(), backends.clone()));
         let _revoking = Arc::new(spawn(essential(revoker.clone().keep_revoking())));
+        let follower = sign_on.clone();
+        let _following_directories =
+            Arc::new(spawn(essential(async move { follower.keep_following().await })));
         let database = Self {
+            sign_on,
+            _following_directories,
             coordinator,
             users,
             audit,

@@ -41,6 +41,9 @@ pub struct Job {
     pub(super) user_id: UserId,
     /// See [`crate::User::login_mark`]. Jobs of a3f88f76 have none.
     pub(super) login: Option<u64>,
+    /// Who had logged in, if they acted as `user`. Then `login` is theirs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) acted_by: Option<(String, UserId)>,
     /// Once the job has ended, it is cut short and has no literals.
     pub sql: String,
     /// A digest of the whole text.

@@ -142,11 +142,13 @@ impl Session {
                 .with("permission denied to submit a job")
                 .with_hint(format!("A job writes, and {} has no right to write anything.", self.user.name)));
         }
+        let login = self.user.session_user();
         let job = Job {
             id: id.to_owned(),
             user: self.user.name.to_string(),
             user_id: self.user.id,
             login: Some(self.user.login_mark()),
+            acted_by: self.user.is_acted_for().then(|| (login.name.to_string(), login.id)),
             sql: sql.to_owned(),
             digest: format!("{:032x}", xxh3_128(sql.as_bytes())),
             settings_digest: Some(self.settings.digest()),

@@ -98,9 +98,14 @@ impl Runner {
                 .change_values(|values| reopen(Job::find(values, id)?.unless_ended()?).save(values))
                 .await?;
         }
-        let user = database.users().find(&job.user).filter(|user| user.id == job.user_id);
-        let user =
-            user.ok_or_else(|| ErrorKind::Forbidden.with(format!("user \"{}\" has been dropped", job.user)))?;
+        let find = |name: &str, id| {
+            let user = database.users().find(name).filter(|user| user.id == id);
+            user.ok_or_else(|| ErrorKind::Forbidden.with(format!("user \"{name}\" has been dropped")))
+        };
+        let mut user = find(&job.user, job.user_id)?;
+        if let Some((name, id)) = &job.acted_by {
+            user = find(name, *id)?.acting_as(&user);
+        }
         user.check_login_mark(job.login)?;
         let mut session = database.session(user);
         session.runs_a_job = true;

@@ -246,7 +246,7 @@ impl Session {
 
     pub(crate) fn limits(&self) -> crossdock_coordinator::Limits {
         match self.floor {
-            None => self.database.users().limits_of(&self.user, &self.seat),
+            None => self.database.users().limits_of(self.database.users().limited_as(&self.user), &self.seat),
             floor => crossdock_coordinator::Limits { floor, ..Default::default() },
         }
     }
@@ -371,6 +371,7 @@ impl Session {
             now,
             statement_time,
             user: self.user.name.to_string(),
+            session_user: self.user.is_acted_for().then(|| self.user.session_user().name.to_string()),
             time_zone: self.time_zone(),
             zone_abbreviation: self.settings.zone_abbreviation(),
             zone_of_literals: statement

@@ -4,6 +4,7 @@
 //! tell, such as an `UPDATE` from a `DELETE`, and decides with whose rights a view reads.
 
 pub(crate) mod listing;
+mod set_role;
 pub(crate) mod used;
 mod user_changes;
 pub(crate) mod views;
@@ -48,7 +49,8 @@ impl Session {
             }
             RightsChange::Owner { kind, kind_of_view, object, if_exists, owner } => {
                 let owner = match owner.as_str() {
-                    "current_user" | "session_user" | "current_role" => self.user.id,
+                    "current_user" | "current_role" => self.user.id,
+                    "session_user" => self.user.session_user().id,
                     name => self.users().role_id(name)?,
                 };
                 if [PUBLIC, READERS, WRITERS].contains(&owner) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crossdock_catalog::commit_unless;
 use crossdock_protocol::{ErrorKind, Result, Secret};
-use crossdock_sql::UserChange;
+use crossdock_sql::{MembershipKind, UserChange};
 use crossdock_users::{
     Accounts, Edit, MAX_USERS, Role, Users, alteration, creation, limit_edit, removal, verifier_of,
 };
@@ -27,7 +27,7 @@ impl Session {
 
     /// These never enter the query history, since their text may hold a password.
     pub(crate) async fn change_user(&mut self, name: &str, change: &UserChange) -> Result<Outcome> {
-        let is_own = name == &*self.user.name;
+        let is_own = name == &*self.user.name && !self.user.is_acted_for();
         let sets_own_password = is_own && matches!(change, UserChange::Alter { role: None, .. });
         let needs = if sets_own_password { Role::None } else { Role::Administer };
         self.user.require(needs)?;
@@ -55,14 +55,20 @@ impl Session {
 
     pub(crate) async fn change_membership(
         &mut self,
+        kind: MembershipKind,
         roles: &[String],
         members: &[String],
         is_grant: bool,
     ) -> Result<Outcome> {
         self.user.require(Role::Administer)?;
         self.permit_change()?;
-        let edit = self.users().membership_edit(roles, members, is_grant)?;
-        self.change_accounts(members, AccountChange { edit, needs: Role::Administer, own_verifier: None })
+        let users = self.users();
+        let (edit, edited) = match kind {
+            MembershipKind::Members => (users.membership_edit(roles, members, is_grant)?, members),
+            MembershipKind::Impersonators => (users.impersonation_edit(roles, members, is_grant)?, members),
+            MembershipKind::DirectoryGroups => (users.directory_group_edit(roles, members, is_grant)?, roles),
+        };
+        self.change_accounts(edited, AccountChange { edit, needs: Role::Administer, own_verifier: None })
             .await?;
         Outcome::done(if is_grant { "GRANT ROLE" } else { "REVOKE ROLE" })
     }

@@ -38,7 +38,7 @@ impl Session {
         declared: Vec<Option<DataType>>,
     ) -> BoxFuture<'a, Result<Description>> {
         Box::pin(async move {
-            self.user = self.database.users().refresh(&self.user)?;
+            self.refresh_user(statement)?;
             self.catalog.act_as(self.database.users().requester(&self.user));
             let mut description = self.describe(statement, declared).await;
             if let Some(block) = &self.block {

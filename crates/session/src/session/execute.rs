@@ -136,7 +136,7 @@ impl Session {
         } else {
             ""
         });
-        self.user = self.database.users().refresh(&self.user)?;
+        self.refresh_user(statement)?;
         self.check_transaction(statement)?;
         if statement.needs_room_in_the_trail() {
             unless(self.interruption(), self.database.audit().admit_change()).await?;
@@ -216,8 +216,8 @@ impl Session {
                 commit_unless(self.interruption(), self.change_connection(connection)).await
             }
             StatementKind::Export(export) => self.export(statement, export).await,
-            StatementKind::Membership { is_grant, roles, members } => {
-                self.change_membership(roles, members, *is_grant).await
+            StatementKind::Membership { is_grant, kind, roles, members } => {
+                self.change_membership(*kind, roles, members, *is_grant).await
             }
             StatementKind::User { name, change } => self.change_user(name, change).await,
         }
@@ -265,8 +265,8 @@ impl Session {
             Sql::Set(ast::Set::SetTransaction { modes, session, snapshot: None }) => {
                 self.set_transaction(modes, *session)
             }
-            Sql::Set(set) => self.set(set),
-            Sql::Reset(reset) => self.reset(&reset.reset),
+            Sql::Set(set) => Box::pin(self.set(set)).await,
+            Sql::Reset(reset) => Box::pin(self.reset(&reset.reset)).await,
             Sql::ShowVariable { variable } => Ok(Outcome::Rows(Rows::of_batch("SHOW", self.show(variable)?))),
             Sql::ShowCreate {
                 obj_type: ast::ShowCreateObject::Table | ast::ShowCreateObject::View,
@@ -302,7 +302,8 @@ impl Session {
                     return Err(ErrorKind::ActiveTransaction
                         .with("DISCARD ALL cannot run inside a transaction block"));
                 }
-                self.reset(&ast::Reset::ALL)?;
+                Box::pin(self.set_role(None, false)).await?;
+                Box::pin(self.reset(&ast::Reset::ALL)).await?;
                 self.cursors.close(&ast::CloseCursor::All)?;
                 self.catalog.empty_schema(TEMPORARY_SCHEMA)?;
                 Ok(Outcome::Deallocate { statement: None, tag: "DISCARD ALL" })

@@ -59,7 +59,7 @@ pub struct Session {
     pub(crate) seat: Seat,
     /// If set, its queries take their turns as this group, and have none of their user's limits.
     pub(crate) floor: Option<crossdock_coordinator::Floor>,
-    allowance: Allowance,
+    pub(crate) allowance: Allowance,
     /// Was begun while the statement waited for the catalog, and becomes its first query.
     pub(crate) early_query: Mutex<Option<(QueryHandle, Deadline)>>,
     pub(crate) runs_a_job: bool,
@@ -99,7 +99,7 @@ impl Session {
             shows_exact_numbers: true,
             reads: Mutex::default(),
             ingestions: HashMap::new(),
-            backend: database.backends().register(user.clone(), canceller.clone(), wanted_pid),
+            backend: database.backends().register(user.session_user().clone(), canceller.clone(), wanted_pid),
             database,
             user,
             client: None,

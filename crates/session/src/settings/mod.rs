@@ -21,6 +21,8 @@ const MAX_PATH_BYTES: usize = 1024;
 /// The catalog of names that have none. A login sets it to its database.
 const DATABASE: &str = "crossdock.database";
 
+const ROLE: &str = "role";
+
 /// Units, largest first, and what each is worth.
 type Units = &'static [(&'static str, u64)];
 const MILLISECONDS: Units = &[("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
@@ -74,6 +76,8 @@ const DEFINITIONS: &[Definition] = &[
     define("max_identifier_length", "63", Accepts::Nothing),
     define("max_index_keys", "32", Accepts::Nothing),
     define("result_cache", "on", Accepts::Switch),
+    // It has a right to check, so `Session::set_role` changes it.
+    define(ROLE, "none", Accepts::Nothing),
     define("search_path", "\"$user\", public", Accepts::Schemas),
     define("server_encoding", "UTF8", Accepts::Nothing),
     define("server_version", SERVER_VERSION, Accepts::Nothing),
@@ -110,15 +114,33 @@ pub(crate) struct Settings {
     at_login: BTreeMap<&'static str, String>,
     for_session: BTreeMap<&'static str, String>,
     for_block: BTreeMap<&'static str, String>,
+    /// The same three layers of the role, which is kept by its id and not only by its name.
+    role_at_login: Option<User>,
+    role_for_session: Option<User>,
+    role_for_block: Option<User>,
 }
 
 impl Settings {
     pub fn new(user: &User, reuses_results: bool) -> Self {
         let at_login = [
-            ("session_authorization", user.name.to_string()),
+            ("session_authorization", user.session_user().name.to_string()),
             ("result_cache", switch(reuses_results).to_owned()),
         ];
-        Self { at_login: at_login.into(), ..Self::default() }
+        let role_at_login = user.is_acted_for().then(|| user.clone());
+        Self { at_login: at_login.into(), role_at_login, ..Self::default() }
+    }
+
+    pub fn role(&self) -> Option<&User> {
+        self.role_for_block.as_ref().or(self.role_for_session.as_ref()).or(self.role_at_login())
+    }
+
+    pub fn role_at_login(&self) -> Option<&User> {
+        self.role_at_login.as_ref()
+    }
+
+    pub fn set_role(&mut self, role: User, for_block: bool) {
+        self.role_for_block = None;
+        *if for_block { &mut self.role_for_block } else { &mut self.role_for_session } = Some(role);
     }
 
     /// Returns the values that the client has chosen, and that may bear on what a statement does.
@@ -201,6 +223,7 @@ impl Settings {
     }
 
     pub fn end_block(&mut self) {
+        self.role_for_block = None;
         self.for_block.clear();
     }
 

@@ -38,7 +38,7 @@ impl Session {
             if call.follows_other_items {
                 row.extend(self.select_items(statement, row.len()..call.position, &parameters).await?);
             }
-            self.apply_set_config(&[call], &parameters)?;
+            self.apply_set_config(&[call], &parameters).await?;
         }
         let rows = if row.is_empty() {
             self.select(statement, parameters.clone()).await?
@@ -49,7 +49,7 @@ impl Session {
                 batch_of(&schema_of(values.iter().map(|value| value.data_type().clone())), values, 1)?;
             Rows { columns, ..Rows::of_batch("SELECT", batch) }
         };
-        self.apply_set_config(&late, &parameters).map(|()| rows)
+        self.apply_set_config(&late, &parameters).await.map(|()| rows)
     }
 
     /// The columns and the values of some of the items.
@@ -72,11 +72,11 @@ impl Session {
         }
     }
 
-    fn apply_set_config(&mut self, calls: &[&Call], parameters: &[ScalarValue]) -> Result<()> {
+    async fn apply_set_config(&mut self, calls: &[&Call], parameters: &[ScalarValue]) -> Result<()> {
         for Call { arguments: [name, value, is_local], .. } in calls {
             let name = text_of(name, parameters)?.unwrap_or_default();
             let is_local = text_of(is_local, parameters)?.map_or(Ok(false), |flag| boolean(&flag))?;
-            self.settings.set(&name, text_of(value, parameters)?.as_deref(), is_local)?;
+            self.change_setting(&name, text_of(value, parameters)?.as_deref(), is_local).await?;
         }
         Ok(())
     }

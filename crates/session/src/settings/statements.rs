@@ -7,7 +7,8 @@ use crossdock_table_builder::TableBuilder;
 
 use super::search_path::is_in_every_database;
 use super::{
-    DATABASE, DEFINITIONS, Definition, REPORTED, definition, isolation, path_of, schemas_in, switch, text_of,
+    DATABASE, DEFINITIONS, Definition, REPORTED, ROLE, definition, isolation, path_of, schemas_in, switch,
+    text_of,
 };
 use crate::{Outcome, Session, pg_catalog, system_names};
 
@@ -88,13 +89,14 @@ impl Session {
 
     fn setting(&self, definition: &Definition) -> &str {
         match definition.name {
+            ROLE if self.user.is_acted_for() => &self.user.name,
             "transaction_read_only" => switch(self.is_read_only()),
             "transaction_isolation" => isolation(self.is_repeatable_read()),
             name => self.settings.get(name),
         }
     }
 
-    pub(crate) fn set(&mut self, set: &ast::Set) -> Result<Outcome> {
+    pub(crate) async fn set(&mut self, set: &ast::Set) -> Result<Outcome> {
         let (name, value, local) = match set {
             ast::Set::SingleAssignment { scope, variable, values, hivevar: false }
                 if *scope != Some(ast::ContextModifier::Global) =>
@@ -105,6 +107,10 @@ impl Session {
                     if is_path { path_of(values) } else { text_of(values) },
                     *scope == Some(ast::ContextModifier::Local),
                 )
+            }
+            ast::Set::SetRole { context_modifier, role_name } => {
+                let is_local = *context_modifier == Some(ast::ContextModifier::Local);
+                (ROLE.into(), role_name.as_ref().map(identifier), is_local)
             }
             ast::Set::SetTimeZone { local, value } => {
                 let zone = text_of(std::slice::from_ref(value)).filter(|zone| zone != "local");
@@ -118,18 +124,33 @@ impl Session {
         if local && self.block.is_none() {
             self.warnings.push("SET LOCAL can only be used in transaction blocks".into());
         } else {
-            self.settings.set(&name, value.as_deref(), local)?;
+            self.change_setting(&name, value.as_deref(), local).await?;
         }
         Outcome::done("SET")
     }
 
-    pub(crate) fn reset(&mut self, reset: &ast::Reset) -> Result<Outcome> {
+    pub(super) async fn change_setting(
+        &mut self,
+        name: &str,
+        value: Option<&str>,
+        for_block: bool,
+    ) -> Result<()> {
+        match definition(name)?.name {
+            ROLE => Box::pin(self.set_role(value, for_block)).await,
+            name => self.settings.set(name, value, for_block),
+        }
+    }
+
+    /// As in PostgreSQL, `RESET ALL` leaves the role as it is.
+    pub(crate) async fn reset(&mut self, reset: &ast::Reset) -> Result<Outcome> {
         match reset {
             ast::Reset::ALL => {
                 self.settings.for_session.clear();
                 self.settings.for_block.clear();
             }
-            ast::Reset::ConfigurationParameter(name) => self.settings.set(&name.to_string(), None, false)?,
+            ast::Reset::ConfigurationParameter(name) => {
+                self.change_setting(&name.to_string(), None, false).await?
+            }
             ast::Reset::SessionAuthorization => {}
         }
         Outcome::done("RESET")

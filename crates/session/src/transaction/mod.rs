@@ -339,6 +339,7 @@ impl Session {
         }
         self.follow_account_changes(&account_changes);
         self.settings.end_block();
+        self.follow_role();
         self.close_block();
         let expiries = std::mem::take(&mut block.expiries);
         drop(block);
@@ -415,6 +416,7 @@ impl Session {
         self.voided = self.voided.into_iter().chain([mark.moment]).min();
         self.settings = mark.settings;
         self.catalog.roll_back_to(&mark.catalog);
+        self.follow_role();
     }
 }
 

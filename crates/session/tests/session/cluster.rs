@@ -53,7 +53,10 @@ impl Node {
         let coordinator = Coordinator::start(coordinator_config(store, &folders[0])).await.unwrap();
         let password = Secret::new("the password of a test");
         let history_retention = Duration::from_secs(3600);
-        let database = Database::open(coordinator, Some(&password), None, history_retention).await.unwrap();
+        let database =
+            Database::open(coordinator, Some(&password), None, history_retention, Default::default())
+                .await
+                .unwrap();
         Self { database, drain: CancellationToken::new(), worker: None, folders }
     }
 

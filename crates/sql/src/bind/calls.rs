@@ -221,7 +221,10 @@ impl Binder<'_> {
 
     pub(super) fn named_call(&self, name: &str, arguments: Vec<Expression>) -> Result<Expression> {
         match (name, arguments.as_slice()) {
-            ("current_user" | "session_user" | "current_role" | "user", []) => self.user_name(),
+            ("current_user" | "current_role" | "user", []) => self.user_name(&self.context.user),
+            ("session_user", []) => {
+                self.user_name(self.context.session_user.as_ref().unwrap_or(&self.context.user))
+            }
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),
             ("now" | "transaction_timestamp", []) => Ok(self.now()),
             ("statement_timestamp" | "clock_timestamp", []) => {
@@ -296,9 +299,9 @@ impl Binder<'_> {
         moment(self.context.read_clock(|context| context.now))
     }
 
-    fn user_name(&self) -> Result<Expression> {
+    fn user_name(&self, name: &str) -> Result<Expression> {
         let refusal = || self.context.rights.as_ref()?.refusals_to_name_the_user.get(self.view.as_ref()?);
-        refusal().map_or_else(|| Ok(scalar::text(&self.context.user)), |refusal| Err(refusal.clone()))
+        refusal().map_or_else(|| Ok(scalar::text(name)), |refusal| Err(refusal.clone()))
     }
 
     /// The other functions that are written without brackets.

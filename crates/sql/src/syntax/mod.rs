@@ -40,7 +40,7 @@ pub use masking::{Masked, with_literals_masked, with_quoted_names_masked};
 pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
 pub use secrets::{with_secrets_masked, with_urls_masked};
-pub use users::UserChange;
+pub use users::{MembershipKind, UserChange};
 
 const MAX_TEXT_BYTES: usize = 4 << 20;
 /// The height of a syntax tree. Chains such as `a OR b OR c` add to it without any nesting.
@@ -76,6 +76,7 @@ pub enum StatementKind {
     /// `GRANT roles TO members`, or the `REVOKE` that undoes it.
     Membership {
         is_grant: bool,
+        kind: MembershipKind,
         roles: Vec<String>,
         members: Vec<String>,
     },

@@ -1,10 +1,12 @@
-//! `GRANT`, `REVOKE` and `ALTER ... OWNER TO`.
+//! `GRANT`, `REVOKE`, `SET ROLE` and `ALTER ... OWNER TO`.
 
 use crossdock_protocol::Result;
-use sqlparser::ast::{ObjectName, ObjectType};
+use sqlparser::ast::{ContextModifier, ObjectName, ObjectType, Set, Statement};
+use sqlparser::parser::Parser;
 
 use super::StatementKind;
 use super::grammar::Grammar;
+use super::users::MembershipKind;
 use crate::identifier;
 
 #[derive(Clone, Debug)]
@@ -47,8 +49,25 @@ impl Grammar {
         }
     }
 
+    pub(super) fn at_set_role(&self) -> bool {
+        ["set role", "set local role", "set session role"].iter().any(|words| self.at(words))
+    }
+
+    /// The library would take the `TO` of `SET ROLE TO name` for the name.
+    pub(super) fn set_role(&mut self) -> Result<Statement> {
+        self.expect("set")?;
+        let context_modifier =
+            self.choose([("local", ContextModifier::Local), ("session", ContextModifier::Session)]);
+        self.expect("role")?;
+        self.choose([("to", ()), ("=", ())]);
+        let is_reset = self.eat("none") || self.eat("default");
+        let role_name = if is_reset { None } else { Some(self.borrow(Parser::parse_identifier)?) };
+        Ok(Statement::Set(Set::SetRole { context_modifier, role_name }))
+    }
+
     fn grant(&mut self, is_grant: bool) -> Result<StatementKind> {
         let preposition = if is_grant { "to" } else { "from" };
+        let impersonates = self.eat("impersonate on role");
         let granted = self.list(|grammar| {
             let word = identifier(&grammar.label()?);
             grammar.eat("privileges");
@@ -59,8 +78,19 @@ impl Grammar {
                 .unsupported("a right on single columns")
                 .with_hint("Grant it on a view of those columns."));
         }
-        if self.eat(preposition) {
-            return Ok(StatementKind::Membership { is_grant, roles: granted, members: self.grantees()? });
+        if impersonates || self.at(preposition) {
+            self.expect(preposition)?;
+            let kind = match impersonates {
+                true => MembershipKind::Impersonators,
+                false if self.eat("directory group") => MembershipKind::DirectoryGroups,
+                false => MembershipKind::Members,
+            };
+            return Ok(StatementKind::Membership {
+                is_grant,
+                kind,
+                roles: granted,
+                members: self.grantees()?,
+            });
         }
         self.expect("on")?;
         let kind = self.object_kind();

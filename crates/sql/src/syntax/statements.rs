@@ -76,6 +76,7 @@ impl Grammar {
             None if self.at_one_of(0, "describe desc") && self.at_one_of(1, "select with values (") => {
                 self.explain()
             }
+            None if self.at_set_role() => self.set_role(),
             None if self.at("declare") => self.declare(),
             None if self.at("fetch") => self.fetch_from_cursor(),
             None if self.at("copy") => self.copy(),

@@ -29,6 +29,16 @@ pub enum UserChange {
     },
 }
 
+/// What a grant of roles gives, and to whom.
+#[derive(Clone, Copy, Debug)]
+pub enum MembershipKind {
+    Members,
+    /// `TO DIRECTORY GROUP`: the people of those groups become members.
+    DirectoryGroups,
+    /// `IMPERSONATE ON ROLE`: the grantees may act for the roles' members.
+    Impersonators,
+}
+
 /// `None`, with nothing consumed, if the next statement is of another kind.
 pub(crate) fn parse_user_statement(parser: &mut Parser) -> Result<Option<StatementKind>, ParserError> {
     let verbs = [Keyword::CREATE, Keyword::ALTER, Keyword::DROP];

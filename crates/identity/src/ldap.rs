@@ -1,0 +1,200 @@
+//! Finds people and their groups in an LDAP directory, and has it check their passwords.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use crossdock_protocol::{Error, ErrorKind, Result, Secret};
+use futures::{StreamExt, stream};
+use ldap3::{Scope, SearchEntry, ldap_escape};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::answer::{MAX_OPEN_REQUESTS, Person, TIMEOUT, unavailable};
+use crate::ldap_connection::{Connection, Failure, Server};
+
+/// It leaves time to try another server.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const SEARCHES_AT_ONCE: usize = 16;
+/// OpenLDAP's and Active Directory's. A server with neither is taken not to reuse a DN.
+const ID_ATTRIBUTES: [&str; 2] = ["entryUUID", "objectGUID"];
+/// The result codes of a server that is busy or unavailable. Any other is its verdict on a password.
+const NO_VERDICT: [u32; 2] = [51, 52];
+
+pub struct LdapConfig {
+    /// Replicas of one directory.
+    pub urls: Vec<String>,
+    /// The DN and the password with which to search. Without them, searches are anonymous.
+    pub reader: Option<(String, Secret)>,
+    pub user_base: String,
+    pub name_attribute: String,
+    /// Whoever stops matching it is shut out.
+    pub user_filter: String,
+    pub group_base: String,
+    /// `{dn}` and `{name}` stand for the person's.
+    pub group_filter: String,
+}
+
+pub struct Ldap {
+    config: LdapConfig,
+    servers: Vec<Server>,
+    /// The server to try first.
+    preferred: AtomicUsize,
+    turns: Semaphore,
+}
+
+impl Ldap {
+    /// Checks the configuration, and makes no request.
+    pub fn new(config: LdapConfig) -> Result<Self> {
+        let invalid = |problem: String| ErrorKind::Configuration.with(problem);
+        let server =
+            |url: &String| Server::new(url).map_err(|error| invalid(format!("cannot use {url}: {error}")));
+        let servers = config.urls.iter().map(server).collect::<Result<_>>()?;
+        let ldap = Self {
+            config,
+            servers,
+            preferred: AtomicUsize::new(0),
+            turns: Semaphore::new(MAX_OPEN_REQUESTS),
+        };
+        for filter in [ldap.user_filter("NAME"), ldap.group_filter("DN", "NAME")] {
+            ldap3::parse_filter(&filter).map_err(|()| invalid(format!("{filter} is not an LDAP filter")))?;
+        }
+        if ldap.group_filter("DN", "NAME") == ldap.config.group_filter {
+            return Err(invalid(
+                "the LDAP filter for groups needs {dn} or {name}, or all would be in every group".into(),
+            ));
+        }
+        Ok(ldap)
+    }
+
+    /// `None` if the name or the password is wrong.
+    pub async fn log_in(&self, name: &str, password: &Secret) -> Result<Option<Person>> {
+        // A server may take a bind with no password for an anonymous one, and say that it has succeeded.
+        if password.reveal().is_empty() {
+            return Ok(None);
+        }
+        within_time(async {
+            let _turn = self.turns.acquire().await?;
+            let mut connection = self.connect().await?;
+            let Some((dn, person)) = self.find(&connection, name).await? else { return Ok(None) };
+            let verdict = connection.ldap.simple_bind(&dn, password.reveal()).await?;
+            match verdict.rc {
+                0 => Ok(Some(person)),
+                code if NO_VERDICT.contains(&code) => Err(verdict.into()),
+                _ => Ok(None),
+            }
+        })
+        .await
+    }
+
+    /// `None` if the directory has nobody of that name.
+    pub async fn look_up(&self, name: &str) -> Result<Option<Person>> {
+        within_time(async {
+            let _turn = self.turns.acquire().await?;
+            Ok(self.find(&self.connect().await?, name).await?.map(|(_, person)| person))
+        })
+        .await
+    }
+
+    /// The answers that could be had, each with its name. It gives up once the directory falls silent.
+    pub async fn look_up_all(&self, names: Vec<String>) -> Vec<(String, Option<Person>)> {
+        let Ok(connection) = &within_time(self.connect()).await else { return Vec::new() };
+        let ask = |name: String| async move {
+            let found = self.find(connection, &name).await?;
+            Ok::<_, Failure>((name, found.map(|(_, person)| person)))
+        };
+        let mut searches = stream::iter(names).map(ask).buffer_unordered(SEARCHES_AT_ONCE);
+        let (mut answers, mut failure) = (Vec::new(), None);
+        while let Ok(Some(answer)) = within_time(async { Ok(searches.next().await) }).await {
+            match answer {
+                Ok(answer) => answers.push(answer),
+                Err(error) => failure = Some(error),
+            }
+        }
+        if let Some(error) = failure {
+            tracing::warn!(%error, "the LDAP directory did not answer for everyone");
+        }
+        answers
+    }
+
+    async fn connect(&self) -> Result<Connection, Failure> {
+        let (first, count) = (self.preferred.load(Relaxed), self.servers.len());
+        let limit = if count > 1 { CONNECT_TIMEOUT } else { TIMEOUT };
+        let mut failure = Failure::from("no server is named");
+        for number in (first..first + count).map(|number| number % count) {
+            let server = &self.servers[number];
+            let attempt = async {
+                let mut connection = server.connect().await?;
+                // An anonymous bind is not needed, but shows that the server answers.
+                let reader = self.config.reader.as_ref();
+                let (dn, password) = reader.map_or(("", ""), |(dn, password)| (dn, password.reveal()));
+                connection.ldap.simple_bind(dn, password).await?.success()?;
+                Ok::<_, Failure>(connection)
+            };
+            match timeout(limit, attempt).await.unwrap_or_else(|late| Err(late.into())) {
+                Ok(connection) => return Ok(connection),
+                Err(error) => failure = format!("{}: {error}", server.url).into(),
+            }
+            self.preferred.store(number + 1, Relaxed);
+        }
+        Err(failure)
+    }
+
+    /// Returns the person with their DN.
+    async fn find(&self, connection: &Connection, name: &str) -> Result<Option<(String, Person)>, Failure> {
+        let LdapConfig { user_base, name_attribute, group_base, .. } = &self.config;
+        let name = name.to_lowercase();
+        let attributes = [name_attribute, ID_ATTRIBUTES[0], ID_ATTRIBUTES[1]];
+        let mut entries = search(connection, user_base, &self.user_filter(&name), &attributes).await?;
+        // A server also matches other spellings, as with spaces. Each would become an account of its own.
+        entries.retain(|entry| values(entry, name_attribute).any(|value| value.to_lowercase() == name));
+        let [entry] = &entries[..] else {
+            if !entries.is_empty() {
+                tracing::warn!(name, "the LDAP directory has several people of one name, so none may log in");
+            }
+            return Ok(None);
+        };
+        let groups = search(connection, group_base, &self.group_filter(&entry.dn, &name), &["cn"]).await?;
+        let groups = groups.iter().flat_map(|group| values(group, "cn")).cloned().collect();
+        Ok(Some((entry.dn.clone(), Person { name, subject: id_of(entry), groups })))
+    }
+
+    fn user_filter(&self, name: &str) -> String {
+        format!("(&({}={}){})", self.config.name_attribute, ldap_escape(name), self.config.user_filter)
+    }
+
+    fn group_filter(&self, dn: &str, name: &str) -> String {
+        // Neither value is searched for the other's placeholder.
+        let parts =
+            self.config.group_filter.split("{dn}").map(|part| part.replace("{name}", &ldap_escape(name)));
+        parts.collect::<Vec<_>>().join(&ldap_escape(dn))
+    }
+}
+
+/// A list that the server has cut short is a failure.
+async fn search(
+    connection: &Connection,
+    base: &str,
+    filter: &str,
+    attributes: &[&str],
+) -> Result<Vec<SearchEntry>, Failure> {
+    let (entries, _) =
+        connection.ldap.clone().search(base, Scope::Subtree, filter, attributes).await?.success()?;
+    Ok(entries.into_iter().map(SearchEntry::construct).collect())
+}
+
+fn values<'a>(entry: &'a SearchEntry, attribute: &'a str) -> impl Iterator<Item = &'a String> {
+    entry.attrs.iter().filter(|(name, _)| name.eq_ignore_ascii_case(attribute)).flat_map(|(_, values)| values)
+}
+
+fn id_of(entry: &SearchEntry) -> String {
+    let id = ID_ATTRIBUTES.iter().find_map(|attribute| {
+        let binary = || entry.bin_attrs.get(*attribute)?.first().map(hex::encode);
+        values(entry, attribute).next().cloned().or_else(binary)
+    });
+    id.unwrap_or_else(|| entry.dn.clone())
+}
+
+async fn within_time<T>(question: impl Future<Output = Result<T, Failure>>) -> Result<T, Error> {
+    let answer = timeout(TIMEOUT, question).await.unwrap_or_else(|late| Err(late.into()));
+    answer.map_err(|cause| unavailable("the LDAP directory", cause))
+}

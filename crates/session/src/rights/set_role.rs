@@ -1,0 +1,57 @@
+//! `SET ROLE`: a session works as another user or role, with those rights alone.
+//!
+//! The role is kept with the settings, so a rollback or the end of `SET LOCAL` takes it back. Each statement and each
+//! commit checks it again. One that may no longer be used fails them, and never gives way to the login's own rights.
+
+use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::ast;
+
+use crate::activity::canceller::unless;
+use crate::{Session, Statement};
+
+impl Session {
+    /// With no `name`, or with `none`, it returns to the login.
+    pub(crate) async fn set_role(&mut self, name: Option<&str>, for_block: bool) -> Result<()> {
+        let role = match name.filter(|&name| name != "none") {
+            Some(name) => unless(self.interruption(), self.database.act_as(&self.user, name)).await?,
+            None => self.settings.role_at_login().unwrap_or(self.user.session_user()).clone(),
+        };
+        if role.id != self.user.id && self.settings.role_at_login().is_some() {
+            return Err(ErrorKind::Forbidden.with("a role that was named at the login cannot be changed"));
+        }
+        // A commit has one user, whose rights it checks.
+        if role.id != self.user.id && self.has_uncommitted_change() {
+            let message = "the role cannot be changed in a transaction that has changed something";
+            return Err(ErrorKind::ActiveTransaction.with(message).with_hint("COMMIT first."));
+        }
+        self.settings.set_role(role, for_block);
+        self.follow_role();
+        Ok(())
+    }
+
+    /// Call it whenever the settings have changed, or have been put back.
+    pub(crate) fn follow_role(&mut self) {
+        let user = self.user.acting_as(self.settings.role().unwrap_or(self.user.session_user()));
+        if user.id != self.user.id {
+            self.user = user;
+            self.allowance = self.database.allowance(&self.user);
+            self.catalog.act_as(self.database.users().requester(&self.user));
+        }
+    }
+
+    /// Fails if the login or the role no longer holds. A pool can still clean up after a role that has gone.
+    pub(crate) fn refresh_user(&mut self, statement: &Statement) -> Result<()> {
+        use ast::Statement::{Discard, Reset, Rollback, Set, StartTransaction};
+        let users = self.database.users();
+        match users.refresh(&self.user) {
+            Ok(user) => self.user = user,
+            Err(error) => match statement.syntax() {
+                Some(Set(_) | Reset(_) | Discard { .. } | StartTransaction { .. } | Rollback { .. }) => {
+                    users.refresh(self.user.session_user())?;
+                }
+                _ => return Err(error),
+            },
+        }
+        Ok(())
+    }
+}
