@@ -10,6 +10,7 @@ use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use crossdock_exchange::{Log, checksum_of_entry};
+use crossdock_plan::Partitioning;
 use crossdock_protocol::messages::ToWorker;
 use crossdock_protocol::{AttemptId, Grant, HomeChanges, Manifest, Relay, Winner, WorkerId};
 use crossdock_scheduler::{CatchUp, LogCursors};
@@ -141,7 +142,8 @@ impl StageRun {
             inline_bytes: before.inline_bytes
                 + entry.location.inline.as_ref().map_or(0, |bytes| bytes.len() as u64),
         });
-        self.cursors.append(crossdock_link::encoded_bytes(&entry) as u64);
+        let tasks_left = self.encoded.stage.task_count().saturating_sub(self.winner_count() + 1);
+        self.cursors.append(crossdock_link::encoded_bytes(&entry) as u64, tasks_left);
         self.log.push(entry);
     }
 
@@ -194,7 +196,24 @@ impl StageRun {
 
     /// Returns what tells a worker of the entries that it lacks, which the caller must send, and the log's version.
     pub(crate) fn log_for(&mut self, worker: WorkerId) -> (Vec<ToWorker>, u32) {
-        let CatchUp { relayed, direct } = self.cursors.catch_up(worker);
+        let catch_up = self.cursors.catch_up(worker);
+        (self.tell(worker, catch_up), self.log.len() as u32)
+    }
+
+    /// Returns what tells a worker of entries that it is likely to need once the stage ends. The caller must send it.
+    ///
+    /// The workers that write a partitioned or sampled output go on to read it. Inline outputs are not sent on a guess.
+    pub(crate) fn streamed_log_for(&mut self, worker: WorkerId) -> Option<Vec<ToWorker>> {
+        let is_likely_reader = self.encoded.stage.output != Partitioning::Whole
+            && self.told.get(&worker).is_some_and(|told| told.plan.is_some());
+        if !is_likely_reader || self.inline_bytes > MAX_IDLE_BYTES as u64 {
+            return None;
+        }
+        let catch_up = self.cursors.stream(worker)?;
+        Some(self.tell(worker, catch_up))
+    }
+
+    fn tell(&mut self, worker: WorkerId, CatchUp { relayed, direct }: CatchUp) -> Vec<ToWorker> {
         let known = relayed.as_ref().map_or(direct.start, |(_, positions)| positions.start);
         let inline_bytes = self.sums_of(&(known..direct.end)).inline_bytes.min(self.inline_bytes);
         self.told.entry(worker).or_default().bytes += inline_bytes as usize;
@@ -202,7 +221,7 @@ impl StageRun {
             let checksum = self.sums_of(&positions).checksum;
             ToWorker::Relay(Relay { stage: self.encoded.stage.id, positions, from, checksum })
         });
-        (relay.into_iter().chain(self.entries(direct)).collect(), self.log.len() as u32)
+        relay.into_iter().chain(self.entries(direct)).collect()
     }
 
     fn sums_of(&self, positions: &Range<u32>) -> Sums {

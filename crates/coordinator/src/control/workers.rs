@@ -173,7 +173,7 @@ impl Control {
         if !stages.is_empty() {
             state.send(worker, Outgoing::Message(ToWorker::Discard { stages }));
         }
-        state.send_renewed_keys(worker, &known_stages);
+        state.send_news_of_stages(worker, &known_stages);
         state.send_forgets(worker, known_stages);
         for (attempt, cpu) in cpu_times {
             if let Some(run) = state.runs.get(&attempt.query()) {
@@ -267,11 +267,15 @@ impl State {
         self.send(worker, Outgoing::Messages(news.into_iter().chain([message(version)]).collect()));
     }
 
-    fn send_renewed_keys(&mut self, worker: WorkerId, known: &[StageId]) {
+    /// Sends renewed keys, and the next instalments of logs.
+    fn send_news_of_stages(&mut self, worker: WorkerId, known: &[StageId]) {
         for &stage in known {
-            let run = self.runs.get_mut(&stage.query).filter(|run| !run.is_stopped());
-            if let Some(message) = run.and_then(|run| run.stage_mut(stage).renewed_keys_for(worker)) {
-                self.send(worker, Outgoing::Message(message));
+            let Some(run) = self.runs.get_mut(&stage.query).filter(|run| !run.is_stopped()) else { continue };
+            let stage = run.stage_mut(stage);
+            let mut news = stage.streamed_log_for(worker).unwrap_or_default();
+            news.extend(stage.renewed_keys_for(worker));
+            if !news.is_empty() {
+                self.send(worker, Outgoing::Messages(news));
             }
         }
     }

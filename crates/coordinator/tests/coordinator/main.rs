@@ -7,5 +7,6 @@ mod crowd;
 mod limits;
 mod rig;
 mod sentinels;
+mod streamed_log;
 mod takeover;
 mod winners;

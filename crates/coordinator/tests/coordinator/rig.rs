@@ -208,6 +208,10 @@ impl Known {
         None
     }
 
+    pub fn stages(&self) -> Vec<StageId> {
+        self.plans.keys().copied().collect()
+    }
+
     pub fn task(&self, assignment: &Assignment) -> Task {
         Task::decode(&self.plans[&assignment.attempt.task.stage], &assignment.portion).unwrap()
     }

@@ -27,7 +27,7 @@ fn main() {
     ];
     println!(
         "| Run | Seconds | Machines lost | Tasks | Saved, GB | Gathered, GB | Orders | GETs \
-         | Sent, MB: orders, holdings, homes, logs | Scheduler, s | Longest step, ms |"
+         | Sent, MB: orders, holdings, homes, logs | Logs awaited, MB | Scheduler, s | Longest step, ms |"
     );
     let word = std::env::args().nth(2).unwrap_or_default();
     for (name, setup, faults) in runs.into_iter().filter(|(name, ..)| name.contains(&word)) {
@@ -35,7 +35,7 @@ fn main() {
         let sent = [run.order_bytes, run.holdings_bytes, run.homes_bytes, run.log_bytes]
             .map(|bytes| bytes / 1_000_000);
         println!(
-            "| {name} | {:.0} | {} | {} | {} | {} | {} | {} | {sent:?} | {:.1} | {} |",
+            "| {name} | {:.0} | {} | {} | {} | {} | {} | {} | {sent:?} | {} | {:.1} | {} |",
             run.seconds,
             run.lost_machines,
             run.winners,
@@ -43,6 +43,7 @@ fn main() {
             run.gathered_bytes / 1_000_000_000,
             run.orders,
             run.gets,
+            run.awaited_log_bytes / 1_000_000,
             run.scheduler_time.as_secs_f64(),
             run.longest_step.as_millis(),
         );

@@ -62,7 +62,8 @@ pub struct Model {
     /// By stage: the producer of each entry of its log, and the entries whose producers are gone.
     producers: HashMap<u32, Vec<WorkerId>>,
     orphans: HashMap<u32, WinnerSet>,
-    hosts: HashMap<AttemptId, WorkerId>,
+    /// The worker of each attempt, and the size of its entry in the log if it wins.
+    hosts: HashMap<AttemptId, (WorkerId, u64)>,
     positions: HashMap<TaskId, u32>,
     figures: Figures,
 }
@@ -136,6 +137,7 @@ impl Model {
         for (worker, draining) in Vec::from_iter(due.map(|(&worker, machine)| (worker, machine.is_draining)))
         {
             self.tell(Event::Heartbeat { worker, health: Health { draining, ..Health::WELL } });
+            self.stream_logs(worker);
         }
         self.tell(Event::Tick);
     }
@@ -234,7 +236,11 @@ impl Model {
                 self.figures.winners += 1;
                 let producers = self.producers.entry(attempt.task.stage.number).or_default();
                 self.positions.insert(attempt.task, producers.len() as u32);
-                producers.push(self.hosts[&attempt]);
+                let (producer, entry_bytes) = self.hosts[&attempt];
+                producers.push(producer);
+                let number = attempt.task.stage.number;
+                let tasks_left = self.setup.stages[number as usize].tasks.saturating_sub(producers.len() as u32);
+                self.logs.entry(number).or_default().append(entry_bytes, tasks_left);
             }
             Command::Withdraw(task) => {
                 self.orphans.entry(task.stage.number).or_default().remove(self.positions[&task]);
@@ -258,7 +264,6 @@ impl Model {
         let now = self.now;
         let number = attempt.task.stage.number;
         let stage = self.setup.stages[number as usize];
-        self.hosts.insert(attempt, worker);
         let (from_workers, from_store) = match number.checked_sub(1) {
             Some(input) => self.read(worker, QUERY.stage(input), attempt.task.number),
             None => (0, self.setup.scanned_bytes),
@@ -270,7 +275,7 @@ impl Model {
         let done = received.max(self.from_store.carry(from_store, now)).max(now + cpu);
 
         let location = self.place(worker, attempt.task.stage, &homes);
-        self.logs.entry(number).or_default().append(encoded_bytes(&Winner::new(attempt, location.clone())));
+        self.hosts.insert(attempt, (worker, encoded_bytes(&Winner::new(attempt, location.clone()))));
         let known = self.machine(worker).homes.insert(number, homes.clone()).unwrap_or_default();
         self.figures.homes_bytes += HomeChanges::between(&known, &homes).as_ref().map_or(0, encoded_bytes);
         let fingerprint = Fingerprint { bytes: self.random.random(), partition_rows: 0 };
@@ -286,7 +291,7 @@ impl Model {
             self.scheduler.first_holdings(input, layout.shards_of(partition..partition + 1), || 0..u32::MAX);
         self.figures.scheduler_time += cpu_time() - began;
         self.figures.holdings_bytes += encoded_bytes(&holdings);
-        self.send_log(worker, input.number);
+        self.figures.awaited_log_bytes += self.send_log(worker, input.number);
         let mut local = 0;
         // A reader turns to the store only for what no worker has, the producer included.
         let mut missing = self.orphans.get(&input.number).cloned().unwrap_or_default();
@@ -308,18 +313,37 @@ impl Model {
         (bytes(remote.saturating_sub(stored)), bytes(stored.min(remote)))
     }
 
-    /// If the worker that is to relay the log has gone, the coordinator sends it after all.
-    fn send_log(&mut self, worker: WorkerId, stage: u32) {
-        let log = self.logs.entry(stage).or_default();
-        let CatchUp { relayed, direct } = log.catch_up(worker);
-        self.figures.log_bytes += log.bytes_of(direct);
+    /// Returns how many bytes of the log the worker lacked.
+    fn send_log(&mut self, worker: WorkerId, stage: u32) -> u64 {
+        let catch_up = self.logs.entry(stage).or_default().catch_up(worker);
+        self.charge_for_log(stage, catch_up)
+    }
+
+    /// A worker is streamed the logs of the partitioned stages that it has worked on.
+    fn stream_logs(&mut self, worker: WorkerId) {
+        for stage in 0..self.setup.stages.len() as u32 - 1 {
+            if self.machines[&worker].homes.contains_key(&stage)
+                && let Some(catch_up) = self.logs.entry(stage).or_default().stream(worker)
+            {
+                self.charge_for_log(stage, catch_up);
+            }
+        }
+    }
+
+    /// Returns the size of the entries. If the worker that is to relay some has gone, the coordinator sends them after all.
+    fn charge_for_log(&mut self, stage: u32, CatchUp { relayed, direct }: CatchUp) -> u64 {
+        let log = &self.logs[&stage];
+        let mut entry_bytes = log.bytes_of(direct);
+        self.figures.log_bytes += entry_bytes;
         if let Some((from, positions)) = relayed {
+            entry_bytes += log.bytes_of(positions.clone());
             if !self.machines.contains_key(&from) {
                 self.figures.log_bytes += log.bytes_of(positions.clone());
             }
             let relay = Relay { stage: QUERY.stage(stage), positions, from, checksum: u64::MAX };
             self.figures.log_bytes += encoded_bytes(&relay);
         }
+        entry_bytes
     }
 
     /// A shard goes to the producer's neighbour if its home is the producer itself.

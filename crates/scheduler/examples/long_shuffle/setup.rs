@@ -52,6 +52,8 @@ pub struct Figures {
     pub holdings_bytes: u64,
     pub homes_bytes: u64,
     pub log_bytes: u64,
+    /// The entries of logs that tasks have to wait for as they start, whoever sends them.
+    pub awaited_log_bytes: u64,
     /// These two are real CPU time.
     pub scheduler_time: Duration,
     pub longest_step: Duration,

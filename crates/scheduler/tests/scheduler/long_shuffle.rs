@@ -71,3 +71,15 @@ fn orders_and_requests_grow_with_the_cluster_and_not_with_its_square() {
     });
     assert!(large.orders < 16 * small.orders && large.gets < 16 * small.gets, "{small:?} {large:?}");
 }
+
+#[test]
+fn readers_wait_for_little_of_their_logs_even_after_crashes() {
+    let setup = Setup::new(200);
+    // Every worker needs every entry of two stages, and an entry takes over 10 bytes.
+    let whole_bytes = 10 * u64::from(setup.stages[0].tasks + setup.stages[1].tasks) * setup.workers as u64;
+    for faults in [vec![], vec![Fault::crash(1, 5.0).every(10)]] {
+        let run = Model::run(setup, &faults);
+        assert!(run.awaited_log_bytes < whole_bytes / 8, "{run:?}");
+        assert_eq!(run.lost_machines > 0, !faults.is_empty());
+    }
+}
