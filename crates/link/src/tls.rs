@@ -58,9 +58,11 @@ impl Identity {
         let signer = crypto::aws_lc_rs::sign::any_eddsa_type(&PrivatePkcs8KeyDer::from(document.as_ref()))
             .expect("rustls reads what its own provider wrote");
         let public = signer.public_key().expect("an Ed25519 key has a public half").to_vec();
+        // Every node picks this group. With the usual list, a client also makes a P-384 key that is never used.
+        let kx_groups = vec![crypto::aws_lc_rs::kx_group::X25519MLKEM768];
         Self {
             key: Arc::new(CertifiedKey::new(vec![public.into()], signer)),
-            provider: Arc::new(crypto::aws_lc_rs::default_provider()),
+            provider: Arc::new(CryptoProvider { kx_groups, ..crypto::aws_lc_rs::default_provider() }),
         }
     }
 
