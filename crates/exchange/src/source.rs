@@ -6,6 +6,7 @@ use std::sync::Arc;
 use crossdock_protocol::{
     ErrorKind, Holding, Input, Layout, Result, Selection, StageId, Winner, WinnerSet, WorkerId,
 };
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use crate::boundary::SegmentKey;
@@ -158,6 +159,11 @@ impl Source {
 
     pub(crate) fn producers(&self) -> impl Iterator<Item = WorkerId> {
         self.chosen.iter().filter_map(|&(position, _)| self.winner(position).location.producer)
+    }
+
+    pub(crate) fn has_many_producers(&self) -> bool {
+        const FEW_PRODUCERS: usize = 32;
+        self.producers().unique().nth(FEW_PRODUCERS).is_some()
     }
 
     pub(crate) fn wants(&self) -> impl Iterator<Item = Want> + Send + use<> {

@@ -87,7 +87,8 @@ impl Blocks {
         if wants.is_empty() {
             return Ok(false);
         }
-        let locating = self.finder.locate(wants, Detail::Ends, self.prefetcher.eager_bytes());
+        let eager_bytes = self.prefetcher.eager_bytes(self.finder.source.has_many_producers());
+        let locating = self.finder.locate(wants, Detail::Ends, eager_bytes);
         let mut pieces = Vec::new();
         for outcome in self.resources.wait(async { Ok(locating.await) })? {
             let located = outcome.map_err(|failure| self.report(failure))?;

@@ -90,8 +90,10 @@ impl Prefetcher {
     }
 
     /// How much data may come along with the answers that locate pieces.
-    pub(super) fn eager_bytes(&self) -> usize {
-        self.usual_pace.most_bytes.min(2 * FIRST_FETCH_BYTES)
+    /// A reader of many workers takes more, since each further fetch would ask them all again.
+    pub(super) fn eager_bytes(&self, asks_many_workers: bool) -> usize {
+        let most_bytes = self.usual_pace.most_bytes;
+        if asks_many_workers { 2 * most_bytes } else { most_bytes.min(2 * FIRST_FETCH_BYTES) }
     }
 
     /// Drops what is left of earlier pieces, and begins on these. Returns the most memory that they will need.

@@ -34,6 +34,12 @@ const MIN_HOT_BYTES: usize = 16 << 10;
 /// kilobytes.
 const MIN_PART_BYTES: usize = 12 << 10;
 
+/// Every reader must ask every collector. So on a larger cluster than this, an output goes to one only if it is small
+/// enough for several producers to share it, and its parts would not be large (`journal/narrow-shuffles.md`).
+const FEW_WORKERS: usize = 32;
+const MIN_SHARERS: usize = 4;
+const LARGE_PART_BYTES: usize = 64 << 10;
+
 /// How many spares are offered a failed holder's shards before the output goes to the store.
 const OFFERS: usize = 2;
 
@@ -84,14 +90,20 @@ impl Placer {
         let Some(peers) = &self.exchange.peers else { return };
         let stage = self.attempt.task.stage;
         let home_count = homes.iter().dedup().unique().count();
-        let least_bytes = home_count * MIN_PART_BYTES;
+        let workers = peers.well_workers().len();
+        let (least_bytes, collection_bytes) = if workers <= FEW_WORKERS || homes.is_empty() {
+            (home_count * MIN_PART_BYTES, home_count * MIN_PART_BYTES)
+        } else {
+            let least_bytes = (home_count * LARGE_PART_BYTES).min(workers * MIN_PART_BYTES / 2);
+            (least_bytes, MIN_SHARERS * workers * MIN_PART_BYTES / 2)
+        };
         let expected_bytes = if is_all { first.bytes() } else { 4 * first.bytes() };
         // A collector's objects would have a little for every reader, and a home's have much for a few.
         let is_overflowing =
             || self.exchange.copies.as_ref().is_some_and(|copies| copies.is_overflowing(stage));
         if homes.len() != self.holders.len() || (expected_bytes < least_bytes && !is_overflowing()) {
             self.destination.homes = Arc::default();
-            let sharers = if is_all { least_bytes / expected_bytes } else { 1 };
+            let sharers = if is_all { collection_bytes / expected_bytes } else { 1 };
             return self.holders.fill(peers.spare_for(stage, sharers));
         }
         let spare = peers.spare_for(stage, 1);
