@@ -1,4 +1,6 @@
 """Workers exchange rows directly. Copies are lost, damaged and drained, and what is lost anyway is recomputed."""
+import re
+
 import pytest
 
 from harness import Reading, Running, wait_until
@@ -182,3 +184,26 @@ def test_workers_relay_a_large_log_of_winners_to_each_other(start_cluster):
     assert Running(cluster, sql, {"crossdock.task_bytes": 1 << 17}).rows() == [(80_000, 80_000)]
     logs = "".join(worker.log() for worker in cluster.workers)
     assert "a log of winners was relayed" in logs, Running(cluster, "SELECT stage, tasks, output_bytes FROM system.stages").rows()
+
+
+def test_a_narrow_exchange_on_a_wide_cluster_outlasts_the_loss_of_homes(start_cluster):
+    """Of 40 workers, 32 are homes. So some of the ten that are killed are, and the others must take over."""
+    cluster = start_cluster(workers=40, cores=1)
+    scans = "stage <= 2 AND query_id IN (SELECT query_id FROM system.queries WHERE state = 'running' AND tasks > 0)"
+
+    def catch():
+        """A pause that comes after the scans have ended is too late."""
+        job = Running(cluster, JOIN, {"crossdock.broadcast_bytes": 0})
+        wait_until(lambda: tasks(cluster, f"{scans} AND state = 'committed'") or job.is_done(), "an output")
+        for worker in cluster.workers:
+            worker.pause()
+        if tasks(cluster, f"{scans} AND state = 'running'"):
+            return job
+        kill_and_resume(cluster, [])
+        assert job.rows() == ANSWER
+
+    job = wait_until(catch, "a pause within the scans", timeout_s=180)
+    kill_and_resume(cluster, cluster.workers[::4])
+    assert job.rows() == ANSWER
+    plan = cluster.value("SELECT min(plan) FROM system.stages WHERE stage = 1")
+    assert 32 <= int(re.search(r"(\d+) partitions", plan)[1]) <= 2 * 32, plan

@@ -319,7 +319,8 @@ impl StageGraph {
         let leaves: BTreeMap<_, _> = sources.map(|source| (source, self.leaves[&source].clone())).collect();
         let inputs: BTreeSet<_> =
             leaves.keys().filter_map(|source| self.producers.get(source).copied()).collect();
-        let portions = divide(&mut flow, &self.shape);
+        let size = self.estimate(&fragment);
+        let portions = divide(&mut flow, &output, size.bytes(&fragment.types()), &self.shape);
         self.stage_count += 1;
         Stage {
             id: self.id.stage(self.stage_count),
@@ -329,7 +330,7 @@ impl StageGraph {
             is_shared: false,
             enough_rows: None,
             ordered: flow.ordered && output == Partitioning::Whole,
-            size: self.estimate(&fragment),
+            size,
             estimated_rows: self.estimated_rows(&fragment),
             fragment,
             output,
@@ -364,6 +365,7 @@ fn empty_output(stage: &Stage, decoded_bytes: u64) -> StageOutput {
         decoded_bytes,
         partition_bytes: Vec::new(),
         homes: Arc::new([]),
+        collectors: 0,
         units: Vec::new(),
         is_estimated: false,
         hot: BTreeMap::new(),

@@ -26,6 +26,8 @@ pub(crate) struct StageOutput {
     pub partition_bytes: Vec<u64>,
     /// The worker to which each partition was pushed. It is empty if they were not.
     pub homes: Arc<[WorkerId]>,
+    /// How many workers have the outputs that were too small to go to their homes. Every reader must ask them all.
+    pub collectors: usize,
     /// Together they are the whole output, in order.
     pub units: Vec<Unit>,
     /// By partition: the tasks that found it hot, and the rows that each has in it.
@@ -55,6 +57,10 @@ impl StageOutput {
             }
             let rows_per_key = manifest.rows.div_ceil(manifest.sample.len().max(1) as u64);
             self.sample.extend(manifest.sample.iter().map(|key| (key.clone(), rows_per_key)));
+        }
+        if self.homes.is_empty() {
+            let strays = manifests.iter().filter_map(|manifest| manifest.location.strays.first()?.holder);
+            self.collectors = strays.unique().count();
         }
         if let Some(count) = self.partitioning.partitions() {
             let rows = rows_by_partition(manifests, count as usize);
@@ -96,6 +102,10 @@ impl StageOutput {
             vec![known.unwrap_or((units[0].rows as f64 * usual_share) as u64); units.len()]
         };
         self.units.chunk_by(|unit, next| unit.task == next.task).flat_map(of_task).collect()
+    }
+
+    pub fn producer_count(&self) -> usize {
+        self.units.iter().filter_map(|unit| unit.producer).unique().count()
     }
 
     /// Whether some task's output is more than one unit.

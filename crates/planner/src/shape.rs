@@ -20,12 +20,30 @@ const MAX_SUBDIVISIONS: u64 = 4;
 const TASKS_FOR_GROWTH: u64 = 2048;
 
 /// A task should have about this much for each worker, or pushing its output takes mostly requests.
-const LEAST_BYTES_PER_HOME: u64 = 128 << 10;
+const LEAST_BYTES_PER_HOME: u64 = 256 << 10;
+/// Tasks grow by up to this factor to have that much.
+const MAX_TASK_GROWTH: u64 = 6;
+
+/// Requests to up to this many workers cost a task little. Beyond that, each should bring the second number of bytes
+/// of work, which takes several times as long as the request (`journal/narrow-shuffles.md`).
+const FEW_WORKERS: u64 = 32;
+const WORK_BYTES_PER_REQUEST: u64 = MIB;
+
+/// An exchange is sized for at least this part of what its producers read, since its estimate may be far too low.
+const BELIEVABLE_SHRINKAGE: u64 = 8;
+
+/// The scheduler gives a home this many partitions for each core, so fewer partitions mean fewer homes.
+const PARTITIONS_PER_CORE: u64 = 2;
 
 const USUAL_HELD_DIVISOR: u64 = 3;
 
 /// A worker whose attempts get this much saves objects that are large enough for tasks of the usual size.
 const MEMORY_FOR_LARGE_OBJECTS_BYTES: u64 = 256 * MIB;
+
+/// The work that a task should have if it must ask that many workers for its input.
+pub(crate) fn work_to_pay_for_requests(workers: usize) -> u64 {
+    (workers as u64).saturating_sub(FEW_WORKERS) * WORK_BYTES_PER_REQUEST
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ClusterShape {
@@ -111,23 +129,71 @@ impl ClusterShape {
     /// Merging small partitions is free, while subdividing large ones is not, so this errs upward.
     /// Those two are estimates, and `input_bytes` is what the producers are known to read.
     pub(crate) fn partitions_for(&self, work_bytes: u64, held_bytes: u64, input_bytes: u64) -> u32 {
-        let needed = |work_bytes: u64, held_bytes: u64| {
-            self.tasks_for_now(work_bytes).max(held_bytes / (self.attempt_memory_bytes / 4).max(1))
-        };
+        self.partitions_to_keep_busy(0, work_bytes, held_bytes, input_bytes)
+    }
+
+    /// Like [`Self::partitions_for`], but enough for `cores` if the work pays for that.
+    pub(crate) fn partitions_to_keep_busy(
+        &self,
+        cores: u64,
+        work_bytes: u64,
+        held_bytes: u64,
+        input_bytes: u64,
+    ) -> u32 {
+        let to_hold = |held_bytes: u64| held_bytes / (self.attempt_memory_bytes / 4).max(1);
+        let needed =
+            |work_bytes: u64, held_bytes: u64| self.tasks_for_now(work_bytes).max(to_hold(held_bytes));
         let believable_bytes = input_bytes.saturating_mul(BELIEVABLE_GROWTH);
         let believable = needed(believable_bytes, believable_bytes).max(GUESSED_PARTITIONS);
         let if_underestimated =
             self.tasks_for_now(work_bytes.saturating_mul(8)).min(2 * u64::from(self.cores));
-        self.even_for_workers(needed(work_bytes, held_bytes).min(believable).max(if_underestimated).max(4))
+        let wanted = needed(work_bytes, held_bytes).min(believable).max(if_underestimated).max(cores).max(4);
+        match self.cores_of_narrow_exchange(work_bytes.max(input_bytes / BELIEVABLE_SHRINKAGE)) {
+            Some(cores) => {
+                wanted.min((PARTITIONS_PER_CORE * cores).max(to_hold(held_bytes))).min(WIDEST_EXCHANGE) as u32
+            }
+            None => self.even_for_workers(wanted),
+        }
+    }
+
+    /// The cores of as many homes as an exchange pays for. It is `None` if it pays for every worker.
+    ///
+    /// Each further home takes work off the others and costs every producer a request, so the best number grows as the
+    /// square root of the work. No core is left with more than its usual two tasks.
+    fn cores_of_narrow_exchange(&self, work_bytes: u64) -> Option<u64> {
+        let cores_each = self.cores_per_worker();
+        let paid_for = (work_bytes / cores_each / WORK_BYTES_PER_REQUEST).isqrt();
+        let needed = work_bytes / cores_each / PARTITIONS_PER_CORE / self.task_bytes.max(1);
+        let homes = paid_for.max(needed).max(FEW_WORKERS);
+        (homes < self.workers.into()).then_some(homes * cores_each)
+    }
+
+    fn cores_per_worker(&self) -> u64 {
+        self.cores.div_ceil(self.workers.max(1)).into()
+    }
+
+    /// At most `tasks`, and fewer if each would push only a little of `output_bytes` to each of many homes.
+    pub(crate) fn producers_for(&self, tasks: u64, output_bytes: u64, partitions: u32) -> u64 {
+        let filled = u64::from(partitions).div_ceil(PARTITIONS_PER_CORE * self.cores_per_worker());
+        let homes = filled.min(self.workers.into());
+        let paid_for = output_bytes / (homes.max(1) * LEAST_BYTES_PER_HOME);
+        // Outputs that are far too small go whole to collectors, in one request each.
+        if homes <= FEW_WORKERS || paid_for < tasks.div_ceil(MAX_TASK_GROWTH) {
+            tasks
+        } else {
+            tasks.min(paid_for)
+        }
     }
 
     /// Ranges for a sort that is worth `tasks`. Each heavy key may add two more.
     pub(crate) fn ranges_for(&self, tasks: u64, held_bytes: u64) -> u64 {
-        tasks.max(self.tasks_to_sort(held_bytes)).min(WIDEST_EXCHANGE / 4)
+        let paid_for =
+            self.cores_of_narrow_exchange(held_bytes).map_or(tasks, |cores| PARTITIONS_PER_CORE * cores);
+        tasks.min(paid_for).max(self.tasks_to_sort(held_bytes)).min(WIDEST_EXCHANGE / 4)
     }
 
     /// About that many partitions. If most workers will be home to some, all get the same number.
-    pub(crate) fn even_for_workers(&self, partitions: u64) -> u32 {
+    fn even_for_workers(&self, partitions: u64) -> u32 {
         let workers = u64::from(self.workers).clamp(1, WIDEST_EXCHANGE);
         let step = if partitions > workers / 2 { workers } else { 1 };
         partitions.min(WIDEST_EXCHANGE / step * step).next_multiple_of(step) as u32

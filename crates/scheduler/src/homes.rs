@@ -2,9 +2,12 @@
 //!
 //! The shards are dealt again whenever workers come or go. A lost home's shards are spread over the
 //! survivors, and a worker that joins takes its share from those that have most. As few move as possible.
+//!
+//! Every producer makes a request to every home. So on a large cluster, an exchange that the planner has given few
+//! partitions has its homes on only some of the workers (`journal/narrow-shuffles.md`).
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use crossdock_protocol::{Layout, QueryId, WorkerId};
@@ -22,6 +25,10 @@ const MIN_SHARDS: u32 = 64;
 /// Dealing takes time for each shard. Once this many have been dealt, further changes wait for the next tick.
 const SHARDS_PER_TICK: u32 = 4096;
 
+/// A home gets at least this many partitions for each of its cores, unless that leaves fewer homes than the second number.
+const PARTITIONS_PER_CORE: u64 = 2;
+const MIN_HOMES: usize = 32;
+
 pub(crate) struct Homes {
     pub(crate) layout: Layout,
     /// It is empty while no worker can be a home.
@@ -32,18 +39,38 @@ pub(crate) struct Homes {
     moved: Vec<u64>,
     deals: u64,
     dealt_since_tick: u32,
+    /// It is `None` if the exchange began on all workers. It then also takes those that join.
+    narrowing: Option<Narrowing>,
+}
+
+/// Which of a large cluster's workers are the homes of a narrow exchange.
+#[derive(Clone, Copy)]
+struct Narrowing {
+    homes: usize,
+    /// Where among the workers they begin.
+    start: u64,
 }
 
 impl Homes {
-    pub(crate) fn new(pool: &Pool, query: QueryId, partitions: u32) -> Self {
+    /// `is_alone` says that the cluster runs no other query.
+    pub(crate) fn new(pool: &Pool, query: QueryId, partitions: u32, is_alone: bool) -> Self {
         let wanted = (pool.capacity().workers * SHARDS_PER_WORKER).max(MIN_SHARDS);
         // A query with very many partitions is one that workers may be added for.
         let shards = wanted.max(partitions / SHARDS_PER_WORKER).min(partitions);
-        Self::restored(pool, query, Layout { partitions, shards }, &[])
+        // Queries that run together spread out. One that is alone takes the homes to which connections are open.
+        let start = if is_alone { 0 } else { query.number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32 };
+        Self::dealt(pool, query, Layout { partitions, shards }, &[], start)
     }
 
     /// The shards stay at their `former` homes as far as they can.
     pub(crate) fn restored(pool: &Pool, query: QueryId, layout: Layout, former: &[WorkerId]) -> Self {
+        Self::dealt(pool, query, layout, former, 0)
+    }
+
+    fn dealt(pool: &Pool, query: QueryId, layout: Layout, former: &[WorkerId], start: u64) -> Self {
+        let [workers, cores] = [pool.capacity().workers, pool.capacity().cores].map(u64::from);
+        let filled = (u64::from(layout.partitions) * workers).div_ceil(PARTITIONS_PER_CORE * cores.max(1));
+        let count = (filled as usize).max(MIN_HOMES);
         let mut homes = Self {
             layout,
             by_shard: former.into(),
@@ -51,6 +78,7 @@ impl Homes {
             moved: vec![0; layout.shards as usize],
             deals: 0,
             dealt_since_tick: 0,
+            narrowing: (count < workers as usize).then_some(Narrowing { homes: count, start }),
         };
         homes.update(pool, query);
         homes
@@ -71,7 +99,10 @@ impl Homes {
         }
         self.is_outdated = false;
         self.dealt_since_tick += self.layout.shards + pool.capacity().workers;
-        let candidates: Vec<_> = pool.iter().filter(|worker| worker.can_be_home()).collect();
+        let mut candidates: Vec<_> = pool.iter().filter(|worker| worker.can_be_home()).collect();
+        if let Some(narrowing) = self.narrowing {
+            narrowing.choose(&mut candidates, &self.by_shard);
+        }
         let homes = match &self.by_shard[..] {
             _ if candidates.is_empty() => Vec::new(),
             [] => deal(&candidates, query, self.layout.shards as usize),
@@ -88,6 +119,23 @@ impl Homes {
         }
         self.by_shard = homes.into();
         true
+    }
+}
+
+impl Narrowing {
+    /// Keeps the `present` homes, and adds others from as many machines as it can, since a machine's workers share its link.
+    fn choose(self, candidates: &mut Vec<&Worker>, present: &[WorkerId]) {
+        let mut seen = HashMap::<u64, u32>::new();
+        candidates.sort_by_cached_key(|worker| {
+            let machine = worker.spec.machine;
+            (*seen.entry(machine).and_modify(|rank| *rank += 1).or_default(), machine)
+        });
+        let first = (self.start as usize).checked_rem(candidates.len()).unwrap_or(0);
+        candidates.rotate_left(first);
+        let present: HashSet<_> = present.iter().collect();
+        candidates.sort_by_cached_key(|worker| !present.contains(&worker.spec.id));
+        candidates.truncate(self.homes);
+        candidates.sort_by_key(|worker| worker.spec.id);
     }
 }
 

@@ -302,12 +302,14 @@ impl Scheduler {
 
     fn add_stage(&mut self, spec: StageSpec) {
         let id = spec.id;
+        let is_alone = self.queries.len() == 1;
         let Some(query) = self.queries.get_mut(&id.query).filter(|query| !query.ended) else { return };
         assert!(spec.inputs.iter().all(|&input| input < id.number), "stage {id} reads a later stage");
         let layout = match spec.partitions {
             0 => Layout::WHOLE,
             count => {
-                query.homes.entry(count).or_insert_with(|| Homes::new(&self.pool, id.query, count)).layout
+                let homes = || Homes::new(&self.pool, id.query, count, is_alone);
+                query.homes.entry(count).or_insert_with(homes).layout
             }
         };
         // A result that cannot be made in full before its client reads is held up by its inputs.

@@ -77,7 +77,9 @@ impl LogCursors {
         let known = self.version_of(worker);
         let mut plan = CatchUp { relayed: None, direct: known..end };
         if self.bytes_of(known..end) > MIN_RELAYED_BYTES {
-            if let Some((from, version)) = self.next_relayer(end).filter(|_| self.direct_bytes >= DIRECT_BYTES) {
+            if let Some((from, version)) =
+                self.next_relayer(end).filter(|_| self.direct_bytes >= DIRECT_BYTES)
+            {
                 plan = CatchUp { relayed: Some((from, known..version)), direct: version..end };
             }
             self.relayers.push_back((worker, FAN_OUT));

@@ -6,13 +6,13 @@ mod ranges;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crossdock_plan::SourceId;
+use crossdock_plan::{Partitioning, SourceId};
 use itertools::Itertools;
 pub(crate) use ranges::choose_bounds;
 
 use crate::flow::{Flow, Spread};
 use crate::leaf::{Leaf, Slice};
-use crate::shape::ClusterShape;
+use crate::shape::{ClusterShape, work_to_pay_for_requests};
 
 /// Each halving costs a task for every core, and gains half as much as the one before.
 const MAX_HALVINGS: usize = 3;
@@ -21,13 +21,28 @@ const MAX_HALVINGS: usize = 3;
 pub(crate) type Slices = BTreeMap<SourceId, Slice>;
 
 /// Never empty: even with no input, a task must run to say that a count is zero.
-pub(crate) fn divide(flow: &mut Flow, shape: &ClusterShape) -> Vec<Slices> {
+/// The tasks are expected to write `output_bytes` between them.
+pub(crate) fn divide(
+    flow: &mut Flow,
+    output: &Partitioning,
+    output_bytes: u64,
+    shape: &ClusterShape,
+) -> Vec<Slices> {
     let tasks = flow.tasks(shape);
     let portions = match &flow.spread {
         _ if tasks == 1 => Vec::new(),
         Spread::Single => Vec::new(),
-        Spread::Scattered(leaves) => scatter(leaves, tasks, flow.broadcast_bytes > 0, shape),
+        Spread::Scattered(leaves) => {
+            let paid_bytes = output_bytes.saturating_add(flow.compute_cost);
+            let tasks =
+                output.partitions().map_or(tasks, |count| shape.producers_for(tasks, paid_bytes, count));
+            scatter(leaves, tasks, flow.broadcast_bytes > 0, shape)
+        }
         Spread::Hashed(hashed) => {
+            let collectors = hashed.inputs.iter().map(|input| input.output.collectors).sum();
+            let all_bytes = flow.work_bytes.saturating_add(flow.compute_cost);
+            let paid_for = all_bytes.checked_div(work_to_pay_for_requests(collectors)).unwrap_or(tasks);
+            let tasks = tasks.min(paid_for.max(shape.tasks_to_hold(flow.held_bytes)).max(1));
             let portions = partitions::divide(hashed, tasks, shape, &mut flow.notes);
             let count =
                 shape.subdivisions(hashed.partitions(), flow.held_bytes.min(hashed.most_held_bytes()));

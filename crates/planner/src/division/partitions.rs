@@ -14,7 +14,7 @@ use super::{Slices, even_runs};
 use crate::flow::{Hashed, HashedInput};
 use crate::leaf::{Share, Slice};
 use crate::output::StageOutput;
-use crate::shape::ClusterShape;
+use crate::shape::{ClusterShape, work_to_pay_for_requests};
 
 /// `EXPLAIN` names this many of a stage's hot partitions.
 const NAMED_HOT_PARTITIONS: usize = 16;
@@ -100,13 +100,18 @@ fn homes_worth_following(hashed: &Hashed, total_bytes: u64, shape: &ClusterShape
 }
 
 /// If several inputs are hot, every part of one meets every part of the others.
+///
+/// Each part fetches the other inputs from all of their producers, so on a wide cluster the parts are fewer and larger.
 fn split(hashed: &Hashed, partition: usize, target: u64, most_parts: u64) -> Vec<Slices> {
     let bytes = |input: &HashedInput| input.output.partition_bytes[partition];
     let mut parts_left = most_parts;
     let slices = hashed.inputs.iter().sorted_by_key(|input| Reverse(bytes(input))).map(|input| {
-        let parts = if input.splittable { (bytes(input) / target).clamp(1, parts_left) } else { 1 };
+        let others = || hashed.inputs.iter().filter(|other| other.source != input.source);
+        let least_bytes = work_to_pay_for_requests(others().map(|other| other.output.producer_count()).sum());
+        let parts = (bytes(input) / target.max(least_bytes)).clamp(1, parts_left);
+        let parts = if input.splittable { parts } else { 1 };
         parts_left /= parts;
-        let others_bytes = hashed.inputs.iter().map(bytes).sum::<u64>() - bytes(input);
+        let others_bytes = others().map(bytes).sum::<u64>() + least_bytes;
         let shares = share_by_producer(&input.output, partition, parts, others_bytes)
             .unwrap_or_else(|| share_in_order(&input.output, partition, parts));
         let slice =
@@ -134,7 +139,7 @@ fn even_shares(units: &[usize], rows: &[u64], count: u64) -> Vec<Option<Share>> 
 
 /// A hot partition was not sent home, so each producer gets tasks of its own, even if that makes more than `parts`.
 ///
-/// Every task also reads `others_bytes` of the other inputs. Returns `None` if producers have less than that.
+/// Reading the other inputs costs every task `others_bytes` of work. Returns `None` if producers have less than that.
 fn share_by_producer(
     output: &StageOutput,
     partition: usize,

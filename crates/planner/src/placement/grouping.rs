@@ -124,9 +124,9 @@ impl StageGraph {
         let size = self.likely_size(input);
         let bytes = size.bytes(&input.types());
         // After a few joins `bytes` can be far too low, while the work that makes the rows is measured.
-        let producers = flow.tasks(&self.shape).min(self.shape.cores.into()) as u32;
-        let by_size = self.shape.partitions_for(bytes, size.bytes_to_hold(&input.types()), flow.work_bytes);
-        let count = self.shape.even_for_workers(by_size.max(producers).into());
+        let producers = flow.tasks(&self.shape).min(self.shape.cores.into());
+        let held_bytes = size.bytes_to_hold(&input.types());
+        let count = self.shape.partitions_to_keep_busy(producers, bytes, held_bytes, flow.work_bytes);
         let output = match columns {
             [] => Partitioning::Whole,
             _ => Partitioning::Hash { columns: columns.to_vec(), count },

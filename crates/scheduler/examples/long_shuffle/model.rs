@@ -239,7 +239,8 @@ impl Model {
                 let (producer, entry_bytes) = self.hosts[&attempt];
                 producers.push(producer);
                 let number = attempt.task.stage.number;
-                let tasks_left = self.setup.stages[number as usize].tasks.saturating_sub(producers.len() as u32);
+                let tasks_left =
+                    self.setup.stages[number as usize].tasks.saturating_sub(producers.len() as u32);
                 self.logs.entry(number).or_default().append(entry_bytes, tasks_left);
             }
             Command::Withdraw(task) => {
@@ -277,6 +278,10 @@ impl Model {
         let location = self.place(worker, attempt.task.stage, &homes);
         self.hosts.insert(attempt, (worker, encoded_bytes(&Winner::new(attempt, location.clone()))));
         let known = self.machine(worker).homes.insert(number, homes.clone()).unwrap_or_default();
+        if !Arc::ptr_eq(&known, &homes) {
+            let most_homes = &mut self.figures.most_homes[number as usize];
+            *most_homes = homes.iter().dedup().unique().count().max(*most_homes);
+        }
         self.figures.homes_bytes += HomeChanges::between(&known, &homes).as_ref().map_or(0, encoded_bytes);
         let fingerprint = Fingerprint { bytes: self.random.random(), partition_rows: 0 };
         let outcome = Ok(Output { rows: 1, fingerprint, bytes: stage.output_bytes, location });

@@ -47,6 +47,8 @@ pub struct Figures {
     pub gathered_bytes: u64,
     pub orders: u64,
     pub gets: u64,
+    /// By stage: the most homes that any attempt pushed to.
+    pub most_homes: [usize; 3],
     /// What the coordinator sends to all workers, by kind.
     pub order_bytes: u64,
     pub holdings_bytes: u64,

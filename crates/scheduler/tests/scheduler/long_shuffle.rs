@@ -83,3 +83,16 @@ fn readers_wait_for_little_of_their_logs_even_after_crashes() {
         assert_eq!(run.lost_machines > 0, !faults.is_empty());
     }
 }
+
+#[test]
+fn an_exchange_with_few_partitions_stays_narrow_as_its_homes_are_lost() {
+    let mut setup = Setup::new(100);
+    setup.stages[0].tasks = 800;
+    setup.stages[1].tasks = 320;
+    setup.stages[2].tasks = 800;
+    for faults in [vec![], vec![Fault::crash(3, 2.0).every(10)], vec![Fault::crash(50, 6.0)]] {
+        let run = Model::run(setup, &faults);
+        assert_eq!(run.most_homes, [40, 100, 0], "{run:?}");
+        assert_eq!(run.lost_machines > 0, !faults.is_empty());
+    }
+}
