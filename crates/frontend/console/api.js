@@ -37,8 +37,8 @@ export const isInFlight = query => ["planning", "queued", "running"].includes(qu
 export async function queryDetail(id) {
   const query = await call(`queries/${encodeURIComponent(id)}`);
   for (const stage of query.stages) {
-    stage.attempts = stage.attempts.map(([task, number, worker, state, cause, started, ended, rows, spilled, error]) =>
-      ({ stage: stage.number, task, number, worker, state, cause, started, ended, rows, spilled, error }));
+    stage.attempts = stage.attempts.map(([task, number, worker, state, cause, started, ended, rows, spilled, error, cpu, waited]) =>
+      ({ stage: stage.number, task, number, worker, state, cause, started, ended, rows, spilled, error, cpu, waited }));
   }
   return query;
 }

@@ -59,6 +59,10 @@ impl Answer {
         Ok(Self(rows.into_iter().map(|(group, totals)| totals.line(group)).collect()))
     }
 
+    pub fn text(&self) -> &str {
+        &self.0
+    }
+
     pub fn check(&self) -> Check<'_> {
         Check { expected: self.0.lines(), rows: 0, line: String::new() }
     }

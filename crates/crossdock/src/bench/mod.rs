@@ -50,6 +50,8 @@ enum Workload {
         #[command(flatten)]
         traffic: mix::Traffic,
     },
+    /// Prints the rows that the reconciliation must return, worked out without the engine
+    Answer(remote::Data),
 }
 
 #[derive(Args)]
@@ -69,6 +71,7 @@ pub fn run(options: Options) -> Result<()> {
     let has_ended = process::run_until_signal(async {
         let (mut figures, job) = match options.workload {
             Workload::Remote(options) => return remote::run(options).await,
+            Workload::Answer(data) => return remote::print_answer(data).await,
             Workload::RemoteMix { cluster, traffic } => return remote::run_mix(cluster, traffic).await,
             Workload::Job { setup, runs } => {
                 let mut job = setup.start().await?;

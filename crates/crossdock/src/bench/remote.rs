@@ -3,6 +3,7 @@
 //! Runs start on the beat of the wall clock, so that a script on another machine can time a fault
 //! without talking to this one.
 
+use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -22,6 +23,12 @@ pub struct Cluster {
     /// Such as postgresql://admin@10.0.0.1:5432/crossdock. The password comes from CROSSDOCK_PASSWORD
     #[arg(long, env = "CROSSDOCK_URL", hide_env_values = true)]
     url: String,
+    #[command(flatten)]
+    data: Data,
+}
+
+#[derive(Args)]
+pub struct Data {
     /// As given to `crossdock generate` for the tables that are loaded
     #[arg(long, value_parser = value_parser!(i64).range(1..=MAX_ORDERS))]
     orders: i64,
@@ -43,16 +50,22 @@ pub struct Options {
     every: u64,
 }
 
-impl Cluster {
-    fn data(&self) -> DataSet {
+impl Data {
+    fn set(&self) -> DataSet {
         DataSet { orders: self.orders, seed: self.seed, without_hot_keys: false }
     }
+}
+
+pub(super) async fn print_answer(data: Data) -> Result<()> {
+    let answer = work_out_answer(data.set()).await?;
+    Ok(std::io::stdout().write_all(answer.text().as_bytes())?)
 }
 
 pub(super) async fn run_mix(cluster: Cluster, traffic: mix::Traffic) -> Result<()> {
     let mut admin = Client::connect(crate::client::config_for(&cluster.url)?).await?;
     let backend = admin.backend();
-    let answer = if traffic.alone { None } else { Some(Arc::new(work_out_answer(cluster.data()).await?)) };
+    let answer =
+        if traffic.alone { None } else { Some(Arc::new(work_out_answer(cluster.data.set()).await?)) };
     let run_job = async || {
         let answer = answer.clone().context("the job was not meant to run")?;
         let mut client = backend.reconnect().await?;
@@ -64,14 +77,14 @@ pub(super) async fn run_mix(cluster: Cluster, traffic: mix::Traffic) -> Result<(
             .context("the reconciliation failed")?;
         Ok(started.elapsed())
     };
-    let curve = mix::curve(&mut admin, cluster.data(), &traffic, run_job).await?;
-    println!("{}", json!({"orders": cluster.orders, "curve": curve}));
+    let curve = mix::curve(&mut admin, cluster.data.set(), &traffic, run_job).await?;
+    println!("{}", json!({"orders": cluster.data.orders, "curve": curve}));
     Ok(())
 }
 
 pub(super) async fn run(options: Options) -> Result<()> {
     let config = crate::client::config_for(&options.cluster.url)?;
-    let answer = work_out_answer(options.cluster.data()).await?;
+    let answer = work_out_answer(options.cluster.data.set()).await?;
     println!("Waiting for {} workers", options.workers);
     for _ in 0..options.runs {
         let (mut client, beat, workers) = wait_for_a_beat(&config, &options).await?;

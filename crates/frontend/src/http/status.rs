@@ -185,6 +185,8 @@ fn attempt_json(attempt: &AttemptStatus) -> Value {
         attempt.usage.input_rows,
         attempt.usage.spilled_bytes,
         attempt.error.as_ref().map(|error| &error.message),
+        attempt.usage.cpu.as_millis() as f64 / 1000.0,
+        attempt.usage.network_wait.as_millis() as f64 / 1000.0,
     ])
 }
 

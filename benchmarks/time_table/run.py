@@ -1,0 +1,103 @@
+"""Runs the main job on a loaded cluster through ADBC, checks every row, and records each attempt for table.py.
+
+    crossdock bench answer --orders 600000000 --seed 7 | sha256sum
+    python benchmarks/time_table/run.py COORDINATOR records calm calm-again table --sha256 SUM
+
+Each name is one run. A name that begins with `table` writes the result to a table, and one that begins with `scan` only reads
+the job's columns. Start the coordinator with CROSSDOCK_RESULT_CACHE=off. The password of admin comes from CROSSDOCK_PASSWORD.
+It needs the packages in tests/requirements.txt.
+"""
+import argparse
+import base64
+import hashlib
+import json
+import os
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import adbc_driver_flightsql.dbapi as flight
+import pyarrow as pa
+import pyarrow.compute as pc
+
+JOB = (Path(__file__).parent.parent / "harrowgate/queries/reconciliation.sql").read_text()
+READ_BACK = "SELECT * FROM reconciled ORDER BY charged DESC NULLS LAST, customer_id, service_level"
+SCANNED = {
+    "events": "order_id event_type occurred_at depot_id scanned_ref scanned_weight_kg charged_amount",
+    "orders": "order_id customer_id service_level ordered_at promised_at dest_depot_id tracking_ref weight_kg quoted_amount",
+}
+# The filter keeps statistics from giving the answer.
+SCAN = " UNION ALL ".join(
+    f"SELECT {' + '.join(f'count({column})' for column in columns.split())} FROM {table} WHERE random() < 2"
+    for table, columns in SCANNED.items()
+)
+
+
+def get_json(host: str, path: str) -> Any:
+    login = base64.b64encode(f"admin:{os.environ['CROSSDOCK_PASSWORD']}".encode()).decode()
+    request = urllib.request.Request(f"http://{host}:8080/api/{path}", headers={"Authorization": f"Basic {login}"})
+    with urllib.request.urlopen(request) as response:
+        return json.load(response)
+
+
+def spell_rows(batch: pa.RecordBatch) -> bytes:
+    """As `crossdock bench answer` prints them."""
+    columns = [column.cast(pa.timestamp("s")) if pa.types.is_timestamp(column.type) else column for column in batch.columns]
+    lines = pc.binary_join_element_wise(*(column.cast(pa.string()).fill_null("NULL") for column in columns), ", ")
+    return (pc.binary_join(pa.ListArray.from_arrays([0, len(lines)], lines), "\n")[0].as_py() + "\n").encode() if len(lines) else b""
+
+
+def digest(rows: pa.Table) -> str:
+    total = hashlib.sha256()
+    with ThreadPoolExecutor() as pool:
+        for text in pool.map(spell_rows, rows.to_batches()):
+            total.update(text)
+    return total.hexdigest()
+
+
+def run(options: argparse.Namespace, name: str) -> None:
+    headers = dict(header.split("=") for header in options.header)
+    login = {"username": "admin", "password": os.environ["CROSSDOCK_PASSWORD"]}
+    login |= {f"adbc.flight.sql.rpc.call_header.crossdock-{key}": value for key, value in headers.items()}
+    with flight.connect(f"grpc://{options.host}:8815", db_kwargs=login, autocommit=True) as link, link.cursor() as cursor:
+        def fetch(sql: str) -> pa.Table:
+            cursor.execute(sql)
+            return cursor.fetch_arrow_table()
+
+        fetch("DROP TABLE IF EXISTS reconciled")
+        workers = get_json(options.host, "workers")
+        sql = f"CREATE TABLE reconciled AS {JOB}" if name.startswith("table") else SCAN if name.startswith("scan") else JOB
+        time.sleep(-time.time() % options.every)
+        began = time.time()
+        rows = fetch(sql)
+        ended = time.time()
+        ours = [query for query in get_json(options.host, "queries")["ended"] if query["sql"][:100].strip() in sql]
+        query = get_json(options.host, f"queries/{max(ours[:3], key=lambda query: query['submitted'])['id']}")
+        record = {"began": began, "ended": ended, "workers": workers, "query": query}
+        (options.records / f"{name}.json").write_text(json.dumps(record))
+        print(f"{name}: {ended - began:.2f} s from {began:.0f}, {query['cpu']:.0f} CPU s", flush=True)
+        if not name.startswith("scan"):
+            got = digest(fetch(READ_BACK) if name.startswith("table") else rows)
+            if got != options.sha256:
+                raise SystemExit(f"{name}: WRONG ANSWER, whose SHA-256 is {got}")
+            print(f"{name}: exact", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("host")
+    parser.add_argument("records", type=Path)
+    parser.add_argument("names", nargs="+")
+    parser.add_argument("--sha256", required=True)
+    parser.add_argument("--header", nargs="*", default=["compression=zstd", "connections=8"], help="without crossdock-")
+    parser.add_argument("--every", type=float, default=0.1, help="start when the Unix time is a multiple of this, to time a fault")
+    options = parser.parse_args()
+    options.records.mkdir(parents=True, exist_ok=True)
+    for name in options.names:
+        run(options, name)
+
+
+if __name__ == "__main__":
+    main()
