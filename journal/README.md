@@ -15,6 +15,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 
 **Moving rows between stages**
 
+- [Where the time goes](where-the-time-goes.md): the main job at full size, stage by stage, beside the hardware's limit.
 - [The first exchange](the-exchange.md): every attempt's output was in the stores before it counted.
 - [Pushing outputs to workers](pushing-to-workers.md): two copies on two machines, and the store only when needed.
 - [Indexing at the homes](indexing-at-the-homes.md): the coordinator knows winners, and never pieces.
@@ -35,6 +36,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Bytes in flight](bytes-in-flight.md): a window keeps a link full and its queue short.
 - [The block format](the-block-format.md): cheap encodings in place of a general compressor.
 - [Fewer bytes in the exchange](fewer-bytes.md): sorted keys, and nothing that a partition implies.
+- [Reading the quicker copy](the-quicker-copy.md): a scan no longer waits for the slowest store.
 - [The S3 client](the-s3-client.md): throttling, hedging, priorities, and one lost store.
 - [Merging outputs](merging-outputs.md): nothing merges them; consumers ask for many ranges at once.
 - [The store](the-store.md): S3, a small protocol for bulk bytes, and reaching a hundred stores.

@@ -282,7 +282,7 @@ async fn receive_bytes(
 ) -> io::Result<Bytes> {
     let mut buffer = Vec::with_capacity(length).limit(length);
     while buffer.has_remaining_mut() {
-        progress(socket.read_buf(&mut buffer)).await?;
+        crate::backlog::note_received(progress(socket.read_buf(&mut buffer)).await?);
         reads.note();
         crate::window::note_progress();
     }

@@ -2,19 +2,30 @@
 //!
 //! Stores that are known to be away come last, so nobody waits for them twice. If a store goes away during a request,
 //! the next one is asked as well. The first request goes on, since its store may be the only one that can serve it.
+//!
+//! While both copies' stores are well, a read goes to the one that its [backlog](crate::backlog) shows to be quicker.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use crossdock_protocol::ErrorKind::{Corrupt, DiskFull, Io, StoreLostData, StoreUnavailable};
 use crossdock_protocol::{Error, Result};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::time::sleep;
 
 use crate::Storage;
+use crate::backlog::is_worth_moving;
 use crate::placement::{is_spooled, may_be_reused};
 use crate::progress::Direction;
+use crate::retry::SMALL_REQUEST_BYTES;
 use crate::shard::Shard;
+
+/// How often a large read compares its store with the other copy's.
+const COMPARISON_INTERVAL: Duration = Duration::from_millis(50);
+/// A read that moves loses what it has received, so it must stay somewhere in the end.
+const MAX_MOVES: usize = 2;
 
 /// What it means if no store that answers has an object.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,10 +50,12 @@ impl Storage {
 
     /// Returns what `read` makes of the first sound copy of `path`, or `None` if no store has one. `read` is given a
     /// store's position. It must return `None` if that store lacks the object, and `Corrupt` if its copy is damaged.
+    /// It moves `bytes`, or 0 if they are few or unknown.
     pub(crate) async fn read_any<T: Send, F: Future<Output = Result<Option<T>>> + Send>(
         &self,
         path: &str,
         absence: Absence,
+        bytes: u64,
         read: impl Fn(usize) -> F + Send + Sync,
     ) -> Result<Option<T>> {
         let read = |position| read(position).boxed();
@@ -57,10 +70,15 @@ impl Storage {
         places.retain(|&position| !(self.is_excluded(position) && may_be_reused(path)));
         places.retain(|&position| self.only_place.is_none_or(|only| only == position));
         let mut may_have_it = places.clone();
-        let mut requests = Requests::begin(self, places, 1, Direction::Read, &read);
+        let first_bytes = self.has_choice(path, &places).then_some(bytes);
+        let mut requests = Requests::begin(self, places, 0, Direction::Read, &read);
+        let mut answer = match first_bytes {
+            Some(bytes) => requests.ask_the_quicker(bytes).await,
+            None => requests.ask_the_next().await,
+        };
         let mut faulty = Vec::new();
         let mut failure: Option<Error> = None;
-        while let Some((position, outcome)) = requests.next().await {
+        while let Some((position, outcome)) = answer {
             match outcome {
                 Ok(Some(found)) => {
                     self.note_faulty_copies(path, &faulty);
@@ -97,8 +115,24 @@ impl Storage {
                 let found = self.unless_excluded(last, answer).await?;
                 return Ok(found.inspect(|_| self.note_faulty_copies(path, &faulty)));
             }
+            answer = requests.next().await;
         }
         failure.map_or(Ok(None), Err)
+    }
+
+    /// Whether the first two `places` are the stores that `path` was written to, and both are well.
+    fn has_choice(&self, path: &str, places: &[usize]) -> bool {
+        let usual = self.places_of(path);
+        self.copies_of(path) > 1
+            && places.starts_with(&usual[..2])
+            && usual[..2]
+                .iter()
+                .all(|&position| self.shards[position].bulk.is_some() && self.is_well(position))
+    }
+
+    fn is_well(&self, position: usize) -> bool {
+        let shard = &self.shards[position];
+        !(self.is_excluded(position) || shard.contact.is_lost() || shard.is_stuck(Direction::Read))
     }
 
     /// Returns once `write` has succeeded on `copies` of `places`, which are those of `path`.
@@ -171,10 +205,59 @@ impl<'a, 'r, T: Send + 'r> Requests<'a, 'r, T> {
         requests
     }
 
+    async fn ask_the_next(&mut self) -> Option<(usize, Result<T>)> {
+        self.ask_another();
+        self.next().await
+    }
+
+    /// Returns the first answer to a read of `bytes`, which either of the next two places can serve.
+    async fn ask_the_quicker(&mut self, bytes: u64) -> Option<(usize, Result<T>)> {
+        let storage = self.storage;
+        let time_at = |position: usize| storage.shards[position].backlog.time_for(bytes, Instant::now());
+        if is_worth_moving(time_at(self.untried[0]), time_at(self.untried[1])) {
+            self.untried.swap(0, 1);
+        }
+        // A small read's time is its round trip, which says nothing of a store's rate.
+        if bytes < SMALL_REQUEST_BYTES {
+            return self.ask_the_next().await;
+        }
+        let mut moves = 0;
+        loop {
+            let (here, there, began) = (self.untried[0], self.untried[1], Instant::now());
+            let claim = storage.shards[here].backlog.claim(bytes, began);
+            let followed = claim.clone();
+            self.ask_another_with(|request| followed.follow(request).boxed());
+            loop {
+                tokio::select! {
+                    biased;
+                    answer = self.next() => return answer,
+                    () = sleep(COMPARISON_INTERVAL), if moves < MAX_MOVES => {}
+                }
+                let is_alone = self.answers.len() == 1;
+                if is_alone
+                    && storage.is_well(there)
+                    && is_worth_moving(claim.time_left(Instant::now()), time_at(there))
+                {
+                    break;
+                }
+            }
+            storage.shards[here].contact.note_abandoned(began.elapsed());
+            self.answers.clear();
+            self.departures.clear();
+            self.relied_on.clear();
+            self.untried.insert(1, here);
+            moves += 1;
+        }
+    }
+
     fn ask_another(&mut self) {
+        self.ask_another_with(|request| request);
+    }
+
+    fn ask_another_with(&mut self, wrap: impl FnOnce(BoxFuture<'r, Result<T>>) -> BoxFuture<'r, Result<T>>) {
         let Some(position) = self.untried.pop_front() else { return };
         self.relied_on.push(position);
-        self.answers.push((self.request)(position).map(move |outcome| (position, outcome)).boxed());
+        self.answers.push(wrap((self.request)(position)).map(move |outcome| (position, outcome)).boxed());
         let departure = self.storage.shards[position].until_away(self.direction);
         self.departures.push(departure.map(move |()| position).boxed());
     }

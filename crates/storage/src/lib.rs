@@ -9,6 +9,7 @@
 //!
 //! Calls queue for their turn (see `limiter`), so a call that has begun must be polled or dropped, never set aside.
 
+mod backlog;
 mod bulk;
 pub mod clock;
 mod conditional;
@@ -280,12 +281,12 @@ impl Storage {
             let Some(bytes) = shard.retry(self.read(0), path, get).await? else { return Ok(None) };
             decode(bytes?).await.map(Some)
         };
-        self.read_any(path, failover::Absence::IsUsual, read).await?.ok_or_else(|| missing(path))
+        self.read_any(path, failover::Absence::IsUsual, 0, read).await?.ok_or_else(|| missing(path))
     }
 
     /// `None` if there is no such object.
     pub async fn find(&self, path: &str) -> Result<Option<Object>> {
-        self.read_any(path, failover::Absence::IsUsual, |position| self.find_in(position, path)).await
+        self.read_any(path, failover::Absence::IsUsual, 0, |position| self.find_in(position, path)).await
     }
 
     async fn find_in(&self, position: usize, path: &str) -> Result<Option<Object>> {

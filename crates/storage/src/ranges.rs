@@ -159,7 +159,8 @@ impl Storage {
             let found = self.read_from(&self.shards[position], std::slice::from_ref(range), turns);
             found.and_then(move |mut found| async move { check(found.swap_remove(0)).map(Some) })
         };
-        self.read_any(&range.0, Absence::IsDamage, read).await?.ok_or_else(|| missing(&range.0))
+        let bytes = range.1.end - range.1.start;
+        self.read_any(&range.0, Absence::IsDamage, bytes, read).await?.ok_or_else(|| missing(&range.0))
     }
 
     /// There are several `ranges` only if they fit one bulk request.

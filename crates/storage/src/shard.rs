@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use url::Url;
 
+use crate::backlog::Backlog;
 use crate::bulk::Bulk;
 use crate::hedge::Hedger;
 use crate::identity::Identity;
@@ -51,6 +52,7 @@ pub(crate) struct Shard {
     pub hedger: Arc<Hedger>,
     pub reads: Limiter,
     pub downloads: Window,
+    pub backlog: Backlog,
     pub background_uploads: Window,
     pub writes: Limiter,
     /// How long a request is tried again, counted from its first failure.
@@ -151,6 +153,7 @@ impl Shard {
             hedger: Arc::new(Hedger::new()),
             reads: Limiter::new(),
             downloads: transfer_window(),
+            backlog: Backlog::new(),
             background_uploads: transfer_window(),
             writes: Limiter::new(),
             patience: Duration::ZERO,

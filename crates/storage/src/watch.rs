@@ -93,6 +93,11 @@ impl Contact {
         self.has_failed.notify_waiters();
     }
 
+    /// A request has gone elsewhere after `waited`. If the store said nothing meanwhile, it is checked.
+    pub fn note_abandoned(&self, waited: Duration) {
+        self.is_doubted.fetch_or(self.silence() >= waited, Relaxed);
+    }
+
     /// Returns when the next request finds the store unavailable.
     pub async fn until_failure(&self) {
         self.has_failed.notified().await;

@@ -184,6 +184,31 @@ async fn a_handshake_that_is_cut_or_goes_unanswered_is_begun_again() {
 }
 
 #[tokio::test]
+async fn a_large_read_leaves_a_store_that_lags_before_it_is_found_lost_or_stuck() {
+    let mut stores = [TestStore::start().await, TestStore::start().await];
+    let proxy = Proxy::to(&stores[0]).await;
+    let connect =
+        || crossdock_storage::Storage::connect(&[proxy.url(), stores[1].url()], &TestStore::secret());
+    let (storage, reader, later_reader) = (connect().unwrap(), connect().unwrap(), connect().unwrap());
+    let mut paths = (0..).map(|number| format!("tables/t/{}/{number}.parquet", uuid::Uuid::nil()));
+    let (path, length) = (paths.find(|path| storage.places_of(path)[0] == 0).unwrap(), 4 << 20);
+    storage.put(&path, noise(length)).await.unwrap();
+
+    let (_never, signal) = tokio::sync::oneshot::channel();
+    proxy.plan(Fault::LoseAnswerAfter(signal));
+    assert_eq!(reader.get_range(&path, 0..length as u64).await.unwrap(), noise(length));
+    eventually("the home has held back its answer", || proxy.strikes() == 1).await;
+    assert_eq!(reader.unreadable_store_count(), 0);
+
+    // The store that lags may turn out to be the only one.
+    stores[1].stop().await;
+    let (_never, signal) = tokio::sync::oneshot::channel();
+    proxy.plan(Fault::LoseAnswerAfter(signal));
+    assert_eq!(later_reader.get_range(&path, 0..length as u64).await.unwrap(), noise(length));
+    assert_eq!(proxy.strikes(), 2);
+}
+
+#[tokio::test]
 async fn one_lost_store_among_many_is_noticed_and_the_spool_does_without_it() {
     let mut stores = futures::future::join_all((0..12).map(|_| TestStore::start())).await;
     let urls: Vec<_> = stores.iter().map(TestStore::url).collect();

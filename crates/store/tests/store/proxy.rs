@@ -59,8 +59,12 @@ impl Proxy {
         Self { address, state, _tasks: tasks }
     }
 
+    pub fn url(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
     pub fn storage(&self) -> Storage {
-        Storage::connect(&[format!("http://{}", self.address)], &TestStore::secret()).unwrap()
+        Storage::connect(&[self.url()], &TestStore::secret()).unwrap()
     }
 
     pub fn plan(&self, fault: Fault) {
