@@ -109,7 +109,7 @@ impl Copier {
                     let rejections = self.rejections;
                     let run = self.merge(&batch).await?;
                     if !run.heads.is_empty() && (is_foreign || self.rejections > rejections) {
-                        copies.keep(self.finder.source.stage, &run, Role::Cells, false).await?;
+                        copies.keep(self.finder.source.stage, &run, Role::Gathered, false).await?;
                     }
                 }
             }

@@ -83,7 +83,11 @@ impl Index {
         let mut start = partitions.start;
         while start < partitions.end {
             let begun = self.parts.range((segment, 0, 0)..=(segment, start, u32::MAX));
-            let (end, part) = begun.map(|(&(_, _, end), part)| (end, part)).max_by_key(|&(end, _)| end)?;
+            let held_end = |end: u32, part: &HeldPart| {
+                part.run.evicted.lock().first_from(start).map_or(end, |first_evicted| first_evicted.min(end))
+            };
+            let ends = begun.map(|(&(_, _, end), part)| (held_end(end, part), part));
+            let (end, part) = ends.max_by_key(|&(end, _)| end)?;
             if end <= start {
                 return None;
             }

@@ -20,6 +20,7 @@ mod finder;
 mod index;
 mod inquiry;
 mod peers;
+mod range_set;
 mod reader;
 mod regions;
 mod relay;

@@ -17,6 +17,7 @@ use crate::boundary::{Boundary, Detail, SegmentKey};
 use crate::copies::{Copies, Role};
 use crate::index::Found;
 use crate::peers::{self, Call, Peers, Service};
+use crate::range_set::RangeSet;
 use crate::regions::{Region, RegionWriter};
 use crate::run::{NewRun, PartHead};
 use crate::source::Want;
@@ -36,8 +37,8 @@ struct Request {
 
 #[derive(Serialize, Deserialize)]
 enum Verb {
-    /// The request's body is that of the run.
-    Keep { heads: Vec<PartHead>, body_bytes: usize, may_wait: bool },
+    /// The request's body is that of the run. Readers will look for the `wanted` partitions on this worker.
+    Keep { heads: Vec<PartHead>, wanted: RangeSet<u32>, body_bytes: usize, may_wait: bool },
     /// The answer has the boundaries of each part, and the bytes of those that fit in `eager_bytes`.
     List { parts: Vec<PartName>, detail: Detail, eager_bytes: usize },
     /// Each part comes with the range of its segment's bytes that is wanted.
@@ -88,10 +89,11 @@ impl Peers {
         worker: WorkerId,
         stage: StageId,
         run: &NewRun,
+        wanted: RangeSet<u32>,
         priority: Priority,
     ) -> bool {
         let may_wait = priority != Priority::Interactive;
-        let verb = Verb::Keep { heads: run.heads.clone(), body_bytes: run.body_bytes(), may_wait };
+        let verb = Verb::Keep { heads: run.heads.clone(), wanted, body_bytes: run.body_bytes(), may_wait };
         let request = &Request { stage, verb };
         loop {
             let body = run.body.iter().cloned().map(Region::from).collect();
@@ -213,8 +215,10 @@ impl Service for CopyService {
     async fn answer(&self, Request { stage, verb }: Request, body: Option<Region>) -> (Answer, Vec<Region>) {
         let mut regions = Vec::new();
         let answer = match verb {
-            Verb::Keep { heads, body_bytes, may_wait } => match body {
-                Some(body) if self.copies.publish(stage, heads, &body, Role::Cells).is_ok() => Answer::Done,
+            Verb::Keep { heads, wanted, body_bytes, may_wait } => match body {
+                Some(body) if self.copies.publish(stage, heads, &body, Role::Pushed { wanted }).is_ok() => {
+                    Answer::Done
+                }
                 None if may_wait && self.is_room_coming(body_bytes).await => Answer::AskAgain,
                 _ => Answer::Full,
             },

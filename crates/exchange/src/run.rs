@@ -15,10 +15,13 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use crossdock_protocol::Result;
+use itertools::Itertools;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::boundary::{Boundary, SegmentKey, damaged_index};
+use crate::range_set::RangeSet;
 use crate::regions::Region;
 
 const ENTRY_BYTES: usize = 24;
@@ -68,6 +71,8 @@ pub(crate) struct NewRun {
 pub(crate) struct Run {
     pub(crate) entries: Region,
     pub(crate) data: Data,
+    /// The partitions that a worker no longer has of it.
+    pub(crate) evicted: Mutex<RangeSet<u32>>,
 }
 
 pub(crate) enum Data {
@@ -168,7 +173,33 @@ impl Run {
     pub(crate) fn local(heads: &[PartHead], body: &Region) -> Result<Self> {
         let entry_bytes = heads.iter().map(|head| head.entries as usize * ENTRY_BYTES).sum();
         let entries = cut(body, 0, entry_bytes)?;
-        Ok(Self { entries, data: Data::Local(body.slice(entry_bytes..body.len())) })
+        Ok(Self::new(entries, Data::Local(body.slice(entry_bytes..body.len()))))
+    }
+
+    pub(crate) fn new(entries: Region, data: Data) -> Self {
+        Self { entries, data, evicted: Mutex::default() }
+    }
+
+    /// Evicts the data of all other partitions, and returns how many bytes that freed. It may block on the disk.
+    pub(crate) fn keep_only(&self, heads: &[PartHead], partitions: &RangeSet<u32>) -> usize {
+        let Data::Local(data) = &self.data else { return 0 };
+        *self.evicted.lock() = RangeSet::from(0..u32::MAX).without(partitions);
+        if partitions.is_empty() {
+            return data.keep_only(&RangeSet::default()) + self.entries.keep_only(&RangeSet::default());
+        }
+        // Without its entries, none of the data is of use.
+        let entries = self.entries.read().unwrap_or_default();
+        let mut entries = entries.chunks_exact(ENTRY_BYTES).map(Entry::decode);
+        let mut kept = Vec::new();
+        for head in heads {
+            for (entry, next) in entries.by_ref().take(head.entries as usize).tuple_windows() {
+                if partitions.contains(entry.boundary.last) {
+                    let bytes = (entry.boundary.offset..next.boundary.offset).len();
+                    kept.push(entry.position as usize..(entry.position as usize).saturating_add(bytes));
+                }
+            }
+        }
+        data.keep_only(&kept.into_iter().collect())
     }
 
     /// Of the entries `within`, which are one part's, those from the start of `partitions` to their end.

@@ -29,7 +29,7 @@ pub use memory::Reservation;
 use memory::Share;
 use parking_lot::Mutex;
 use profiler::{Profiler, Totals};
-pub use scratch::{Scratch, ScratchFile};
+pub use scratch::{Evictable, Scratch, ScratchFile};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 pub use tokio_util::task::AbortOnDropHandle;

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 
 use crossdock_protocol::{Error, ErrorKind, Result};
 use rustix::fs::FallocateFlags;
@@ -15,11 +15,36 @@ pub struct Scratch {
     folder: PathBuf,
     limit_bytes: u64,
     used_bytes: AtomicU64,
+    cache: OnceLock<Weak<dyn Evictable>>,
+}
+
+/// Something that fills the disk with what is also kept elsewhere, and gives way to spills.
+pub trait Evictable: Send + Sync {
+    /// Takes a step towards freeing some room. Returns false if nothing is left to evict. It may block on the disk.
+    fn evict(&self) -> bool;
 }
 
 impl Scratch {
     pub fn new(folder: PathBuf, limit_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { folder, limit_bytes, used_bytes: AtomicU64::new(0) })
+        Arc::new(Self { folder, limit_bytes, used_bytes: AtomicU64::new(0), cache: OnceLock::new() })
+    }
+
+    pub fn lend_to(&self, cache: Weak<dyn Evictable>) {
+        assert!(self.cache.set(cache).is_ok(), "a disk is lent only once");
+    }
+
+    /// Repeats `work` for as long as it finds the disk full and room can be made.
+    fn with_eviction<T>(&self, work: impl Fn() -> Result<T>) -> Result<T> {
+        loop {
+            let outcome = work();
+            if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull) {
+                return outcome;
+            }
+            if !self.cache.get().and_then(Weak::upgrade).is_some_and(|cache| cache.evict()) {
+                // Another thread may have evicted the last of it meanwhile.
+                return work();
+            }
+        }
     }
 
     /// A file whose bytes count as spilled by no attempt.
@@ -65,8 +90,8 @@ pub struct ScratchFile {
 impl ScratchFile {
     /// Returns the offset at which `bytes` begin.
     pub fn append(&mut self, bytes: &[u8]) -> Result<u64> {
-        let offset = self.reserve(bytes.len() as u64)?;
-        self.write_at(offset, &mut [IoSlice::new(bytes)])?;
+        let offset = self.scratch.with_eviction(|| self.reserve(bytes.len() as u64))?;
+        self.scratch.with_eviction(|| self.write_at(offset, &mut [IoSlice::new(bytes)]))?;
         self.spilled_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(offset)
     }

@@ -102,7 +102,9 @@ impl WriteBack {
         loop {
             needed_bytes = self.reserved_bytes().max(needed_bytes);
             let spare_bytes = self.shared_bytes.saturating_sub(needed_bytes + self.logs.memory_bytes());
-            let limit = spare_bytes.min(self.most_bytes).min(self.free_disk_bytes() / 2);
+            let free_disk_bytes = self.free_disk_bytes();
+            self.store.note_free_disk(free_disk_bytes);
+            let limit = spare_bytes.min(self.most_bytes).min(free_disk_bytes / 2);
             if let Err(error) = self.store.limit_memory(limit) {
                 tracing::debug!(%error, "cannot write copies to the disk");
             }

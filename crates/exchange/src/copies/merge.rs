@@ -28,7 +28,7 @@ pub(super) fn merge(stage: StageId, runs: &[(Vec<PartHead>, Arc<Run>)]) -> Resul
     let mut parts = Vec::new();
     for (heads, run) in runs {
         let Data::Local(data) = &run.data else { unreachable!("a worker keeps only local runs") };
-        let in_memory = Run { entries: run.entries.read()?.into(), data: Data::Local(data.read()?.into()) };
+        let in_memory = Run::new(run.entries.read()?.into(), Data::Local(data.read()?.into()));
         let index = Index::of(heads, in_memory);
         for head in heads {
             let found = index.cover(head.segment, &head.partitions).ok_or_else(damaged_index)?.read()?;

@@ -1,12 +1,16 @@
 //! The exchange data that one worker holds: its own segments, and the shards that others push to it or that it gathers.
 //!
 //! Every part is indexed under its own attempt, so a worker need not know who won. Two things limit what it holds:
-//! the room among the `regions`, and the memory for the index. When either runs out, it evicts what is in the store.
-//! When two thirds of either are taken by what is not, it reports that it is short of room, and the scheduler has some saved.
+//! the room among the `regions`, and the memory for the index. What is not in the store is *pinned*. It may take half of
+//! the room, so that spills can always have the other half. When it takes two thirds of that or of the index, the worker
+//! reports that it is short of room, and the scheduler has some saved. What is `saved` may fill the disk, and is evicted
+//! when a copy or a spill needs its room.
 
 mod merge;
+mod saved;
 mod stage;
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,8 +18,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Holding, Result, StageId, WinnerSet};
-use parking_lot::Mutex;
-use stage::{ObjectSlot, Size, StageCopies, Usage, Victim};
+use crossdock_resources::Evictable;
+use itertools::Itertools;
+use parking_lot::{Mutex, MutexGuard};
+use saved::Tier;
+use stage::{ObjectSlot, Size, StageCopies, Usage};
 pub(crate) use stage::{Restoration, Role};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::sync::CancellationToken;
@@ -39,11 +46,24 @@ const BUFFER_BYTES_PER_SAVE: u64 = 64 << 20;
 const MERGED_RUN_BYTES: (usize, usize) = (1 << 20, 64 << 20);
 const BATCH_BYTES: (usize, usize) = (1 << 20, 16 << 20);
 
+const TIERS: [Tier; 3] = [Tier::Backup, Tier::Finished, Tier::Wanted];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Take {
+    Tier,
+    /// Only that frees any of the index.
+    Run,
+}
+
+type Turn<'a> = MutexGuard<'a, ()>;
+
 pub struct Copies {
     regions: Arc<RegionStore>,
     /// Never locked while a file is read, written or closed.
     stages: Mutex<HashMap<StageId, StageCopies>>,
     index_limit_bytes: usize,
+    /// One thread makes room at a time. Otherwise one could find nothing to evict while another holds the last run.
+    evicting: Mutex<()>,
     /// When something first found no room, unless room has been made since.
     full_since: Mutex<Option<Instant>>,
     /// Bounds the batches that are in memory on their way from one copy to another, in bytes.
@@ -60,16 +80,19 @@ impl Copies {
     pub fn new(regions: Arc<RegionStore>, buffer_bytes: u64, index_bytes: u64) -> Arc<Self> {
         let save_bytes = ((buffer_bytes / BUFFER_BYTES_PER_SAVE).clamp(1, 8) * SAVE_BYTES) as usize;
         let buffer_bytes = buffer_bytes.min(1 << 30) as usize;
-        Arc::new(Self {
+        let copies = Arc::new(Self {
             regions,
             stages: Mutex::default(),
             index_limit_bytes: index_bytes as usize,
+            evicting: Mutex::default(),
             full_since: Mutex::default(),
             buffers: Semaphore::new(buffer_bytes),
             buffer_bytes,
             saves: Semaphore::new(save_bytes),
             save_bytes,
-        })
+        });
+        copies.regions.scratch().lend_to(Arc::<Self>::downgrade(&copies));
+        copies
     }
 
     /// The stages of which anything is held or being copied.
@@ -80,12 +103,11 @@ impl Copies {
         self.stages.try_lock_for(LOCK_PATIENCE).map_or(Vec::new(), |held| held.keys().copied().collect())
     }
 
-    /// Whether what may not be evicted takes over two thirds of the room.
+    /// Whether what may not be evicted takes over two thirds of its room.
     pub fn is_short_of_room(&self) -> bool {
         let Some(stages) = self.stages.try_lock_for(LOCK_PATIENCE) else { return false };
-        let Usage { pinned, evictable } = usage_of(&stages);
-        let excess_bytes = (pinned.stored_bytes / 2).saturating_sub(evictable.stored_bytes);
-        let is_short = (excess_bytes > 0 && !self.regions.has_room(excess_bytes))
+        let usage @ Usage { pinned, .. } = usage_of(&stages);
+        let is_short = (pinned.stored_bytes > 0 && !self.may_pin(pinned.stored_bytes / 2, usage))
             || 3 * pinned.index_bytes > 2 * self.index_limit_bytes;
         if !is_short && let Some(mut full_since) = self.full_since.try_lock() {
             *full_since = None;
@@ -107,6 +129,13 @@ impl Copies {
             copies.mark_saved(&attempts, &partitions);
         }
         *self.full_since.lock() = None;
+    }
+
+    /// No task is expected to read these partitions again, so they are evicted before those that one will.
+    pub fn mark_finished(&self, stage: StageId, partitions: Vec<Range<u32>>) {
+        if let Some(copies) = self.stages.lock().get_mut(&stage) {
+            copies.evictable.note_finished(&partitions.into_iter().collect());
+        }
     }
 
     fn with_stage<T>(&self, stage: StageId, work: impl FnOnce(&mut StageCopies) -> T) -> T {
@@ -158,7 +187,7 @@ impl Copies {
         let Ok(_buffer) = self.buffers.try_acquire_many((2 * bytes).min(self.buffer_bytes) as u32) else {
             return Ok(());
         };
-        while !self.is_overflowing(stage) {
+        while !self.is_overflowing(stage) && self.may_keep(bytes) {
             let choose =
                 |copies: &mut StageCopies| Some((copies.choose_to_merge(bytes)?, copies.bytes.clone()));
             let Some((old, stage_bytes)) = self.stages.lock().get_mut(&stage).and_then(choose) else { break };
@@ -199,13 +228,30 @@ impl Copies {
 
     /// Reserves room for a run, by evicting if need be. It may block on the disk.
     pub(crate) fn begin(&self, stage: StageId, bytes: usize) -> Result<RegionWriter> {
-        while self.make_room(bytes) {
-            // Another run may take the room first.
-            if let Some(writer) = self.with_stage(stage, |copies| copies.bytes.clone()).try_begin(bytes)? {
+        let full = || ErrorKind::DiskFull.with("there is no room for a copy");
+        let try_begin = || self.with_stage(stage, |copies| copies.bytes.clone()).try_begin(bytes);
+        let scratch = self.regions.scratch();
+        if scratch.would_stay_half_empty(bytes as u64)
+            && self.has_index_room(0)
+            && let Some(writer) = try_begin()?
+        {
+            return Ok(writer);
+        }
+        let turn = self.evicting.lock();
+        if !self.may_keep(bytes) {
+            return Err(full());
+        }
+        // The disk's upper half is taken from the table cache, which is worth more than a backup of what is in the store.
+        while !scratch.would_stay_half_empty(bytes as u64) && self.trim(Tier::Backup, Take::Tier, &turn) {}
+        while !self.has_index_room(0) && self.evict_for_index(&turn) {}
+        loop {
+            if let Some(writer) = try_begin()? {
                 return Ok(writer);
             }
+            if !self.evict_for_disk(&turn) {
+                return Err(full());
+            }
         }
-        Err(ErrorKind::DiskFull.with("there is no room for a copy"))
     }
 
     pub(crate) fn has_room(&self, bytes: usize) -> bool {
@@ -217,31 +263,65 @@ impl Copies {
         pinned.index_bytes + evictable.index_bytes + bytes < self.index_limit_bytes
     }
 
-    /// Evicts until there is room for a run of this size, and returns whether there is. It may block on the disk.
-    fn make_room(&self, bytes: usize) -> bool {
-        while !self.has_room(bytes) {
-            let index = Victim::ObjectIndex { must_be_stored: self.has_index_room(0) };
-            let mut stages = self.stages.lock();
-            let victims = [Victim::Run(Role::Row), Victim::Run(Role::Cells), index];
-            // Earlier stages go first, since more of their output has been read.
-            let mut in_order: Vec<_> = stages.iter_mut().collect();
-            in_order.sort_unstable_by_key(|(stage, _)| stage.number);
-            let evict =
-                |victim| in_order.iter_mut().find_map(|(_, copies)| copies.evict(victim, &self.regions));
-            let evicted = victims.into_iter().find_map(evict);
-            drop(stages);
-            if evicted.is_none() {
-                return self.has_room(bytes);
-            }
+    /// Whether spills and what is pinned would leave half of the disk, with `bytes` more.
+    fn may_pin(&self, bytes: usize, usage: Usage) -> bool {
+        let scratch = self.regions.scratch();
+        let taken_bytes = scratch.used_bytes().saturating_sub(usage.evictable.stored_bytes as u64);
+        taken_bytes + bytes as u64 <= scratch.limit_bytes() / 2
+    }
+
+    /// Whether evicting can make room for a run of this size.
+    fn may_keep(&self, bytes: usize) -> bool {
+        let usage = usage_of(&self.stages.lock());
+        self.may_pin(bytes, usage) && usage.pinned.index_bytes < self.index_limit_bytes
+    }
+
+    fn evict_for_disk(&self, turn: &Turn) -> bool {
+        TIERS.into_iter().any(|tier| self.trim(tier, Take::Tier, turn))
+            || self.evict_object(|size| size.stored_bytes)
+    }
+
+    fn evict_for_index(&self, turn: &Turn) -> bool {
+        TIERS.into_iter().any(|tier| self.trim(tier, Take::Run, turn))
+            || self.evict_object(|size| size.index_bytes)
+    }
+
+    /// Evicts from one run that has partitions of this `tier`. Returns false if no run has any.
+    ///
+    /// The stage that holds most gives first. Its evicted partitions take the fewest requests to read back.
+    fn trim(&self, tier: Tier, how_much: Take, _turn: &Turn) -> bool {
+        let mut stages = self.stages.lock();
+        let mut largest_first =
+            stages.iter_mut().sorted_by_key(|(_, copies)| Reverse(copies.usage.evictable.stored_bytes));
+        let take = |(&stage, copies): (&StageId, &mut StageCopies)| {
+            Some((stage, copies.discarded.clone(), copies.take_to_trim(tier)?))
+        };
+        let Some((stage, discarded, mut saved)) = largest_first.find_map(take) else { return false };
+        drop(stages);
+        if how_much == Take::Run {
+            saved.give_up_all();
         }
+        let freed_bytes = saved.trim();
+        let mut stages = self.stages.lock();
+        // The stage may have been discarded, and even begun again.
+        let _spent = match stages.get_mut(&stage).filter(|copies| copies.discarded == discarded) {
+            Some(copies) => copies.note_trimmed(saved, freed_bytes),
+            None => Some(saved),
+        };
+        drop(stages);
         true
+    }
+
+    fn evict_object(&self, taken: fn(&Size) -> usize) -> bool {
+        let evicted = self.stages.lock().values_mut().find_map(|copies| copies.evict_object(taken));
+        evicted.is_some()
     }
 
     /// After a run of this size could not be stored, waits until it is worth trying again. Returns false if it is not.
     pub(crate) async fn wait_for_room(&self, bytes: usize) -> bool {
         while self.expects_room(bytes) {
             tokio::time::sleep(ROOM_POLL_INTERVAL).await;
-            if self.has_room(bytes) || usage_of(&self.stages.lock()).evictable.stored_bytes >= bytes {
+            if self.may_keep(bytes) {
                 return true;
             }
         }
@@ -253,10 +333,11 @@ impl Copies {
         if !self.is_short_of_room() {
             return false;
         }
-        let pinned_bytes = usage_of(&self.stages.lock()).pinned.stored_bytes;
+        let usage = usage_of(&self.stages.lock());
+        let pinned_bytes = usage.pinned.stored_bytes;
         let is_saving = self.saves.available_permits() < self.save_bytes;
         let waited = self.full_since.lock().get_or_insert_with(Instant::now).elapsed();
-        let would_fit = bytes <= pinned_bytes || self.regions.has_room(bytes - pinned_bytes);
+        let would_fit = bytes <= pinned_bytes || self.may_pin(bytes - pinned_bytes, usage);
         would_fit && (is_saving || waited < ROOM_PATIENCE)
     }
 
@@ -338,6 +419,12 @@ impl Copies {
             _ => _ = copies.objects.remove(path),
         }
         region
+    }
+}
+
+impl Evictable for Copies {
+    fn evict(&self) -> bool {
+        self.evict_for_disk(&self.evicting.lock())
     }
 }
 

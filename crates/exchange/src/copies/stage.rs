@@ -6,26 +6,31 @@ use std::sync::Arc;
 
 use crossdock_protocol::Holding;
 use futures::future::{BoxFuture, Shared};
-use itertools::Itertools;
 use tokio::sync::OnceCell;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::merge::has_small_extents;
+use super::saved::{SavedRun, SavedRuns, Tier, partitions_of};
 use crate::index::{Index, overlap};
-use crate::regions::{RegionStore, StageBytes};
+use crate::range_set::RangeSet;
+use crate::regions::StageBytes;
 use crate::run::{PartHead, Run};
 
 /// About how much memory it takes to keep track of a run, and of each of its parts.
-const RUN_OVERHEAD_BYTES: usize = 320;
+const RUN_OVERHEAD_BYTES: usize = 384;
 const PART_OVERHEAD_BYTES: usize = 112;
 
 /// Why a worker holds a run.
-#[derive(Clone, Copy, PartialEq, Eq)]
+///
+/// Readers will look for the `wanted` partitions here. The rest are only a backup of another worker's copy.
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Role {
-    /// It is a segment that this worker produced. Other workers would read it, so it is evicted first.
-    Row,
-    /// It has shards that this worker's own tasks are likely to read.
-    Cells,
+    /// It is a segment that this worker produced.
+    Row { wanted: RangeSet<u32> },
+    /// Its producer pushed it here.
+    Pushed { wanted: RangeSet<u32> },
+    /// It has shards of which this worker has become the home.
+    Gathered,
     /// It is an object from the store, which this worker serves to its readers.
     Restored,
 }
@@ -44,8 +49,7 @@ pub(super) struct StageCopies {
     pub(super) index: Index,
     /// The runs that have something which is not in the store.
     pinned: Vec<KeptRun>,
-    evictable_rows: Vec<KeptRun>,
-    evictable_cells: Vec<KeptRun>,
+    pub(super) evictable: SavedRuns,
     /// By their paths, each with what it takes.
     pub(super) objects: HashMap<String, (ObjectSlot, Size)>,
     /// The objects that this worker has written.
@@ -62,7 +66,7 @@ pub(super) struct StageCopies {
 struct KeptRun {
     run: Arc<Run>,
     heads: Vec<PartHead>,
-    role: Role,
+    wanted: RangeSet<u32>,
     size: Size,
     is_mergeable: bool,
     /// Its partitions that are not known to be in the store.
@@ -81,16 +85,6 @@ pub(super) struct Size {
 pub(super) struct Usage {
     pub(super) pinned: Size,
     pub(super) evictable: Size,
-}
-
-/// The kinds of thing that can be evicted, in the order in which they are.
-#[derive(Clone, Copy)]
-pub(super) enum Victim {
-    Run(Role),
-    /// An index that is only in memory takes no room among the regions.
-    ObjectIndex {
-        must_be_stored: bool,
-    },
 }
 
 impl Size {
@@ -116,8 +110,7 @@ impl StageCopies {
             bytes,
             index: Index::default(),
             pinned: Vec::new(),
-            evictable_rows: Vec::new(),
-            evictable_cells: Vec::new(),
+            evictable: SavedRuns::default(),
             objects: HashMap::new(),
             saved: Vec::new(),
             restorations: HashMap::new(),
@@ -132,23 +125,23 @@ impl StageCopies {
     pub(super) fn add(&mut self, heads: Vec<PartHead>, run: Arc<Run>, stored_bytes: usize, role: Role) {
         self.index.insert(&heads, &run);
         let size = Size::of_run(heads.len(), stored_bytes);
-        if role == Role::Restored {
-            self.usage.evictable.add(size);
-            return self.evictable(role).push(KeptRun {
-                run,
-                heads,
-                role,
-                size,
-                is_mergeable: false,
-                unsaved: Vec::new(),
-            });
-        }
+        let held = partitions_of(&heads);
+        let (wanted, may_merge) = match role {
+            Role::Row { wanted } => (wanted, false),
+            Role::Pushed { wanted } => (wanted, true),
+            Role::Gathered => (held.clone(), true),
+            Role::Restored => {
+                self.usage.evictable.add(size);
+                return self.evictable.add(SavedRun::new(run, heads, stored_bytes, held));
+            }
+        };
+        let wanted = held.without(&held.without(&wanted));
         self.usage.pinned.add(size);
         let name = |head: &PartHead| ((head.segment.task, head.segment.attempt), head.partitions.clone());
         let unsaved = heads.iter().map(name).collect();
-        let is_mergeable = role == Role::Cells && has_small_extents(&heads, stored_bytes);
+        let is_mergeable = may_merge && has_small_extents(&heads, stored_bytes);
         self.unmerged_bytes += if is_mergeable { stored_bytes } else { 0 };
-        self.pinned.push(KeptRun { run, heads, role, size, is_mergeable, unsaved });
+        self.pinned.push(KeptRun { run, heads, wanted, size, is_mergeable, unsaved });
     }
 
     /// Chooses small runs on the disk that add up to `bytes`, or none. No run is chosen twice.
@@ -188,9 +181,11 @@ impl StageCopies {
             return;
         }
         let mut unsaved = Vec::new();
+        let mut wanted = Vec::new();
         for kept in self.pinned.extract_if(.., |kept| is_old(kept)) {
             self.usage.pinned.subtract(kept.size);
             unsaved.extend(kept.unsaved);
+            wanted.extend(kept.wanted.ranges());
         }
         self.index.insert(&heads, merged);
         let size = Size::of_run(heads.len(), stored_bytes);
@@ -198,7 +193,7 @@ impl StageCopies {
         self.pinned.push(KeptRun {
             run: merged.clone(),
             heads,
-            role: Role::Cells,
+            wanted: wanted.into_iter().collect(),
             size,
             is_mergeable: false,
             unsaved,
@@ -219,41 +214,34 @@ impl StageCopies {
             }
             kept.unsaved.is_empty()
         };
-        // Runs are evicted in the order of their object, so that a reader gets the evicted ones with one request.
-        let first_segment = |kept: &KeptRun| kept.heads.first().map(|head| head.segment);
-        for kept in self.pinned.extract_if(.., is_all_saved).sorted_by_key(first_segment) {
-            self.usage.pinned.subtract(kept.size);
-            self.usage.evictable.add(kept.size);
-            self.evictable(kept.role).push(kept);
+        for KeptRun { run, heads, wanted, size, .. } in self.pinned.extract_if(.., is_all_saved) {
+            self.usage.pinned.subtract(size);
+            self.usage.evictable.add(size);
+            self.evictable.add(SavedRun::new(run, heads, size.stored_bytes, wanted));
         }
     }
 
-    fn evictable(&mut self, role: Role) -> &mut Vec<KeptRun> {
-        match role {
-            Role::Row => &mut self.evictable_rows,
-            Role::Cells | Role::Restored => &mut self.evictable_cells,
-        }
+    /// The run counts as held until it is [handed back](Self::note_trimmed).
+    pub(super) fn take_to_trim(&mut self, tier: Tier) -> Option<SavedRun> {
+        self.evictable.take(tier).inspect(|_| self.has_evicted = true)
     }
 
-    /// Dropping what is returned frees its room, which may block on the disk.
-    pub(super) fn evict(&mut self, victim: Victim, regions: &RegionStore) -> Option<Box<dyn Send>> {
-        match victim {
-            Victim::Run(role) => {
-                let kept = self.evictable(role).pop()?;
-                self.index.remove(&kept.heads, &kept.run);
-                self.usage.evictable.subtract(kept.size);
-                self.has_evicted = true;
-                regions.note_evicted(&kept.run.entries);
-                Some(Box::new(kept))
-            }
-            Victim::ObjectIndex { must_be_stored } => {
-                let freed_bytes =
-                    |size: &Size| if must_be_stored { size.stored_bytes } else { size.index_bytes };
-                let (_, (slot, size)) =
-                    self.objects.extract_if(|_, (_, size)| freed_bytes(size) > 0).next()?;
-                self.usage.evictable.subtract(size);
-                Some(Box::new(slot))
-            }
+    /// Returns the run if it is spent. Dropping that may block on the disk.
+    pub(super) fn note_trimmed(&mut self, saved: SavedRun, freed_bytes: usize) -> Option<SavedRun> {
+        self.usage.evictable.stored_bytes -= freed_bytes;
+        if !saved.is_spent() {
+            self.evictable.add(saved);
+            return None;
         }
+        self.index.remove(&saved.heads, &saved.run);
+        self.usage.evictable.subtract(Size::of_run(saved.heads.len(), saved.stored_bytes));
+        Some(saved)
+    }
+
+    /// Evicts the index of an object that takes some of what `taken` measures. Dropping it may block on the disk.
+    pub(super) fn evict_object(&mut self, taken: fn(&Size) -> usize) -> Option<ObjectSlot> {
+        let (_, (slot, size)) = self.objects.extract_if(|_, (_, size)| taken(size) > 0).next()?;
+        self.usage.evictable.subtract(size);
+        Some(slot)
     }
 }

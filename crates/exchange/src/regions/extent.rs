@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::io::IoSlice;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::{Scratch, ScratchFile};
 use parking_lot::Mutex;
+
+use crate::range_set::RangeSet;
 
 /// Writes to one file take turns in the kernel, so a large stage is spread over several.
 const MAX_FILES_PER_STAGE: usize = 4;
@@ -24,8 +27,6 @@ pub(super) struct Extent {
     slot: Option<Slot>,
     /// Its entry in [`Memory::extents`], if it began in memory.
     entry: Option<(Arc<Memory>, u64)>,
-    /// Once it has been evicted, its bytes count towards this total until it is dropped.
-    evicted_total: OnceLock<Arc<AtomicU64>>,
 }
 
 #[derive(Clone)]
@@ -58,17 +59,18 @@ impl Extent {
     }
 
     fn new(state: State, slot: Option<Slot>, entry: Option<(Arc<Memory>, u64)>) -> Arc<Self> {
-        Arc::new(Self { state: Mutex::new(state), slot, entry, evicted_total: OnceLock::new() })
+        Arc::new(Self { state: Mutex::new(state), slot, entry })
     }
 
-    pub(super) fn count_as_evicted(&self, total: &Arc<AtomicU64>) {
-        if self.evicted_total.set(total.clone()).is_ok() {
-            total.fetch_add(self.reserved_bytes(), Relaxed);
-        }
+    /// Frees the room of these bytes at once, and returns how much that was. It may block on the disk.
+    pub(super) fn evict(&self, bytes: &RangeSet<usize>) -> usize {
+        self.slot.as_ref().map_or(0, |slot| slot.evict(bytes))
     }
 
-    fn reserved_bytes(&self) -> u64 {
-        self.slot.as_ref().map_or(0, |slot| slot.bytes as u64)
+    /// Whether the file has all of these bytes. It is asked after a read, which an eviction may have overtaken.
+    pub(super) fn file_has(&self, bytes: Range<usize>) -> bool {
+        let first_evicted = self.slot.as_ref().and_then(|slot| slot.evicted.lock().first_from(bytes.start));
+        first_evicted.is_none_or(|first| first >= bytes.end)
     }
 
     pub(super) fn location(&self) -> Result<Location<'_>> {
@@ -83,7 +85,10 @@ impl Extent {
     /// Moves the bytes from memory to the disk. They stay readable throughout.
     pub(super) fn write_back(&self) -> Result<()> {
         if let (Ok(Location::Memory(bytes)), Some(slot)) = (self.location(), &self.slot) {
-            slot.write(0, &mut [IoSlice::new(&bytes)])?;
+            let kept = RangeSet::from(0..slot.bytes).without(&slot.evicted.lock());
+            for range in kept.ranges() {
+                slot.write(range.start, &mut [IoSlice::new(&bytes[range])])?;
+            }
             *self.state.lock() = State::OnDisk;
         }
         self.remove_entry();
@@ -110,9 +115,6 @@ impl Extent {
 impl Drop for Extent {
     fn drop(&mut self) {
         self.remove_entry();
-        if let Some(total) = self.evicted_total.get() {
-            total.fetch_sub(self.reserved_bytes(), Relaxed);
-        }
     }
 }
 
@@ -189,11 +191,14 @@ pub(super) struct Slot {
     offset: u64,
     pub(super) bytes: usize,
     is_written: AtomicBool,
+    /// The bytes that have been released early.
+    evicted: Mutex<RangeSet<usize>>,
     stage: Weak<Files>,
 }
 
 impl Files {
-    pub(super) fn reserve(self: &Arc<Self>, scratch: &Arc<Scratch>, bytes: usize) -> Result<Slot> {
+    /// `None` if that would pass the limit.
+    pub(super) fn reserve(self: &Arc<Self>, scratch: &Arc<Scratch>, bytes: usize) -> Result<Option<Slot>> {
         let existing = self.0.lock().next_file(bytes);
         let file = match existing {
             Some(file) => file,
@@ -203,8 +208,16 @@ impl Files {
                 file
             }
         };
-        let offset = file.reserve(bytes as u64)?;
-        Ok(Slot { file, offset, bytes, is_written: AtomicBool::new(false), stage: Arc::downgrade(self) })
+        let Ok(offset) = file.reserve(bytes as u64) else { return Ok(None) };
+        let stage = Arc::downgrade(self);
+        Ok(Some(Slot {
+            file,
+            offset,
+            bytes,
+            is_written: AtomicBool::new(false),
+            evicted: Mutex::default(),
+            stage,
+        }))
     }
 }
 
@@ -227,6 +240,22 @@ impl Slot {
         self.is_written.store(true, Relaxed);
         self.file.write_at(self.offset + position as u64, slices)
     }
+
+    fn evict(&self, bytes: &RangeSet<usize>) -> usize {
+        let mut evicted = self.evicted.lock();
+        let new = bytes.without(&evicted);
+        *evicted = evicted.with(bytes);
+        let holes = evicted.clone();
+        drop(evicted);
+        // A hole is punched whole, since a block that it shares with an earlier one is not free yet.
+        let has_grown =
+            |hole: &Range<usize>| new.first_from(hole.start).is_some_and(|first| first < hole.end);
+        for hole in holes.ranges().filter(has_grown).filter(|_| self.is_written.load(Relaxed)) {
+            self.file.punch_hole(self.offset + hole.start as u64, hole.len() as u64);
+        }
+        self.file.release(count(&new) as u64);
+        count(&new)
+    }
 }
 
 impl Drop for Slot {
@@ -235,6 +264,10 @@ impl Drop for Slot {
         if *self.is_written.get_mut() && self.stage.strong_count() > 0 {
             self.file.punch_hole(self.offset, self.bytes as u64);
         }
-        self.file.release(self.bytes as u64);
+        self.file.release((self.bytes - count(self.evicted.get_mut())) as u64);
     }
+}
+
+fn count(bytes: &RangeSet<usize>) -> usize {
+    bytes.ranges().map(|range| range.len()).sum()
 }

@@ -4,8 +4,8 @@
 //! it does not fit in memory, or when running attempts need that memory. So a copy can always give way, and whether a
 //! worker has room for one does not depend on what else it is running.
 //!
-//! The files have no name, so they vanish with their process. They count against the limit on spill files, and leave
-//! half of it to those. Nothing is deleted explicitly: an append is freed when the last [`Region`] of it is dropped.
+//! The files have no name, so they vanish with their process. They count against the limit on spill files. An append
+//! is freed when the last [`Region`] of it is dropped, and parts of it may be evicted before that.
 //! This module does not know what the bytes are.
 
 mod extent;
@@ -21,14 +21,18 @@ use crossdock_resources::Scratch;
 use extent::{Buffer, Extent, Files, Memory, Slot};
 pub(crate) use region::Region;
 
+/// Copies that fill the disk leave this much of it free, or a 32nd of the limit if that is less. The table cache leaves
+/// more, so it gives way first.
+const FREE_DISK_BYTES: u64 = 1 << 30;
+
 /// There is one for each worker process.
 pub struct RegionStore {
     scratch: Arc<Scratch>,
     memory: Arc<Memory>,
     /// The latest write to the disk failed. Copies could not give way, so none is taken into memory.
     is_disk_failing: AtomicBool,
-    /// The size of the appends that have been evicted, and that readers still hold.
-    evicted_bytes: Arc<AtomicU64>,
+    /// What spills and copies may take together. It is below the limit if other files have taken the disk.
+    room_bytes: AtomicU64,
 }
 
 /// Appends the copies of one stage. They share a few files, which are closed with the last of them.
@@ -51,10 +55,10 @@ impl RegionStore {
     /// It keeps nothing in memory until it is [given a limit](Self::limit_memory).
     pub fn new(scratch: Arc<Scratch>) -> Arc<Self> {
         Arc::new(Self {
+            room_bytes: AtomicU64::new(scratch.limit_bytes()),
             scratch,
             memory: Arc::default(),
             is_disk_failing: AtomicBool::new(false),
-            evicted_bytes: Arc::default(),
         })
     }
 
@@ -62,20 +66,20 @@ impl RegionStore {
         StageBytes { store: self.clone(), files: Arc::default() }
     }
 
+    pub(crate) fn scratch(&self) -> &Scratch {
+        &self.scratch
+    }
+
     pub(crate) fn has_room(&self, bytes: usize) -> bool {
-        let soon_free_bytes = self.evicted_bytes.load(Relaxed).min(self.room_bytes() / 4);
-        self.scratch.used_bytes() + bytes as u64 <= self.room_bytes() + soon_free_bytes
+        self.scratch.used_bytes() + bytes as u64 <= self.room_bytes.load(Relaxed)
     }
 
-    /// The append of `region` now counts as free, up to a quarter of the room. A running reader holds a little of every
-    /// run at its home. If those counted as taken, making room for one more run would evict them all.
-    pub(crate) fn note_evicted(&self, region: &Region) {
-        region.extent.count_as_evicted(&self.evicted_bytes);
-    }
-
-    /// What copies may take in all, in memory and on disk together.
-    pub fn room_bytes(&self) -> u64 {
-        self.scratch.limit_bytes() / 2
+    /// The lower half of the limit is always there to be tried, since what must be kept may need it.
+    pub fn note_free_disk(&self, free_bytes: u64) {
+        let limit_bytes = self.scratch.limit_bytes();
+        let unavailable_bytes = self.memory_bytes() + FREE_DISK_BYTES.min(limit_bytes / 32);
+        let room_bytes = (self.scratch.used_bytes() + free_bytes).saturating_sub(unavailable_bytes);
+        self.room_bytes.store(room_bytes.clamp(limit_bytes / 2, limit_bytes), Relaxed);
     }
 
     /// The memory that copies take, including any that a reader or a transfer still holds.
@@ -133,7 +137,7 @@ impl StageBytes {
         if !store.has_room(bytes) {
             return Ok(None);
         }
-        let slot = self.files.reserve(&store.scratch, bytes)?;
+        let Some(slot) = self.files.reserve(&store.scratch, bytes)? else { return Ok(None) };
         let may_use_memory = bytes > 0 && !store.is_disk_failing.load(Relaxed);
         let buffer = if may_use_memory { store.memory.allocate(bytes) } else { None };
         Ok(Some(RegionWriter { store, slot, buffer, bytes_on_disk: 0 }))
@@ -214,7 +218,7 @@ mod tests {
     #[test]
     fn an_append_is_freed_with_its_last_region_and_leaves_its_neighbours_whole() {
         for memory_bytes in [0, u64::MAX] {
-            let store = store(2 * 192 * KIB, memory_bytes);
+            let store = store(192 * KIB, memory_bytes);
             let stage = store.stage();
             let [first, second, third] = [1, 2, 3].map(|seed| append(&stage, seed).unwrap());
             let part = second.slice(5..10);
@@ -226,6 +230,31 @@ mod tests {
             assert_eq!(store.memory_bytes(), 0);
             assert_eq!(store.scratch.used_bytes(), 0);
         }
+    }
+
+    #[test]
+    fn evicted_bytes_are_free_at_once_and_reading_them_is_an_error() {
+        for memory_bytes in [0, u64::MAX] {
+            let store = store(u64::MAX, memory_bytes);
+            let region = append(&store.stage(), 0).unwrap();
+            assert_eq!(region.slice(100..65_536).keep_only(&(0..19_900).into()), 45_536);
+            assert_eq!(region.keep_only(&(9000..30_000).into()), 9000);
+            store.limit_memory(0).unwrap();
+            assert_eq!(store.scratch.used_bytes(), 11_000);
+            assert_eq!(region.slice(9000..20_000).read().unwrap(), content(0)[9000..20_000]);
+            for evicted in [8999..9001, 19_999..20_001, 40_000..65_536] {
+                assert_eq!(region.slice(evicted).read().unwrap_err().kind, ErrorKind::Corrupt);
+            }
+            drop(region);
+            assert_eq!(store.scratch.used_bytes(), 0);
+        }
+    }
+
+    #[test]
+    fn copies_stop_short_of_a_disk_that_other_files_have_taken() {
+        let store = store(3200 * KIB, 0);
+        store.note_free_disk(2100 * KIB);
+        assert!(store.has_room(2000 << 10) && !store.has_room(2001 << 10));
     }
 
     #[test]

@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crossdock_protocol::Result;
+use crossdock_protocol::{ErrorKind, Result};
 
 use super::extent::{Extent, Location};
+use crate::range_set::RangeSet;
 
-/// Some bytes of one append. They stay readable for as long as this is held, though they may move to the disk.
+/// Some bytes of one append. They may move to the disk, and stay readable unless they are [evicted](Self::keep_only).
 #[derive(Clone)]
 pub(crate) struct Region {
     pub(super) extent: Arc<Extent>,
@@ -35,7 +36,11 @@ impl Region {
         match self.extent.location()? {
             Location::Memory(whole) => Ok(self.cut(&whole)),
             Location::Disk { file, offset } => {
-                file.read_vec_at(offset + self.range.start as u64, self.len()).map(Bytes::from)
+                let bytes = file.read_vec_at(offset + self.range.start as u64, self.len());
+                if !self.extent.file_has(self.range.clone()) {
+                    return Err(ErrorKind::Corrupt.with("the copy was evicted, since it is in the store"));
+                }
+                bytes.map(Bytes::from)
             }
         }
     }
@@ -46,15 +51,31 @@ impl Region {
         self.whole_in_memory().map(|whole| whole.slice(self.range.clone()))
     }
 
-    /// Fills `buffer` from `position` on. It may block on the disk.
+    /// Fills `buffer` from `position` on, for sending. It may block on the disk.
+    ///
+    /// An error would end the connection, and the receiver would avoid this worker. So bytes that have been evicted
+    /// since their length was sent come as zeros, which are no block.
     pub(crate) fn read_into(&self, position: usize, buffer: &mut [u8]) -> Result<()> {
         assert!(position + buffer.len() <= self.len(), "a read lies within its region");
         let start = self.range.start + position;
         match self.extent.location()? {
             Location::Memory(whole) => buffer.copy_from_slice(&whole[start..][..buffer.len()]),
-            Location::Disk { file, offset } => file.read_at(offset + start as u64, buffer)?,
+            Location::Disk { file, offset } => {
+                let outcome = file.read_at(offset + start as u64, buffer);
+                if self.extent.file_has(start..start + buffer.len()) {
+                    return outcome;
+                }
+                buffer.fill(0);
+            }
         }
         Ok(())
+    }
+
+    /// Frees the room of all but these bytes, whoever holds them, and returns how much that was. It may block on the disk.
+    pub(crate) fn keep_only(&self, bytes: &RangeSet<usize>) -> usize {
+        let in_extent = |range: Range<usize>| self.slice(range).range;
+        let evicted = RangeSet::from(0..self.len()).without(bytes);
+        self.extent.evict(&evicted.ranges().map(in_extent).collect())
     }
 
     fn whole_in_memory(&self) -> Option<Bytes> {

@@ -21,6 +21,7 @@ use itertools::Itertools;
 use super::segment::ClosedSegment;
 use crate::boundary::SegmentKey;
 use crate::copies::Role;
+use crate::range_set::RangeSet;
 use crate::run::NewRun;
 use crate::source::{Source, Want};
 use crate::{Exchange, spool};
@@ -180,7 +181,29 @@ impl Placer {
             return false;
         }
         let may_wait = self.exchange.priority != Priority::Interactive && !self.holders.contains(&None);
-        copies.keep(self.attempt.task.stage, whole, Role::Row, may_wait).await.is_ok()
+        let role = Role::Row { wanted: self.wanted_at_producer() };
+        copies.keep(self.attempt.task.stage, whole, role, may_wait).await.is_ok()
+    }
+
+    /// Readers look for a shard at its home, and for a stray at its producer.
+    fn wanted_at_producer(&self) -> RangeSet<u32> {
+        let strays = self.location().strays.into_iter().filter(|_| !self.is_collected());
+        strays.map(|stray| self.destination.layout.partitions_of(stray.shards)).collect()
+    }
+
+    fn wanted_at(&self, holder: WorkerId, run: &NewRun) -> RangeSet<u32> {
+        let Destination { layout, homes, .. } = &self.destination;
+        let shards = run.heads.iter().flat_map(|head| layout.shards_of(head.partitions.clone()));
+        let is_collected = self.is_collected();
+        let is_wanted = |&shard: &u32| is_collected || homes.get(shard as usize) == Some(&holder);
+        shards.filter(is_wanted).map(|shard| layout.partitions_of(shard..shard + 1)).collect()
+    }
+
+    /// Whether readers look for all of it at a collector.
+    fn is_collected(&self) -> bool {
+        self.destination.homes.is_empty()
+            && self.destination.layout.partitions > 1
+            && !self.holders.contains(&None)
     }
 
     async fn store(&self, number: u32, run: &NewRun) -> Result<()> {
@@ -208,7 +231,9 @@ impl Placer {
 
     async fn send(&self, holder: WorkerId, run: &NewRun) -> bool {
         let Some(peers) = &self.exchange.peers else { return false };
-        peers.push(holder, self.attempt.task.stage, run, self.exchange.priority).await
+        peers
+            .push(holder, self.attempt.task.stage, run, self.wanted_at(holder, run), self.exchange.priority)
+            .await
     }
 
     /// Gives the `shards` of a holder that has `failed` to a spare, or else to nobody.

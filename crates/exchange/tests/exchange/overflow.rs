@@ -5,14 +5,16 @@ use arrow::compute::concat_batches;
 use crossdock_exchange::{read, spool};
 use crossdock_protocol::CopyTarget::Store;
 use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
-use crossdock_protocol::{Holder, StageId, WorkerId};
-use crossdock_resources::Resources;
+use crossdock_protocol::{ErrorKind, Holder, StageId, WorkerId};
+use crossdock_resources::{Resources, ScratchFile};
 use crossdock_storage::Priority;
+use itertools::Itertools;
 
-use crate::cluster::{Cluster, Setup, USUAL, random_rows};
-use crate::{ROOMY, STAGE, log_of, read_from, source, types};
+use crate::cluster::{Cluster, Node, Setup, USUAL, random_rows};
+use crate::{ROOMY, STAGE, log_of, read_from, types};
 
 const TASKS: usize = 20;
+const SMALL_DISK: Setup = Setup { disk_bytes: 4 << 20, ..USUAL };
 
 /// Each home saves its shard, and every worker hears of that. Workers 0 to 3 then hold about 1.4 MB each.
 fn cluster_with_saved_output(setup: Setup) -> Cluster {
@@ -38,37 +40,94 @@ fn write_evictable(cluster: &Cluster, stage: StageId, task: u32) {
     }
 }
 
-#[test]
-fn an_earlier_stage_is_evicted_first() {
-    let cluster = cluster_with_saved_output(Setup { disk_bytes: 4 << 20, ..USUAL });
-    cluster.io.wait(cluster.storage.delete_prefix(spool::ROOT)).unwrap();
-    let is_kept_beside = |stage: u32| {
-        (0..80).for_each(|task| write_evictable(&cluster, STAGE.query.stage(stage), task));
-        // The first winner's cell at a home that has produced nothing since.
-        let cell = source(&cluster.log[..1], cluster.layout, 2..3, cluster.holdings.clone());
-        read_from(&cluster.rows, cell, &cluster.nodes[1].exchange, Resources::standalone(ROOMY)).is_ok()
+/// Every home spills until only `left_bytes` of its disk remain for copies.
+fn spill(cluster: &Cluster, left_bytes: u64) -> Vec<ScratchFile> {
+    let spill_on = |node: &Node| {
+        let mut file = node.scratch.file().unwrap();
+        for _ in 0..(node.scratch.limit_bytes() - left_bytes) / 4096 {
+            file.append(&[1; 4096]).unwrap();
+        }
+        file
     };
-    assert!(is_kept_beside(STAGE.number - 1));
-    assert!(!is_kept_beside(STAGE.number + 1));
+    cluster.nodes[..4].iter().map(spill_on).collect()
+}
+
+/// The partitions that can be read once the store has lost everything.
+fn partitions_on_workers(cluster: &Cluster) -> Vec<u32> {
+    cluster.io.wait(cluster.storage.delete_prefix(spool::ROOT)).unwrap();
+    let is_kept = |&partition: &u32| {
+        let home = &cluster.nodes[cluster.layout.shard_of(partition) as usize];
+        let source = cluster.source(partition..partition + 1);
+        read_from(&cluster.rows, source, &home.exchange, Resources::standalone(ROOMY)).is_ok()
+    };
+    (0..cluster.layout.partitions).filter(is_kept).collect()
 }
 
 #[test]
-fn making_room_beside_a_running_reader_does_not_evict_all_that_it_reads() {
-    let cluster = cluster_with_saved_output(Setup { disk_bytes: 4 << 20, ..USUAL });
-    let home = &cluster.nodes[0];
-    let source = cluster.source(0..1);
-    let mut reader = read(source, &types(&cluster.rows), home.exchange.clone(), Resources::standalone(ROOMY));
-    reader.next().unwrap().unwrap();
-    let room_bytes = home.scratch.limit_bytes() / 2;
-    let tasks_that_fit = (room_bytes - home.scratch.used_bytes()) / 120_000;
-    for task in 0..=tasks_that_fit as u32 {
-        let attempt = STAGE.query.stage(STAGE.number + 1).task(task).attempt(0);
-        let written = cluster.attempt(attempt, 0, &random_rows(20_000));
-        assert!(written.bytes > 120_000 && written.location.is_unstored());
+fn spills_evict_backups_then_finished_partitions_and_then_the_last_ones() {
+    // A partition has 0.4 MB.
+    let cases: [(u64, &[u32], &[u32]); 4] = [
+        (900_000, &[], &[0, 1, 2, 3, 4, 5, 6, 7]),
+        (500_000, &[], &[0, 2, 4, 6]),
+        (500_000, &[0, 3, 4], &[1, 2, 5, 6]),
+        (0, &[], &[]),
+    ];
+    for (left_bytes, finished, kept) in cases {
+        let cluster = cluster_with_saved_output(SMALL_DISK);
+        let before = cluster.read(4);
+        for node in &cluster.nodes {
+            node.copies.mark_finished(STAGE, finished.iter().map(|&first| first..first + 1).collect());
+        }
+        let _spills = spill(&cluster, left_bytes);
+        assert!(cluster.read(1) == before && cluster.read(4) == before);
+        assert_eq!(partitions_on_workers(&cluster), kept);
     }
-    assert!(home.scratch.used_bytes() > room_bytes, "the reader held nothing that was evicted");
-    drop(reader);
-    assert!((room_bytes * 3 / 4..=room_bytes).contains(&home.scratch.used_bytes()));
+}
+
+#[test]
+fn a_spill_evicts_nothing_that_is_not_in_the_store() {
+    let mut cluster = Cluster::new(&[SMALL_DISK; 4], false);
+    cluster.write_in(4);
+    let mut file = cluster.nodes[0].scratch.file().unwrap();
+    let held_bytes = cluster.nodes[0].scratch.used_bytes();
+    file.append(&vec![1; (SMALL_DISK.disk_bytes - held_bytes) as usize]).unwrap();
+    assert_eq!(file.append(&[1]).unwrap_err().kind, ErrorKind::DiskFull);
+    cluster.kill(1);
+    cluster.read(0);
+}
+
+#[test]
+fn saved_copies_fill_the_disk_and_the_largest_stage_gives_way() {
+    let cluster = cluster_with_saved_output(SMALL_DISK);
+    let home = &cluster.nodes[1].scratch;
+    for (stage, tasks) in [(STAGE.number + 1, 0..150), (STAGE.number - 1, 0..30)] {
+        tasks.for_each(|task| write_evictable(&cluster, STAGE.query.stage(stage), task));
+        assert!(home.used_bytes() > home.limit_bytes() * 9 / 10);
+    }
+    assert_eq!(partitions_on_workers(&cluster).len(), 8);
+}
+
+#[test]
+fn backups_of_what_is_saved_stay_out_of_the_disks_upper_half() {
+    let cluster = cluster_with_saved_output(SMALL_DISK);
+    (0..20).for_each(|task| write_evictable(&cluster, STAGE.query.stage(STAGE.number + 1), task));
+    let producer = &cluster.nodes[0].scratch;
+    assert!(producer.used_bytes() <= producer.limit_bytes() / 2);
+}
+
+#[test]
+fn a_running_reader_gets_the_same_rows_whatever_is_evicted_under_it() {
+    for (reader, left_bytes) in [0, 4].into_iter().cartesian_product([0, 500_000, 900_000]) {
+        let cluster = cluster_with_saved_output(SMALL_DISK);
+        let exchange = cluster.nodes[reader].exchange.clone();
+        let resources = || Resources::standalone(3 << 20);
+        let expected = read_from(&cluster.rows, cluster.source(0..2), &exchange, resources()).unwrap();
+        let mut rows = read(cluster.source(0..2), &types(&cluster.rows), exchange, resources());
+        let first = rows.next().unwrap();
+        let _spills = spill(&cluster, left_bytes);
+        let batches: Vec<_> = [first].into_iter().chain(rows).try_collect().unwrap();
+        assert!(batches.len() > 2 && concat_batches(expected.schema_ref(), &batches).unwrap() == expected);
+    }
 }
 
 #[test]
