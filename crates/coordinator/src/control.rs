@@ -304,6 +304,9 @@ impl Control {
                     });
                 }
                 Command::Saved { stage, winners } => state.announce_saved(stage, &winners),
+                Command::Read { worker, stage, partitions } => {
+                    state.send(worker, Outgoing::Message(ToWorker::Read { stage, partitions }));
+                }
                 Command::Stop { worker, attempt } => {
                     state.send(worker, Outgoing::Message(ToWorker::Stop { attempt }));
                 }

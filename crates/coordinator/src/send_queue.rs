@@ -77,6 +77,7 @@ fn query_of(message: &ToWorker) -> Option<QueryId> {
         | ToWorker::FileTail { stage, .. }
         | ToWorker::Homes { stage, .. }
         | ToWorker::Winners { stage, .. }
+        | ToWorker::Read { stage, .. }
         | ToWorker::Saved { stage, .. } => Some(stage.query),
         ToWorker::Start(assignment) => Some(assignment.attempt.query()),
         ToWorker::Forget { stages } => stages.first().map(|stage| stage.query),

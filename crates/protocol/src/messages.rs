@@ -175,6 +175,11 @@ pub enum ToWorker {
         stage: StageId,
         winners: WinnerSet,
     },
+    /// No task is expected to read these partitions again, so their saved copies should be evicted first.
+    Read {
+        stage: StageId,
+        partitions: Vec<std::ops::Range<u32>>,
+    },
     /// What has changed among the workers since the last such message. The first lists them all.
     Peers(Vec<PeerChange>),
     /// Answers a heartbeat's `kept_stages`: nobody will read these again.

@@ -74,9 +74,20 @@ impl Scheduler {
         if has_compacted || self.queries[&id].stages.values().any(is_survey_due) {
             self.review(id);
         }
+        self.announce_evictable(id);
+    }
+
+    fn announce_evictable(&mut self, id: QueryId) {
+        let Some(query) = self.queries.get_mut(&id) else { return };
+        for number in Vec::from_iter(query.stages.keys().copied()) {
+            for (worker, partitions) in query.take_newly_finished(number) {
+                self.commands.push(Command::Read { worker, stage: id.stage(number), partitions });
+            }
+        }
         // Workers evict only to make room, so until one is short of it they need not hear what is in the store.
-        let Some(query) = self.queries.get_mut(&id).filter(|_| self.is_short_of_room) else { return };
-        for stage in query.stages.values_mut() {
+        for stage in
+            query.stages.values_mut().filter(|stage| self.is_short_of_room || stage.ledger.has_overflowed)
+        {
             let winners = std::mem::take(&mut stage.newly_saved);
             if !winners.is_empty() {
                 self.commands.push(Command::Saved { stage: stage.spec.id, winners: winners.into() });

@@ -185,14 +185,20 @@ pub enum Command {
         sources: Vec<Holding>,
         target: CopyTarget,
     },
-    /// Every shard of these winners is in the store, so workers may evict their copies. It is issued only while
-    /// some worker is short of room.
+    /// Every shard of these winners is in the store, so workers may evict their copies. It is issued only once
+    /// some worker has been short of room.
     Saved {
         stage: StageId,
         winners: WinnerSet,
     },
     /// Have this worker time a fixed piece of work.
     Probe(WorkerId),
+    /// All readers of these partitions have a winner, so their home should evict its saved copies of them first.
+    Read {
+        worker: WorkerId,
+        stage: StageId,
+        partitions: Vec<Range<u32>>,
+    },
     /// Close this worker's connection. The scheduler has already forgotten it.
     Expel(WorkerId),
     /// Issued once for every `Start`. An attempt that is committed is appended to its stage's log.

@@ -36,6 +36,9 @@ pub(crate) struct Ledger {
     pub(crate) incomplete: RoaringBitmap,
     /// These are shards, not winners. No task is going to read them.
     pub(crate) finished_shards: RoaringBitmap,
+    /// The finished partitions that their homes have been told of, and how many readers had a winner at that time.
+    pub(crate) announced_partitions: RoaringBitmap,
+    pub(crate) announced_readers: u32,
     /// Whether winners have gone to the store for want of room.
     pub(crate) has_overflowed: bool,
     /// The winners that could not be copied shard by shard. Each is saved whole, or found to be lost.
@@ -116,6 +119,8 @@ impl Ledger {
             saved: RoaringBitmap::new(),
             incomplete: RoaringBitmap::new(),
             finished_shards: RoaringBitmap::new(),
+            announced_partitions: RoaringBitmap::new(),
+            announced_readers: 0,
             has_overflowed: false,
             doubted: RoaringBitmap::new(),
             unreadable: RoaringBitmap::new(),

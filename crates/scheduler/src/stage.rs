@@ -242,7 +242,7 @@ impl Stage {
         self.spec.tasks.min(self.spec.horizon.unwrap_or(u32::MAX)).min(wanted)
     }
 
-    fn winner_count(&self) -> u32 {
+    pub(crate) fn winner_count(&self) -> u32 {
         self.winners.by_task.len() as u32
     }
 

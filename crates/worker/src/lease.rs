@@ -377,6 +377,10 @@ impl Lease<'_> {
             ToWorker::Copy(order) => self.start_copy(order),
             ToWorker::Probe => self.start_probe(),
             ToWorker::Saved { stage, winners } => self.mark_saved(stage, winners),
+            ToWorker::Read { stage, partitions } => {
+                let copies = self.worker.copies.clone();
+                self.worker.io.spawn_blocking(move || copies.mark_finished(stage, partitions));
+            }
             ToWorker::Remember { checkpoint, round } => {
                 crate::witness::advance(self.worker, checkpoint)?;
                 self.open_rounds.add(round, checkpoint);

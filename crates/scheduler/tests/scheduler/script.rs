@@ -74,6 +74,7 @@ scripts! {
     one_copy_left
     lost_home
     finished_shard_is_not_repaired
+    homes_hear_what_has_been_read
     small_query_makes_no_room
     both_copies_lost
     recomputation_with_other_rows
@@ -524,6 +525,9 @@ fn show(command: &Command) -> String {
         Command::Ended { attempt, state } => format!("{} {attempt}", state.name()),
         Command::StageComplete { stage, tasks } => format!("complete {stage} with {tasks}"),
         Command::Copy { .. } | Command::Saved { .. } => unreachable!("only the player knows the log"),
+        Command::Read { worker, stage, partitions } => {
+            format!("{worker} is done with {partitions:?} of {stage}")
+        }
         Command::Withdraw(task) => format!("withdraw {task}"),
         Command::SetAside(attempt) => format!("set aside {attempt}"),
         Command::Reinstate(attempt) => format!("reinstate {attempt}"),

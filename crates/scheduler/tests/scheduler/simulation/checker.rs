@@ -11,7 +11,7 @@ use crossdock_scheduler::{AttemptState, Command, Event, StageSpec};
 /// How often each thing worth testing came about.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
-pub const MUST_HAPPEN: [&str; 31] = [
+pub const MUST_HAPPEN: [&str; 32] = [
     "grant returned early",
     "compaction",
     "save of another's output",
@@ -24,6 +24,7 @@ pub const MUST_HAPPEN: [&str; 31] = [
     "gather",
     "copy missed a winner",
     "winner saved",
+    "partition read",
     "output lost",
     "readers restarted",
     "readers spared",
@@ -368,6 +369,30 @@ impl Checker {
                         self.is_stored(attempt) || !is_winner,
                         "{attempt} may be evicted before it is saved"
                     );
+                }
+            }
+            Command::Read { stage, ref partitions, .. } => {
+                self.count("partition read");
+                for reader in self
+                    .stages
+                    .values()
+                    .map(|reader| &reader.spec)
+                    .filter(|reader| reader.id.query == stage.query)
+                {
+                    for (read, task) in
+                        reader.partitions_read.get(&stage.number).into_iter().flatten().zip(0..)
+                    {
+                        let needs_it =
+                            partitions.iter().any(|done| done.start < read.end && read.start < done.end);
+                        let task = reader.id.task(task);
+                        assert!(
+                            !needs_it
+                                || self.winner(task).is_some()
+                                || self.stages[&reader.id].complete
+                                || self.stages[&reader.id].deleted,
+                            "{task} has yet to read {partitions:?}"
+                        );
+                    }
                 }
             }
             Command::Withdraw(task) => {

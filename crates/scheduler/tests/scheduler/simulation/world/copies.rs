@@ -25,6 +25,8 @@ pub(super) struct Copies {
     /// What the output's entry in the log says.
     location: Location,
     cells: Vec<(Holder, Range<u32>)>,
+    /// Who has saved which shards.
+    savers: Vec<(WorkerId, Range<u32>)>,
 }
 
 /// What an attempt has been told of one of its inputs. Of all that it has selected, it looks for one shard of some tasks.
@@ -92,7 +94,7 @@ impl World {
         if is_stored {
             self.store.insert(attempt);
         } else {
-            self.copies.insert(attempt, Copies { location: location.clone(), cells });
+            self.copies.insert(attempt, Copies { location: location.clone(), cells, savers: Vec::new() });
         }
         location
     }
@@ -135,7 +137,7 @@ impl World {
         }
         let is_on_lost_store = self.partial.on_lost_store.contains(&output);
         let mut error = if is_on_lost_store { ErrorKind::StoreUnavailable } else { ErrorKind::Corrupt };
-        let Copies { location, cells } = self.copies.get(&output).ok_or(error)?;
+        let Copies { location, cells, .. } = self.copies.get(&output).ok_or(error)?;
         let stray = location.strays.iter().find(|stray| stray.shards.contains(&shard));
         let logged =
             [location.producer, stray.and_then(|stray| stray.holder)].map(|id| id.map(Holder::Worker));
@@ -204,6 +206,9 @@ impl World {
                     CopyTarget::Store => Holder::Object(order.id),
                 };
                 copies.cells.push((holder, order.shards.clone()));
+                copies
+                    .savers
+                    .extend((order.target == CopyTarget::Store).then(|| (worker, order.shards.clone())));
             }
         }
         if order.target == CopyTarget::Store && self.scheduler.needs_object(order.stage, order.id) {
@@ -216,6 +221,25 @@ impl World {
         for position in winners.iter() {
             if let Some(copies) = self.copies.get_mut(&self.checker.logged(stage, position)) {
                 copies.cells.retain(|(holder, _)| matches!(holder, Holder::Object(_)));
+            }
+        }
+    }
+
+    /// A home gives up those cells of finished partitions that it has saved, though the rest of their rows may not be.
+    pub(super) fn evict_partitions(&mut self, home: WorkerId, stage: StageId, partitions: &[Range<u32>]) {
+        let layout = self.scheduler.layout(stage);
+        let outputs = self.copies.iter_mut().filter(|(output, _)| output.task.stage == stage);
+        for (_, Copies { cells, savers, .. }) in outputs {
+            for shard in partitions.iter().flat_map(|partitions| layout.shards_of(partitions.clone())) {
+                if !savers.iter().any(|(saver, shards)| *saver == home && shards.contains(&shard)) {
+                    continue;
+                }
+                let is_held = |(holder, shards): &mut (Holder, Range<u32>)| {
+                    *holder == Holder::Worker(home) && shards.contains(&shard)
+                };
+                for (holder, shards) in Vec::from_iter(cells.extract_if(.., is_held)) {
+                    cells.extend([(holder, shards.start..shard), (holder, shard + 1..shards.end)]);
+                }
             }
         }
     }

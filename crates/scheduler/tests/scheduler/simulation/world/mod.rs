@@ -374,6 +374,7 @@ impl World {
                 self.send_down(worker, Order::Copy(Rc::new(order)));
             }
             Command::Saved { stage, winners } => self.evict(stage, &winners),
+            Command::Read { worker, stage, partitions } => self.evict_partitions(worker, stage, &partitions),
             Command::Ended { attempt, state: AttemptState::Lost } => _ = self.lost.insert(attempt),
             Command::Probe(worker) => self.send_down(worker, Order::Probe),
             Command::Expel(_) | Command::Ended { .. } | Command::Queued(_) => {}
