@@ -2,7 +2,7 @@
 //!
 //! It goes when a client waits for it, when workers run short of room, or when the risk pays for it: when the work
 //! that is expected to be lost without a checkpoint exceeds the work of making one. Work is counted in the
-//! seconds for which it takes a slot. The risk is only an estimate, so everything is also saved every few minutes.
+//! seconds for which it takes a slot.
 //! No task ever waits for a checkpoint.
 
 use std::collections::BTreeMap;
@@ -39,9 +39,6 @@ const MIN_AGE_TO_MAKE_ROOM: Duration = Duration::from_millis(200);
 
 /// Each checkpoint takes a survey of every band, so even work that is very dear is not saved more often than this.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Bounds the work that a calm cluster loses if its workers all go at once.
-const MAX_INTERVAL: Duration = Duration::from_secs(300);
 
 /// After a save, workers take this long to hear of it and to say whether they are still short of room.
 const EVICTION_DELAY: Duration = Duration::from_millis(300);
@@ -117,10 +114,7 @@ impl Scheduler {
         };
         for (number, winner_loss) in expected_losses(query, self.losses.hazard(now)) {
             let stage = query.stages.get_mut(&number).expect("it has just been listed");
-            if now - stage.last_periodic_checkpoint >= MAX_INTERVAL {
-                stage.last_periodic_checkpoint = now;
-                stage.save_all(now);
-            } else if pays(stage, winner_loss, prospect, now) {
+            if pays(stage, winner_loss, prospect, now) {
                 let for_risk = (&stage.ledger.unstored - &stage.ledger.due) | &stage.ledger.due_for_risk;
                 stage.save_all(now);
                 stage.ledger.due_for_risk = for_risk;

@@ -43,8 +43,6 @@ pub(crate) struct Stage {
     /// The winners that have reached the store since workers were last told.
     pub(crate) newly_saved: RoaringBitmap,
     pub(crate) last_checkpoint: Instant,
-    /// Unlike one that is made for a risk, such a checkpoint is never called off.
-    pub(crate) last_periodic_checkpoint: Instant,
     /// A client gets no rows until its output is in the store.
     pub(crate) is_awaited: bool,
     /// When a task last began, or the inputs last became ready.
@@ -160,7 +158,6 @@ impl Stage {
             first_object: 0,
             newly_saved: RoaringBitmap::new(),
             last_checkpoint: now,
-            last_periodic_checkpoint: now,
             is_awaited: false,
             homes: Vec::new(),
             last_begun: now,

@@ -32,9 +32,26 @@ fn losing_half_of_the_workers_at_any_moment_costs_less_than_starting_over() {
 }
 
 #[test]
-fn losing_every_worker_late_in_a_calm_stage_of_twenty_minutes_costs_at_most_ten() {
+fn a_calm_shuffle_of_twenty_minutes_is_not_saved_and_its_query_outlasts_the_loss_of_every_worker() {
     for mut setup in both_kinds(4) {
         setup.stages[0].tasks *= 30;
+        let calm = Model::run(setup, &[]);
+        // The join's output is small and stands for all of that work, so the risk may pay for it.
+        let join_bytes = u64::from(setup.stages[1].tasks) * setup.stages[1].output_bytes;
+        assert!(calm.seconds > 1200.0 && calm.saved_bytes <= join_bytes, "{calm:?}");
+        for second in [700.0, 890.0, 1100.0] {
+            let run = Model::run(setup, &[Fault::crash(4, second)]);
+            assert_eq!(run.lost_machines, 4);
+            assert!(run.seconds < 1.02 * (second + calm.seconds), "struck after {second}: {run:?} {calm:?}");
+        }
+    }
+}
+
+#[test]
+fn losing_every_worker_late_in_a_calm_stage_of_twenty_minutes_costs_at_most_ten_if_its_output_is_small() {
+    for mut setup in both_kinds(4) {
+        setup.stages[0].tasks *= 30;
+        setup.stages[0].output_bytes /= 100;
         let calm = Model::run(setup, &[]).seconds;
         for second in [700.0, 890.0, 1100.0] {
             let run = Model::run(setup, &[Fault::crash(4, second)]);
