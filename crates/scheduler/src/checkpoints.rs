@@ -2,7 +2,7 @@
 //!
 //! It goes when a client waits for it, when workers run short of room, or when the risk pays for it: when the work
 //! that is expected to be lost without a checkpoint exceeds the work of making one. Work is counted in the
-//! seconds for which it takes a slot.
+//! seconds for which it takes a slot. A checkpoint is called off once its reason has passed.
 //! No task ever waits for a checkpoint.
 
 use std::collections::BTreeMap;
@@ -12,6 +12,7 @@ use crossdock_protocol::QueryId;
 use roaring::RoaringBitmap;
 
 use crate::Scheduler;
+use crate::due::Reason;
 use crate::ledger::{Ledger, Span};
 use crate::query::Query;
 use crate::risk::Hazard;
@@ -77,7 +78,8 @@ impl Scheduler {
     /// Due every tick. Saving a small query would cost it many objects, and make next to no room.
     pub(crate) fn make_room(&mut self) {
         if !self.is_short_of_room {
-            return;
+            let stages = self.queries.values_mut().flat_map(|query| query.stages.values_mut());
+            return stages.for_each(|stage| stage.ledger.due.call_off(Reason::Room));
         }
         let now = self.now;
         let is_news_under_way =
@@ -115,11 +117,9 @@ impl Scheduler {
         for (number, winner_loss) in expected_losses(query, self.losses.hazard(now)) {
             let stage = query.stages.get_mut(&number).expect("it has just been listed");
             if pays(stage, winner_loss, prospect, now) {
-                let for_risk = (&stage.ledger.unstored - &stage.ledger.due) | &stage.ledger.due_for_risk;
-                stage.save_all(now);
-                stage.ledger.due_for_risk = for_risk;
+                stage.save_all(Reason::Risk, now);
             } else if prospect.gain_per_winner(stage, winner_loss) < 0.0 {
-                stage.ledger.due -= std::mem::take(&mut stage.ledger.due_for_risk);
+                stage.ledger.due.call_off(Reason::Risk);
             }
         }
     }
@@ -146,7 +146,7 @@ fn save_for_room(query: &mut Query, now: Instant) {
         stage.ledger.has_overflowed = true;
         let least_bytes = if stage.is_complete() { 0 } else { most_new_bytes / ROUND_DIVISOR };
         if is_due && new_bytes(stage) > least_bytes {
-            stage.save_all(now);
+            stage.save_all(Reason::Room, now);
         }
     }
 }

@@ -16,6 +16,7 @@ use roaring::{MultiOps, RoaringBitmap};
 
 use crate::band::{Band, Rows};
 use crate::compaction::Compaction;
+use crate::due::{Due, Reason};
 use crate::pool::Pool;
 use crate::{Output, WorkerSpec};
 
@@ -26,10 +27,7 @@ pub(crate) struct Ledger {
     log: Vec<(u32, Option<WorkerId>)>,
     /// The winners of which some cell is not in the store.
     pub(crate) unstored: RoaringBitmap,
-    /// The winners that should go to the store, however many copies they have.
-    pub(crate) due: RoaringBitmap,
-    /// Those of `due` that may be left unsaved once the risk no longer pays for it.
-    pub(crate) due_for_risk: RoaringBitmap,
+    pub(crate) due: Due,
     /// The winners that workers held, and have saved in full.
     pub(crate) saved: RoaringBitmap,
     /// The winners that cannot be saved in full, because they have lost a cell of a finished shard.
@@ -114,8 +112,7 @@ impl Ledger {
             layout,
             log: Vec::new(),
             unstored: RoaringBitmap::new(),
-            due: RoaringBitmap::new(),
-            due_for_risk: RoaringBitmap::new(),
+            due: Due::default(),
             saved: RoaringBitmap::new(),
             incomplete: RoaringBitmap::new(),
             finished_shards: RoaringBitmap::new(),
@@ -421,8 +418,7 @@ impl Ledger {
     pub(crate) fn note_plan(&mut self, span: &Span, unreadable: RoaringBitmap, doubted: RoaringBitmap) {
         // Readers wait until all of such a winner is in the store, so the other bands must save it too.
         self.backlog.everything |= *span != Span::Whole && !unreadable.is_subset(&self.due);
-        self.due |= &unreadable;
-        self.due_for_risk -= &unreadable;
+        self.due.add(Reason::Awaited, &unreadable);
         self.unreadable |= unreadable;
         self.backlog.whole |= !doubted.is_empty();
         self.doubted |= doubted;

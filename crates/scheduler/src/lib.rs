@@ -35,6 +35,7 @@ mod claims;
 mod compaction;
 mod copying;
 mod dispatch;
+mod due;
 mod durability;
 mod fairness;
 mod hangs;
@@ -316,7 +317,7 @@ impl Scheduler {
         if spec.horizon.is_some_and(|horizon| horizon < spec.tasks) {
             for (_, input) in query.stages.iter_mut().filter(|(number, _)| spec.inputs.contains(number)) {
                 input.is_awaited = true;
-                input.save_all(self.now);
+                input.save_all(due::Reason::Awaited, self.now);
             }
         }
         let is_heavy =

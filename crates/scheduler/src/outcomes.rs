@@ -212,7 +212,7 @@ impl Scheduler {
         if location.is_stored {
             stage.newly_saved.insert(position);
         } else if location.is_unstored() && stage.is_awaited {
-            stage.save_all(self.now);
+            stage.save_all(crate::due::Reason::Awaited, self.now);
         } else if location.is_unstored() && !(has_sound_homes && holders.all(is_sound)) {
             stage.ledger.backlog.everything = true;
         }

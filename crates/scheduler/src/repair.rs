@@ -60,7 +60,7 @@ impl<'a> Repair<'a> {
         let is_finished = ledger.is_finished(self.span);
         let mut unsaved = ledger.unsaved(self.span);
         if is_finished {
-            unsaved &= &ledger.due;
+            unsaved &= &*ledger.due;
         }
         let unharmed = band.unharmed(&unsaved, &ledger.rows, self.pool);
         let harmed = &unsaved - unharmed;
@@ -70,7 +70,7 @@ impl<'a> Repair<'a> {
         let open = unsaved - &self.plan.lost - &band.saving - &ledger.doubted;
         // A checkpoint waits for the one before it, and is then all the larger.
         let may_save = band.saving.is_empty() || when_due == Urgency::Awaited;
-        let due = if may_save { &open & &ledger.due } else { RoaringBitmap::new() };
+        let due = if may_save { &open & &*ledger.due } else { RoaringBitmap::new() };
         let exposed = (open & harmed) - &cover.twice;
         let last_copies = &exposed - &cover.once;
         let wants = [

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::{AttemptId, Fingerprint, Layout, TaskId, WorkerId};
 use roaring::RoaringBitmap;
 
+use crate::due::Reason;
 use crate::job::Job;
 use crate::ledger::Ledger;
 use crate::locality::Locality;
@@ -373,9 +374,8 @@ impl Stage {
     }
 
     /// Has all the winners that it has now put in the store.
-    pub(crate) fn save_all(&mut self, now: Instant) {
-        self.ledger.due |= &self.ledger.unstored;
-        self.ledger.due_for_risk.clear();
+    pub(crate) fn save_all(&mut self, reason: Reason, now: Instant) {
+        self.ledger.due.add(reason, &self.ledger.unstored);
         self.ledger.backlog.everything = true;
         self.last_checkpoint = now;
     }

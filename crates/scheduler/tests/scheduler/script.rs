@@ -74,6 +74,7 @@ scripts! {
     one_copy_left
     lost_home
     finished_shard_is_not_repaired
+    saving_for_room_ends_with_the_shortage
     homes_hear_what_has_been_read
     small_query_makes_no_room
     both_copies_lost
