@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use crossdock_planner::Stage;
-use crossdock_protocol::messages::{Assignment, Placement, Priority};
-use crossdock_protocol::{AttemptId, Input, WorkerId};
+use crossdock_protocol::messages::{Assignment, Placement};
+use crossdock_protocol::{AttemptId, Input, Weight, WorkerId};
 use crossdock_scheduler::{AttemptCause, Scheduler};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -23,17 +23,17 @@ pub(crate) struct Start {
     pub(crate) attempt: AttemptId,
     pub(crate) cause: AttemptCause,
     pub(crate) memory_bytes: u64,
-    pub(crate) priority: Priority,
+    pub(crate) weight: Weight,
     pub(crate) homes: Arc<[WorkerId]>,
 }
 
 impl Start {
     /// Records the attempt in `run`. The caller must send what this returns.
     pub(crate) fn assign(self, run: &mut Run, scheduler: &Scheduler, may_inline: bool) -> Outgoing {
-        let Self { worker, attempt, cause, priority, .. } = self;
+        let Self { worker, attempt, cause, weight, .. } = self;
         let encoded = run.stage_mut(attempt.task.stage).encoded.clone();
         let stage = &encoded.stage;
-        let inline_bytes = run.attempt_started(attempt, worker, stage, priority);
+        let inline_bytes = run.attempt_started(attempt, worker, stage, weight);
         let memory_bytes = run.usable_bytes(attempt, cause, self.memory_bytes);
         run.record.attempt_started(attempt, worker, cause, memory_bytes);
         run.stage_mut(stage.id).note_start(attempt);
@@ -66,7 +66,7 @@ impl Start {
             placement: placement(stage),
             layout: scheduler.layout(stage.id),
             reports_sizes: reports_sizes(stage, attempt.task.number),
-            priority,
+            weight,
         };
         Outgoing::Start { news, assignment, stage: encoded, log_bytes }
     }

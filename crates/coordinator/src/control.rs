@@ -21,7 +21,7 @@ use crossdock_protocol::{
 };
 use crossdock_resources::EssentialMutex;
 use crossdock_scheduler::{
-    AttemptState, Capacity, Command, Event, Failure, Output, Scheduler, StageSpec, Team,
+    AttemptState, Capacity, Command, Event, Failure, MakingRoom, Output, Scheduler, StageSpec, Team,
 };
 use crossdock_storage::Storage;
 use tokio::sync::watch;
@@ -79,10 +79,13 @@ impl Control {
         peers: Arc<Peers>,
         storage: Storage,
         max_queries: usize,
+        making_room: MakingRoom,
         redactor: Redactor,
     ) -> Self {
         let state = State {
-            scheduler: Scheduler::new(Instant::now()).with_compaction(!storage.reads_many_ranges_at_once()),
+            scheduler: Scheduler::new(Instant::now())
+                .with_making_room(making_room)
+                .with_compaction(!storage.reads_many_ranges_at_once()),
             peers: BTreeMap::new(),
             directory: Directory::new(peers),
             workers_seen: 0,
@@ -289,9 +292,9 @@ impl Control {
     fn apply(&self, state: &mut State, event: Event, mut report: Option<Report>) {
         for command in state.scheduler.handle(Instant::now(), event) {
             match command {
-                Command::Start { worker, attempt, cause, memory_bytes, priority, homes } => {
+                Command::Start { worker, attempt, cause, memory_bytes, weight, homes } => {
                     state.send_excluded_stores(worker, &self.storage);
-                    state.start(Start { worker, attempt, cause, memory_bytes, priority, homes });
+                    state.start(Start { worker, attempt, cause, memory_bytes, weight, homes });
                 }
                 Command::Copy { worker, stage, id, shards, winners, sources, target } => {
                     tracing::debug!(%worker, %stage, ?shards, winners = winners.len(), ?target, "ordering a copy");

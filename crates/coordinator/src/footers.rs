@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crossdock_datafile::{Cache, Reader};
 use crossdock_planner::Stage;
 use crossdock_protocol::FileId;
-use crossdock_protocol::messages::{Assignment, Priority, ToWorker};
+use crossdock_protocol::messages::{Assignment, ToWorker};
 use parking_lot::Mutex;
 
 /// A task with more splits fetches the later ones' footers while it works on these.
@@ -47,7 +47,7 @@ impl Footers {
         sent: &SentFooters,
     ) -> Vec<ToWorker> {
         let mut messages = Vec::new();
-        if assignment.priority != Priority::Short {
+        if !assignment.weight.is_short() {
             return messages;
         }
         let scans = stage.splits(assignment.attempt.task.number);

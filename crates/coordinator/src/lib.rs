@@ -78,7 +78,7 @@ pub use crossdock_planner::is_repeatable;
 use crossdock_protocol::messages::Stores;
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret, UserId};
 use crossdock_resources::{AbortOnDropHandle, CheckpointFile, Scratch, essential};
-pub use crossdock_scheduler::{AttemptCause, AttemptState, Symptom, WorkerState};
+pub use crossdock_scheduler::{AttemptCause, AttemptState, MakingRoom, Symptom, WorkerState};
 use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 use futures::future::BoxFuture;
@@ -121,6 +121,7 @@ pub struct CoordinatorConfig {
     pub client_memory_bytes: usize,
     /// How many queries may be running or queued. Past this they are refused, unless their user has only a few.
     pub max_queries: usize,
+    pub making_room: MakingRoom,
     /// What the setting `result_cache` is, unless a session changes it.
     pub reuses_results: bool,
     /// For the log and the audit trail.
@@ -199,6 +200,7 @@ impl Coordinator {
             spool_limit_bytes,
             client_memory_bytes,
             max_queries,
+            making_room,
             reuses_results,
             redactor,
             allows_plain_rows: _,
@@ -254,7 +256,8 @@ impl Coordinator {
 
         let peers = Peers::new(links, catalog.epoch(), None);
         let exchange = Exchange::new(storage.clone()).with_peers(peers.clone());
-        let control = Arc::new(Control::new(&catalog, peers, storage.clone(), max_queries, redactor));
+        let control =
+            Arc::new(Control::new(&catalog, peers, storage.clone(), max_queries, making_room, redactor));
         let stores = Stores { urls: stores, identities: storage.identities() };
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
         let host = Arc::new(Host {

@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 
 use crossdock_plan::Partitioning;
 use crossdock_planner::Stage;
-use crossdock_protocol::messages::Priority;
-use crossdock_protocol::{AttemptId, Layout, Manifest, QueryId, Result, StageId, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, Layout, Manifest, QueryId, Result, StageId, TaskId, Weight, WorkerId};
 use crossdock_scheduler::AttemptCause;
 use tokio::sync::Notify;
 use uuid::Uuid;
@@ -229,7 +228,7 @@ impl Run {
         attempt: AttemptId,
         worker: WorkerId,
         stage: &Stage,
-        priority: Priority,
+        weight: Weight,
     ) -> u32 {
         self.first_attempt_at.get_or_insert_with(Instant::now);
         let tasks = stage.task_count();
@@ -238,7 +237,7 @@ impl Run {
             Partitioning::Whole => INLINE_WIDE_STAGE_BYTES,
             _ => INLINE_PARTITIONED_STAGE_BYTES,
         };
-        let is_heavy_result = stage.is_result && priority != Priority::Short;
+        let is_heavy_result = stage.is_result && !weight.is_short();
         let in_task = if is_heavy_result {
             INLINE_STAGE_BYTES
         } else {

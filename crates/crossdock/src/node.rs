@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use crossdock_coordinator::CoordinatorConfig;
+use crossdock_coordinator::{CoordinatorConfig, MakingRoom};
 use crossdock_frontend::{FrontendConfig, Handover, Tls};
 use crossdock_link::RUNNING_EXECUTABLE;
 use crossdock_protocol::{Error, ErrorKind, Secret};
@@ -111,6 +111,11 @@ pub struct CoordinatorOptions {
     /// How many queries may be running or queued. A user who has fewer than four is let in regardless
     #[arg(long, env = "CROSSDOCK_MAX_QUERIES", value_name = "COUNT", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     max_queries: u32,
+    // A smaller query gets full grants of memory at once. Off because the stopped tasks' work is lost. Turn it on if
+    // workers are too small to keep a reserve of memory. See journal/one-rule-for-sharing.md.
+    /// Make room for smaller queries by stopping larger ones' tasks, not by pausing them
+    #[arg(long, env = "CROSSDOCK_STOP_TO_MAKE_ROOM")]
+    stop_to_make_room: bool,
     /// Whether queries reuse each other's results and partial aggregates, unless their session sets result_cache
     #[arg(long, env = "CROSSDOCK_RESULT_CACHE", value_name = "on|off", default_value = "on", hide_possible_values = true,
         action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
@@ -209,6 +214,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         stores: options.stores.store,
         secret: node.secret.clone(),
         max_queries: options.max_queries as usize,
+        making_room: if options.stop_to_make_room { MakingRoom::Stop } else { MakingRoom::Pause },
         reuses_results: options.result_cache,
         allows_plain_rows: options.plain_rows,
         redactor: match options.record_literals {

@@ -97,6 +97,11 @@ impl Reader {
         }
     }
 
+    /// See [`Storage::with_weight`].
+    pub fn with_weight(&self, weight: crossdock_protocol::Weight) -> Self {
+        Self { storage: self.storage.with_weight(weight), ..self.clone() }
+    }
+
     /// A reader of the files that `access` covers. It shares this one's caches.
     pub fn with_access(&self, access: &Access) -> Self {
         Self { storage: self.storage.with_access(access), ..self.clone() }

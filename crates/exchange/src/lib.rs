@@ -115,4 +115,9 @@ impl Exchange {
     pub fn with_priority(&self, priority: Priority) -> Self {
         Self { storage: self.storage.with_priority(priority), priority, ..self.clone() }
     }
+
+    /// See [`Storage::with_weight`]. It orders pushes too.
+    pub fn with_weight(self, weight: crossdock_protocol::Weight) -> Self {
+        Self { storage: self.storage.with_weight(weight), ..self }
+    }
 }

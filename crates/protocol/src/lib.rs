@@ -15,6 +15,7 @@ pub mod messages;
 mod profile;
 mod secret;
 mod size;
+mod weight;
 
 pub use checkpoint::Checkpoint;
 pub use error::{Error, ErrorKind, Result};
@@ -29,6 +30,7 @@ pub use manifest::{Fingerprint, Location, Manifest, Stray};
 pub use profile::{OperatorUsage, Profile};
 pub use secret::Secret;
 pub use size::describe_bytes;
+pub use weight::Weight;
 
 /// An empty file of this name marks a folder as a node's or a local cluster's. No query may reach below it.
 pub const FOLDER_MARK: &str = ".crossdock";

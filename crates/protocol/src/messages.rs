@@ -17,7 +17,7 @@ use uuid::Uuid;
 
 use crate::{
     AttemptId, Checkpoint, CopyOrder, Epoch, Error, FileId, Holding, HomeChanges, Input, Layout, Manifest,
-    Profile, QueryId, Relay, StageId, Winner, WinnerSet, WorkerId,
+    Profile, QueryId, Relay, StageId, Weight, Winner, WinnerSet, WorkerId,
 };
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -353,7 +353,8 @@ pub struct Assignment {
     pub layout: Layout,
     /// Whether the manifest should count the rows of every partition.
     pub reports_sizes: bool,
-    pub priority: Priority,
+    /// Its query's. It orders the worker's cores, downloads and pushes.
+    pub weight: Weight,
 }
 
 /// Where an attempt puts an output that is too large to ride in `Finished`.
@@ -365,17 +366,6 @@ pub enum Placement {
     /// On the producer, and once more on other machines: at the stage's homes, if it has any. Failing that, in
     /// the store.
     Workers,
-}
-
-/// How an attempt shares its worker's cores and cache.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Priority {
-    /// Its query is short, so what it reads is worth caching.
-    Short,
-    /// Its query is heavy, and gives up its core to short ones.
-    Yielding,
-    /// Its query is heavy, but short ones have had the cores for so long that it holds its own.
-    Level,
 }
 
 /// What an attempt consumed, whatever its outcome.

@@ -5,6 +5,7 @@
 //! [`Resources::wait`], so a stop reaches it wherever it is. This crate knows nothing of plans.
 
 mod checkpoint_file;
+mod cores;
 mod essential;
 mod folder;
 mod gate;
@@ -18,6 +19,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 pub use checkpoint_file::CheckpointFile;
+pub use cores::{Cores, SharedWeight};
 use crossdock_protocol::{AttemptId, Error, ErrorKind, Profile, Result, messages::Usage};
 pub use essential::{EssentialMutex, abort_on_panic, essential};
 pub use folder::{file_identity, is_copied_folder, is_marked_folder, mark_folder, note_folder_is_current};
@@ -192,15 +194,18 @@ impl Resources {
         self.0.stopped.cancel();
     }
 
-    /// Call this in every loop that may run for more than a few milliseconds.
+    /// Call this in every loop that may run for more than a few milliseconds. It may pause the thread: see [`Cores`].
     pub fn check(&self) -> Result<()> {
+        cores::give_way(|| self.0.stop_reason.get().is_some());
         self.0.stop_reason.get().map_or(Ok(()), |reason| Err(reason.clone()))
     }
 
     /// Blocks this thread until `future` is done or the work is stopped.
     pub fn wait<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
         let began = Instant::now();
+        let was_computing = cores::set_computing(false);
         let outcome = self.0.io.block_on(self.0.stopped.run_until_cancelled(future));
+        cores::set_computing(was_computing);
         self.0.waited_nanoseconds.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
         self.check()?;
         outcome.unwrap_or_else(|| Err(ErrorKind::Internal.with("stopped without a reason")))

@@ -13,9 +13,8 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{TaskId, WorkerId};
+use crossdock_protocol::{TaskId, Weight, WorkerId};
 
-use crate::fairness::Lane;
 use crate::locality::Locality;
 use crate::pool::Pool;
 use crate::worker::Worker;
@@ -109,14 +108,20 @@ impl Affinities {
             .filter(|worker| worker.state == WorkerState::Active)
     }
 
-    pub(crate) fn choose<'a>(&self, affinity: u64, pool: &'a Pool, lane: Lane, may_wait: bool) -> Choice<'a> {
-        let has_room = |worker: &&Worker| pool.open_worker(worker.spec.id, lane).is_some();
-        let has_core = |worker: &&Worker| worker.has_idle_core(lane);
+    pub(crate) fn choose<'a>(
+        &self,
+        affinity: u64,
+        pool: &'a Pool,
+        weight: Weight,
+        may_wait: bool,
+    ) -> Choice<'a> {
+        let has_room = |worker: &&Worker| pool.open_worker(worker.spec.id, weight).is_some();
+        let has_core = |worker: &&Worker| worker.has_idle_core(weight);
         let open_warm = || self.warm(affinity, pool).filter(has_room);
         if let Some(worker) = open_warm().find(has_core) {
             return Choice::Start(worker);
         }
-        if lane == Lane::Express {
+        if weight.is_short() {
             let reachable = self.warm(affinity, pool).filter(|worker| may_wait || has_room(worker));
             let quickest = reachable.min_by_key(|worker| self.delay_at(worker));
             if let Some(worker) = quickest.filter(|worker| self.delay_at(worker) <= self.miss_cost()) {
@@ -130,14 +135,14 @@ impl Affinities {
         let open_on_ring = || pool.on_ring(affinity).filter(has_room);
         let chosen = open_on_ring().find(has_core).or_else(|| open_warm().next());
         // A worker without an idle core is no better for being on the ring, unless no worker has one.
-        let is_crowded = pool.open(lane).next().is_none_or(|worker| !worker.has_idle_core(lane));
+        let is_crowded = pool.open(weight).next().is_none_or(|worker| !worker.has_idle_core(weight));
         let chosen = chosen.or_else(|| open_on_ring().next().filter(|_| is_crowded));
         chosen.map_or(Choice::Anywhere, Choice::Start)
     }
 
     /// How long a short query's task can expect to be held up by the others on `worker`.
     fn delay_at(&self, worker: &Worker) -> Duration {
-        let running = worker.attempts.iter().filter(|attempt| attempt.grant.lane == Lane::Express);
+        let running = worker.attempts.iter().filter(|attempt| attempt.grant.weight.is_short());
         let waiting = self.waiting.get(&worker.spec.id).map_or(0, VecDeque::len);
         let cores = worker.spec.cores.max(1);
         let tasks_ahead = ((running.count() + waiting) as u32 + 1).saturating_sub(cores).max(1);
@@ -157,11 +162,11 @@ impl Affinities {
     /// The first task that waits for `worker`, if there is room for it or it has waited long enough.
     pub(crate) fn take_due(&mut self, worker: WorkerId, pool: &Pool, now: Instant) -> Option<TaskId> {
         let line = self.waiting.get_mut(&worker)?;
-        let has_room = pool.open_worker(worker, Lane::Express).is_some();
+        let has_room = pool.open_worker(worker, Weight::GREATEST).is_some();
         // While no worker has room, leaving the line would only lose the task its place.
         // But preemption makes room only for tasks that are in their query's line.
         let is_stuck = line.front().is_some_and(|&(_, deadline)| now > deadline + MAX_MISS_COST);
-        let may_leave = pool.has_room(Lane::Express) || pool.get(worker).is_none() || is_stuck;
+        let may_leave = pool.has_room(Weight::GREATEST) || pool.get(worker).is_none() || is_stuck;
         let (task, _) = line.pop_front_if(|(_, deadline)| has_room || (may_leave && *deadline <= now))?;
         if line.is_empty() {
             self.waiting.remove(&worker);

@@ -1,7 +1,7 @@
 //! Places tasks that have had trouble. That is rare, so this may look at every worker.
 //!
 //! A task that needs more room than any worker has free, or that must avoid the workers that have
-//! room, claims a worker and starts when that one has drained enough. A claim keeps other bulk tasks
+//! room, claims a worker and starts when that one has drained enough. A claim keeps all but short tasks
 //! away, so it has a deadline. It moves if another worker gets room first, and at the deadline it
 //! asks for a turn, by the rule in `overdue`. If that is not allowed or does not help, it opens the worker again.
 
@@ -92,7 +92,7 @@ impl Scheduler {
         });
         free.min_by_key(|worker| {
             let grant = worker.grant_for(need);
-            let size = Reverse(if grant.alone { grant.bytes } else { u64::MAX });
+            let size = Reverse(if grant.is_alone() { grant.bytes } else { u64::MAX });
             let has_long_attempt =
                 worker.attempts.iter().any(|attempt| self.now - attempt.started > CLAIM_PATIENCE);
             // Ids rise, so the lowest is that of the worker which has lasted longest.

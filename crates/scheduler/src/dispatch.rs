@@ -1,47 +1,58 @@
 //! Starts waiting tasks wherever there is room.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
-use crossdock_protocol::{AttemptId, QueryId, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, QueryId, TaskId, Weight, WorkerId};
 use itertools::Itertools;
 
 use crate::affinity::Choice;
-use crate::fairness::Lane;
 use crate::locality;
-use crate::preemption::BILLING_PERIOD;
+use crate::preemption::LONG_ATTEMPT;
 use crate::stage::Stage;
-use crate::worker::{Attempt, Grant, Need, Worker};
+use crate::worker::{Attempt, Grant, Need, Place, Worker};
 use crate::{AttemptCause, Command, Scheduler};
 
-/// A wide stage begins over several steps, so that leases are renewed in between. Each lane may issue this many commands.
+/// A wide stage begins over several steps, so that leases are renewed in between. Each may issue this many commands.
 const STARTS_PER_STEP: usize = 2048;
 
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
         self.serve_waiting_tasks();
-        for lane in Lane::ALL {
-            // These queries wait for workers that have no room. Others get their turns meanwhile.
-            let mut passed_over = Vec::new();
-            let most_commands = self.commands.len() + STARTS_PER_STEP;
-            while self.pool.has_room(lane) && self.commands.len() < most_commands {
-                let Some(id) = self.turns[lane as usize].next(lane) else { break };
-                let Some(task) = self.take_work(id, lane) else {
-                    let query = &self.queries[&id];
-                    self.turns[lane as usize].update(query.team.id, id, None, query.running);
-                    passed_over.push(id);
-                    continue;
-                };
-                if self.may_start(task) {
-                    self.place(task, lane);
-                }
-                self.requeue(id);
+        // These queries wait for workers that have no room. Others get their turns meanwhile.
+        let mut passed_over = Vec::new();
+        let most_commands = self.commands.len() + STARTS_PER_STEP;
+        while self.commands.len() < most_commands
+            && let Some(id) = self.shares.next(|weight| self.pool.has_room(weight))
+        {
+            let query = &self.queries[&id];
+            // The reserve is lent only to attempts that should give it back soon.
+            let weight = if query.task_cpu() < LONG_ATTEMPT { query.weight } else { Weight::LEAST };
+            let Some(task) = self.pool.has_room(weight).then(|| self.take_work(id, weight)).flatten() else {
+                self.shares.set_waiting(id, self.queries[&id].weight, None);
+                passed_over.push(id);
+                continue;
+            };
+            if self.may_start(task) {
+                self.place(task, weight);
             }
-            passed_over.into_iter().for_each(|id| self.requeue(id));
+            self.requeue(id);
+        }
+        passed_over.into_iter().for_each(|id| self.requeue(id));
+    }
+
+    /// The attempt no longer counts towards its query's share.
+    pub(crate) fn stop_counting(&mut self, worker: WorkerId, id: AttemptId) {
+        if let Some(bytes) =
+            self.pool.change_attempt(worker, id, |attempt| std::mem::take(&mut attempt.counted_bytes))
+        {
+            self.shares.give_back(id.query(), bytes);
         }
     }
 
     pub(crate) fn take_back_grant(&mut self, worker: WorkerId, attempt: AttemptId) {
         self.pool.change(worker, |host| host.note_flushing(attempt));
+        self.stop_counting(worker, attempt);
         if self.task(attempt.task).is_some() {
             self.continue_turn(attempt.query(), worker);
         }
@@ -62,27 +73,27 @@ impl Scheduler {
 
     /// For a task that has waited for `worker`. If that has no room yet, the task runs elsewhere.
     fn start_or_enqueue(&mut self, id: TaskId, worker: WorkerId) {
-        let is_express = self.queries[&id.stage.query].lane == Lane::Express;
-        match self.pool.open_worker(worker, Lane::Express).filter(|_| is_express) {
-            Some(open) => self.start(id, worker, open.grant_for(Need::Usual(Lane::Express))),
-            None if is_express && self.pool.has_room(Lane::Express) => self.place(id, Lane::Express),
-            None => self.enqueue(id),
+        let weight = self.queries[&id.stage.query].weight;
+        match self.pool.open_worker(worker, weight) {
+            Some(open) if weight.is_short() => self.start(id, worker, open.grant_for(Need::Usual(weight))),
+            None if weight.is_short() && self.pool.has_room(weight) => self.place(id, weight),
+            _ => self.enqueue(id),
         }
     }
 
     /// A retry that this returns may have been settled since it was asked for.
-    pub(crate) fn take_work(&mut self, id: QueryId, lane: Lane) -> Option<TaskId> {
+    pub(crate) fn take_work(&mut self, id: QueryId, weight: Weight) -> Option<TaskId> {
         let query = self.queries.get_mut(&id).expect("a query in line is live");
         if let Some(retry) = query.retries.pop_front() {
             return Some(retry);
         }
-        let awaits_downloads = |stage: &Stage| self.is_download_bound && stage.is_cold_scan(lane);
+        let awaits_downloads = |stage: &Stage| self.is_download_bound && stage.is_cold_scan(weight);
         // Of several such scans, the one with the smallest tasks goes last, so that the workers finish together.
         let rank = |stage: &&mut Stage| awaits_downloads(stage).then_some(Reverse(stage.spec.task_cpu));
         query.stages.values_mut().filter(|stage| stage.may_begin()).sorted_by_key(rank).find_map(|stage| {
             let task = match awaits_downloads(stage) {
                 true => locality::next_download(stage, &self.pool)?,
-                false => locality::next_task(stage, &self.pool, lane, self.now)?,
+                false => locality::next_task(stage, &self.pool, weight, self.now)?,
             };
             Some(stage.begin(task, self.now))
         })
@@ -140,29 +151,29 @@ impl Scheduler {
         task.wanted.is_some()
     }
 
-    /// There is room in `lane`.
-    fn place(&mut self, id: TaskId, lane: Lane) {
-        self.ask_for_winning_memory(id, lane);
+    /// There is room for `weight`.
+    fn place(&mut self, id: TaskId, weight: Weight) {
+        self.ask_for_winning_memory(id, weight);
         let stage = &self.queries[&id.stage.query].stages[&id.stage.number];
         let task = &stage.unsettled[&id.number];
         if !task.is_plain() {
-            return self.place_with_care(id, task.need(lane));
+            return self.place_with_care(id, task.need(weight));
         }
-        let mut home = stage.home(id.number).and_then(|home| self.pool.open_worker(home, lane));
-        if self.is_download_bound && stage.is_cold_scan(lane) {
+        let mut home = stage.home(id.number).and_then(|home| self.pool.open_worker(home, weight));
+        if self.is_download_bound && stage.is_cold_scan(weight) {
             home = locality::downloader(id.stage.query, home, &self.pool);
         }
         let choice = match (home, stage.affinity(id.number)) {
             (Some(home), _) => Choice::Start(home),
-            (None, Some(affinity)) => self.affinities.choose(affinity, &self.pool, lane, !task.has_waited),
+            (None, Some(affinity)) => self.affinities.choose(affinity, &self.pool, weight, !task.has_waited),
             (None, None) => Choice::Anywhere,
         };
         let worker = match choice {
             Choice::Start(worker) => worker,
             Choice::WaitFor(worker) => return self.wait_for(worker, id),
-            Choice::Anywhere => self.pool.open(lane).next().expect("the lane has room"),
+            Choice::Anywhere => self.pool.open(weight).next().expect("some worker has room"),
         };
-        self.start(id, worker.spec.id, worker.grant_for(Need::Usual(lane)));
+        self.start(id, worker.spec.id, worker.grant_for(Need::Usual(weight)));
     }
 
     fn wait_for(&mut self, worker: WorkerId, id: TaskId) {
@@ -174,8 +185,6 @@ impl Scheduler {
         let query = self.queries.get_mut(&id.stage.query).expect("the task is wanted");
         let homes = query.homes_of(id.stage.number);
         let stage = query.stages.get_mut(&id.stage.number).expect("the task is wanted");
-        // Nothing is refunded, so a guess that is far too high must not be billed in full.
-        let prepaid = stage.cpu_per_task().min(BILLING_PERIOD);
         let warmth = stage.affinity(id.number).map(|affinity| self.affinities.record_read(affinity, worker));
         let attempt = id.attempt(query.first_attempt + stage.history(id.number).attempts);
         stage.history(id.number).attempts += 1;
@@ -185,28 +194,36 @@ impl Scheduler {
         query.running += 1;
         self.last_staffed = self.now;
         self.last_answered = self.now;
-        self.last_start[grant.lane as usize] = self.now;
-        self.turns[query.lane as usize].charge(query.team.id, id.stage.query, prepaid);
-        let lane = query.lane;
-        let priority = self.pool.change(worker, |worker| {
+        // Room in a slot could have gone to any query, and room in the reserve to any of greater weight.
+        let least = if grant.place == Place::Reserve { grant.weight } else { Weight::LEAST };
+        self.last_room[least.index()..].fill(self.now);
+        self.shares.grant(id.stage.query, grant.bytes);
+        let weight = query.weight;
+        self.pool.change(worker, |worker| {
             assert!(worker.has_room(grant), "{attempt} does not fit on {}", worker.spec.id);
             worker.attempts.push(Attempt {
                 id: attempt,
-                grant,
+                grant: Grant { weight, ..grant },
                 started: self.now,
-                prepaid,
+                weighed: Duration::ZERO,
+                counted_bytes: grant.bytes,
                 stopped: None,
                 preempted: false,
                 is_flushing: false,
                 warmth,
                 homes: homes.clone(),
             });
-            if grant.lane == Lane::Bulk {
+            if grant.place != Place::Reserve {
                 worker.last_bulk_start = self.now;
             }
-            worker.priority(lane)
         });
-        let (memory_bytes, priority) = (grant.bytes, priority.expect("the worker is in the pool"));
-        self.commands.push(Command::Start { worker, attempt, cause, memory_bytes, priority, homes });
+        self.commands.push(Command::Start {
+            worker,
+            attempt,
+            cause,
+            memory_bytes: grant.bytes,
+            weight,
+            homes,
+        });
     }
 }

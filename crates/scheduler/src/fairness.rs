@@ -1,216 +1,259 @@
-//! Whose turn it is.
+//! Whose turn it is: whatever comes free goes to the one that holds least for its weight.
 //!
-//! Queries that need little CPU run in the express lane and the rest in the bulk lane. Every worker
-//! keeps slots and memory for both, so neither waits behind the other. Within a lane the cluster is
-//! shared evenly among users, and each user's part among that user's queries, the oldest first.
-//! A short query that is much cheaper than the one whose turn it is may pass it, but never twice in a row.
-//! A user with a floor is first made up to it.
+//! Teams share the cluster in that way, then the users of each team, and then the queries of each user. What is held
+//! is the memory of running attempts, so nothing is billed and nothing refunded. Those that hold equally little take
+//! turns by self-clocked fair queueing, in which a turn costs the CPU of its task over the weight of its query.
+//!
+//! There are two floors. A team may have one. And a user's queries of the least weight are owed half of what that user
+//! holds, since a newcomer holds nothing, and a stream of them would otherwise take every turn.
+//! See journal/one-rule-for-sharing.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crossdock_protocol::{QueryId, UserId};
+use crossdock_protocol::{QueryId, UserId, Weight};
 
+/// Those who share one part of the cluster. A team's latest query sets its weight and its floor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Lane {
-    Express,
-    Bulk,
+pub struct Team {
+    /// A role's or a user's.
+    pub id: UserId,
+    /// Teams that have tasks to start share the cluster in proportion to this. It is at least 1.
+    pub weight: u32,
+    /// Whenever the team has tasks to start, it is owed this much of what is in use.
+    pub floor_percent: u32,
 }
 
-impl Lane {
-    pub(crate) const ALL: [Self; 2] = [Self::Express, Self::Bulk];
+impl Team {
+    pub fn of_one(user: UserId) -> Self {
+        Self { id: user, weight: 1, floor_percent: 0 }
+    }
 }
 
-/// How many of a user's oldest waiting queries are owed slots: a half, a quarter, an eighth.
-const SENIORS: usize = 3;
+/// Even a task that uses no CPU takes a turn, or the clock would stand still.
+const LEAST_TURN: Duration = Duration::from_millis(5);
 
-/// A query passes those of its user's that are expected to take this many times as much CPU.
-const PASSING_RATIO: u32 = 4;
+/// A team, and a user in it.
+type Owner = (UserId, UserId);
 
-/// One lane's queries.
 #[derive(Default)]
-pub(crate) struct Turns {
-    /// A user's bill outlasts their queries, or cancelling and asking again would wipe it.
-    users: FairQueue<UserId>,
-    queries: BTreeMap<UserId, UsersQueries>,
-    /// In percent of the running attempts.
-    floors: BTreeMap<UserId, u32>,
+pub(crate) struct Shares {
+    owners: BTreeMap<QueryId, Owner>,
+    teams: Line<UserId>,
+    /// By team.
+    users: BTreeMap<UserId, Line<UserId>>,
+    queries: BTreeMap<Owner, UsersQueries>,
+    /// By team, in percent.
+    floors: BTreeMap<UserId, u64>,
+    /// How many queries of each weight wait.
+    waiting: [u32; Weight::COUNT],
 }
 
-impl Turns {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.queries.is_empty()
-    }
-
-    /// The query that should start a task now.
-    pub(crate) fn next(&mut self, lane: Lane) -> Option<QueryId> {
-        let user = self.furthest_below_floor().or_else(|| self.users.next())?;
-        self.queries.get_mut(&user)?.next(lane == Lane::Express)
-    }
-
-    /// For each user who waits, the waiting query that has the fewest attempts.
-    pub(crate) fn least_served_of_each_user(&self) -> impl Iterator<Item = QueryId> {
-        let least_served =
-            |own: &UsersQueries| own.waiting_by_age.keys().copied().min_by_key(|id| own.running[id]);
-        self.queries.values().filter_map(least_served)
-    }
-
-    /// Forgives as much of a waiting user's bill as gives them the next turn, since room is being made for them.
-    pub(crate) fn put_first(&mut self, user: UserId) {
-        let Some(&served) = self.users.served.get(&user) else { return };
-        let least = self.users.waiting.first().map_or(served, |&(least, _)| least).min(self.users.clock);
-        self.users.revise(user, |served| served.min(least.saturating_sub(Duration::from_nanos(1))));
-    }
-
-    pub(crate) fn set_floor(&mut self, user: UserId, percent: u32) {
-        match percent {
-            0 => self.floors.remove(&user),
-            _ => self.floors.insert(user, percent),
-        };
-    }
-
-    pub(crate) fn floor(&self, user: UserId) -> u32 {
-        self.floors.get(&user).copied().unwrap_or(0)
-    }
-
-    fn furthest_below_floor(&self) -> Option<UserId> {
-        let shortfalls = self.floors.iter().filter_map(|(user, &percent)| {
-            let own = self.queries.get(user).filter(|own| own.any_waits())?;
-            let slots = 1 + self.queries.values().map(|queries| queries.running_in_all).sum::<u32>();
-            let shortfall = (slots * percent).saturating_sub(own.running_in_all * 100);
-            (shortfall > 0).then_some((shortfall, *user))
-        });
-        shortfalls.max().map(|(_, user)| user)
-    }
-
-    /// Records how many attempts the query is running and, if it has a task to start, what it will cost in all.
-    pub(crate) fn update(&mut self, user: UserId, query: QueryId, waiting: Option<Duration>, running: u32) {
-        let queries = self.queries.entry(user).or_default();
-        queries.update(query, waiting, running);
-        self.users.set_waiting(user, queries.any_waits());
-    }
-
-    /// A bill is never refunded. Newcomers start level with whoever went last, so a refund to that
-    /// user would put every newcomer behind them.
-    pub(crate) fn charge(&mut self, user: UserId, query: QueryId, bill: Duration) {
-        self.users.revise(user, |served| served + bill);
-        if let Some(queries) = self.queries.get_mut(&user) {
-            queries.by_service.revise(query, |served| served + bill);
-        }
-    }
-
-    pub(crate) fn remove(&mut self, user: UserId, query: QueryId) {
-        let Some(queries) = self.queries.get_mut(&user) else { return };
-        queries.remove(query);
-        self.users.set_waiting(user, queries.any_waits());
-        if queries.running.is_empty() {
-            self.queries.remove(&user);
-        }
-        if self.queries.is_empty() {
-            self.users = FairQueue::default();
-        }
-    }
-}
-
-/// One user's queries in one lane.
-///
-/// A newcomer has been served least, so a stream of newcomers would take every turn. Hence the
-/// oldest queries are first made up to their part of the user's slots.
 #[derive(Default)]
 struct UsersQueries {
-    by_service: FairQueue<QueryId>,
-    /// With the cost of each.
-    waiting_by_age: BTreeMap<QueryId, Duration>,
-    waiting_by_cost: BTreeSet<(Duration, QueryId)>,
-    /// Whether the latest turn went to a query that passed others.
-    was_passed: bool,
-    running: BTreeMap<QueryId, u32>,
-    running_in_all: u32,
+    line: Line<QueryId>,
+    /// By weight: how many wait, and what they all hold.
+    waiting: [u32; Weight::COUNT],
+    held_bytes: [u64; Weight::COUNT],
+}
+
+impl Shares {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.teams.members.is_empty()
+    }
+
+    pub(crate) fn add(&mut self, query: QueryId, user: UserId, team: Team) {
+        self.owners.insert(query, (team.id, user));
+        self.teams.change(team.id, |member| member.weight = team.weight.max(1));
+        match team.floor_percent {
+            0 => self.floors.remove(&team.id),
+            percent => self.floors.insert(team.id, percent.into()),
+        };
+        self.set_waiting(query, Weight::GREATEST, None);
+    }
+
+    /// The query no longer waits, and holds nothing.
+    pub(crate) fn remove(&mut self, query: QueryId) {
+        let Some(owner @ (team, user)) = self.owners.remove(&query) else { return };
+        if self.queries.get_mut(&owner).is_some_and(|own| own.line.remove(query)) {
+            self.queries.remove(&owner);
+            if self.users.get_mut(&team).is_some_and(|users| users.remove(user)) {
+                self.users.remove(&team);
+                self.floors.remove(&team);
+                self.teams.remove(team);
+            }
+        }
+    }
+
+    /// Records the query's weight and, if it has a task to start, the CPU that is expected of that.
+    pub(crate) fn set_waiting(&mut self, query: QueryId, weight: Weight, task_cpu: Option<Duration>) {
+        let cost = task_cpu.map(|cpu| cpu.max(LEAST_TURN).as_nanos() as u64 / u64::from(weight.get()));
+        self.change(query, false, |member| (member.weight, member.cost) = (weight.get(), cost));
+    }
+
+    /// The query takes its turn.
+    pub(crate) fn grant(&mut self, query: QueryId, bytes: u64) {
+        self.change(query, true, |member| member.held_bytes += bytes);
+    }
+
+    pub(crate) fn give_back(&mut self, query: QueryId, bytes: u64) {
+        self.change(query, false, |member| member.held_bytes -= bytes);
+    }
+
+    fn change(&mut self, query: QueryId, takes_turn: bool, change: impl FnOnce(&mut Member)) {
+        let owner @ (team, user) = self.owners[&query];
+        let (own, users) = (self.queries.entry(owner).or_default(), self.users.entry(team).or_default());
+        if takes_turn {
+            own.line.take_turn(query);
+            users.take_turn(user);
+            self.teams.take_turn(team);
+        }
+        let [before, after] = own.line.change(query, change);
+        if before == after {
+            return;
+        }
+        own.held_bytes[before.index()] -= before.held_bytes;
+        own.held_bytes[after.index()] += after.held_bytes;
+        for waiting in [&mut own.waiting, &mut self.waiting] {
+            waiting[before.index()] -= u32::from(before.cost.is_some());
+            waiting[after.index()] += u32::from(after.cost.is_some());
+        }
+        users.change(user, |member| member.stand_for(&own.line));
+        self.teams.change(team, |member| member.stand_for(users));
+    }
+
+    /// The query that should start a task now, among those whose weights `have_room`.
+    pub(crate) fn next(&self, have_room: impl Fn(Weight) -> bool) -> Option<QueryId> {
+        let mut open = [false; Weight::COUNT];
+        Weight::all()
+            .for_each(|weight| open[weight.index()] = self.waiting[weight.index()] > 0 && have_room(weight));
+        if !open.contains(&true) {
+            return None;
+        }
+        let below_floor = self.floors.keys().copied().filter(|&team| self.surplus_bytes(team) < 0);
+        below_floor.chain(self.teams.in_order()).find_map(|team| {
+            self.users[&team].in_order().find_map(|user| self.queries[&(team, user)].next(open))
+        })
+    }
+
+    /// What the team holds beyond its floor.
+    fn surplus_bytes(&self, team: UserId) -> i64 {
+        let floor = self.teams.held_bytes * self.floors.get(&team).unwrap_or(&0) / 100;
+        self.teams.members[&team].held_bytes as i64 - floor as i64
+    }
+
+    /// Whether `holder` could give up `bytes` and still have its share, beside a `claimant` who has already taken `taken_bytes`.
+    pub(crate) fn can_spare(&self, holder: QueryId, bytes: u64, claimant: QueryId, taken_bytes: u64) -> bool {
+        let (from, to) = (self.owners[&holder], self.owners[&claimant]);
+        let (giver, taker) = if from.0 != to.0 {
+            if self.surplus_bytes(from.0) < bytes as i64 {
+                return false;
+            } else if self.surplus_bytes(to.0) + (taken_bytes as i64) < 0 {
+                return true;
+            }
+            (self.teams.members[&from.0], self.teams.members[&to.0])
+        } else if from != to {
+            let users = &self.users[&from.0].members;
+            (users[&from.1], users[&to.1])
+        } else {
+            // Stopping loses work, so a query's low weight does not put more than an even share at risk.
+            let queries = &self.queries[&from].line.members;
+            let (giver, taker) = (queries[&holder], queries[&claimant]);
+            (Member { weight: giver.weight.max(taker.weight), ..giver }, taker)
+        };
+        let wanted_bytes = taker.held_bytes + taken_bytes + bytes;
+        wanted_bytes / u64::from(taker.weight)
+            <= giver.held_bytes.saturating_sub(bytes) / u64::from(giver.weight)
+    }
 }
 
 impl UsersQueries {
-    fn next(&mut self, allows_passing: bool) -> Option<QueryId> {
-        let slots = self.running_in_all + 1;
-        let mut seniors = self.waiting_by_age.keys().take(SENIORS).zip(1..);
-        let owed = seniors.find(|&(query, rank)| self.running[query] < slots >> rank);
-        let due = owed.map(|(&query, _)| query).or_else(|| self.by_service.next())?;
-        let &(least_cost, cheapest) = self.waiting_by_cost.first()?;
-        let may_pass = allows_passing && !self.was_passed;
-        self.was_passed = may_pass && least_cost * PASSING_RATIO < self.waiting_by_age[&due];
-        Some(if self.was_passed { cheapest } else { due })
-    }
-
-    fn any_waits(&self) -> bool {
-        !self.waiting_by_age.is_empty()
-    }
-
-    fn update(&mut self, query: QueryId, waiting: Option<Duration>, running: u32) {
-        self.by_service.set_waiting(query, waiting.is_some());
-        self.leave_line(query);
-        if let Some(cost) = waiting {
-            self.waiting_by_age.insert(query, cost);
-            self.waiting_by_cost.insert((cost, query));
-        }
-        self.running_in_all += running;
-        self.running_in_all -= self.running.insert(query, running).unwrap_or(0);
-    }
-
-    fn remove(&mut self, query: QueryId) {
-        self.by_service.remove(query);
-        self.leave_line(query);
-        self.running_in_all -= self.running.remove(&query).unwrap_or(0);
-    }
-
-    fn leave_line(&mut self, query: QueryId) {
-        if let Some(cost) = self.waiting_by_age.remove(&query) {
-            self.waiting_by_cost.remove(&(cost, query));
-        }
+    fn next(&self, open: [bool; Weight::COUNT]) -> Option<QueryId> {
+        let least = (0..Weight::COUNT).find(|&index| open[index] && self.waiting[index] > 0)?;
+        let is_owed = 2 * self.held_bytes[..=least].iter().sum::<u64>() < self.line.held_bytes;
+        self.line.in_order().find(|query| {
+            let index = self.line.members[query].index();
+            if is_owed { index == least } else { open[index] }
+        })
     }
 }
 
-/// Start-time fair queueing: the member that has been served least goes next. One that starts to
-/// wait counts as served no less than the last to go, so it goes soon but has no credit saved up.
-struct FairQueue<Member> {
-    clock: Duration,
-    served: BTreeMap<Member, Duration>,
-    waiting: BTreeSet<(Duration, Member)>,
+/// The teams, the users of one team, or the queries of one user.
+struct Line<Id> {
+    members: BTreeMap<Id, Member>,
+    /// Those that wait, by [`Member::rank`].
+    order: BTreeSet<((u64, u64), Id)>,
+    held_bytes: u64,
+    /// When the latest turn was due.
+    clock: u64,
 }
 
-impl<Member> Default for FairQueue<Member> {
+#[derive(Clone, Copy, PartialEq)]
+struct Member {
+    weight: u32,
+    held_bytes: u64,
+    /// Of its next turn. `None` unless it has a task to start.
+    cost: Option<u64>,
+    /// The line's clock when it began to wait, or last took a turn.
+    since: u64,
+}
+
+impl Member {
+    fn rank(&self) -> Option<(u64, u64)> {
+        let weight = u64::from(self.weight);
+        Some((self.held_bytes / weight, self.since + self.cost? / weight))
+    }
+
+    /// A query's [`Weight::index`].
+    fn index(&self) -> usize {
+        self.weight.ilog2() as usize
+    }
+
+    fn stand_for<Id: Copy + Ord>(&mut self, line: &Line<Id>) {
+        self.held_bytes = line.held_bytes;
+        self.cost = line.in_order().next().and_then(|first| line.members[&first].cost);
+    }
+}
+
+impl<Id> Default for Line<Id> {
     fn default() -> Self {
-        Self { clock: Duration::ZERO, served: BTreeMap::new(), waiting: BTreeSet::new() }
+        Self { members: BTreeMap::new(), order: BTreeSet::new(), held_bytes: 0, clock: 0 }
     }
 }
 
-impl<Member: Copy + Ord> FairQueue<Member> {
-    fn next(&mut self) -> Option<Member> {
-        let &(served, member) = self.waiting.first()?;
-        self.clock = self.clock.max(served);
-        Some(member)
+impl<Id: Copy + Ord> Line<Id> {
+    fn in_order(&self) -> impl Iterator<Item = Id> {
+        self.order.iter().map(|&(_, id)| id)
     }
 
-    fn set_waiting(&mut self, member: Member, waiting: bool) {
-        let served = self.served.entry(member).or_default();
-        if !waiting {
-            self.waiting.remove(&(*served, member));
-        } else if !self.waiting.contains(&(*served, member)) {
-            *served = self.clock.max(*served);
-            self.waiting.insert((*served, member));
+    /// Returns the member as it was before and after.
+    fn change(&mut self, id: Id, change: impl FnOnce(&mut Member)) -> [Member; 2] {
+        let member =
+            self.members.entry(id).or_insert(Member { weight: 1, held_bytes: 0, cost: None, since: 0 });
+        let before = *member;
+        change(member);
+        if before.cost.is_none() && member.cost.is_some() {
+            member.since = self.clock;
         }
+        if before.rank() != member.rank() {
+            before.rank().map(|rank| self.order.remove(&(rank, id)));
+            member.rank().map(|rank| self.order.insert((rank, id)));
+        }
+        self.held_bytes = self.held_bytes + member.held_bytes - before.held_bytes;
+        [before, *member]
     }
 
-    fn revise(&mut self, member: Member, revised: impl FnOnce(Duration) -> Duration) {
-        let Some(served) = self.served.get_mut(&member) else { return };
-        let was_waiting = self.waiting.remove(&(*served, member));
-        *served = revised(*served);
-        if was_waiting {
-            self.waiting.insert((*served, member));
-        }
+    fn take_turn(&mut self, id: Id) {
+        let clock = self.members[&id].rank().map_or(self.clock, |(_, due)| due.max(self.clock));
+        self.clock = clock;
+        self.change(id, |member| member.since = clock);
     }
 
-    fn remove(&mut self, member: Member) {
-        if let Some(served) = self.served.remove(&member) {
-            self.waiting.remove(&(served, member));
-        }
+    /// Returns whether no member is left.
+    fn remove(&mut self, id: Id) -> bool {
+        assert!(
+            self.members.remove(&id).is_some_and(|member| member.cost.is_none() && member.held_bytes == 0)
+        );
+        self.members.is_empty()
     }
 }

@@ -64,7 +64,7 @@ impl Scheduler {
     pub(crate) fn join(&mut self, spec: WorkerSpec) {
         let (id, bytes, until) = (spec.id, spec.grantable_bytes, self.now + self.hangs.pause_for(&spec));
         self.health.add(id, spec.machine);
-        self.pool.add(spec, self.now);
+        self.pool.add(Worker::new(spec, self.making_room, self.now));
         self.pool.change(id, |worker| worker.sits_out_until = until);
         if self.pool.get(id).is_some_and(|worker| self.sits_out(worker)) {
             self.pool.change(id, |worker| worker.state = WorkerState::Hanging);

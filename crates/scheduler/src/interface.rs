@@ -5,14 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crossdock_protocol::messages::{Pace, Priority, ProbeTimes};
+use crossdock_protocol::messages::{Pace, ProbeTimes};
 use crossdock_protocol::{
     AttemptId, CopyTarget, Epoch, Error, Fingerprint, Holding, Location, Near, QueryId, StageId, TaskId,
-    UserId, WinnerSet, WorkerId,
+    UserId, Weight, WinnerSet, WorkerId,
 };
 use serde::{Serialize, Serializer};
 
 use crate::AdoptedStage;
+use crate::fairness::Team;
 use crate::health::Symptom;
 
 #[derive(Clone, Debug)]
@@ -100,21 +101,15 @@ pub enum Event {
     QueryEnded(QueryId),
 }
 
-/// Those who share one part of the cluster. A team's latest query sets its weight and its floor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Team {
-    /// A role's or a user's.
-    pub id: UserId,
-    /// Teams that have tasks to start share the cluster in proportion to this. It is at least 1.
-    pub weight: u32,
-    /// Whenever the team has tasks to start, it is owed this much of what is in use.
-    pub floor_percent: u32,
-}
-
-impl Team {
-    pub fn of_one(user: UserId) -> Self {
-        Self { id: user, weight: 1, floor_percent: 0 }
-    }
+/// How a query gets room that is held by attempts which it outweighs. See journal/one-rule-for-sharing.md.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum MakingRoom {
+    /// It starts in the workers' reserve of memory, and they pause. No work is lost.
+    #[default]
+    Pause,
+    /// They are stopped at once, down to their owner's share. That frees their memory too, so the query gets full
+    /// grants. It is off because their work is lost. Turn it on if workers are too small to have a reserve.
+    Stop,
 }
 
 /// What a worker says of itself.
@@ -165,7 +160,7 @@ pub enum Command {
         attempt: AttemptId,
         cause: AttemptCause,
         memory_bytes: u64,
-        priority: Priority,
+        weight: Weight,
         /// The worker to which it pushes each shard. It is empty if the output is not partitioned.
         homes: Arc<[WorkerId]>,
     },

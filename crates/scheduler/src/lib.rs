@@ -63,6 +63,7 @@ mod timers;
 mod transfer;
 mod worker;
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Instant;
@@ -72,14 +73,15 @@ pub use adoption::{AdoptedStage, MAX_EPOCHS_ADOPTED};
 use affinity::Affinities;
 use checkpoints::SaveSpeed;
 pub use crossdock_protocol::Near;
-use crossdock_protocol::{AttemptId, Error, Holding, Layout, QueryId, StageId, TaskId, WorkerId};
-use fairness::{Lane, Turns};
+use crossdock_protocol::{AttemptId, Error, Holding, Layout, QueryId, StageId, TaskId, Weight, WorkerId};
+use fairness::Shares;
+pub use fairness::Team;
 use hangs::Hangs;
 use health::HealthMonitor;
 pub use health::Symptom;
 use homes::Homes;
 pub use interface::{
-    AttemptCause, AttemptState, Capacity, Command, Event, Failure, Health, Output, StageSpec, Team,
+    AttemptCause, AttemptState, Capacity, Command, Event, Failure, Health, MakingRoom, Output, StageSpec,
     WorkerLoad, WorkerSpec, WorkerState,
 };
 use locality::Locality;
@@ -87,7 +89,7 @@ pub use log_cursors::{CatchUp, LogCursors};
 use network_partition::NetworkPartition;
 pub use outcomes::REMEMBERED_DEATHS;
 use pool::Pool;
-use query::{Query, heavy_cpu};
+use query::{Query, weight_after};
 pub use recovery::LOST_STORE_PATIENCE;
 use risk::Losses;
 use stage::Stage;
@@ -105,8 +107,8 @@ pub struct Scheduler {
     hangs: Hangs,
     health: HealthMonitor,
     network_partition: NetworkPartition,
-    /// Whose turn it is, in each lane.
-    turns: [Turns; 2],
+    shares: Shares,
+    making_room: MakingRoom,
     /// Tasks that wait out a pause before their next attempt.
     delayed: BTreeSet<(Instant, TaskId)>,
     /// The last time that any worker could take tasks.
@@ -121,9 +123,9 @@ pub struct Scheduler {
     largest_worker: (u64, Instant),
     /// The memory of the largest sound worker at the last tick, or 0.
     most_sound_bytes: u64,
-    /// By lane.
-    last_start: [Instant; 2],
-    last_preemption: [Instant; 2],
+    /// By weight: when there was last room for it, and when some was last looked for.
+    last_room: [Instant; Weight::COUNT],
+    last_preemption: [Instant; Weight::COUNT],
     losses: Losses,
     save_speed: SaveSpeed,
     /// Whether any worker was short of room for copies at the last tick.
@@ -151,7 +153,8 @@ impl Scheduler {
             hangs: Hangs::default(),
             health: HealthMonitor::default(),
             network_partition: NetworkPartition::default(),
-            turns: Default::default(),
+            shares: Shares::default(),
+            making_room: MakingRoom::default(),
             delayed: BTreeSet::new(),
             last_staffed: now,
             last_answered: now,
@@ -159,8 +162,8 @@ impl Scheduler {
             oom_killed: BTreeSet::new(),
             largest_worker: (0, now),
             most_sound_bytes: 0,
-            last_start: [now; 2],
-            last_preemption: [now; 2],
+            last_room: [now; Weight::COUNT],
+            last_preemption: [now; Weight::COUNT],
             losses: Losses::default(),
             save_speed: SaveSpeed::default(),
             is_short_of_room: false,
@@ -175,6 +178,10 @@ impl Scheduler {
     /// Compaction saves requests at the price of bytes, so it should be off if one request can read many ranges.
     pub fn with_compaction(self, compacts: bool) -> Self {
         Self { compacts, ..self }
+    }
+
+    pub fn with_making_room(self, making_room: MakingRoom) -> Self {
+        Self { making_room, ..self }
     }
 
     /// Events about workers, queries and attempts that are unknown or over are ignored, so a late
@@ -217,8 +224,10 @@ impl Scheduler {
                 self.review(task.stage.query);
             }
             Event::QueryStarted { query, user, team } => {
-                self.turns.iter_mut().for_each(|turns| turns.set_floor(team.id, team.floor_percent));
-                self.queries.entry(query).or_insert_with(|| Query::new(user, team, now));
+                if let Entry::Vacant(entry) = self.queries.entry(query) {
+                    entry.insert(Query::new(user, now));
+                    self.shares.add(query, user, team);
+                }
             }
             Event::QueryContinued { query, epoch } => self.continue_in(query, epoch),
             Event::StagesAdopted(stages) => self.adopt(stages),
@@ -298,7 +307,7 @@ impl Scheduler {
 
     /// Whether nothing is remembered of any query.
     pub fn is_idle(&self) -> bool {
-        self.queries.is_empty() && self.turns.iter().all(Turns::is_empty)
+        self.queries.is_empty() && self.shares.is_empty()
     }
 
     fn add_stage(&mut self, spec: StageSpec) {
@@ -320,9 +329,8 @@ impl Scheduler {
                 input.save_all(due::Reason::Awaited, self.now);
             }
         }
-        let is_heavy =
-            query.lane == Lane::Bulk || spec.task_cpu * spec.tasks > heavy_cpu(self.pool.capacity().cores);
-        let reads_tables = is_heavy && spec.near.iter().all(Option::is_none);
+        let weight = query.weight.min(weight_after(spec.task_cpu * spec.tasks, self.pool.capacity().cores));
+        let reads_tables = !weight.is_short() && spec.near.iter().all(Option::is_none);
         let (homes, locality) = match reads_tables {
             true => self.affinities.deal_out(&spec, &self.pool),
             false => (Vec::new(), Locality::Exchange),
@@ -362,10 +370,7 @@ impl Scheduler {
     }
 
     fn stop(&mut self, attempt: AttemptId, worker: WorkerId) {
-        self.pool.change(worker, |host| {
-            let running = host.attempts.iter_mut().find(|running| running.id == attempt);
-            running.map(|running| *running.stopped.get_or_insert(self.now))
-        });
+        self.pool.change_attempt(worker, attempt, |running| _ = running.stopped.get_or_insert(self.now));
         self.commands.push(Command::Stop { worker, attempt });
     }
 
@@ -377,8 +382,8 @@ impl Scheduler {
     fn end_query(&mut self, id: QueryId) {
         let Some(query) = self.live_query(id) else { return };
         query.ended = true;
-        let (user, stages) = (query.team.id, std::mem::take(&mut query.stages));
-        self.turns.iter_mut().for_each(|turns| turns.remove(user, id));
+        let (weight, stages) = (query.weight, std::mem::take(&mut query.stages));
+        self.shares.set_waiting(id, weight, None);
         for stage in stages.into_values() {
             stage.unsettled.into_values().for_each(|task| self.stop_attempts(task));
         }
@@ -389,6 +394,7 @@ impl Scheduler {
     fn forget_if_drained(&mut self, id: QueryId) {
         if self.queries.get(&id).is_some_and(|query| query.ended && query.running == 0) {
             self.queries.remove(&id);
+            self.shares.remove(id);
             self.commands.push(Command::Drained(id));
         }
     }
@@ -396,9 +402,7 @@ impl Scheduler {
     /// Puts a query in line, or takes it out, after anything that may change what it can start.
     fn requeue(&mut self, id: QueryId) {
         let Some(query) = self.queries.get_mut(&id).filter(|query| !query.ended) else { return };
-        if query.lane == Lane::Express && query.is_heavy(self.pool.capacity().cores) {
-            return self.make_bulk(id);
-        }
+        query.reweigh(self.pool.capacity().cores);
         let before = query.standing;
         query.standing = match before {
             _ if query.awaits_client() => Standing::Paced,
@@ -412,8 +416,7 @@ impl Scheduler {
         };
         let (user, after) = (query.user, query.standing);
         let waiting = after != Standing::Waiting && query.has_work();
-        let cost = waiting.then(|| query.cpu_in_sight());
-        self.turns[query.lane as usize].update(query.team.id, id, cost, query.running);
+        self.shares.set_waiting(id, query.weight, waiting.then(|| query.task_cpu()));
         match (before, after) {
             (Standing::Small | Standing::Parked, Standing::Waiting) => {
                 self.admission.join(id, user);
@@ -424,14 +427,6 @@ impl Scheduler {
             }
             (Standing::Waiting | Standing::Placed, Standing::Paced | Standing::Parked) => self.vacate(id),
             _ => {}
-        }
-    }
-
-    fn make_bulk(&mut self, id: QueryId) {
-        if let Some(query) = self.queries.get_mut(&id).filter(|query| query.lane == Lane::Express) {
-            query.lane = Lane::Bulk;
-            self.turns[Lane::Express as usize].remove(query.team.id, id);
-            self.requeue(id);
         }
     }
 

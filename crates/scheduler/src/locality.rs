@@ -8,9 +8,8 @@
 
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::QueryId;
+use crossdock_protocol::{QueryId, Weight};
 
-use crate::fairness::Lane;
 use crate::pool::Pool;
 use crate::stage::Stage;
 use crate::worker::Worker;
@@ -42,14 +41,14 @@ pub(crate) enum Locality {
 }
 
 impl Stage {
-    pub(crate) fn is_cold_scan(&self, lane: Lane) -> bool {
-        lane == Lane::Bulk && self.locality == Locality::ColdCaches && self.affinity(0).is_some()
+    pub(crate) fn is_cold_scan(&self, weight: Weight) -> bool {
+        !weight.is_short() && self.locality == Locality::ColdCaches && self.affinity(0).is_some()
     }
 }
 
 /// Returns a worker that is about to run out of downloads for the query. It is `home` if that is one.
 pub(crate) fn downloader<'a>(query: QueryId, home: Option<&'a Worker>, pool: &'a Pool) -> Option<&'a Worker> {
-    let mut candidates = home.into_iter().chain(pool.open(Lane::Bulk).take(DOWNLOAD_CANDIDATES));
+    let mut candidates = home.into_iter().chain(pool.open(Weight::LEAST).take(DOWNLOAD_CANDIDATES));
     candidates.find(|worker| {
         let scans =
             worker.attempts.iter().filter(|attempt| attempt.id.query() == query && !attempt.is_flushing);
@@ -65,23 +64,23 @@ pub(crate) fn next_download(stage: &Stage, pool: &Pool) -> Option<u32> {
 }
 
 /// The task of `stage` that should begin now. `None` if they all do better to wait for their homes.
-pub(crate) fn next_task(stage: &Stage, pool: &Pool, lane: Lane, now: Instant) -> Option<u32> {
+pub(crate) fn next_task(stage: &Stage, pool: &Pool, weight: Weight, now: Instant) -> Option<u32> {
     // A task without a home goes first, since it must fetch its input and so takes longest.
     if let Some(task) = stage.first_in_line(None) {
         return Some(task);
     }
-    if let Some(task) = first_with_room_at_home(stage, pool, lane) {
+    if let Some(task) = first_with_room_at_home(stage, pool, weight) {
         return Some(task);
     }
     let (home, task, waiting) = stage.lines().max_by_key(|&(_, _, waiting)| waiting)?;
-    if lane == Lane::Express || stage.locality == Locality::ColdCaches {
+    if weight.is_short() || stage.locality == Locality::ColdCaches {
         return Some(task);
     }
     let home = home.and_then(|home| pool.get(home));
     if home.is_none_or(|home| now - home.last_bulk_start > HOME_STANDSTILL) {
         return Some(task);
     }
-    let has_idle_core = pool.open(lane).next().is_some_and(|worker| worker.has_idle_core(lane));
+    let has_idle_core = pool.open(weight).next().is_some_and(|worker| worker.has_idle_core(weight));
     if has_idle_core && home.is_some_and(|home| is_slow_cache(stage, home, waiting, now)) {
         return Some(task);
     }
@@ -102,10 +101,10 @@ fn is_slow_cache(stage: &Stage, home: &Worker, waiting: usize, now: Instant) -> 
 }
 
 /// The first task of the least crowded home. It goes through the homes or the open workers, whichever are fewer.
-fn first_with_room_at_home(stage: &Stage, pool: &Pool, lane: Lane) -> Option<u32> {
-    if pool.open_count(lane) <= stage.line_count() {
-        return pool.open(lane).find_map(|worker| stage.first_in_line(Some(worker.spec.id)));
+fn first_with_room_at_home(stage: &Stage, pool: &Pool, weight: Weight) -> Option<u32> {
+    if pool.open_count(weight) <= stage.line_count() {
+        return pool.open(weight).find_map(|worker| stage.first_in_line(Some(worker.spec.id)));
     }
-    let ranked = stage.lines().filter_map(|(home, task, _)| Some((pool.crowding(home?, lane)?, task)));
+    let ranked = stage.lines().filter_map(|(home, task, _)| Some((pool.crowding(home?, weight)?, task)));
     ranked.min().map(|(_, task)| task)
 }

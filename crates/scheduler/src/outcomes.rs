@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use crossdock_protocol::{AttemptId, Error, ErrorKind, TaskId, WorkerId};
 
-use crate::fairness::Lane;
 use crate::stage::Winner;
 use crate::task::{Outage, Task};
 use crate::timers::WORKER_PATIENCE;
@@ -98,7 +97,7 @@ impl Scheduler {
         }
         for attempt in &worker.attempts {
             let could_have_won = self.may_win(attempt.id);
-            self.close(attempt, AttemptState::Lost, attempt.prepaid);
+            self.close(attempt, AttemptState::Lost, attempt.weighed);
             if could_have_won {
                 self.retry_after_death(attempt, &worker.spec);
             }
@@ -161,11 +160,7 @@ impl Scheduler {
         let query = self.queries.get_mut(&id.query()).expect("a query outlasts its attempts");
         query.running -= 1;
         query.cpu += cpu;
-        self.turns[query.lane as usize].charge(
-            query.team.id,
-            id.query(),
-            cpu.saturating_sub(attempt.prepaid),
-        );
+        self.shares.give_back(id.query(), attempt.counted_bytes);
         if let Some(task) = query.task(id.task) {
             task.running.retain(|&(running, _)| running != id);
             if attempt.preempted {
@@ -178,9 +173,8 @@ impl Scheduler {
     fn commit(&mut self, attempt: &Attempt, worker: WorkerId, output: Output, cpu: Duration) {
         let id = attempt.id.task;
         let elapsed = self.now - attempt.started;
-        if let Some(warmth) = attempt.warmth.filter(|_| attempt.grant.lane == Lane::Express) {
+        if let Some(warmth) = attempt.warmth.filter(|_| attempt.grant.weight.is_short()) {
             self.affinities.record_time(warmth, elapsed, cpu);
-            self.pool.change(worker, |host| host.note_express_scan(elapsed, cpu));
         }
         self.pool.change(worker, |host| host.note_win(elapsed, cpu));
         self.compare_with_rivals(attempt, worker);
@@ -249,7 +243,7 @@ impl Scheduler {
         let task = self.task(id).expect("the task is unsettled");
         match error.kind {
             // A query is refused memory only by the largest worker.
-            ErrorKind::OutOfMemory if attempt.grant.alone && attempt.grant.bytes >= largest_bytes => {}
+            ErrorKind::OutOfMemory if attempt.grant.is_alone() && attempt.grant.bytes >= largest_bytes => {}
             ErrorKind::OutOfMemory => {
                 task.outgrown_bytes = task.outgrown_bytes.max(Some(attempt.grant.bytes));
                 return self.retry(id, AttemptCause::OutOfMemory);

@@ -11,12 +11,11 @@
 use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{AttemptId, QueryId, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, QueryId, TaskId, Weight, WorkerId};
 use itertools::Itertools;
 
 use crate::admission::Standing;
-use crate::fairness::Lane;
-use crate::preemption::{BILLING_PERIOD, LONG_WAIT, Victim, candidates_on, holds_bulk_slot};
+use crate::preemption::{LONG_ATTEMPT, LONG_WAIT, Victim, candidates_on, holds_slot};
 use crate::query::Query;
 use crate::task::Task;
 use crate::worker::{Claim, Worker};
@@ -109,7 +108,7 @@ impl Scheduler {
         let Some(next) = self.take_next_task(id) else { return };
         let task = self.queries[&id].unsettled(next).expect("the task is wanted");
         let host = self.sound_workers_for(task).find(|host| host.spec.id == worker);
-        let grant = host.map(|host| (host, host.grant_for(task.need(Lane::Bulk))));
+        let grant = host.map(|host| (host, host.grant_for(task.need(Weight::LEAST))));
         match grant.filter(|&(host, grant)| host.claim.is_none() && host.has_room(grant)) {
             Some((_, grant)) => self.start(next, worker, grant),
             None => self.enqueue(next),
@@ -132,10 +131,10 @@ impl Scheduler {
     /// Takes the query's next task out of its line.
     fn take_next_task(&mut self, id: QueryId) -> Option<TaskId> {
         self.live_query(id).filter(|query| query.has_work() && could_run(query))?;
-        // As in the express lane, no task waits for its home.
-        let task = self.take_work(id, Lane::Express).filter(|&task| self.may_start(task));
+        // As for a short query, no task waits for its home.
+        let task = self.take_work(id, Weight::GREATEST).filter(|&task| self.may_start(task));
         if let Some(task) = task {
-            self.ask_for_winning_memory(task, Lane::Bulk);
+            self.ask_for_winning_memory(task, Weight::LEAST);
         }
         self.requeue(id);
         task
@@ -169,7 +168,7 @@ impl Scheduler {
             task.wanted = Some(AttemptCause::Straggler);
             task.stalled.extend(task.running.iter().map(|&(attempt, _)| attempt));
         }
-        let need = task.need(Lane::Bulk);
+        let need = task.need(Weight::LEAST);
         let waiting_since = task.waiting_since.unwrap_or(now);
         let wait = &mut self.live_query(id.stage.query).expect("the task is unsettled").wait;
         wait.turn_on = Some(worker);
@@ -191,7 +190,7 @@ impl Scheduler {
         let rooms = open.filter_map(|host| self.room_on(host, task, &exposed));
         let cheapest = rooms.min_by_key(|(_, victims)| victims.iter().map(age).sum::<Duration>());
         // It is better to wait a moment for an attempt that has only just begun than to stop an older one.
-        cheapest.filter(|(_, victims)| victims.iter().all(|victim| age(victim) > BILLING_PERIOD))
+        cheapest.filter(|(_, victims)| victims.iter().all(|victim| age(victim) > LONG_ATTEMPT))
     }
 
     /// Finds the youngest of the `exposed` attempts without which `host` has room for the task.
@@ -200,10 +199,10 @@ impl Scheduler {
         let overflow = self.overflow(host);
         let mut candidates = candidates_on(host);
         candidates.retain(|victim| exposed.contains(victim) || overflow.contains(victim));
-        let grant = host.grant_for(task.need(Lane::Bulk));
+        let grant = host.grant_for(task.need(Weight::LEAST));
         let mut victims = Vec::new();
-        // Express attempts are no obstacle, since they end or are billed as bulk within seconds.
-        while !host.has_room_beside(grant, |attempt| holds_bulk_slot(attempt, &victims)) {
+        // Attempts in the reserve are no obstacle, since within seconds they end or count as slots'.
+        while !host.has_room_beside(grant, |attempt| holds_slot(attempt, &victims)) {
             victims.push(candidates.pop()?);
         }
         Some((host.spec.id, victims))
@@ -218,7 +217,7 @@ impl Scheduler {
         let mut all: BTreeSet<_> = hosts.iter().flat_map(|host| candidates_on(host)).collect();
         all.retain(|victim| task.is_large() || victim.attempt.query() != id.stage.query);
         let mut own = all.clone();
-        own.retain(|victim| self.queries[&victim.attempt.query()].team.id == query.team.id);
+        own.retain(|victim| self.queries[&victim.attempt.query()].user == query.user);
         let mut exposed = if has_room(&own) { own } else { all };
         let younger = exposed.iter().skip(exposed.len() / 2).copied().collect();
         if exposed.len() > 1 && has_room(&younger) {

@@ -1,12 +1,10 @@
 //! The connected workers, indexed so that finding room never means looking at them all.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Instant;
 
-use crossdock_protocol::WorkerId;
+use crossdock_protocol::{AttemptId, Weight, WorkerId};
 
-use crate::fairness::Lane;
-use crate::worker::Worker;
+use crate::worker::{Attempt, Worker};
 use crate::{Capacity, WorkerSpec, WorkerState};
 
 /// Each worker's points on the ring. More of them spread files more evenly.
@@ -19,8 +17,8 @@ const CHOICES: usize = 6;
 #[derive(Default)]
 pub(crate) struct Pool {
     workers: BTreeMap<WorkerId, Entry>,
-    /// By lane: the workers that have room, least crowded first.
-    open: [BTreeSet<(u64, WorkerId)>; 2],
+    /// By weight: the workers that have room, least crowded first.
+    open: [BTreeSet<(u64, WorkerId)>; Weight::COUNT],
     /// Consistent hashing, so that few files change their worker when one joins or leaves.
     ring: BTreeSet<(u64, WorkerId)>,
     cores: u32,
@@ -29,17 +27,17 @@ pub(crate) struct Pool {
 
 struct Entry {
     worker: Worker,
-    /// By lane: its key in `open`.
-    crowding: [Option<u64>; 2],
+    /// By weight: its key in `open`.
+    crowding: [Option<u64>; Weight::COUNT],
 }
 
 impl Pool {
-    pub(crate) fn add(&mut self, spec: WorkerSpec, now: Instant) {
-        let (id, worker) = (spec.id, Worker::new(spec, now));
+    pub(crate) fn add(&mut self, worker: Worker) {
+        let id = worker.spec.id;
         self.ring.extend(ring_points(&worker.spec));
         self.cores += worker.spec.cores;
         self.share_bytes += worker.bulk_share_bytes();
-        let previous = self.workers.insert(id, Entry { worker, crowding: [None; 2] });
+        let previous = self.workers.insert(id, Entry { worker, crowding: [None; Weight::COUNT] });
         assert!(previous.is_none(), "{id} joined twice");
         self.change(id, |_| ());
     }
@@ -61,15 +59,23 @@ impl Pool {
     pub(crate) fn change<T>(&mut self, id: WorkerId, change: impl FnOnce(&mut Worker) -> T) -> Option<T> {
         let entry = self.workers.get_mut(&id)?;
         let result = change(&mut entry.worker);
-        for lane in Lane::ALL {
-            let (open, after) = (&mut self.open[lane as usize], entry.worker.crowding(lane));
-            let before = std::mem::replace(&mut entry.crowding[lane as usize], after);
+        let before = std::mem::replace(&mut entry.crowding, entry.worker.crowding());
+        for (open, (before, after)) in self.open.iter_mut().zip(before.into_iter().zip(entry.crowding)) {
             if before != after {
                 before.map(|crowding| open.remove(&(crowding, id)));
                 after.map(|crowding| open.insert((crowding, id)));
             }
         }
         Some(result)
+    }
+
+    pub(crate) fn change_attempt<T>(
+        &mut self,
+        worker: WorkerId,
+        id: AttemptId,
+        change: impl FnOnce(&mut Attempt) -> T,
+    ) -> Option<T> {
+        self.change(worker, |host| host.attempts.iter_mut().find(|attempt| attempt.id == id).map(change))?
     }
 
     pub(crate) fn get(&self, id: WorkerId) -> Option<&Worker> {
@@ -86,28 +92,28 @@ impl Pool {
         self.workers.range(first..).chain(self.workers.range(..first)).map(|(_, entry)| &entry.worker)
     }
 
-    pub(crate) fn has_room(&self, lane: Lane) -> bool {
-        !self.open[lane as usize].is_empty()
+    pub(crate) fn has_room(&self, weight: Weight) -> bool {
+        !self.open[weight.index()].is_empty()
     }
 
-    /// The workers that have room in `lane`, least crowded first.
-    pub(crate) fn open(&self, lane: Lane) -> impl Iterator<Item = &Worker> {
-        self.open[lane as usize].iter().map(|(_, id)| &self.workers[id].worker)
+    /// The workers that have room for `weight`, least crowded first.
+    pub(crate) fn open(&self, weight: Weight) -> impl Iterator<Item = &Worker> {
+        self.open[weight.index()].iter().map(|(_, id)| &self.workers[id].worker)
     }
 
-    pub(crate) fn open_count(&self, lane: Lane) -> usize {
-        self.open[lane as usize].len()
+    pub(crate) fn open_count(&self, weight: Weight) -> usize {
+        self.open[weight.index()].len()
     }
 
     /// The worker's rank in [`Self::open`], if it is there.
-    pub(crate) fn crowding(&self, id: WorkerId, lane: Lane) -> Option<(u64, WorkerId)> {
-        Some((self.workers.get(&id)?.crowding[lane as usize]?, id))
+    pub(crate) fn crowding(&self, id: WorkerId, weight: Weight) -> Option<(u64, WorkerId)> {
+        Some((self.workers.get(&id)?.crowding[weight.index()]?, id))
     }
 
-    /// `None` unless the worker has room in `lane`.
-    pub(crate) fn open_worker(&self, id: WorkerId, lane: Lane) -> Option<&Worker> {
+    /// `None` unless the worker has room for `weight`.
+    pub(crate) fn open_worker(&self, id: WorkerId, weight: Weight) -> Option<&Worker> {
         let entry = self.workers.get(&id)?;
-        entry.crowding[lane as usize].map(|_| &entry.worker)
+        entry.crowding[weight.index()].map(|_| &entry.worker)
     }
 
     /// The active workers that tasks of this affinity prefer, best first. One may come twice.

@@ -5,22 +5,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{TaskId, UserId, WorkerId};
+use crossdock_protocol::{TaskId, UserId, Weight, WorkerId};
 
+use crate::Near;
 use crate::admission::Standing;
-use crate::fairness::Lane;
 use crate::homes::Homes;
 use crate::overdue::Wait;
 use crate::pool::Pool;
 use crate::stage::Stage;
 use crate::task::Task;
 use crate::worker::Worker;
-use crate::{Near, Team};
 
-/// A query that has used this much CPU, or is about to, leaves the express lane. A large cluster holds large
-/// tables, so there the limit is what all its cores do in a moment.
-const MIN_HEAVY_CPU: Duration = Duration::from_secs(1);
-const HEAVY_CPU_PER_CORE: Duration = Duration::from_millis(25);
+/// A large cluster holds large tables. So on one that has more cores than this, service counts for less in proportion.
+const SMALL_CLUSTER_CORES: u32 = 40;
 
 /// One that would have the whole cluster busy for this long is large, and needs admission.
 const LARGE_CPU_PER_CORE: Duration = Duration::from_millis(250);
@@ -28,8 +25,8 @@ const MIN_LARGE_CPU: Duration = Duration::from_secs(5);
 
 pub(crate) struct Query {
     pub(crate) user: UserId,
-    pub(crate) team: Team,
-    pub(crate) lane: Lane,
+    /// It never rises.
+    pub(crate) weight: Weight,
     pub(crate) standing: Standing,
     pub(crate) started: Instant,
     pub(crate) last_stage_added: Instant,
@@ -38,6 +35,8 @@ pub(crate) struct Query {
     pub(crate) first_attempt: u32,
     /// Of attempts that have reported.
     pub(crate) cpu: Duration,
+    /// Of long attempts, whether or not they have reported.
+    pub(crate) slot_time: Duration,
     /// Attempts that hold a slot, stopped ones too.
     pub(crate) running: u32,
     /// An ended query is kept until `running` is 0.
@@ -65,22 +64,22 @@ pub(crate) struct Query {
     pub(crate) has_sent_rows: bool,
 }
 
-pub(crate) fn heavy_cpu(cluster_cores: u32) -> Duration {
-    (HEAVY_CPU_PER_CORE * cluster_cores).max(MIN_HEAVY_CPU)
+pub(crate) fn weight_after(service: Duration, cluster_cores: u32) -> Weight {
+    Weight::after(service * SMALL_CLUSTER_CORES / cluster_cores.max(SMALL_CLUSTER_CORES))
 }
 
 impl Query {
-    pub(crate) fn new(user: UserId, team: Team, now: Instant) -> Self {
+    pub(crate) fn new(user: UserId, now: Instant) -> Self {
         Self {
             user,
-            team,
-            lane: Lane::Express,
+            weight: Weight::GREATEST,
             standing: Standing::Small,
             started: now,
             last_stage_added: now,
             wait: Wait::default(),
             first_attempt: 0,
             cpu: Duration::ZERO,
+            slot_time: Duration::ZERO,
             running: 0,
             ended: false,
             stages: BTreeMap::new(),
@@ -101,8 +100,16 @@ impl Query {
         self.cpu + self.stages.values().map(Stage::cpu_in_sight).sum::<Duration>()
     }
 
-    pub(crate) fn is_heavy(&self, cluster_cores: u32) -> bool {
-        self.cpu_in_sight() > heavy_cpu(cluster_cores)
+    /// Its service is its CPU, used or in sight, or the time for which it has held slots if that is more.
+    pub(crate) fn reweigh(&mut self, cluster_cores: u32) {
+        self.weight = self.weight.min(weight_after(self.cpu_in_sight().max(self.slot_time), cluster_cores));
+    }
+
+    /// What is expected of the task that it would start next.
+    pub(crate) fn task_cpu(&self) -> Duration {
+        let of_retry = self.retries.front().and_then(|task| self.stages.get(&task.stage.number));
+        let stage = of_retry.or_else(|| self.stages.values().find(|stage| stage.may_begin()));
+        stage.map_or(Duration::ZERO, Stage::cpu_per_task).max(self.longest_preempted())
     }
 
     pub(crate) fn is_large(&self, cluster_cores: u32) -> bool {

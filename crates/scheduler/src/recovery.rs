@@ -17,10 +17,11 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Fingerprint, QueryId, Result, StageId, TaskId};
+use crossdock_protocol::{
+    AttemptId, Error, ErrorKind, Fingerprint, QueryId, Result, StageId, TaskId, Weight,
+};
 use roaring::RoaringBitmap;
 
-use crate::fairness::Lane;
 use crate::query::Query;
 use crate::stage::{Demand, Stage};
 use crate::task::Outage;
@@ -256,12 +257,12 @@ impl Scheduler {
 
     /// Once a client has rows, a lost output must come out the same again, and that may take the same memory.
     /// Asks for it if there are workers that would grant less, and one that need not.
-    pub(crate) fn ask_for_winning_memory(&mut self, id: TaskId, lane: Lane) {
+    pub(crate) fn ask_for_winning_memory(&mut self, id: TaskId, weight: Weight) {
         if !self.queries[&id.stage.query].has_sent_rows {
             return;
         }
         let bytes = self.stage(id.stage).expect("the task is wanted").history(id.number).winning_bytes;
-        let grants_less = |worker: &Worker| worker.grant_for(Need::Usual(lane)).bytes < bytes;
+        let grants_less = |worker: &Worker| worker.grant_for(Need::Usual(weight)).bytes < bytes;
         if (1..=self.largest_worker.0).contains(&bytes) && self.pool.iter().any(grants_less) {
             self.task(id).expect("the task is wanted").winning_bytes = Some(bytes);
         }

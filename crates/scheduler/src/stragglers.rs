@@ -8,10 +8,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crossdock_protocol::messages::Pace;
-use crossdock_protocol::{AttemptId, WorkerId};
+use crossdock_protocol::{AttemptId, Weight, WorkerId};
 
 use crate::affinity::Warmth;
-use crate::fairness::Lane;
 use crate::stage::Stage;
 use crate::worker::{Attempt, Worker};
 use crate::{AttemptCause, Command, Scheduler, WorkerState};
@@ -83,9 +82,9 @@ impl Scheduler {
     }
 
     pub(crate) fn duplicate_stragglers(&mut self) {
-        let open = self.pool.open(Lane::Bulk);
+        let open = self.pool.open(Weight::LEAST);
         let mut idle: VecDeque<_> =
-            open.filter(|worker| worker.has_idle_core(Lane::Bulk)).map(|worker| worker.spec.id).collect();
+            open.filter(|worker| worker.has_idle_core(Weight::LEAST)).map(|worker| worker.spec.id).collect();
         if idle.is_empty() {
             return;
         }
@@ -98,9 +97,9 @@ impl Scheduler {
             let task = self.queries[&id.stage.query].unsettled(id).expect("a straggler is unsettled");
             let suitable = |(index, &worker): (usize, &WorkerId)| {
                 let host = self.pool.get(worker).filter(|_| worker != slow)?;
-                let grant = host.grant_for(task.need(Lane::Bulk));
+                let grant = host.grant_for(task.need(Weight::LEAST));
                 let is_suitable =
-                    !grant.alone && host.has_room(grant) && !task.has_had_setback_on(&host.spec);
+                    !grant.is_alone() && host.has_room(grant) && !task.has_had_setback_on(&host.spec);
                 is_suitable.then_some((index, worker, grant))
             };
             let Some((index, worker, grant)) = idle.iter().enumerate().find_map(suitable) else { continue };

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{AttemptId, WorkerId};
+use crossdock_protocol::{AttemptId, Weight, WorkerId};
 
 use crate::claims::CLAIM_PATIENCE;
-use crate::fairness::Lane;
 use crate::preemption::LONG_WAIT;
 use crate::timers::STORE_PATIENCE;
 use crate::worker::Need;
@@ -103,7 +102,7 @@ impl Task {
 
     /// Whether it needs more than a slot.
     pub(crate) fn is_large(&self) -> bool {
-        !matches!(self.need(Lane::Bulk), Need::Usual(_))
+        !matches!(self.need(Weight::LEAST), Need::Usual(_))
     }
 
     /// How long the task waits for an attempt to end by itself.
@@ -152,11 +151,11 @@ impl Task {
         }
     }
 
-    pub(crate) fn need(&self, lane: Lane) -> Need {
+    pub(crate) fn need(&self, weight: Weight) -> Need {
         match self.outgrown_bytes.map(|bytes| bytes * GROWTH).max(self.winning_bytes) {
             _ if self.is_quarantined() => Need::Alone,
             Some(bytes) => Need::AtLeast(bytes),
-            None => Need::Usual(lane),
+            None => Need::Usual(weight),
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crossdock_protocol::messages::LEASE;
 use crossdock_protocol::{ErrorKind, QueryId, TaskId, WorkerId};
 
-use crate::worker::{Reach, Worker};
+use crate::worker::Reach;
 use crate::{AttemptCause, Command, Health, Scheduler, WorkerState};
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -108,7 +108,6 @@ impl Scheduler {
         self.network_partition.update(&self.pool, self.now);
         self.note_largest_worker();
         for id in self.worker_ids() {
-            self.pool.change(id, Worker::gauge_pressure);
             self.check_silence(id);
             self.check_for_hang(id);
             self.press_claim(id);
@@ -126,7 +125,7 @@ impl Scheduler {
             self.tend_copies(query);
         }
         self.fill_places();
-        self.bill_long_attempts();
+        self.weigh_long_attempts();
         self.serve_overdue();
         // Cores are idle only if they stay so after every waiting task has had its chance.
         self.dispatch();

@@ -1,38 +1,22 @@
 //! One worker's slots and memory.
 //!
-//! Memory is divided so that neither lane can shut the other out: bulk attempts leave a reserve for
-//! express ones, and express attempts always leave one bulk share. While express attempts mostly wait for the store,
-//! they need more slots than cores. They then get the slots that the bulk lane has beyond the cores, and beside bulk
-//! attempts they get smaller shares.
+//! Most of the memory is cut into *slots*, a few more than there are cores. The rest is a *reserve* of smaller grants,
+//! so that a query need not wait for the end of an attempt that it outweighs: that one pauses instead. Short queries
+//! always take the small grants, and may fill all but one slot with them. Any other query borrows from the reserve only
+//! when the slots are full, and the less it weighs, the less it may borrow.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::messages::Priority;
-use crossdock_protocol::{AttemptId, TaskId, WorkerId};
+use crossdock_protocol::{AttemptId, TaskId, Weight, WorkerId};
 
 use crate::affinity::Warmth;
-use crate::fairness::Lane;
 use crate::health::Symptom;
 use crate::transfer::Orders;
-use crate::{Health, TICK, WorkerLoad, WorkerSpec, WorkerState};
+use crate::{Health, MakingRoom, WorkerLoad, WorkerSpec, WorkerState};
 
 /// Operators are built to work in this much, spilling if they must.
 const MIN_SHARE_BYTES: u64 = 48 << 20;
-
-/// Bulk attempts give up their cores to a burst of short queries. One that lasts this long is a
-/// flood, which would starve them.
-const FLOOD_AFTER: Duration = Duration::from_secs(2);
-
-/// A flood is over once the cores have been free of it for this long.
-const FLOOD_EBB: Duration = Duration::from_secs(1);
-
-/// An express scan that was off its core for this long, and for most of its time, has waited for a distant store.
-const STORE_WAIT: Duration = Duration::from_millis(25);
-/// The express lane stays wide for this long after such a scan.
-const WIDENING: Duration = Duration::from_secs(10);
-/// On a smaller worker, the slot that the bulk lane would lose is over a fifth of its slots.
-const MIN_CORES_TO_WIDEN: u32 = 4;
 
 /// A task that takes this many times its CPU time was held up, and perhaps by its worker.
 const SLOW_FACTOR: u32 = 5;
@@ -63,14 +47,10 @@ pub(crate) struct Worker {
     pub(crate) orders: Orders,
     pub(crate) attempts: Vec<Attempt>,
     pub(crate) last_bulk_start: Instant,
-    /// A task that starts here as soon as there is room. Other bulk tasks stay away until then.
+    /// A task that starts here as soon as there is room. Only short queries' tasks may start until then.
     pub(crate) claim: Option<Claim>,
     layout: Layout,
-    /// How much longer the express lane stays wide.
-    widening_left: Duration,
     joined: Instant,
-    /// Rises while express attempts have every core, and falls while they do not.
-    express_pressure: Duration,
     /// The time that its latest attempts have lost. Each that wins makes the earlier ones count less.
     lag: Duration,
 }
@@ -90,8 +70,10 @@ pub(crate) struct Attempt {
     pub(crate) id: AttemptId,
     pub(crate) grant: Grant,
     pub(crate) started: Instant,
-    /// What its query has been billed for it so far.
-    pub(crate) prepaid: Duration,
+    /// How much of its time has been counted as its query's service.
+    pub(crate) weighed: Duration,
+    /// What it adds to its query's share. That is its grant, until it has returned that or has ceased to be of use.
+    pub(crate) counted_bytes: u64,
     /// When it was first told to stop.
     pub(crate) stopped: Option<Instant>,
     /// It was stopped to make room, so its task still needs running.
@@ -106,18 +88,31 @@ pub(crate) struct Attempt {
 
 #[derive(Clone, Copy)]
 pub(crate) struct Grant {
-    pub(crate) lane: Lane,
+    pub(crate) place: Place,
     pub(crate) bytes: u64,
+    pub(crate) weight: Weight,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Place {
+    Reserve,
+    Slot,
     /// Nothing else runs on the worker meanwhile.
-    pub(crate) alone: bool,
+    Alone,
+}
+
+impl Grant {
+    pub(crate) fn is_alone(self) -> bool {
+        self.place == Place::Alone
+    }
 }
 
 /// What a task asks of a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Need {
-    /// The lane's usual share.
-    Usual(Lane),
-    /// This many bytes, or the whole worker if its bulk lane has fewer.
+    /// What a query of this weight is usually granted. The least weight always waits for a slot.
+    Usual(Weight),
+    /// This many bytes, or the whole worker if its slots have fewer.
     AtLeast(u64),
     /// The whole worker.
     Alone,
@@ -134,40 +129,59 @@ pub(crate) struct Claim {
     pub(crate) has_preempted: bool,
 }
 
-/// By lane.
 struct Layout {
-    slots: [usize; 2],
-    share_bytes: [u64; 2],
-    limit_bytes: [u64; 2],
+    slots: usize,
+    slot_bytes: u64,
+    reserve_bytes: u64,
+    /// The least that is granted.
+    least_bytes: u64,
+    lends_reserve: bool,
 }
 
 impl Layout {
-    fn new(cores: u32, grantable: u64) -> Self {
+    fn new(cores: u32, grantable: u64, making_room: MakingRoom) -> Self {
         let cores = u64::from(cores.max(1));
-        let least = MIN_SHARE_BYTES.min(grantable / 2).max(1);
+        let least_bytes = MIN_SHARE_BYTES.min(grantable / 2).max(1);
         // Attempts wait for I/O now and then, and a slot is empty for a round trip after each.
-        let bulk_slots = cores + cores.div_ceil(4);
-        // A worker too small for a reserve keeps its cores busy instead. Express tasks then go first.
-        let reserve = Some(grantable.saturating_sub(bulk_slots * least).min((grantable / 5).max(least)))
-            .filter(|&reserve| reserve >= least)
-            .unwrap_or(0);
-        let bulk_share = ((grantable - reserve) / bulk_slots).max(least);
-        let express_share = (reserve / cores).clamp(least, bulk_share);
-        Self {
-            slots: [2 * cores as usize, bulk_slots as usize],
-            share_bytes: [express_share, bulk_share],
-            limit_bytes: [grantable.saturating_sub(bulk_share), grantable - reserve],
-        }
+        let slots = cores + cores.div_ceil(4);
+        // A worker too small for a reserve keeps its cores busy instead.
+        let reserve_bytes =
+            Some(grantable.saturating_sub(slots * least_bytes).min((grantable / 5).max(least_bytes)))
+                .filter(|&reserve| reserve >= least_bytes)
+                .unwrap_or(0);
+        let slot_bytes = ((grantable - reserve_bytes) / slots).max(least_bytes);
+        let lends_reserve = making_room == MakingRoom::Pause;
+        Self { slots: slots as usize, slot_bytes, reserve_bytes, least_bytes, lends_reserve }
+    }
+}
+
+/// What a worker's attempts hold.
+#[derive(Default)]
+struct Usage {
+    slots: usize,
+    slot_bytes: u64,
+    small_grants: usize,
+    small_bytes: u64,
+    /// The part of `small_bytes` that is not short queries'.
+    borrowed_bytes: u64,
+    /// How many attempts have each weight.
+    by_weight: [usize; Weight::COUNT],
+}
+
+impl Usage {
+    fn bytes(&self) -> u64 {
+        self.slot_bytes + self.small_bytes
     }
 
-    fn with_wide_express_lane(self, cores: u32) -> Self {
-        Self { slots: [4 * cores as usize, cores as usize], ..self }
+    /// The attempts that would not pause for one of this weight.
+    fn rivals(&self, weight: Weight) -> usize {
+        self.by_weight[weight.index()..].iter().sum()
     }
 }
 
 impl Worker {
-    pub(crate) fn new(spec: WorkerSpec, now: Instant) -> Self {
-        let layout = Layout::new(spec.cores, spec.grantable_bytes);
+    pub(crate) fn new(spec: WorkerSpec, making_room: MakingRoom, now: Instant) -> Self {
+        let layout = Layout::new(spec.cores, spec.grantable_bytes, making_room);
         Self {
             spec,
             state: WorkerState::Active,
@@ -184,16 +198,14 @@ impl Worker {
             last_bulk_start: now,
             claim: None,
             layout,
-            widening_left: Duration::ZERO,
             joined: now,
-            express_pressure: Duration::ZERO,
             lag: Duration::ZERO,
         }
     }
 
     pub(crate) fn load(&self, symptom: Option<Symptom>) -> WorkerLoad {
         let symptom = symptom.filter(|_| self.state == WorkerState::Slow);
-        let (attempts, granted_bytes) = (self.attempts.len() as u32, self.granted_bytes());
+        let (attempts, granted_bytes) = (self.attempts.len() as u32, self.usage(|_| true).bytes());
         WorkerLoad {
             id: self.spec.id,
             state: self.state,
@@ -205,14 +217,7 @@ impl Worker {
     }
 
     pub(crate) fn bulk_share_bytes(&self) -> u64 {
-        self.layout.share_bytes[Lane::Bulk as usize]
-    }
-
-    /// A wide express lane is short of memory only beside bulk attempts. Otherwise a smaller share would spill for nothing.
-    fn express_share_bytes(&self) -> u64 {
-        let share = self.layout.share_bytes[Lane::Express as usize];
-        let is_cramped = !self.widening_left.is_zero() && self.in_lane(Lane::Bulk, |_| true).0 > 0;
-        if is_cramped { (share / 2).max(MIN_SHARE_BYTES.min(share)) } else { share }
+        self.layout.slot_bytes
     }
 
     /// Since when a store has been down for everyone, if this worker knows of one.
@@ -241,7 +246,7 @@ impl Worker {
     /// An attempt that runs alone keeps the worker to the end, so that a crash can only be its fault.
     pub(crate) fn note_flushing(&mut self, id: AttemptId) {
         if let Some(attempt) = self.attempts.iter_mut().find(|attempt| attempt.id == id) {
-            attempt.is_flushing = !attempt.grant.alone;
+            attempt.is_flushing = !attempt.grant.is_alone();
         }
     }
 
@@ -249,10 +254,12 @@ impl Worker {
         self.lag += TROUBLE_LAG;
     }
 
-    /// About how often a bulk slot comes free here. On average, a running attempt is halfway through.
+    /// About how often a slot comes free here. On average, a running attempt is halfway through.
     pub(crate) fn bulk_start_interval(&self, now: Instant) -> Duration {
-        let running =
-            self.attempts.iter().filter(|attempt| attempt.grant.lane == Lane::Bulk && !attempt.is_flushing);
+        let running = self
+            .attempts
+            .iter()
+            .filter(|attempt| attempt.grant.place != Place::Reserve && !attempt.is_flushing);
         let count = running.clone().count().max(1) as u32;
         let mean_age = running.map(|attempt| now - attempt.started).sum::<Duration>() / count;
         2 * mean_age / count
@@ -267,69 +274,60 @@ impl Worker {
         self.reach != Reach::Gone && self.health.reaches_stores
     }
 
-    /// Whether an attempt of `lane` would have a core to itself. Bulk attempts yield to express ones.
-    pub(crate) fn has_idle_core(&self, lane: Lane) -> bool {
-        let rivals = match lane {
-            Lane::Express => self.in_lane(lane, |_| true).0,
-            Lane::Bulk => self.grant_holders().count(),
-        };
-        rivals < self.spec.cores as usize
+    /// Whether an attempt of this weight would have a core to itself.
+    pub(crate) fn has_idle_core(&self, weight: Weight) -> bool {
+        self.usage(|_| true).rivals(weight) < self.spec.cores as usize
     }
 
-    pub(crate) fn note_express_scan(&mut self, elapsed: Duration, cpu: Duration) {
-        let WorkerSpec { cores, grantable_bytes, .. } = self.spec;
-        if cores >= MIN_CORES_TO_WIDEN && elapsed > cpu + cpu.max(STORE_WAIT) {
-            self.layout = Layout::new(cores, grantable_bytes).with_wide_express_lane(cores);
-            self.widening_left = WIDENING;
-        }
-    }
-
-    /// Due every tick.
-    pub(crate) fn gauge_pressure(&mut self) {
-        self.widening_left = self.widening_left.saturating_sub(TICK);
-        if self.widening_left.is_zero() {
-            self.layout = Layout::new(self.spec.cores, self.spec.grantable_bytes);
-        }
-        self.express_pressure = if self.has_idle_core(Lane::Express) {
-            self.express_pressure.saturating_sub(TICK)
-        } else {
-            (self.express_pressure + TICK).min(FLOOD_AFTER + FLOOD_EBB)
-        };
-    }
-
-    /// Of an attempt that starts here now, for a query in `lane`.
-    pub(crate) fn priority(&self, lane: Lane) -> Priority {
-        match lane {
-            Lane::Express => Priority::Short,
-            Lane::Bulk if self.express_pressure < FLOOD_AFTER => Priority::Yielding,
-            Lane::Bulk => Priority::Level,
-        }
-    }
-
-    /// Lower is better. `None` if there is no room for a usual attempt of `lane`.
-    pub(crate) fn crowding(&self, lane: Lane) -> Option<u64> {
-        // Express attempts may pass a claim only while it waits for bulk attempts anyway.
-        let held =
-            |claim: Claim| lane == Lane::Bulk || self.lane_has_room(self.grant_for(claim.need), |_| true);
-        let open = self.state == WorkerState::Active && !self.claim.is_some_and(held);
+    /// By weight, and lower is better. `None` if there is no room for a usual attempt.
+    pub(crate) fn crowding(&self) -> [Option<u64>; Weight::COUNT] {
+        let (usage, mut crowding) = (self.usage(|_| true), [None; Weight::COUNT]);
         let per_core = |attempts: usize| ((attempts as u64) << 10) / u64::from(self.spec.cores.max(1));
-        (open && self.has_room(self.grant_for(Need::Usual(lane)))).then(|| {
-            (per_core(self.in_lane(lane, |_| true).0) << 32) + per_core(self.grant_holders().count())
-        })
+        // Short queries may pass a claim, but only while it waits for a slot anyway.
+        let may_pass = |claim: Claim| !self.place_has_room(self.grant_for(claim.need), &usage);
+        for weight in Weight::all().filter(|_| self.state == WorkerState::Active) {
+            if self.claim.is_none_or(|claim| weight.is_short() && may_pass(claim))
+                && self.fits(self.usual_grant(weight, &usage), &usage)
+            {
+                crowding[weight.index()] =
+                    Some((per_core(usage.rivals(weight)) << 32) + per_core(usage.rivals(Weight::LEAST)));
+            }
+        }
+        crowding
     }
 
     pub(crate) fn grant_for(&self, need: Need) -> Grant {
-        let shared = |lane, bytes| Grant { lane, bytes, alone: false };
+        let weight = Weight::LEAST;
         match need {
-            Need::Usual(Lane::Express) => shared(Lane::Express, self.express_share_bytes()),
-            Need::Usual(Lane::Bulk) => shared(Lane::Bulk, self.bulk_share_bytes()),
-            Need::AtLeast(bytes) if bytes <= self.layout.limit_bytes[Lane::Bulk as usize] => {
-                shared(Lane::Bulk, bytes.max(self.bulk_share_bytes()))
+            Need::Usual(weight) => self.usual_grant(weight, &self.usage(|_| true)),
+            Need::AtLeast(bytes) if bytes <= self.all_slots_bytes() => {
+                Grant { place: Place::Slot, bytes: bytes.max(self.layout.slot_bytes), weight }
             }
             Need::AtLeast(_) | Need::Alone => {
-                Grant { lane: Lane::Bulk, bytes: self.spec.grantable_bytes, alone: true }
+                Grant { place: Place::Alone, bytes: self.spec.grantable_bytes, weight }
             }
         }
+    }
+
+    fn usual_grant(&self, weight: Weight, usage: &Usage) -> Grant {
+        let Layout { slot_bytes, reserve_bytes, least_bytes, .. } = self.layout;
+        // Memory is short only beside slots' attempts. Otherwise a smaller grant would spill for nothing.
+        let parts = if usage.slots > 0 { self.reserve_parts() } else { self.spec.cores.max(1) as usize };
+        let bytes = (reserve_bytes / parts as u64).clamp(least_bytes, slot_bytes);
+        let (small, slot) = (
+            Grant { place: Place::Reserve, bytes, weight },
+            Grant { place: Place::Slot, bytes: slot_bytes, weight },
+        );
+        if weight.is_short() || (!self.fits(slot, usage) && self.fits(small, usage)) { small } else { slot }
+    }
+
+    /// Short queries' attempts mostly wait for the store, so they need more places than there are cores.
+    fn reserve_parts(&self) -> usize {
+        2 * self.spec.cores.max(1) as usize - 1
+    }
+
+    fn all_slots_bytes(&self) -> u64 {
+        self.spec.grantable_bytes - self.layout.reserve_bytes
     }
 
     pub(crate) fn has_room(&self, grant: Grant) -> bool {
@@ -338,36 +336,57 @@ impl Worker {
 
     /// Whether it would have room if it ran only the attempts that `stay`.
     pub(crate) fn has_room_beside(&self, grant: Grant, stays: impl Fn(&Attempt) -> bool) -> bool {
-        let granted_bytes: u64 = Lane::ALL.into_iter().map(|lane| self.in_lane(lane, &stays).1).sum();
-        self.lane_has_room(grant, stays) && granted_bytes + grant.bytes <= self.spec.grantable_bytes
+        self.fits(grant, &self.usage(stays))
     }
 
-    /// An attempt that runs alone is entitled to the express reserve, and is no overflow.
-    pub(crate) fn bulk_lane_overflows(&self, stays: impl Fn(&Attempt) -> bool) -> bool {
-        let (attempts, bytes) = self.in_lane(Lane::Bulk, stays);
-        let lane = Lane::Bulk as usize;
-        attempts > 1 && (attempts > self.layout.slots[lane] || bytes > self.layout.limit_bytes[lane])
+    /// An attempt that runs alone is entitled to the reserve, and is no overflow.
+    pub(crate) fn slots_overflow(&self, stays: impl Fn(&Attempt) -> bool) -> bool {
+        let Usage { slots, slot_bytes, .. } = self.usage(stays);
+        slots > 1 && (slots > self.layout.slots || slot_bytes > self.all_slots_bytes())
     }
 
-    fn lane_has_room(&self, grant: Grant, stays: impl Fn(&Attempt) -> bool) -> bool {
-        let ((attempts, bytes), lane) = (self.in_lane(grant.lane, stays), grant.lane as usize);
-        if grant.alone {
-            return attempts == 0;
+    fn fits(&self, grant: Grant, usage: &Usage) -> bool {
+        usage.bytes() + grant.bytes <= self.spec.grantable_bytes && self.place_has_room(grant, usage)
+    }
+
+    fn place_has_room(&self, grant: Grant, usage: &Usage) -> bool {
+        match grant.place {
+            Place::Alone => usage.slots == 0,
+            Place::Slot => {
+                usage.slots < self.layout.slots && usage.slot_bytes + grant.bytes <= self.all_slots_bytes()
+            }
+            Place::Reserve => {
+                usage.small_grants < 2 * self.reserve_parts()
+                    && usage.small_bytes + grant.bytes + self.layout.slot_bytes <= self.spec.grantable_bytes
+                    && (grant.weight.is_short() || self.may_borrow(grant, usage))
+            }
         }
-        attempts < self.layout.slots[lane] && bytes + grant.bytes <= self.layout.limit_bytes[lane]
     }
 
-    /// The number of attempts, and their memory.
-    fn in_lane(&self, lane: Lane, stays: impl Fn(&Attempt) -> bool) -> (usize, u64) {
-        let counted = self.grant_holders().filter(|attempt| attempt.grant.lane == lane && stays(attempt));
-        counted.fold((0, 0), |(attempts, bytes), attempt| (attempts + 1, bytes + attempt.grant.bytes))
+    /// It must gain a core by it, and leave room for a short query. Each doubling of weight adds a quarter of the reserve.
+    fn may_borrow(&self, Grant { bytes, weight, .. }: Grant, usage: &Usage) -> bool {
+        let reserve_bytes = self.layout.reserve_bytes;
+        let lent_bytes = (reserve_bytes * weight.index() as u64 / 4).min(reserve_bytes.saturating_sub(bytes));
+        self.layout.lends_reserve
+            && usage.rivals(weight) < usage.rivals(Weight::LEAST).min(self.spec.cores as usize)
+            && usage.slot_bytes.max(self.all_slots_bytes()) + usage.borrowed_bytes + bytes
+                <= self.all_slots_bytes() + lent_bytes
     }
 
-    fn granted_bytes(&self) -> u64 {
-        self.grant_holders().map(|attempt| attempt.grant.bytes).sum()
-    }
-
-    fn grant_holders(&self) -> impl Iterator<Item = &Attempt> {
-        self.attempts.iter().filter(|attempt| !attempt.is_flushing)
+    fn usage(&self, stays: impl Fn(&Attempt) -> bool) -> Usage {
+        let mut usage = Usage::default();
+        for attempt in self.attempts.iter().filter(|attempt| !attempt.is_flushing && stays(attempt)) {
+            let Grant { place, bytes, weight } = attempt.grant;
+            usage.by_weight[weight.index()] += 1;
+            if place == Place::Reserve {
+                usage.small_grants += 1;
+                usage.small_bytes += bytes;
+                usage.borrowed_bytes += if weight.is_short() { 0 } else { bytes };
+            } else {
+                usage.slots += 1;
+                usage.slot_bytes += bytes;
+            }
+        }
+        usage
     }
 }

@@ -49,7 +49,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 pub use conditional::{Sighting, Version};
 pub use copies::Copies;
-use crossdock_protocol::{Access, Error, ErrorKind, Result, Secret};
+use crossdock_protocol::{Access, Error, ErrorKind, Result, Secret, Weight};
 pub use external::{AwsSigner, has_outage_patience, with_outage_patience};
 pub use fingerprints::Fingerprint;
 use futures::future::{BoxFuture, try_join_all};
@@ -74,6 +74,7 @@ pub struct Storage {
     /// See [`Self::copy_at`].
     only_place: Option<usize>,
     priority: Priority,
+    weight: Weight,
     lost_store_patience: Option<Duration>,
     /// Bounds the requests of reads that span several stores.
     scattered_requests: Arc<Semaphore>,
@@ -138,6 +139,7 @@ impl Storage {
             only_place: None,
             shards,
             priority: Priority::default(),
+            weight: Weight::LEAST,
             lost_store_patience: None,
             scattered_requests: Arc::new(Semaphore::new(ranges::MAX_SCATTERED_REQUESTS)),
             access: Access::default(),
@@ -150,6 +152,15 @@ impl Storage {
     /// A handle to the same stores and connections, whose requests have this priority.
     pub fn with_priority(&self, priority: Priority) -> Self {
         Self { priority, ..self.clone() }
+    }
+
+    /// A handle whose [`Priority::Bulk`] downloads go before those of a lower weight. The default is the least.
+    pub fn with_weight(&self, weight: Weight) -> Self {
+        Self { weight, ..self.clone() }
+    }
+
+    pub fn weight(&self) -> Weight {
+        self.weight
     }
 
     /// The stores' addresses, as the operator wrote them.

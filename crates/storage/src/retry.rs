@@ -3,7 +3,7 @@
 use std::error::Error as _;
 use std::time::Duration;
 
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result, Weight};
 use futures::TryFutureExt;
 use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep};
@@ -31,6 +31,7 @@ pub(crate) const SMALL_REQUEST_BYTES: u64 = 256 << 10;
 #[derive(Clone, Copy)]
 pub(crate) struct Demand {
     pub priority: Priority,
+    pub weight: Weight,
     /// S3 limits reads and writes separately, and they use opposite directions of the link.
     pub is_write: bool,
     /// Zero if it is small or not known.
@@ -88,6 +89,7 @@ impl Storage {
     pub(crate) fn read(&self, bytes: u64) -> Demand {
         Demand {
             priority: self.priority,
+            weight: self.weight,
             is_write: false,
             bytes,
             lost_store_patience: self.lost_store_patience,
@@ -176,8 +178,10 @@ impl Shard {
         let mut backoff = Backoff::new(age);
         let mut refusals = 0;
         loop {
-            let place =
-                OptionFuture::from(self.window_for(demand).map(|window| window.admit(demand.bytes))).await;
+            let place = OptionFuture::from(
+                self.window_for(demand).map(|window| window.admit(demand.weight, demand.bytes)),
+            )
+            .await;
             place.iter().for_each(Place::note_waiting);
             let permit = limiter.admit(demand.priority, demand.bytes).await;
             // A store is rightly silent during a long upload, and nobody is waiting for one in the background.

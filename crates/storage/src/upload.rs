@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result, Weight};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use http::Method;
@@ -35,6 +35,7 @@ const TOUCH_INTERVAL: Duration = Duration::from_secs(10);
 const TOUCHED_PART: usize = 9999;
 const SMALL_WRITE: Demand = Demand {
     priority: Priority::Bulk,
+    weight: Weight::LEAST,
     is_write: true,
     bytes: 0,
     lost_store_patience: None,

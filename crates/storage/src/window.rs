@@ -6,11 +6,15 @@
 //!
 //! The window is the measured rate times a target latency. While requests end sooner than the target,
 //! it therefore grows by that factor in each round trip, and it stops growing when the link is full.
+//!
+//! A request counts those of a lower weight only in proportion to their weight. So it starts at once, and they then
+//! hold back until it has ended. But every weight keeps a part of the window.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use crossdock_protocol::Weight;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -27,6 +31,10 @@ const PROBING_FACTOR: f64 = 1.3;
 /// probably stuck.
 const OVERDUE_FACTOR: f64 = 4.0;
 
+/// Every weight may fill one part in this many of the window. If a request is larger than that, it may start once it
+/// has waited for this many times the target latency.
+const FLOOR_PARTS: u32 = 4;
+
 tokio::task_local! {
     static FOLLOWED: Progress;
 }
@@ -38,8 +46,8 @@ pub struct Window {
     target_latency: Duration,
     first_bytes: u64,
     state: Mutex<State>,
-    /// Requests queue for this lock, which is fair. The first in line holds it.
-    queue: tokio::sync::Mutex<()>,
+    /// The requests of each weight queue for its lock, which is fair. The first in line holds it.
+    queues: [tokio::sync::Mutex<()>; Weight::COUNT],
     queued_bytes: AtomicU64,
     released: Notify,
 }
@@ -57,6 +65,7 @@ struct State {
 #[derive(Clone)]
 struct Flight {
     number: u64,
+    weight: Weight,
     bytes: u64,
     began: Instant,
     progress: Progress,
@@ -84,19 +93,20 @@ impl Window {
             target_latency,
             first_bytes,
             state: Mutex::new(state),
-            queue: Default::default(),
+            queues: Default::default(),
             queued_bytes: AtomicU64::new(0),
             released: Notify::new(),
         }
     }
 
     /// Waits until a request that moves `bytes` may be sent.
-    pub async fn admit(&self, bytes: u64) -> Place<'_> {
+    pub async fn admit(&self, weight: Weight, bytes: u64) -> Place<'_> {
         let _waiter = Waiter::count_in(&self.queued_bytes, bytes);
-        let _first_in_line = self.queue.lock().await;
+        let _first_in_line = self.queues[weight.index()].lock().await;
+        let first_since = Instant::now();
         loop {
             let released = self.released.notified();
-            if let Some(flight) = self.try_start(bytes, Instant::now()) {
+            if let Some(flight) = self.try_start(weight, bytes, first_since, Instant::now()) {
                 return Place { window: self, flight };
             }
             // Time alone can make room, since requests become overdue.
@@ -114,7 +124,7 @@ impl Window {
             .then(|| state.total_rate > 0.0 && bytes as f64 > state.total_rate * duration.as_secs_f64())
     }
 
-    fn try_start(&self, bytes: u64, now: Instant) -> Option<Flight> {
+    fn try_start(&self, weight: Weight, bytes: u64, first_since: Instant, now: Instant) -> Option<Flight> {
         let state = &mut *self.state.lock();
         let target = self.target_latency.as_secs_f64();
         let connections = PROBING_FACTOR * state.total_rate / state.single_rate.max(1.0);
@@ -127,13 +137,21 @@ impl Window {
             let expected = target.max(window_bytes.max(flight.bytes as f64) / rate);
             flight.progress.lock().is_none_or(|last| (now - last).as_secs_f64() < OVERDUE_FACTOR * expected)
         };
-        let in_flight_bytes: u64 = state.in_flight.iter().filter(counts).map(|flight| flight.bytes).sum();
-        if in_flight_bytes as f64 >= window_bytes {
+        let (mut own_bytes, mut weighted_bytes) = (0, 0);
+        for flight in state.in_flight.iter().filter(counts) {
+            own_bytes += if flight.weight == weight { flight.bytes } else { 0 };
+            weighted_bytes +=
+                flight.bytes * u64::from(flight.weight.min(weight).get()) / u64::from(weight.get());
+        }
+        let is_owed = (own_bytes + bytes) as f64 <= window_bytes / f64::from(FLOOR_PARTS)
+            || (own_bytes == 0 && now - first_since >= FLOOR_PARTS * self.target_latency);
+        if weighted_bytes as f64 >= window_bytes && !is_owed {
             return None;
         }
         state.admitted += 1;
         let flight = Flight {
             number: state.admitted,
+            weight,
             bytes,
             began: now,
             progress: Arc::new(Mutex::new(Some(now))),
@@ -190,7 +208,7 @@ impl Place<'_> {
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         self.window.state.lock().in_flight.retain(|flight| flight.number != self.flight.number);
-        self.window.released.notify_one();
+        self.window.released.notify_waiters();
     }
 }
 
@@ -201,13 +219,16 @@ mod tests {
     const TARGET: Duration = Duration::from_millis(300);
     const REQUEST_BYTES: u64 = 4 << 20;
 
+    fn start(window: &Window, now: Instant) -> Option<Flight> {
+        window.try_start(Weight::LEAST, REQUEST_BYTES, now, now)
+    }
+
     /// Sends as many requests as are admitted, round after round, and returns how many the last round had.
     fn settle(window: &Window, round_trip: impl Fn(usize) -> Duration) -> usize {
         let mut now = window.state.lock().measured;
         let mut count = 0;
         for _ in 0..20 {
-            let flights: Vec<_> =
-                std::iter::from_fn(|| window.try_start(REQUEST_BYTES, now)).take(1000).collect();
+            let flights: Vec<_> = std::iter::from_fn(|| start(window, now)).take(1000).collect();
             count = flights.len();
             now += round_trip(count);
             flights.into_iter().for_each(|flight| Place { window, flight }.delivered_at(now));
@@ -242,8 +263,8 @@ mod tests {
         window.state.lock().total_rate = 1.0;
         let has_backlog_of =
             |requests: u64| window.has_backlog_of(Duration::from_secs(requests * REQUEST_BYTES - 1));
-        let _in_flight = window.admit(2 * REQUEST_BYTES).await;
-        let mut waiting = Box::pin(window.admit(REQUEST_BYTES));
+        let _in_flight = window.admit(Weight::LEAST, 2 * REQUEST_BYTES).await;
+        let mut waiting = Box::pin(window.admit(Weight::LEAST, REQUEST_BYTES));
         assert!(futures::poll!(&mut waiting).is_pending());
         assert_eq!([3, 4].map(has_backlog_of), [Some(true), Some(false)]);
         drop(waiting);
@@ -251,26 +272,42 @@ mod tests {
     }
 
     #[test]
+    fn a_greater_weight_starts_at_once_and_a_lower_one_keeps_a_part() {
+        let now = Instant::now();
+        let fill = |window: &Window, weight, waited| {
+            std::iter::from_fn(|| window.try_start(weight, REQUEST_BYTES, now - waited, now)).count()
+        };
+        let (medium, wide) = (Weight::after(Duration::from_secs(4)), Window::new(TARGET, 16 * REQUEST_BYTES));
+        assert_eq!([Weight::LEAST, medium].map(|weight| fill(&wide, weight, Duration::ZERO)), [16, 15]);
+        wide.state.lock().in_flight.retain(|flight| flight.weight == medium);
+        assert_eq!(fill(&wide, Weight::LEAST, Duration::ZERO), 4);
+
+        let narrow = Window::new(TARGET, REQUEST_BYTES);
+        assert_eq!([medium, Weight::LEAST].map(|weight| fill(&narrow, weight, Duration::ZERO)), [1, 0]);
+        assert_eq!(fill(&narrow, Weight::LEAST, 4 * TARGET), 1);
+    }
+
+    #[test]
     fn a_request_that_is_stuck_does_not_hold_up_the_others_for_long() {
         let window = Window::new(TARGET, REQUEST_BYTES);
         let now = Instant::now();
-        assert!(window.try_start(REQUEST_BYTES, now).is_some());
-        assert!(window.try_start(REQUEST_BYTES, now + TARGET).is_none());
-        assert!(window.try_start(REQUEST_BYTES, now + 5 * TARGET).is_some());
+        assert!(start(&window, now).is_some());
+        assert!(start(&window, now + TARGET).is_none());
+        assert!(start(&window, now + 5 * TARGET).is_some());
     }
 
     #[tokio::test]
     async fn a_request_that_waits_for_its_turn_or_is_merely_slow_keeps_its_place() {
         let window = Window::new(TARGET, REQUEST_BYTES);
-        let place = window.admit(REQUEST_BYTES).await;
+        let place = window.admit(Weight::LEAST, REQUEST_BYTES).await;
         place.note_waiting();
-        assert!(window.try_start(REQUEST_BYTES, Instant::now() + 100 * TARGET).is_none());
+        assert!(start(&window, Instant::now() + 100 * TARGET).is_none());
         let request = async {
             let now = Instant::now();
             *place.flight.progress.lock() = Some(now - 5 * TARGET);
             note_progress();
-            assert!(window.try_start(REQUEST_BYTES, now).is_none());
-            assert!(window.try_start(REQUEST_BYTES, Instant::now() + 5 * TARGET).is_some());
+            assert!(start(&window, now).is_none());
+            assert!(start(&window, Instant::now() + 5 * TARGET).is_some());
         };
         follow(Some(&place), request).await;
     }

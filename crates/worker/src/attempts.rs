@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use crossdock_exchange::ClosedWriter;
 use crossdock_link::MAX_MESSAGE_BYTES;
-use crossdock_protocol::messages::{Priority, ToCoordinator, Usage};
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Profile, Result};
-use crossdock_resources::{Resources, Scratch};
+use crossdock_protocol::messages::{ToCoordinator, Usage};
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Manifest, Profile, Result, Weight};
+use crossdock_resources::{Cores, Resources, Scratch, SharedWeight};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::mpsc};
 
@@ -32,6 +32,7 @@ pub(crate) struct Attempts {
     is_contended: AtomicBool,
     /// The watchdog's latest measurement, until a heartbeat takes it.
     slowdown: Mutex<Option<f32>>,
+    cores: Arc<Cores>,
     scratch: Arc<Scratch>,
     flush_budget: FlushBudget,
     io: Handle,
@@ -41,6 +42,7 @@ pub(crate) struct Attempt {
     pub(crate) id: AttemptId,
     pub(crate) resources: Resources,
     pub(crate) account: Account,
+    pub(crate) weight: Arc<SharedWeight>,
     /// Set once the thread has begun.
     pub(crate) thread: OnceLock<KernelThread>,
     /// That of the registration which started it. A later one must not hear of it.
@@ -48,12 +50,13 @@ pub(crate) struct Attempt {
 }
 
 impl Attempts {
-    pub(crate) fn new(scratch: Arc<Scratch>, flush_budget: FlushBudget, io: Handle) -> Arc<Self> {
+    pub(crate) fn new(cores: u32, scratch: Arc<Scratch>, flush_budget: FlushBudget, io: Handle) -> Arc<Self> {
         Arc::new(Self {
             running: Mutex::default(),
             any_abandoned: AtomicBool::new(false),
             is_contended: AtomicBool::new(false),
             slowdown: Mutex::default(),
+            cores: Cores::new(cores),
             scratch,
             flush_budget,
             io,
@@ -73,17 +76,22 @@ impl Attempts {
         if assignment.keeps_headroom {
             resources.keep_headroom();
         }
-        let attempt =
-            Arc::new(Attempt { id, resources, account: Account::open()?, thread: OnceLock::new(), outbox });
+        let attempt = Arc::new(Attempt {
+            id,
+            resources,
+            weight: SharedWeight::new(assignment.weight),
+            account: Account::open()?,
+            thread: OnceLock::new(),
+            outbox,
+        });
         self.running.lock().insert(id, attempt.clone());
         let attempts = self.clone();
         // With its query's name, `top -H` shows whose work is on each core.
         let builder = std::thread::Builder::new().name(assignment.query.to_string()).stack_size(STACK_BYTES);
         let spawned = builder.spawn(move || {
-            if work.assignment.priority == Priority::Yielding && !attempts.is_contended.load(SeqCst) {
-                KernelThread::current().yield_to_others();
-            }
-            let (outcome, usage) = attempt.run(work, clients, &attempts.flush_budget);
+            attempts.set_priority(KernelThread::current(), work.assignment.weight);
+            let run = || attempt.run(work, clients, &attempts.flush_budget);
+            let (outcome, usage) = attempts.cores.run(attempt.weight.clone(), run);
             let profile = attempt.resources.profile();
             drop(attempt);
             attempts.report(id, outcome, usage, profile);
@@ -134,6 +142,15 @@ impl Attempts {
 
     pub(crate) fn take_slowdown(&self) -> Option<f32> {
         self.slowdown.lock().take()
+    }
+
+    /// Pauses begin only between batches, and do nothing for the threads that move bytes. So the kernel is told too.
+    pub(crate) fn set_priority(&self, thread: KernelThread, weight: Weight) {
+        if self.is_contended.load(SeqCst) {
+            thread.try_to_stop_yielding();
+        } else if !weight.is_short() && !self.cores.is_owed(weight) {
+            thread.yield_to_others(weight);
+        }
     }
 
     pub(crate) fn snapshot(&self) -> Vec<Arc<Attempt>> {
@@ -200,7 +217,7 @@ impl Attempt {
     ) -> (Result<Manifest>, Usage) {
         self.thread.get_or_init(KernelThread::current);
         crashes::expect_on_this_thread();
-        let is_short = work.assignment.priority == Priority::Short;
+        let is_short = work.assignment.weight.is_short();
         let run = || {
             let output = self.account.charge(|| task::run(work, clients, &self.resources))?;
             if is_short { output.flush() } else { self.flush_without_grant(output, flush_budget.clone()) }

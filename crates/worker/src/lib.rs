@@ -155,7 +155,7 @@ pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
     let cached_columns = cache_filler::start(column_cache.clone(), &budget, scratch.clone(), io.clone())?;
     let regions = RegionStore::new(scratch.clone());
     let flush_budget = flushing::FlushBudget::new(budget.flush_bytes, config.cores);
-    let attempts = Attempts::new(scratch.clone(), flush_budget, io.clone());
+    let attempts = Attempts::new(config.cores, scratch.clone(), flush_budget, io.clone());
     let incarnation = rand::random();
     let worker = Worker {
         incarnation,

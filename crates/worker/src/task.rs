@@ -8,9 +8,10 @@ use crossdock_batch::BatchStream;
 use crossdock_exchange::{ArrivingLog, ClosedWriter, Destination, Exchange, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
-use crossdock_protocol::messages::{Assignment, Priority};
-use crossdock_protocol::{AttemptId, Error, ErrorKind, Input, Producers, Result, Selection};
+use crossdock_protocol::messages::Assignment;
+use crossdock_protocol::{AttemptId, Error, ErrorKind, Input, Producers, Result, Selection, Weight};
 use crossdock_resources::Resources;
+use crossdock_storage::Priority;
 
 use crate::stages::Work;
 use crate::stores::Clients;
@@ -27,17 +28,15 @@ pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> R
         placement,
         layout,
         reports_sizes,
-        priority,
+        weight,
         ..
     } = assignment;
     let plan = plan.ok_or_else(|| ErrorKind::Internal.with("the worker was not sent the stage's plan"))?;
     let Task { fragment, sources, output } = Task::decode(&plan, &portion)?;
     drop((plan, portion));
     crossdock_expression::seed_draws(seed);
-    let exchange = clients.exchange.with_priority(match priority {
-        Priority::Short => crossdock_storage::Priority::Interactive,
-        Priority::Yielding | Priority::Level => crossdock_storage::Priority::Bulk,
-    });
+    let priority = if weight.is_short() { Priority::Interactive } else { Priority::Bulk };
+    let exchange = clients.exchange.with_priority(priority).with_weight(weight);
     let destination = Destination { inline_bytes, placement, layout, homes, reports_sizes };
     let mut writer =
         Writer::new(attempt, &fragment.types(), &output, destination, exchange.clone(), resources.clone())?;
@@ -49,7 +48,7 @@ pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> R
         logs,
         clients,
         exchange,
-        priority,
+        weight,
         resources: resources.clone(),
     };
     let rows = crossdock_operators::execute(&fragment, Arc::new(leaves), resources)?;
@@ -67,7 +66,7 @@ struct TaskLeaves {
     logs: Vec<ArrivingLog>,
     clients: Arc<Clients>,
     exchange: Exchange,
-    priority: Priority,
+    weight: Weight,
     resources: Resources,
 }
 
@@ -86,9 +85,9 @@ impl Leaves for TaskLeaves {
         let Some(Source::Files(splits)) = self.sources.get(&scan.source) else {
             return Err(missing(scan.source));
         };
-        let reader = match self.priority {
-            Priority::Short => &self.clients.foreground_reader,
-            Priority::Yielding | Priority::Level => &self.clients.reader,
+        let reader = match self.weight.is_short() {
+            true => &self.clients.foreground_reader,
+            false => &self.clients.reader.with_weight(self.weight),
         };
         reader.scan(scan, splits.clone(), key_filters, self.resources.clone())
     }

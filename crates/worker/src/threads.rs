@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use crossdock_protocol::Weight;
 use rustix::process::{Pid, getpid, getpriority_process, setpriority_process};
 use rustix::time::{ClockId, clock_gettime};
 
-/// Against the worker's other threads, one that is this much nicer gets a tenth of a core.
-const BACKGROUND_NICENESS: i32 = 10;
+/// By [`Weight::index`], up to the short queries'. Three steps halve what the kernel gives a thread, and ten leave it a
+/// tenth of a core against the worker's other threads.
+const NICENESS: [i32; 5] = [10, 10, 10, 7, 4];
 const MAX_NICENESS: i32 = 19;
 
 /// Longer than the usual 3 ms. Since Linux 6.12, a thread that wakes need not wait for the end of a
@@ -26,8 +28,9 @@ impl KernelThread {
     }
 
     /// Without privileges this cannot be undone, which is one reason why threads are not reused.
-    pub(crate) fn yield_to_others(self) {
-        let niceness = process_niceness() + BACKGROUND_NICENESS;
+    pub(crate) fn yield_to_others(self, weight: Weight) {
+        let Some(steps) = NICENESS.get(weight.index()) else { return };
+        let niceness = process_niceness() + steps;
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_BATCH as u32,

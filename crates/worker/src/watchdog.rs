@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossdock_datafile::ColumnCache;
-use crossdock_protocol::{AttemptId, ErrorKind, Result};
+use crossdock_protocol::{AttemptId, ErrorKind, Result, Weight};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::attempts::{Attempt, Attempts};
@@ -24,9 +24,6 @@ use crate::copy_memory::CopyMemory;
 use crate::{Worker, crashes, memory, threads};
 
 const PATROL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// More than any task of an interactive query takes.
-const FOREGROUND_CPU: Duration = Duration::from_millis(300);
 
 /// What a stopped attempt may still use. CPU time is the test, since on a busy machine an obedient
 /// thread can wait long for a core.
@@ -93,9 +90,8 @@ impl Watchdog {
             }
             let cpu = thread.cpu_time();
             match attempt.resources.check() {
-                Ok(()) if is_contended => thread.try_to_stop_yielding(),
-                Ok(()) if cpu >= FOREGROUND_CPU => thread.yield_to_others(),
-                Ok(()) => {}
+                // Its query may have been misjudged when it began.
+                Ok(()) => self.attempts.set_priority(*thread, attempt.weight.lower_to(Weight::after(cpu))),
                 Err(reason) if self.will_not_end(attempt, cpu) => {
                     tracing::error!(attempt = %attempt.id, "an attempt cannot be stopped: restarting");
                     self.attempts.abandon(attempt.id, reason);

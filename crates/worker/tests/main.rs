@@ -12,11 +12,11 @@ use crossdock_plan::{
     StagePlan, Task,
 };
 use crossdock_protocol::messages::{
-    Assignment, Heartbeat, Placement, Priority, Registration, Stores, ToCoordinator, ToWorker, Welcome,
+    Assignment, Heartbeat, Placement, Registration, Stores, ToCoordinator, ToWorker, Welcome,
 };
 use crossdock_protocol::{
     AttemptId, Checkpoint, ClusterId, CopyOrder, CopyTarget, Epoch, ErrorKind, Input, Layout, Manifest,
-    Producers, QueryId, Relay, Result, Secret, Selection, Winner, WorkerId,
+    Producers, QueryId, Relay, Result, Secret, Selection, Weight, Winner, WorkerId,
 };
 use crossdock_worker::{Ending, WorkerConfig};
 use tokio_util::sync::CancellationToken;
@@ -154,7 +154,7 @@ fn assignment(number: u32) -> Assignment {
         placement: Placement::Store,
         layout: Layout::WHOLE,
         reports_sizes: false,
-        priority: Priority::Short,
+        weight: Weight::GREATEST,
     }
 }
 
@@ -240,7 +240,7 @@ async fn a_reader_waits_for_a_log_that_the_coordinator_sends_after_its_relay_has
 async fn a_heavy_attempt_returns_its_grant_before_its_output_has_been_sent() {
     let mut rig = Rig::start().await;
     let (mut link, _) = rig.welcome().await;
-    let heavy = Assignment { priority: Priority::Level, inline_bytes: 0, ..assignment(1) };
+    let heavy = Assignment { weight: Weight::LEAST, inline_bytes: 0, ..assignment(1) };
     link.start_as(heavy, encode(series(10))).await;
     loop {
         match link.serve().await.unwrap() {

@@ -2,7 +2,7 @@
 
 use crossdock_plan::{Aggregate, AggregatePhase, Join, JoinKey, JoinKind, Query, Relation, Side};
 use crossdock_protocol::UserId;
-use crossdock_protocol::messages::{Assignment, Priority};
+use crossdock_protocol::messages::Assignment;
 use crossdock_resources::spawn;
 
 use crate::rig::{Rig, numbers, series, until};
@@ -36,14 +36,14 @@ async fn a_join_with_one_large_input_is_heavy_from_its_first_task() {
             build: Side::Right,
             output: vec![0],
         };
-        assert_eq!(first_assignment(Relation::Join(Box::new(join))).await.priority, Priority::Yielding);
+        assert!(!first_assignment(Relation::Join(Box::new(join))).await.weight.is_short());
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_heavy_result_may_ride_in_its_reports() {
     let assignment = first_assignment(series(200_000_000)).await;
-    assert_eq!(assignment.priority, Priority::Yielding);
+    assert!(!assignment.weight.is_short());
     // It has about 20 tasks, which would share 2 MiB if it were short.
     assert!(assignment.inline_bytes > 512 << 10, "{}", assignment.inline_bytes);
 }

@@ -52,6 +52,7 @@ pub fn config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig {
         stores: vec![store.url()],
         client_memory_bytes: 8 << 30,
         max_queries: 1000,
+        making_room: Default::default(),
         reuses_results: false,
         allows_plain_rows: false,
         redactor: |_, _, _| Default::default(),

@@ -310,8 +310,10 @@ impl Peers {
             Priority::Background => &self.background_fetches,
         };
         let _place = places.acquire().await;
-        let admission =
-            is_bulk_push.then(|| self.push_window.admit(body_bytes.min(MAX_PUSH_WEIGHT_BYTES) as u64));
+        let admission = is_bulk_push.then(|| {
+            self.push_window
+                .admit(crossdock_protocol::Weight::LEAST, body_bytes.min(MAX_PUSH_WEIGHT_BYTES) as u64)
+        });
         let in_window = OptionFuture::from(admission).await;
 
         // The worker may have failed or filled up while this call waited.

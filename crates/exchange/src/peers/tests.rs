@@ -111,7 +111,7 @@ async fn several_large_pushes_are_under_way_at_once() {
     let pushes = callees.iter().map(|callee| callee.assert_echoes(&caller, 1 << 20));
     let mut pushes = Box::pin(join_all(pushes));
     assert!(futures::poll!(&mut pushes).is_pending());
-    let another = std::pin::pin!(caller.push_window.admit(1));
+    let another = std::pin::pin!(caller.push_window.admit(crossdock_protocol::Weight::LEAST, 1));
     assert!(futures::poll!(another).is_ready(), "some of the pushes wait for the window");
     pushes.await;
 }

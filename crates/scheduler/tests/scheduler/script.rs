@@ -1,8 +1,8 @@
 //! Runs the scripts in `scripts/`. Each line is an event, and the `>` lines after it are exactly the
 //! commands that must follow. `1.2.3.4` is query 1, stage 2, task 3, attempt 4.
 //!
-//! A worker has one core and 1000 MiB unless it says otherwise, which makes two bulk slots of 400 MiB
-//! and two express slots of 200 MiB. Workers send heartbeats during a `wait`, unless they are muted.
+//! A worker has one core and 1000 MiB unless it says otherwise, which makes two slots of 400 MiB
+//! and a reserve of 200 MiB. Workers send heartbeats during a `wait`, unless they are muted.
 //!
 //! An attempt that is `ok` has put its output in the store, unless `copies` names a worker that holds it whole, or says
 //! `homes`. A shard whose home is the producer goes to the `spare`. Its `bytes` and `rows` are its fingerprint.
@@ -14,7 +14,6 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::messages::Priority;
 use crossdock_protocol::{
     AttemptId, CopyTarget, Epoch, ErrorKind, Fingerprint, Location, QueryId, StageId, Stray, UserId,
     WinnerSet, WorkerId,
@@ -126,7 +125,7 @@ scripts! {
     machine_that_keeps_hanging_sits_out
     damaged_result_keeps_its_input
     partly_sent_task_gets_the_same_memory
-    attempt_of_exactly_two_seconds
+    worker_without_a_reserve_makes_room
     claim_outlasts_a_silence
     failed_task_keeps_its_place
     lost_store_with_reads_far_apart
@@ -507,17 +506,13 @@ impl Player {
 
 fn show(command: &Command) -> String {
     match command {
-        Command::Start { worker, attempt, cause, memory_bytes, priority, .. } => {
+        Command::Start { worker, attempt, cause, memory_bytes, weight, .. } => {
             let cause = if *cause == AttemptCause::First {
                 String::new()
             } else {
                 format!(", after {}", cause.name())
             };
-            let priority = match priority {
-                Priority::Short => "",
-                Priority::Yielding => ", in the background",
-                Priority::Level => ", level with a flood",
-            };
+            let priority = if weight.is_short() { "" } else { ", in the background" };
             format!("start {attempt} on {worker} with {} MiB{priority}{cause}", memory_bytes >> 20)
         }
         Command::Stop { worker, attempt } => format!("stop {attempt} on {worker}"),

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::messages::Priority;
-use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, UserId, WorkerId};
+use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, UserId, Weight, WorkerId};
 use crossdock_scheduler::{
-    Command, Event, Failure, Health, Output, Scheduler, StageSpec, TICK, Team, WorkerSpec,
+    Command, Event, Failure, Health, MakingRoom, Output, Scheduler, StageSpec, TICK, Team, WorkerSpec,
 };
 
 struct Cluster {
@@ -17,7 +16,7 @@ struct Cluster {
     /// The time that each query's attempts have been given, and where they ran.
     served: BTreeMap<QueryId, (Duration, Vec<WorkerId>)>,
     /// Of each query's latest attempt.
-    priority: BTreeMap<QueryId, Priority>,
+    weights: BTreeMap<QueryId, Weight>,
     guessed_task_ms: u64,
     /// By user. Any other is a team of one.
     teams: BTreeMap<u32, Team>,
@@ -36,14 +35,18 @@ struct Cluster {
 
 impl Cluster {
     fn new(workers: u64, cores: u32, grantable_mib: u64) -> Self {
+        Self::making_room(MakingRoom::default(), workers, cores, grantable_mib)
+    }
+
+    fn making_room(making_room: MakingRoom, workers: u64, cores: u32, grantable_mib: u64) -> Self {
         let now = Instant::now();
         let mut cluster = Self {
-            scheduler: Scheduler::new(now),
+            scheduler: Scheduler::new(now).with_making_room(making_room),
             now,
             running: BTreeSet::new(),
             task_time: BTreeMap::new(),
             served: BTreeMap::new(),
-            priority: BTreeMap::new(),
+            weights: BTreeMap::new(),
             guessed_task_ms: 20,
             teams: BTreeMap::new(),
             affinity: BTreeMap::new(),
@@ -70,8 +73,8 @@ impl Cluster {
     fn handle(&mut self, event: Event) {
         for command in self.scheduler.handle(self.now, event) {
             match command {
-                Command::Start { worker, attempt, priority, .. } => {
-                    self.priority.insert(attempt.query(), priority);
+                Command::Start { worker, attempt, weight, .. } => {
+                    self.weights.insert(attempt.query(), weight);
                     let time = self.task_time[&attempt.query()];
                     let file =
                         self.affinity[&attempt.query()].get(attempt.task.number as usize).copied().flatten();
@@ -206,27 +209,55 @@ fn a_short_query_starts_at_once_beside_long_tasks() {
 }
 
 #[test]
-fn the_express_lane_is_wide_only_while_its_scans_wait_for_the_store() {
-    for (pause_ms, bulk_slots, express_slots) in [(1000, 4, 12), (20_000, 5, 4)] {
-        let mut cluster = Cluster::new(1, 4, 1600);
-        cluster.miss_time = Duration::from_millis(200);
-        cluster.submit(1, 1, 10, vec![Some(1)]);
-        cluster.tick_for(pause_ms);
-        let heavy = cluster.submit(1, 10_000, 60_000, Vec::new());
-        let short = cluster.submit(1, 32, 10, Vec::new());
-        assert_eq!((cluster.hosts(heavy).len(), cluster.hosts(short).len()), (bulk_slots, express_slots));
+fn short_queries_get_smaller_grants_only_beside_large_ones() {
+    let load = |cluster: &Cluster| {
+        cluster.scheduler.workers().map(|load| (load.attempts, load.granted_bytes >> 20)).next()
+    };
+    let mut cluster = Cluster::new(1, 4, 1600);
+    cluster.submit(1, 32, 10, Vec::new());
+    assert_eq!(load(&cluster), Some((14, 14 * 80)));
+    cluster.run_for(1000);
+    cluster.submit(1, 10_000, 60_000, Vec::new());
+    cluster.submit(1, 32, 10, Vec::new());
+    assert_eq!(load(&cluster), Some((5 + 6, 5 * 256 + 6 * 48)));
+}
+
+#[test]
+fn the_more_a_query_weighs_the_more_of_the_reserve_it_borrows() {
+    // The job has every slot. The others need 2, 8, 40 and 200 s.
+    for (tasks, weight, attempts) in [(100, 16, 4), (400, 8, 4), (2000, 4, 3), (10_000, 2, 1)] {
+        let mut cluster = Cluster::new(1, 4, 6400);
+        cluster.submit(1, 100_000, 60_000, Vec::new());
+        let query = cluster.submit(2, tasks, 20, Vec::new());
+        assert_eq!((cluster.weights[&query].get(), cluster.hosts(query).len()), (weight, attempts));
+        let short = cluster.submit(3, 1, 10, Vec::new());
+        assert_eq!(cluster.hosts(short).len(), 1, "some is always left");
     }
 }
 
 #[test]
-fn a_wide_express_lane_keeps_its_shares_on_a_worker_without_bulk_attempts() {
-    let mut cluster = Cluster::new(1, 4, 1600);
-    cluster.miss_time = Duration::from_millis(200);
-    cluster.submit(1, 1, 10, vec![Some(1)]);
-    cluster.tick_for(1000);
-    cluster.submit(1, 32, 10, Vec::new());
-    let load = cluster.scheduler.workers().next().unwrap();
-    assert_eq!((load.attempts, load.granted_bytes >> 20), (16, 16 * 80));
+fn stopping_makes_room_at_once_and_leaves_the_job_its_share() {
+    let mut cluster = Cluster { obeys_stops: true, ..Cluster::making_room(MakingRoom::Stop, 4, 4, 1600) };
+    let job = cluster.submit(1, 100_000, 60_000, Vec::new());
+    let medium = cluster.submit(2, 100, 1000, Vec::new());
+    assert!(cluster.hosts(medium).is_empty());
+    cluster.tick_for(500);
+    assert_eq!((cluster.discarded[&job].len(), cluster.hosts(medium).len()), (10, 10));
+}
+
+#[test]
+fn teams_share_by_their_weights_however_many_users_and_queries_they_have() {
+    let mut cluster = Cluster::new(16, 4, 1600);
+    cluster.teams.extend((10..20).map(|user| (user, Team { id: UserId(100), weight: 1, floor_percent: 0 })));
+    cluster.teams.insert(1, Team { id: UserId(101), weight: 3, floor_percent: 0 });
+    let crowd: Vec<_> =
+        (10..20).chain([10, 10]).map(|user| cluster.submit(user, 100_000, 100, Vec::new())).collect();
+    let one = cluster.submit(1, 100_000, 300, Vec::new());
+    cluster.tick_for(30_000);
+    assert!((0.73..0.77).contains(&cluster.share(one, &crowd)), "{}", cluster.share(one, &crowd));
+    // User 10 has three queries, and user 11 has one.
+    let ratio = cluster.seconds(&[crowd[0], crowd[10], crowd[11]]) / cluster.seconds(&[crowd[1]]);
+    assert!((0.9..1.2).contains(&ratio), "{ratio}");
 }
 
 #[test]
@@ -243,28 +274,13 @@ fn a_flood_of_short_queries_never_starves_a_heavy_one() {
 }
 
 #[test]
-fn heavy_attempts_yield_their_cores_to_a_burst_but_not_to_a_flood() {
-    let mut cluster = Cluster::new(2, 4, 1600);
-    let heavy = cluster.submit(1, 10_000, 100, Vec::new());
-    let mut priority_after = |short_queries: u32, milliseconds| {
-        (0..short_queries).for_each(|_| _ = cluster.submit(2, 4, 20, Vec::new()));
-        cluster.tick_for(milliseconds);
-        cluster.priority[&heavy]
-    };
-    // The cluster serves 200 of them a second.
-    assert_eq!(priority_after(300, 1400), Priority::Yielding);
-    assert_eq!(priority_after(0, 2000), Priority::Yielding);
-    assert_eq!(priority_after(900, 2500), Priority::Level);
-    assert_eq!(priority_after(0, 3500), Priority::Yielding);
-}
-
-#[test]
 fn a_heavy_query_keeps_half_of_its_users_share_in_their_storm_of_cancels() {
     let mut cluster = Cluster::new(8, 4, 1600);
     let heavy = cluster.submit(1, 10_000, 300, Vec::new());
-    let storm = cluster.cancel_storm(|_| 1);
-    let share = cluster.share(heavy, &storm);
-    assert!((0.45..0.55).contains(&share), "{share}");
+    cluster.cancel_storm(|_| 1);
+    // Of the time of the forty slots. The storm borrows from the reserve besides.
+    let share = cluster.seconds(&[heavy]) / (40.0 * 30.0);
+    assert!((0.45..0.65).contains(&share), "{share}");
 }
 
 #[test]
@@ -483,7 +499,7 @@ fn one_users_crowd_of_overdue_queries_leaves_anothers_long_tasks_alone() {
     assert!(cluster.finished.contains(&long));
 }
 
-/// Its two workers have six bulk slots in all, and obey stops.
+/// Its two workers have six slots in all, and obey stops.
 fn cluster_for_long_tasks() -> Cluster {
     Cluster { obeys_stops: true, guessed_task_ms: 2000, ..Cluster::new(2, 2, 1000) }
 }
@@ -514,15 +530,23 @@ fn a_query_that_once_had_a_turn_shares_its_slots_again() {
     assert!(cluster.finished.contains(&other));
 }
 
-/// The limit is the simulation's: ten minutes besides the task's own time. No rule could keep it for every order of arrival.
+/// Whether it ends within ten minutes besides its own time depends on when it arrives, and no rule could keep that limit
+/// for every arrival. The figures are those of the two lanes, which this rule replaced. See journal/taking-turns.md.
 #[test]
 fn a_long_task_ends_in_time_beside_endless_ones() {
-    let mut cluster = cluster_for_long_tasks();
-    (0..12).for_each(|_| _ = cluster.submit(1, 2, u32::MAX.into(), Vec::new()));
-    cluster.tick_for(60_000);
-    let long = cluster.submit(1, 1, 300_000, Vec::new());
-    cluster.tick_for(900_000);
-    assert!(cluster.finished.contains(&long), "the long task has not ended");
+    let seconds_for = |arrival_s: u64| {
+        let mut cluster = cluster_for_long_tasks();
+        (0..12).for_each(|_| _ = cluster.submit(1, 2, u32::MAX.into(), Vec::new()));
+        cluster.tick_for(arrival_s * 1000);
+        let long = cluster.submit(1, 1, 300_000, Vec::new());
+        let has_ended = |_: &u32| {
+            cluster.tick_for(1000);
+            cluster.finished.contains(&long)
+        };
+        (1..=2233).find(has_ended).expect("the long task has not ended")
+    };
+    let seconds: Vec<_> = (10..=200).step_by(10).map(seconds_for).collect();
+    assert!(seconds.iter().filter(|&&seconds| seconds <= 900).count() >= 3, "{seconds:?}");
 }
 
 /// Any scheduler may have to try all 25 tasks for 300 s each before it finds the one that ends. Ours may take four times

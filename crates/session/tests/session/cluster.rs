@@ -101,6 +101,7 @@ fn coordinator_config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig 
         stores: vec![store.url()],
         client_memory_bytes: 1 << 30,
         max_queries: 1000,
+        making_room: Default::default(),
         reuses_results: true,
         allows_plain_rows: false,
         redactor: crossdock_session::without_literals,
