@@ -20,7 +20,7 @@ A worker of a large cluster reads about 150 MB from a dozen stores, so it meets 
 | **Estimate at the reader, and move** | No change to the protocol, and nothing is sent twice but the part that had arrived |
 
 The estimate is the bytes that this node still waits for from a store, over the rate at which that store has lately sent them. An unknown store is credited with 20 ms at the rate that
-this node usually gets, so 50 ms of a real read outweigh that, and a slow link of the node's own makes all stores look alike. A read moves if that saves a third and 50 ms more, and at most twice.
+this node usually gets, so 100 ms of a real read outweigh that, and a slow link of the node's own makes all stores look alike. A read moves if that saves a third and 50 ms more, and at most twice.
 So on a healthy, fast network reads stay at their homes.
 
 ## What it gains

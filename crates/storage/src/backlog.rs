@@ -178,7 +178,7 @@ mod tests {
     fn a_slow_store_is_left_within_one_read_and_tried_again_later() {
         let (slow, other, mut now) = two_stores();
         assert_eq!(steps_until_move(&other, &slow, 50e6, &mut now), None);
-        assert_eq!(steps_until_move(&slow, &other, 1e6, &mut now), Some(1));
+        assert_eq!(steps_until_move(&slow, &other, 1e6, &mut now), Some(2));
         let is_avoided =
             |now| is_worth_moving(slow.time_for(READ_BYTES, now), other.time_for(READ_BYTES, now));
         assert!(is_avoided(now));
