@@ -478,5 +478,13 @@ pub(super) fn batch_of(events: &[Event]) -> Result<RecordBatch> {
         .integer("result_rows", |event| event.result_rows)
         .optional_text("profile", |event| event.profile.as_ref())
         .optional_text("acted_by", |event| event.acted_by.as_ref())
+        .optional_text("role_name", |event| event.bill.as_ref()?.role.as_ref())
+        .optional_text("application_name", |event| event.bill.as_ref()?.application.as_ref())
+        .seconds("queued_seconds", |event| event.bill.as_ref().map(|bill| bill.queued))
+        // What does not fit a bigint shows as null.
+        .integer("peak_memory_bytes", |event| {
+            event.bill.as_ref().map_or(u64::MAX, |bill| bill.peak_memory_bytes)
+        })
+        .float("memory_gib_seconds", |event| Some(event.bill.as_ref()?.memory_gib_seconds))
         .finish()
 }

@@ -23,7 +23,7 @@ use std::time::{Duration, SystemTime};
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{Object, Table, Transaction, may_have_landed};
-use crossdock_coordinator::{Coordinator, LastingText, QueryDetail, QuotedNames, StageStatus};
+use crossdock_coordinator::{Coordinator, LastingText, QueryControl, QueryDetail, QuotedNames, StageStatus};
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result, UserId};
 use crossdock_resources::{AbortOnDropHandle, essential, spawn};
 use crossdock_storage::clock;
@@ -43,7 +43,8 @@ pub const UNSTORED: &str = "_unstored_events";
 
 /// The query of `system.history`.
 pub const HISTORY: &str = "SELECT query_id, started_at, user_name, address, sql, objects, sqlstate, error, \
-    elapsed_seconds, cpu_seconds, input_bytes, result_rows FROM system.audit WHERE query_id IS NOT NULL";
+    elapsed_seconds, cpu_seconds, input_bytes, result_rows, role_name, application_name, queued_seconds, \
+    peak_memory_bytes, memory_gib_seconds FROM system.audit WHERE query_id IS NOT NULL";
 
 const MAX_TEXT_BYTES: usize = 8 << 10;
 /// A query's profile is kept if it took this long, on the clock or on all cores together.
@@ -70,12 +71,24 @@ struct Event {
     input_bytes: u64,
     result_rows: u64,
     profile: Option<String>,
+    /// Of its queries, if it had any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    bill: Option<Bill>,
     /// Whether it may lead to a commit.
     #[serde(skip)]
     may_change: bool,
     /// Whether it is known to have neither made a change nor taken one back.
     #[serde(default)]
     changed_nothing: bool,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Bill {
+    role: Option<String>,
+    application: Option<String>,
+    queued: Duration,
+    peak_memory_bytes: u64,
+    memory_gib_seconds: f64,
 }
 
 /// Someone who has proved who they are.
@@ -148,7 +161,7 @@ struct Draft {
 
 #[derive(Clone, Default)]
 pub struct Details {
-    pub queries: Arc<Mutex<Vec<QueryId>>>,
+    pub queries: Arc<Mutex<Vec<QueryControl>>>,
 }
 
 impl Audit {
@@ -176,6 +189,7 @@ impl Audit {
             input_bytes: 0,
             result_rows: 0,
             profile: None,
+            bill: None,
             may_change: matches!(action, "load" | "commit"),
             changed_nothing: false,
         };
@@ -223,16 +237,22 @@ impl Audit {
     pub async fn close(&self) -> Result<()> {
         let drafts = std::mem::take(&mut *self.open.drafts.lock());
         for (number, draft) in drafts {
-            let event = draft.lock().finish(&self.coordinator);
+            let event = draft.lock().finish();
             self.files.push(number, event.interrupted());
         }
         self.files.close().await
     }
 
-    /// With everything that has ended so far. The rows are the events for which the store has no room.
+    /// With everything that has ended so far. The rows are the events for which the store has no room. They are also
+    /// there, if only for their columns, while the table is of an earlier build's files, and lacks the last few.
     pub async fn table(&self) -> Result<(Option<Arc<Table>>, Option<RecordBatch>)> {
         match self.files.flush().await {
-            Ok(()) => Ok((self.files.table().await?, None)),
+            Ok(()) => {
+                let (table, empty) = (self.files.table().await?, empty_table()?);
+                let lacks_columns =
+                    table.as_ref().is_some_and(|table| table.columns().len() < empty.num_columns());
+                Ok((table, lacks_columns.then_some(empty)))
+            }
             Err(error) if error.kind == ErrorKind::DiskFull => {
                 self.files.table_and_rest().await.map(|(table, rest)| (table, Some(rest)))
             }
@@ -282,7 +302,7 @@ impl Entry {
     /// From here on, a crash leaves the entry in the trail, as it is now and with an unknown outcome.
     pub fn note_start(&self) {
         let touched = self.draft.lock().touched.clone();
-        let event = self.draft.lock().finish(&self.audit.coordinator);
+        let event = self.draft.lock().finish();
         if self.audit.open.drafts.lock().contains_key(&self.number) {
             self.audit.files.note_start(self.number, &event, touched);
         }
@@ -344,7 +364,7 @@ impl Entry {
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        let event = self.draft.lock().finish(&self.audit.coordinator);
+        let event = self.draft.lock().finish();
         // The lock is held until the event waits to be written, so that `Audit::close` finds it in one place or the other.
         let mut drafts = self.audit.open.drafts.lock();
         if drafts.remove(&self.number).is_some() {
@@ -354,25 +374,29 @@ impl Drop for Entry {
 }
 
 impl Draft {
-    fn finish(&self, coordinator: &Coordinator) -> Event {
+    fn finish(&self) -> Event {
         let mut event = self.event.clone();
         event.elapsed = clock::now().duration_since(event.started).unwrap_or_default();
         event.objects.extend(names_of(&self.touched));
         let mut hides_values = self.has_hidden_values;
         let mut is_bound = !self.needs_binding;
         // A statement that changes a table may run several queries. The last one stands for it.
-        for status in self.details.queries.lock().iter().filter_map(|&id| coordinator.query_status(id)) {
+        for query in self.details.queries.lock().iter() {
+            let Some(status) = query.status() else { continue };
             hides_values |= status.tasks > 0;
             is_bound |= status.is_bound;
             event.query = Some(status.id);
             event.cpu = Some(event.cpu.unwrap_or_default() + status.usage.cpu);
             event.input_bytes += status.usage.input_bytes;
             event.result_rows = status.result_rows;
-            if status.tasks > 0
-                && status.elapsed.max(status.usage.cpu) >= PROFILED_FROM
-                && let Some(query) = coordinator.query(status.id)
-            {
-                event.add_profile(query);
+            let bill = event.bill.get_or_insert_default();
+            bill.role = status.payer.role.as_deref().map(shortened);
+            bill.application = status.payer.application.as_deref().map(shortened);
+            bill.queued += status.queued;
+            bill.peak_memory_bytes = bill.peak_memory_bytes.max(status.usage.peak_memory_bytes);
+            bill.memory_gib_seconds += status.memory_gib_seconds;
+            if status.tasks > 0 && status.elapsed.max(status.usage.cpu) >= PROFILED_FROM {
+                event.add_profile(query.detail());
             }
             if self.event.error.is_none() {
                 event.error = status.error.map(|error| error.kind.with(recorded(&error.message)));
@@ -417,7 +441,10 @@ impl Event {
     fn bytes(&self) -> usize {
         let texts =
             self.objects.iter().chain(&self.sql).chain(self.error.as_ref().map(|error| &error.message));
-        size_of::<Self>() + self.user.len() + texts.chain(&self.profile).map(String::len).sum::<usize>()
+        let names = self.bill.iter().flat_map(|bill| bill.role.iter().chain(&bill.application));
+        size_of::<Self>()
+            + self.user.len()
+            + texts.chain(names).chain(&self.profile).map(String::len).sum::<usize>()
     }
 }
 

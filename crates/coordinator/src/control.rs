@@ -21,22 +21,24 @@ use crossdock_protocol::{
 };
 use crossdock_resources::EssentialMutex;
 use crossdock_scheduler::{
-    AttemptState, Capacity, Command, Event, Failure, MakingRoom, Output, Scheduler, StageSpec, Team,
+    AttemptState, Capacity, Command, Event, Failure, MakingRoom, Obstacle, Output, Scheduler, StageSpec,
+    Team, Terms,
 };
 use crossdock_storage::Storage;
 use tokio::sync::watch;
 
 use self::workers::Peer;
-use crate::Floor;
 use crate::Redactor;
 use crate::adoption::orphans::{Orphans, advice};
 use crate::assignment::Start;
+use crate::budgets::Budgets;
 use crate::connections::Outgoing;
 use crate::directory::Directory;
 use crate::record::{Record, Report};
 use crate::registry::Registry;
 use crate::run::Run;
 use crate::stage_plan::EncodedStage;
+use crate::status::{QueryState, QueryStatus, Wait};
 
 /// A user who has fewer queries in flight than this is let in even when the queue is full.
 const FEW_QUERIES: usize = 4;
@@ -50,6 +52,7 @@ pub(crate) struct Control {
     pub(crate) epoch: Epoch,
     pub(crate) registry: Registry,
     pub(crate) orphans: Orphans,
+    pub(crate) budgets: Arc<Budgets>,
     checkpoint_endings: AtomicU64,
     pub(crate) storage: Storage,
     max_queries: usize,
@@ -81,7 +84,7 @@ impl Control {
         max_queries: usize,
         making_room: MakingRoom,
         redactor: Redactor,
-    ) -> Self {
+    ) -> Result<Self> {
         let state = State {
             scheduler: Scheduler::new(Instant::now())
                 .with_making_room(making_room)
@@ -95,8 +98,9 @@ impl Control {
             held_bytes: 0,
         };
         let epoch = catalog.epoch();
-        Self {
+        Ok(Self {
             epoch,
+            budgets: Arc::new(Budgets::load(catalog.clone())?),
             registry: Registry::new(catalog.clone(), redactor),
             orphans: Orphans::new(epoch),
             checkpoint_endings: AtomicU64::new(0),
@@ -104,7 +108,7 @@ impl Control {
             max_queries,
             garbage: watch::Sender::default(),
             state: EssentialMutex::new(state),
-        }
+        })
     }
 
     pub(crate) fn tick(&self) {
@@ -136,8 +140,16 @@ impl Control {
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::OutOfMemory) {
             state.change_run(attempt.query(), |run| run.note_out_of_memory(attempt.task));
         }
+        self.charge(state, attempt, usage.cpu);
         self.apply(state, event, Some(Report { outcome: outcome.map(Arc::new), usage, profile }));
         self.enforce_limits(state, attempt.query());
+    }
+
+    /// Books an attempt's CPU so far. Returns whether its query has a budget.
+    fn charge(&self, state: &State, attempt: AttemptId, cpu: Duration) -> bool {
+        let Some(Run { record, .. }) = state.runs.get(&attempt.query()) else { return false };
+        self.budgets.charge(record.budgets(), record.attempt_has_used(attempt, cpu));
+        !record.budgets().is_empty()
     }
 
     pub(crate) fn finish_copy(&self, worker: WorkerId, id: u64, outcome: Result<WinnerSet>) {
@@ -156,6 +168,23 @@ impl Control {
         self.state.lock().scheduler.has_overflowed(query)
     }
 
+    /// See [`Scheduler::is_steady`].
+    pub(crate) fn is_steady(&self, waited: Duration) -> bool {
+        self.state.lock().scheduler.is_steady(waited)
+    }
+
+    /// Adds what only the scheduler knows to the status of `record`.
+    pub(crate) fn add_obstacle(&self, record: &Record, status: &mut QueryStatus) {
+        if matches!(status.state, QueryState::Queued | QueryState::Running) && status.wait.is_none() {
+            let obstacle = self.state.lock().scheduler.obstacle(record.run_id());
+            status.wait = obstacle.map(Wait::Cluster);
+            // Waits for slots and for a role's memory come and go, and are a part of the measured pace.
+            status
+                .time_left
+                .take_if(|_| !matches!(obstacle, None | Some(Obstacle::Slots | Obstacle::RoleMemory)));
+        }
+    }
+
     pub(crate) fn is_full_for(&self, record: &Record) -> bool {
         self.is_full(&self.state.lock(), record)
     }
@@ -166,7 +195,7 @@ impl Control {
     }
 
     /// Lets a query in, or refuses it. One that has waited for a place gets in even if another has just taken that.
-    pub(crate) fn admit(&self, run: Run) -> Result<()> {
+    pub(crate) fn admit(&self, run: Run, scan_cpu: Duration) -> Result<()> {
         let (state, record) = (&mut *self.state.lock(), run.record.clone());
         // A cancel marks the record and then takes this lock, so it cannot slip between.
         record.check()?;
@@ -182,9 +211,15 @@ impl Control {
         let query = record.run_id();
         state.runs.insert(query, run);
         let user = record.user_id;
-        let with_floor = |Floor { group, percent }| Team { id: group, weight: 1, floor_percent: percent };
-        let team = record.floor().map_or(Team::of_one(user), with_floor);
+        let team = record.team().unwrap_or(Team::of_one(user));
         self.apply(state, Event::QueryStarted { query, user, team }, None);
+        let terms = Terms {
+            time_left: record.time_to_refuse_within(),
+            scan_cpu,
+            team: record.team().map(|team| team.id),
+            memory_limits: record.limits.get().map(|limits| limits.memory_bytes.clone()).unwrap_or_default(),
+        };
+        self.apply(state, Event::TermsSet { query, terms }, None);
         if query != record.id {
             self.orphans.remove(query);
             state.checkpointed.insert(query);
@@ -272,9 +307,10 @@ impl Control {
     }
 
     fn enforce_limits(&self, state: &mut State, query: QueryId) {
-        if let Some(Err(error)) =
-            state.change_run(query, |run| run.check_spool().and(run.record.check_scanned()))
-        {
+        let check = |run: &mut Run| {
+            run.check_spool().and(run.record.check_scanned()).and(self.budgets.check(run.record.budgets()))
+        };
+        if let Some(Err(error)) = state.change_run(query, check) {
             self.fail(state, query, error);
         }
         if state.held_bytes > MAX_HELD_BYTES

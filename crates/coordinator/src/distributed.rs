@@ -1,16 +1,27 @@
 //! Runs a query on workers: chooses its files, has a `Driver` run its stages, and hands the result to `delivery`.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use crossdock_plan::Query;
 use crossdock_planner::{Describer, StageGraph};
-use crossdock_protocol::Result;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_scheduler::TICK;
 
 use crate::admission::{FEW_FILES, Turn};
 use crate::delivery::Delivering;
 use crate::driver::{Driver, current_shape};
+use crate::gate::Gate;
 use crate::limits::Permits;
 use crate::run::Run;
 use crate::scouting;
-use crate::{Pinned, QueryHandle, StageStatus, explain, planning};
+use crate::{Pinned, QueryHandle, StageStatus, Wait, explain, planning};
+
+/// A guess at what a scan costs for each row. Admission learns the real cost of the queries that are guessed alike.
+const SCAN_NANOSECONDS_PER_ROW: u64 = 30;
+
+/// A query gives up at a gate once its time left is less than this many times what queries usually take behind it.
+const STAYS_NEEDED: u32 = 2;
 
 /// The stages that would run if every estimate came true.
 pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned) -> Result<Vec<StageStatus>> {
@@ -32,7 +43,7 @@ pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned)
 
 /// Returns once the last stage has been planned.
 pub(crate) async fn run(handle: &QueryHandle, query: Query, tables: Pinned) -> Result<Delivering> {
-    run_holding(pass_gates(handle).await, handle, query, tables).await
+    run_holding(pass_gates(handle).await?, handle, query, tables).await
 }
 
 /// Does the same for a query that has passed its gates.
@@ -55,17 +66,43 @@ pub(crate) async fn run_holding(
         handle.coordinator.0.spool_limit_bytes,
         handle.tuning.first_attempt_bytes.unwrap_or(u64::MAX),
     );
-    let driver = Driver::admit(handle, run).await?;
+    let rows = files.values().flatten().map(|split| split.rows).fold(0, u64::saturating_add);
+    let scan_cpu = Duration::from_nanos(rows.saturating_mul(SCAN_NANOSECONDS_PER_ROW));
+    let driver = Driver::admit(handle, run, scan_cpu).await?;
     let graph = scouting::patiently(scouting::plan(&driver, query, files, &tables, driver.shape())).await?;
     let (result, _) = driver.run_until_result(graph).await?;
     Ok(Delivering::new(driver, &result, turn, tables, permits))
 }
 
 /// `None` if none of the user's groups limits its queries at once.
-pub(crate) async fn pass_gates(handle: &QueryHandle) -> Option<Permits> {
-    let limits = handle.record.limits.get().filter(|limits| !limits.gates.is_empty())?;
-    handle.record.set_queued(true);
-    Some(limits.pass_gates().await)
+pub(crate) async fn pass_gates(handle: &QueryHandle) -> Result<Option<Permits>> {
+    let record = &handle.record;
+    handle.coordinator.0.control.budgets.check(record.budgets())?;
+    let Some(limits) = record.limits.get().filter(|limits| !limits.gates.is_empty()) else { return Ok(None) };
+    record.wait_for(Wait::RoleQueries);
+    tokio::select! {
+        biased;
+        permits = limits.pass_gates(record.user_id) => Ok(Some(permits)),
+        refusal = until_too_late(handle, &limits.gates) => Err(refusal),
+    }
+}
+
+/// Otherwise a standing queue would let each query in just as its time runs out. Like the scheduler, this refuses
+/// none that has waited for less than half of its time, or while workers are lost or starting.
+async fn until_too_late(handle: &QueryHandle, gates: &[Arc<Gate>]) -> Error {
+    let Some(limit) = handle.record.time_to_refuse_within() else { return std::future::pending().await };
+    tokio::time::sleep(limit / 2).await;
+    loop {
+        let left = handle.record.time_to_refuse_within().unwrap_or_default();
+        let is_late = gates.iter().any(|gate| left < STAYS_NEEDED * gate.usual_stay());
+        if is_late && handle.coordinator.0.control.is_steady(limit - left) {
+            let message =
+                "the query has waited too long under a role's max_queries to end within its time limit";
+            let hint = "It has not started. Try again later, or with a longer statement_timeout.";
+            return ErrorKind::Overloaded.with(message).with_hint(hint);
+        }
+        tokio::time::sleep(TICK.max(limit / 100)).await;
+    }
 }
 
 /// `None` for a query that is small enough to need no turn.
@@ -74,6 +111,6 @@ async fn wait_for_turn(handle: &QueryHandle, query: &Query, tables: &Pinned) -> 
     if files <= FEW_FILES {
         return Ok(None);
     }
-    handle.record.set_queued(true);
+    handle.record.wait_for(Wait::ManyFiles);
     Ok(Some(handle.coordinator.0.admission.wait_for_turn(handle.record.user_id, files).await))
 }

@@ -25,7 +25,7 @@ use crate::record::Record;
 use crate::rows::Backlog;
 use crate::run::Run;
 use crate::stage_plan::EncodedStage;
-use crate::{Charge, Coordinator, QueryHandle, StageStatus, Tuning, explain, planning};
+use crate::{Charge, Coordinator, QueryHandle, StageStatus, Tuning, Wait, explain, planning};
 
 /// How often a query that waits for a place in the queue looks for one.
 const FULL_QUEUE_PAUSE: Duration = Duration::from_secs(1);
@@ -52,10 +52,10 @@ pub(crate) struct Driver {
 
 impl Driver {
     /// Lets a query in, or refuses it.
-    pub(crate) async fn admit(handle: &QueryHandle, mut run: Run) -> Result<Self> {
+    pub(crate) async fn admit(handle: &QueryHandle, mut run: Run, scan_cpu: Duration) -> Result<Self> {
         // This comes before the claim, since a checkpoint that has been claimed is not kept for long.
         while handle.record.waits_for_queue() && handle.coordinator.0.control.is_full_for(&handle.record) {
-            handle.record.set_queued(true);
+            handle.record.wait_for(Wait::FullQueue);
             tokio::time::sleep(FULL_QUEUE_PAUSE).await;
         }
         run.origin.clone_from(&handle.origin);
@@ -71,7 +71,7 @@ impl Driver {
             replay: Mutex::new(replay),
             scouted_rows: Mutex::new(handle.backlog.allowance.nothing()),
         };
-        driver.control().admit(run)?;
+        driver.control().admit(run, scan_cpu)?;
         driver.record.set_queued(true);
         Ok(driver)
     }

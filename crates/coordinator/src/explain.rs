@@ -52,6 +52,7 @@ pub(crate) fn planned(stage: &Stage, describer: &mut Describer) -> StageStatus {
         operators: operators(nodes),
         work_bytes: stage.work_bytes,
         tasks: stage.task_count(),
+        may_end_early: stage.enough_rows.is_some(),
         ..StageStatus::default()
     }
 }

@@ -22,7 +22,8 @@ use crate::rows::{Backlog, Rows};
 use crate::run::Origin;
 use crate::scouting::Files;
 use crate::{
-    Allowance, Charge, Coordinator, ExplainFormat, Limits, Pinned, QueryDetail, Tuning, explain, local,
+    Allowance, Charge, Coordinator, ExplainFormat, Limits, Pinned, QueryDetail, QueryStatus, Tuning, explain,
+    local,
 };
 use crate::{Key, distributed};
 
@@ -298,6 +299,15 @@ impl QueryControl {
 
     pub fn is_in_flight(&self) -> bool {
         !self.record.has_ended()
+    }
+
+    /// It is there even once the query has left the history. `None` if it was not to be kept.
+    pub fn status(&self) -> Option<QueryStatus> {
+        (self.is_in_flight() || self.record.is_kept.load(Relaxed)).then(|| self.record.shown_status())
+    }
+
+    pub fn detail(&self) -> QueryDetail {
+        self.record.shown_detail()
     }
 
     /// Does nothing if the query has already ended.

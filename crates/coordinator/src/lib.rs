@@ -10,7 +10,7 @@
 //!
 //! `allowance` bounds the memory that clients hold here, and `meter` measures what nothing reserves.
 //! `reuse` lets a query use what another has computed, and `adoption` what an earlier coordinator's query had.
-//! `limits` are those of a user's groups, and `load` remembers how busy the cluster has been.
+//! `limits` are those of a user's roles, with their `gate`s and `budgets`, and `load` remembers how busy the cluster has been.
 //! `run` holds a query's manifests, and `directory` tells workers about each other.
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
 //! `identity` waits for the stores, and `tenure` makes sure that we are still their coordinator.
@@ -21,15 +21,18 @@ mod admission;
 mod adoption;
 mod allowance;
 mod assignment;
+mod budgets;
 mod connections;
 mod control;
 mod delivery;
 mod directory;
 mod distributed;
 mod driver;
+mod estimate;
 mod explain;
 mod fencing;
 mod footers;
+mod gate;
 mod handle;
 mod identity;
 mod janitor;
@@ -65,6 +68,7 @@ use std::time::Duration;
 
 pub use adoption::{checkpoint::Resumable, orphans::Orphan};
 pub use allowance::{Allowance, Charge};
+pub use budgets::Budget;
 use connections::{ControlThreads, Host, Reception};
 use control::Control;
 pub use crossdock_catalog::Recovered;
@@ -78,15 +82,16 @@ pub use crossdock_planner::is_repeatable;
 use crossdock_protocol::messages::Stores;
 use crossdock_protocol::{ClusterId, Epoch, Error, ErrorKind, QueryId, Result, Secret, UserId};
 use crossdock_resources::{AbortOnDropHandle, CheckpointFile, Scratch, essential};
-pub use crossdock_scheduler::{AttemptCause, AttemptState, MakingRoom, Symptom, WorkerState};
+pub use crossdock_scheduler::{AttemptCause, AttemptState, MakingRoom, Symptom, Team, WorkerState};
 use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 use futures::future::BoxFuture;
+pub use gate::Gate;
 pub use handle::{CannotFail, QueryControl, QueryHandle, Results};
 pub use identity::{check_store_list, init, recover};
 use janitor::Janitor;
 pub use lasting::{LastingText, QuotedNames, Redactor};
-pub use limits::{Floor, Limits, Permits, Seat};
+pub use limits::{Limits, Payer, Permits, Refusable, Seat};
 pub use load::Load;
 pub use meter::Meter;
 use parking_lot::Mutex;
@@ -95,11 +100,12 @@ pub use probation::Probation;
 pub use reuse::{Cache, Key, KeyBuilder};
 pub use standby::{ClientAddresses, HolderState, Lease, Observed};
 pub use status::{
-    AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus, WorkerStatus,
+    AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus, Wait,
+    WorkerStatus,
 };
 use tenure::Tenure;
 use tokio::sync::Semaphore;
-pub use totals::Totals;
+pub use totals::{Bill, Totals};
 
 /// The time that a clean shutdown gives the stores. A successor deletes whatever is left.
 const LAST_SWEEP: Duration = Duration::from_secs(2);
@@ -177,6 +183,7 @@ struct Parts {
     _fencing: AbortOnDropHandle<()>,
     load: Arc<Mutex<Load>>,
     _sampling: AbortOnDropHandle<()>,
+    _saving_budgets: AbortOnDropHandle<()>,
     _threads: ControlThreads,
 }
 
@@ -257,7 +264,7 @@ impl Coordinator {
         let peers = Peers::new(links, catalog.epoch(), None);
         let exchange = Exchange::new(storage.clone()).with_peers(peers.clone());
         let control =
-            Arc::new(Control::new(&catalog, peers, storage.clone(), max_queries, making_room, redactor));
+            Arc::new(Control::new(&catalog, peers, storage.clone(), max_queries, making_room, redactor)?);
         let stores = Stores { urls: stores, identities: storage.identities() };
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
         let host = Arc::new(Host {
@@ -287,6 +294,7 @@ impl Coordinator {
                 load.clone(),
             ))),
             load,
+            _saving_budgets: crossdock_resources::spawn(essential(control.budgets.clone().keep_saving())),
             _fencing: crossdock_resources::spawn(essential(fencing::fence_predecessors(
                 host, known_as, secret,
             ))),
@@ -492,15 +500,25 @@ impl Coordinator {
 
     /// Those in flight and the most recent of those that have ended, oldest first.
     pub fn queries(&self) -> Vec<QueryStatus> {
-        self.0.control.registry.all().iter().map(|record| record.shown_status()).collect()
+        let control = &self.0.control;
+        let status = |record: &Arc<_>| {
+            let mut status = record::Record::shown_status(record);
+            control.add_obstacle(record, &mut status);
+            status
+        };
+        control.registry.all().iter().map(status).collect()
     }
 
     pub fn query(&self, query: QueryId) -> Option<QueryDetail> {
-        self.0.control.registry.find(query).map(|record| record.shown_detail())
+        let record = self.0.control.registry.find(query)?;
+        let mut detail = record.shown_detail();
+        self.0.control.add_obstacle(&record, &mut detail.status);
+        Some(detail)
     }
 
-    pub fn query_status(&self, query: QueryId) -> Option<QueryStatus> {
-        self.0.control.registry.find(query).map(|record| record.shown_status())
+    /// Counted only while the role has a daily budget.
+    pub fn cpu_spent_today(&self, role: UserId) -> Duration {
+        self.0.control.budgets.spent_today(role)
     }
 
     pub fn load(&self) -> Load {
@@ -543,6 +561,7 @@ impl Coordinator {
     /// Fails the queries in flight, and deletes what they spooled, unless a successor may adopt it.
     pub async fn shut_down(&self) {
         self.0.control.close(ErrorKind::Superseded.with("the coordinator is shutting down"));
+        tokio::time::timeout(LAST_SWEEP, self.0.control.budgets.save()).await.ok();
         self.0.catalog.leadership().note(PeerEvent::Resigned);
         // If this commit fails, a successor fences us as it would after a crash.
         let resign = tokio::time::timeout(LAST_SWEEP, self.0.catalog.commit_head());

@@ -1,49 +1,68 @@
-//! What the groups that a user is in allow one of that user's queries.
+//! Whom a query runs for, and what the roles of that user allow it.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use crossdock_protocol::messages::Usage;
 use crossdock_protocol::{ErrorKind, Result, UserId};
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
+use crossdock_scheduler::Team;
+use tokio::sync::Mutex;
+
+use crate::budgets::Budget;
+use crate::gate::{Gate, Place};
 
 #[derive(Clone, Default)]
 pub struct Limits {
     pub max_scanned_bytes: Option<u64>,
     /// How long the query may take. Its session enforces that.
     pub time_left: Option<Duration>,
-    pub floor: Option<Floor>,
-    /// One for each group that limits its queries at once. Everyone lists them in the same order.
-    pub gates: Vec<Arc<Semaphore>>,
+    /// Without one, its user shares the cluster as a team of one.
+    pub team: Option<Team>,
+    pub payer: Payer,
+    /// By role, for the attempts of all its members together.
+    pub memory_bytes: Vec<(UserId, u64)>,
+    pub budgets: Vec<Budget>,
+    /// One for each role that limits its queries at once. Everyone lists them in the same order.
+    pub gates: Vec<Arc<Gate>>,
     pub seat: Seat,
-    /// A full queue makes it wait, and does not refuse it. A job has no client that could try again.
-    pub waits_for_queue: bool,
+    pub refusable: Refusable,
 }
 
-/// A group that takes its turns as if it were one user, and is owed a part of the cluster whenever it has work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Floor {
-    pub group: UserId,
-    pub percent: u32,
+/// What a query's use of the cluster is booked under.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+pub struct Payer {
+    pub role: Option<Arc<str>>,
+    /// As the client names itself.
+    pub application: Option<Arc<str>>,
+}
+
+/// When a query that has not begun may be refused for want of room. Otherwise it waits.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Refusable {
+    #[default]
+    IfFullOrLate,
+    /// Its statement has begun, with an earlier query.
+    IfFull,
+    /// A job has no client that could try again.
+    Never,
 }
 
 /// A session's queries pass the gates together. Otherwise one could wait for ever behind its own open cursor.
 #[derive(Clone, Default)]
-pub struct Seat(Arc<Mutex<Weak<Vec<OwnedSemaphorePermit>>>>);
+pub struct Seat(Arc<Mutex<Weak<Vec<Place>>>>);
 
-pub type Permits = Arc<Vec<OwnedSemaphorePermit>>;
+pub type Permits = Arc<Vec<Place>>;
 
 impl Limits {
     /// The session's queries pass at once for as long as the result is held.
-    pub async fn pass_gates(&self) -> Permits {
+    pub async fn pass_gates(&self, user: UserId) -> Permits {
         let mut seat = self.seat.0.lock().await;
         if let Some(permits) = seat.upgrade() {
             return permits;
         }
         let mut permits = Vec::new();
         for gate in &self.gates {
-            // Gates are never closed.
-            permits.extend(gate.clone().acquire_owned().await);
+            permits.push(gate.clone().enter(user).await);
         }
         let permits = Arc::new(permits);
         *seat = Arc::downgrade(&permits);

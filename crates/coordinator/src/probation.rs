@@ -48,6 +48,7 @@ impl Probation {
         let disguised = QueryStatus {
             state,
             error,
+            wait: None,
             queued: Duration::ZERO,
             elapsed: until.saturating_duration_since(submitted),
             result_rows: 0,

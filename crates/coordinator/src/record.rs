@@ -9,14 +9,16 @@ use crossdock_protocol::messages::Usage;
 use crossdock_protocol::{
     AttemptId, Error, ErrorKind, Manifest, Profile, QueryId, Result, StageId, UserId, WorkerId,
 };
-use crossdock_scheduler::{AttemptCause, AttemptState};
+use crossdock_scheduler::{AttemptCause, AttemptState, Team};
 use crossdock_storage::clock;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::estimate::{self, Pace};
 use crate::stage_run::spooled_bytes;
 use crate::{
-    AttemptStatus, CannotFail, Floor, Limits, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus,
+    AttemptStatus, Budget, CannotFail, Limits, QueryDetail, QueryState, QueryStatus, Refusable, Reuse,
+    StageStatus, Wait,
 };
 use crate::{QuotedNames, Redactor};
 
@@ -73,7 +75,12 @@ struct Progress {
     /// When the present wait for the cluster began.
     queued_since: Option<Duration>,
     queued: Duration,
+    /// The scheduler knows what it waits for if this does not say.
+    wait: Option<Wait>,
     running: bool,
+    cpu: Duration,
+    pace: Pace,
+    memory_gib_seconds: f64,
     /// A guess at the work of the stages that have not started, once the query's own plan is running.
     unplanned_work_bytes: Option<u64>,
     /// The highest that [`Self::fraction`] has been.
@@ -90,6 +97,7 @@ struct Progress {
 struct RunningAttempt {
     /// Where it is in its stage's list, if it is listed.
     index: Option<usize>,
+    started: Duration,
     /// As of its worker's last heartbeat. Its stage's usage includes this.
     cpu: Duration,
 }
@@ -201,12 +209,22 @@ impl Record {
         self.check().expect_err("only a failure cancels the token")
     }
 
-    pub(crate) fn floor(&self) -> Option<Floor> {
-        self.limits.get()?.floor
+    pub(crate) fn team(&self) -> Option<Team> {
+        self.limits.get()?.team
+    }
+
+    pub(crate) fn budgets(&self) -> &[Budget] {
+        self.limits.get().map_or(&[], |limits| &limits.budgets)
     }
 
     pub(crate) fn waits_for_queue(&self) -> bool {
-        self.limits.get().is_some_and(|limits| limits.waits_for_queue)
+        self.limits.get().is_some_and(|limits| limits.refusable == Refusable::Never)
+    }
+
+    /// The time until its deadline, if it may be refused for being late. One that goes on from another has begun.
+    pub(crate) fn time_to_refuse_within(&self) -> Option<Duration> {
+        let limits = self.limits.get().filter(|limits| limits.refusable == Refusable::IfFullOrLate)?;
+        Some(limits.time_left.filter(|_| self.run_id() == self.id)?.saturating_sub(self.age()))
     }
 
     pub(crate) fn check_scanned(&self) -> Result<()> {
@@ -215,6 +233,13 @@ impl Record {
 
     pub(crate) fn set_queued(&self, queued: bool) {
         self.progress.lock().set_queued(queued, self.age());
+    }
+
+    /// It holds until the next call of this or of [`Self::set_queued`]. A follower of a shared run shows as running.
+    pub(crate) fn wait_for(&self, wait: Wait) {
+        let mut progress = self.progress.lock();
+        progress.set_queued(wait != Wait::SharedRun, self.age());
+        progress.wait = Some(wait);
     }
 
     pub(crate) fn may_reuse(&self) -> bool {
@@ -266,6 +291,7 @@ impl Record {
     /// Some of the stage's winners have been forgotten, and `winners` are left.
     pub(crate) fn stage_reopened(&self, id: StageId, winners: u32) {
         if let Some(stage) = self.progress.lock().stages.get_mut(&id.number) {
+            stage.committed_cpu = stage.committed_cpu * winners / stage.committed_tasks.max(1);
             stage.committed_tasks = winners;
             stage.ended = None;
         }
@@ -288,7 +314,7 @@ impl Record {
         let Some(stage) = progress.stages.get_mut(&id.task.stage.number) else { return };
         stage.started_attempts += 1;
         let index = (progress.attempts <= MAX_LISTED_ATTEMPTS).then_some(stage.attempts.len());
-        progress.running_attempts.insert(id, RunningAttempt { index, cpu: Duration::ZERO });
+        progress.running_attempts.insert(id, RunningAttempt { index, started, cpu: Duration::ZERO });
         if index.is_some() {
             stage.attempts.push(AttemptStatus {
                 id: self.id.stage(id.task.stage.number).task(id.task.number).attempt(id.number),
@@ -306,18 +332,26 @@ impl Record {
         }
     }
 
-    pub(crate) fn attempt_has_used(&self, id: AttemptId, cpu: Duration) {
+    /// Returns how much more that is than was known.
+    pub(crate) fn attempt_has_used(&self, id: AttemptId, cpu: Duration) -> Duration {
         let progress = &mut *self.progress.lock();
-        let Some(stage) = progress.stages.get_mut(&id.task.stage.number) else { return };
-        let Some(running) = progress.running_attempts.get_mut(&id) else { return };
-        stage.usage.cpu += cpu.saturating_sub(running.cpu);
-        running.cpu = running.cpu.max(cpu);
+        let stage = progress.stages.get_mut(&id.task.stage.number);
+        let Some((stage, running)) = stage.zip(progress.running_attempts.get_mut(&id)) else {
+            return Duration::ZERO;
+        };
+        let more = cpu.saturating_sub(running.cpu);
+        stage.usage.cpu += more;
+        stage.running_cpu += more;
+        running.cpu += more;
         if let Some(index) = running.index {
             stage.attempts[index].usage.cpu = running.cpu;
         }
+        progress.cpu += more;
+        progress.pace.note(self.age(), progress.cpu);
+        more
     }
 
-    /// There is no report from a worker that is gone.
+    /// There is no report from a worker that is gone. A report's CPU must have gone to [`Self::attempt_has_used`].
     pub(crate) fn attempt_ended(&self, id: AttemptId, state: AttemptState, report: Option<&Report>) {
         let progress = &mut *self.progress.lock();
         let Some(stage) = progress.stages.get_mut(&id.task.stage.number) else { return };
@@ -325,10 +359,14 @@ impl Record {
         let manifest = outcome.and_then(|outcome| outcome.as_ref().ok());
         let (rows, bytes) = manifest.map_or((0, 0), |manifest| (manifest.rows, manifest.bytes));
         let running = progress.running_attempts.remove(&id).unwrap_or_default();
-        usage.cpu = usage.cpu.max(running.cpu);
-        stage.usage = combined(stage.usage, Usage { cpu: usage.cpu - running.cpu, ..usage });
+        usage.cpu = running.cpu;
+        stage.usage = combined(stage.usage, Usage { cpu: Duration::ZERO, ..usage });
+        stage.running_cpu -= usage.cpu;
+        let seconds = (self.age() - running.started).as_secs_f64();
+        progress.memory_gib_seconds += usage.peak_memory_bytes as f64 / f64::from(1 << 30) * seconds;
         if state == AttemptState::Committed {
             stage.committed_tasks += 1;
+            stage.committed_cpu += usage.cpu;
             stage.output_rows += rows;
             let profile = report.iter().flat_map(|report| &report.profile);
             for (operator, usage) in stage.operators.iter_mut().zip(profile) {
@@ -377,7 +415,9 @@ impl Record {
             user: self.user.clone(),
             user_id: self.user_id,
             sql: self.sql.clone(),
+            payer: self.limits.get().map(|limits| limits.payer.clone()).unwrap_or_default(),
             state,
+            wait: progress.wait.filter(|_| state.is_in_flight()),
             submitted: self.submitted.0,
             queued: progress.queued + elapsed.saturating_sub(progress.queued_since.unwrap_or(elapsed)),
             elapsed,
@@ -385,6 +425,8 @@ impl Record {
             committed_tasks: stages().map(|stage| stage.committed_tasks).sum(),
             attempts: progress.attempts,
             progress: if state == QueryState::Finished { 1.0 } else { progress.fraction_shown },
+            time_left: progress.time_left(elapsed).filter(|_| state == QueryState::Running),
+            memory_gib_seconds: progress.memory_gib_seconds,
             usage: stages().map(|stage| stage.usage).fold(Usage::default(), combined),
             spooled_bytes: progress.spooled_bytes,
             result_rows: progress.result_rows,
@@ -430,7 +472,14 @@ impl Progress {
     fn set_queued(&mut self, queued: bool, now: Duration) {
         self.queued += now.saturating_sub(self.queued_since.unwrap_or(now));
         self.queued_since = queued.then_some(now);
+        self.wait = None;
         self.running = true;
+    }
+
+    fn time_left(&self, now: Duration) -> Option<Duration> {
+        // Adopted tasks have cost this query nothing, and so say nothing of the rest.
+        let unplanned_bytes = self.unplanned_work_bytes.filter(|_| self.reuse.adopted_tasks == 0)?;
+        estimate::time_left(self.stages.values(), unplanned_bytes, &self.pace, now)
     }
 
     /// The work of the tasks that have winners, over that of all stages, started or not.

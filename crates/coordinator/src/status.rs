@@ -5,8 +5,10 @@ use std::time::{Duration, SystemTime};
 
 use crossdock_protocol::messages::Usage;
 use crossdock_protocol::{AttemptId, Error, OperatorUsage, QueryId, UserId, WorkerId};
-use crossdock_scheduler::{AttemptCause, AttemptState, Symptom, WorkerState};
+use crossdock_scheduler::{AttemptCause, AttemptState, Obstacle, Symptom, WorkerState};
 use serde::Serialize;
+
+use crate::limits::Payer;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -41,6 +43,44 @@ impl QueryState {
     }
 }
 
+/// What a query in flight is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// A place under a role's `max_queries`.
+    RoleQueries,
+    /// Its turn among the queries over very many files.
+    ManyFiles,
+    /// A job waits for a place in the queue.
+    FullQueue,
+    /// The run of an identical query.
+    SharedRun,
+    Cluster(Obstacle),
+}
+
+impl Wait {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::RoleQueries => "max_queries",
+            Self::ManyFiles => "many files",
+            Self::FullQueue => "full queue",
+            Self::SharedRun => "shared run",
+            Self::Cluster(Obstacle::Overload) => "overload",
+            Self::Cluster(Obstacle::OwnQueries) => "own queries",
+            Self::Cluster(Obstacle::RoleMemory) => "max_memory_mib",
+            Self::Cluster(Obstacle::Workers) => "workers",
+            Self::Cluster(Obstacle::Store) => "store",
+            Self::Cluster(Obstacle::Client) => "client",
+            Self::Cluster(Obstacle::Slots) => "slots",
+        }
+    }
+}
+
+impl Serialize for Wait {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.name())
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct WorkerStatus {
     pub id: WorkerId,
@@ -65,7 +105,9 @@ pub struct QueryStatus {
     pub user: Arc<str>,
     pub user_id: UserId,
     pub sql: Arc<str>,
+    pub payer: Payer,
     pub state: QueryState,
+    pub wait: Option<Wait>,
     pub submitted: SystemTime,
     /// The part of `elapsed` that was spent waiting for admission.
     pub queued: Duration,
@@ -76,8 +118,12 @@ pub struct QueryStatus {
     pub attempts: u32,
     /// From 0 to 1: the share of the estimated work that is done. It never goes back.
     pub progress: f32,
+    /// An estimate, where there is a good one.
+    pub time_left: Option<Duration>,
     /// Summed over attempts, but for peak memory, which is the largest attempt's.
     pub usage: Usage,
+    /// Each ended attempt's peak memory times how long it ran.
+    pub memory_gib_seconds: f64,
     pub spooled_bytes: u64,
     pub result_rows: u64,
     pub reuse: Reuse,
@@ -101,7 +147,9 @@ impl QueryStatus {
             committed_tasks: 0,
             attempts: 0,
             progress,
+            time_left: None,
             usage,
+            memory_gib_seconds: 0.0,
             spooled_bytes: 0,
             reuse: Reuse::default(),
             ..self
@@ -164,6 +212,11 @@ pub struct StageStatus {
     pub work_bytes: u64,
     pub tasks: u32,
     pub committed_tasks: u32,
+    /// Whether a few tasks may have all the rows that are wanted.
+    pub may_end_early: bool,
+    /// The parts of `usage.cpu` that the winners of `committed_tasks` have used, and that running attempts have.
+    pub committed_cpu: Duration,
+    pub running_cpu: Duration,
     /// `attempts` lists them all, unless the query has had tens of thousands.
     pub started_attempts: u32,
     /// Counted from the query's submission.

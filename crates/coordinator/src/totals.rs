@@ -1,8 +1,22 @@
 //! Sums over every statement that this coordinator has ended. Unlike the history, they forget nothing.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::{QueryState, QueryStatus};
+use crate::{Payer, QueryState, QueryStatus};
+
+/// Clients choose their applications' names, so only this many of each role's are told apart, by their first bytes.
+const APPLICATIONS_PER_ROLE: usize = 20;
+const APPLICATION_BYTES: usize = 63;
+const OTHER_APPLICATIONS: &str = "other";
+
+#[derive(Clone, Debug, Default)]
+pub struct Bill {
+    pub queries: u64,
+    pub queued: Duration,
+    pub cpu: Duration,
+    pub memory_gib_seconds: f64,
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct Totals {
@@ -23,6 +37,7 @@ pub struct Totals {
     pub spooled_bytes: u64,
     pub spilled_bytes: u64,
     pub result_rows: u64,
+    pub bills: BTreeMap<Payer, Bill>,
 }
 
 impl Totals {
@@ -50,5 +65,22 @@ impl Totals {
         self.spooled_bytes += query.spooled_bytes;
         self.spilled_bytes += query.usage.spilled_bytes;
         self.result_rows += query.result_rows;
+        let bill = self.bill_of(&query.payer);
+        bill.queries += 1;
+        bill.queued += query.queued;
+        bill.cpu += query.usage.cpu;
+        bill.memory_gib_seconds += query.memory_gib_seconds;
+    }
+
+    fn bill_of(&mut self, payer: &Payer) -> &mut Bill {
+        let shortened = |name: &str| name[..name.floor_char_boundary(APPLICATION_BYTES)].into();
+        let mut payer = Payer { application: payer.application.as_deref().map(shortened), ..payer.clone() };
+        if !self.bills.contains_key(&payer) {
+            let of_role = self.bills.range(Payer { application: None, ..payer.clone() }..);
+            if of_role.take_while(|(known, _)| known.role == payer.role).count() >= APPLICATIONS_PER_ROLE {
+                payer.application = Some(OTHER_APPLICATIONS.into());
+            }
+        }
+        self.bills.entry(payer).or_default()
     }
 }

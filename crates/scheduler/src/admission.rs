@@ -1,67 +1,200 @@
-//! Lets only a few of each user's large queries run at a time. Nobody waits here for another user.
+//! Decides which queries may ask for slots, so that the cluster takes on only what it can finish.
 //!
-//! A handful use all of their user's share. More would finish no sooner in total, each would finish later,
-//! and all their exchanges would be in the spool together. Which queries are large is learned by
-//! running them, so a short query never waits here, whatever its plan looked like.
+//! Sharing alone has all queries advance together. Under overload they then all miss their deadlines, and their
+//! retries keep it so. Three rules hold queries back:
 //!
-//! A query whose tasks never end would keep its place for ever, so a place counts only while tasks do end.
+//! - `line`: a query waits to begin while those of its size that have begun are at risk of missing a deadline.
+//!   It is refused once the line's measured pace shows that it cannot end in time.
+//! - `backlog`: a query that has proved large waits while its own user's other large ones would slow it severalfold.
+//! - `quota`: a query waits while its role's attempts have all the memory that the role may have.
+//!
+//! See journal/admission.md.
+
+mod backlog;
+mod demand;
+mod line;
+mod quota;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crossdock_protocol::{QueryId, UserId};
-use itertools::Itertools;
+use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, UserId};
 
-const PLACES_PER_USER: usize = 4;
+use self::backlog::Backlogs;
+pub(crate) use self::demand::{Demand, Need};
+use self::line::Line;
+use self::quota::Quotas;
 
-/// A query that has finished no task for this long goes on, but no longer keeps another out.
-const STANDSTILL: Duration = Duration::from_secs(30);
+/// Queries share a line if the guesses at their cost have the same whole logarithm to this base.
+const SIZE_RATIO: u128 = 4;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Standing {
-    /// It has not proved large.
-    Small,
-    Waiting,
-    Placed,
-    /// It has had to wait for its client, who sets its pace from now on.
-    Paced,
-    /// It waits for a store, and leaves its place to others meanwhile.
-    Parked,
+/// The cluster is not steady for this long after it has lost or gained a tenth of its cores.
+const SETTLING: Duration = Duration::from_secs(10);
+
+/// What admission is told of a query before its first stage.
+#[derive(Clone, Debug, Default)]
+pub struct Terms {
+    /// Until its client gives it up. Without one it is never refused.
+    pub time_left: Option<Duration>,
+    /// A guess at what its scans cost, since its first stage may be only a scout.
+    pub scan_cpu: Duration,
+    /// A team that has a share of its own has lines of its own.
+    pub team: Option<UserId>,
+    /// By role: the bytes that the attempts of all its members may be granted together.
+    pub memory_limits: Vec<(UserId, u64)>,
 }
 
-#[derive(Default)]
+/// Why a query has no running attempt, or may not start another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// It has not begun, because others of its size must end first.
+    Overload,
+    /// Its user's other large queries must end first.
+    OwnQueries,
+    RoleMemory,
+    /// No worker can take tasks.
+    Workers,
+    Store,
+    /// It has done all that it may until its client reads on.
+    Client,
+    /// It is other queries' turn.
+    Slots,
+}
+
+type LineId = (Option<UserId>, u32);
+
 pub(crate) struct Admission {
-    /// With when each got its place, or last finished a task.
-    placed: BTreeMap<QueryId, (UserId, Instant)>,
-    waiting: BTreeMap<QueryId, UserId>,
+    queries: BTreeMap<QueryId, Entry>,
+    /// An empty line is kept, since it remembers what its queries cost.
+    lines: BTreeMap<LineId, Line>,
+    /// How many queries wait in all lines.
+    waiting: usize,
+    backlogs: Backlogs,
+    quotas: Quotas,
+    /// The queries whose roles have spent their memory, or have got some back.
+    affected: Vec<QueryId>,
+    /// The cores that could take tasks when their number last changed much, and when that was.
+    strength: (u32, Instant),
+}
+
+struct Entry {
+    terms: Terms,
+    arrived: Instant,
+    /// It joins one with its first stage.
+    line: Option<LineId>,
 }
 
 impl Admission {
-    pub(crate) fn join(&mut self, query: QueryId, user: UserId) {
-        self.waiting.insert(query, user);
+    pub(crate) fn new(now: Instant) -> Self {
+        let (queries, lines, backlogs, quotas, affected) = Default::default();
+        Self { queries, lines, waiting: 0, backlogs, quotas, affected, strength: (0, now) }
     }
 
-    /// Returns whether that freed a place.
-    pub(crate) fn leave(&mut self, query: QueryId) -> bool {
-        self.waiting.remove(&query);
-        self.placed.remove(&query).is_some()
+    pub(crate) fn set_terms(&mut self, id: QueryId, terms: Terms, now: Instant) {
+        self.affected.extend(self.quotas.join(id, &terms.memory_limits));
+        self.queries.entry(id).or_insert(Entry { terms, arrived: now, line: None });
     }
 
-    pub(crate) fn note_progress(&mut self, query: QueryId, now: Instant) {
-        self.placed.entry(query).and_modify(|(_, progress)| *progress = now);
-    }
-
-    /// Gives a place to the oldest query whose user has one free.
-    pub(crate) fn place_next(&mut self, now: Instant) -> Option<QueryId> {
-        if self.waiting.is_empty() {
-            return None;
+    /// Due after anything that may change the query's demand. Returns what keeps it from starting tasks.
+    pub(crate) fn update(
+        &mut self,
+        id: QueryId,
+        demand: Demand,
+        cores: u32,
+        now: Instant,
+    ) -> Option<Obstacle> {
+        let entry = self.queries.entry(id).or_insert_with(|| Entry {
+            terms: Terms::default(),
+            arrived: now,
+            line: None,
+        });
+        let line = match entry.line {
+            Some(line) => self.lines.get_mut(&line).expect("lines are never removed"),
+            None if !demand.wants_slots() => return None,
+            None => {
+                let guess = demand.cpu.max(entry.terms.scan_cpu);
+                let key = (entry.terms.team, guess.as_millis().max(1).ilog(SIZE_RATIO));
+                let line = self.lines.entry(*entry.line.insert(key)).or_default();
+                let time_left = entry.terms.time_left.map(|left| left.saturating_sub(now - entry.arrived));
+                self.waiting += usize::from(!line.join(id, demand, guess, time_left, cores, now));
+                line
+            }
+        };
+        if !line.update(id, demand) {
+            return Some(Obstacle::Overload);
         }
-        let moving = self.placed.values().filter(|(_, progress)| now - *progress < STANDSTILL);
-        let taken = moving.map(|&(user, _)| user).counts();
-        let has_room = |user: &UserId| taken.get(user).is_none_or(|&places| places < PLACES_PER_USER);
-        let (&query, &user) = self.waiting.iter().find(|(_, user)| has_room(user))?;
-        self.waiting.remove(&query);
-        self.placed.insert(query, (user, now));
-        Some(query)
+        if !self.backlogs.update(id, demand, cores, now) {
+            return Some(Obstacle::OwnQueries);
+        }
+        self.is_out_of_memory(id).then_some(Obstacle::RoleMemory)
+    }
+
+    pub(crate) fn is_out_of_memory(&self, id: QueryId) -> bool {
+        self.quotas.is_spent(id)
+    }
+
+    /// Returns the queries that must be updated before another attempt starts.
+    pub(crate) fn note_grant(&mut self, attempt: AttemptId, bytes: u64, usual_bytes: u64) -> Vec<QueryId> {
+        self.quotas.grant(attempt, bytes, usual_bytes)
+    }
+
+    /// The attempt has returned its grant, or has stalled, and must not keep its own duplicate out.
+    pub(crate) fn note_return(&mut self, attempt: AttemptId) {
+        self.affected.extend(self.quotas.take_back(attempt));
+    }
+
+    pub(crate) fn note_progress(&mut self, id: QueryId, now: Instant) {
+        self.backlogs.note_progress(id, now);
+    }
+
+    pub(crate) fn leave(&mut self, id: QueryId) {
+        self.backlogs.leave(id);
+        if let Some(line) = self.queries.remove(&id).and_then(|entry| self.lines.get_mut(&entry.line?)) {
+            self.waiting -= usize::from(line.leave(id));
+        }
+    }
+
+    /// Due once the query has no attempt left.
+    pub(crate) fn forget(&mut self, id: QueryId) {
+        self.quotas.forget(id);
+    }
+
+    /// Returns a query that may be held no longer, and must now be updated.
+    pub(crate) fn release_next(&mut self, cores: u32, now: Instant) -> Option<QueryId> {
+        if let Some(id) = self.affected.pop() {
+            return Some(id);
+        }
+        if self.waiting > 0
+            && let Some(id) = self.lines.values_mut().find_map(|line| line.admit_next(cores, now))
+        {
+            self.waiting -= 1;
+            return Some(id);
+        }
+        self.backlogs.admit_next(cores, now)
+    }
+
+    /// Due every tick. Returns the queries to refuse, which are none whose wait may be due to workers that were lost or
+    /// are starting.
+    pub(crate) fn tick(&mut self, active_cores: u32, now: Instant) -> Vec<(QueryId, Error)> {
+        let (cores, _) = self.strength;
+        if active_cores == 0 || 10 * active_cores.abs_diff(cores) >= cores {
+            self.strength = (active_cores, now);
+        }
+        self.backlogs.tick();
+        let hopeless = self.lines.values().flat_map(|line| line.hopeless(now));
+        let refusal = |(id, waited): (QueryId, Duration)| {
+            let message = format!(
+                "the cluster is overloaded: after {:.1} s in the queue, the query cannot end within its time limit",
+                waited.as_secs_f64()
+            );
+            let hint = "It has not started. Try again later, or with a longer statement_timeout.";
+            (id, ErrorKind::Overloaded.with(message).with_hint(hint))
+        };
+        hopeless.filter(|&(_, waited)| self.is_steady(waited, now)).map(refusal).collect()
+    }
+
+    /// Whether the cluster had settled well before a wait of this length began.
+    pub(crate) fn is_steady(&self, waited: Duration, now: Instant) -> bool {
+        now - self.strength.1 >= SETTLING.max(2 * waited)
     }
 }

@@ -18,6 +18,7 @@ const STARTS_PER_STEP: usize = 2048;
 
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
+        self.release_queries();
         self.serve_waiting_tasks();
         // These queries wait for workers that have no room. Others get their turns meanwhile.
         let mut passed_over = Vec::new();
@@ -37,6 +38,7 @@ impl Scheduler {
                 self.place(task, weight);
             }
             self.requeue(id);
+            self.release_queries();
         }
         passed_over.into_iter().for_each(|id| self.requeue(id));
     }
@@ -53,6 +55,7 @@ impl Scheduler {
     pub(crate) fn take_back_grant(&mut self, worker: WorkerId, attempt: AttemptId) {
         self.pool.change(worker, |host| host.note_flushing(attempt));
         self.stop_counting(worker, attempt);
+        self.admission.note_return(attempt);
         if self.task(attempt.task).is_some() {
             self.continue_turn(attempt.query(), worker);
         }
@@ -99,13 +102,14 @@ impl Scheduler {
         })
     }
 
-    /// A task that is wanted goes back in its stage's line if its inputs are being recomputed.
+    /// A task that is wanted goes back in its stage's line if its inputs are being recomputed, or its role has no memory left.
     pub(crate) fn may_start(&mut self, id: TaskId) -> bool {
         if !self.still_wanted(id) {
             return false;
         }
+        let has_memory = !self.admission.is_out_of_memory(id.stage.query);
         let stage = self.stage(id.stage).expect("the task is wanted");
-        let may_start = stage.is_runnable();
+        let may_start = stage.is_runnable() && has_memory;
         if !may_start {
             stage.put_in_line(id.number);
         }
@@ -225,5 +229,7 @@ impl Scheduler {
             weight,
             homes,
         });
+        let affected = self.admission.note_grant(attempt, grant.bytes, self.pool.capacity().share_bytes);
+        affected.into_iter().for_each(|id| self.requeue(id));
     }
 }

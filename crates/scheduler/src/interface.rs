@@ -12,9 +12,9 @@ use crossdock_protocol::{
 };
 use serde::{Serialize, Serializer};
 
-use crate::AdoptedStage;
 use crate::fairness::Team;
 use crate::health::Symptom;
+use crate::{AdoptedStage, Terms};
 
 #[derive(Clone, Debug)]
 pub enum Event {
@@ -67,6 +67,11 @@ pub enum Event {
         query: QueryId,
         user: UserId,
         team: Team,
+    },
+    /// Comes before the query's first stage, if at all.
+    TermsSet {
+        query: QueryId,
+        terms: Terms,
     },
     /// Its inputs have been complete, and have not been released.
     StageAdded(StageSpec),
@@ -218,7 +223,7 @@ pub enum Command {
     /// The client may read the winners of the result stage from now on, unless that is discarded before
     /// [`Event::RowsSent`]. It is never discarded after.
     Deliver(QueryId),
-    /// The query has proved large, and starts nothing more until other large ones have ended.
+    /// The query starts nothing until others have ended. [`crate::Scheduler::obstacle`] says why.
     Queued(QueryId),
     /// The scheduler has ended the query.
     Fail {

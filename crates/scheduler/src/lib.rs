@@ -66,9 +66,10 @@ mod worker;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use admission::{Admission, Standing};
+use admission::Admission;
+pub use admission::{Obstacle, Terms};
 pub use adoption::{AdoptedStage, MAX_EPOCHS_ADOPTED};
 use affinity::Affinities;
 use checkpoints::SaveSpeed;
@@ -148,7 +149,7 @@ impl Scheduler {
             last_tick: now,
             pool: Pool::default(),
             queries: BTreeMap::new(),
-            admission: Admission::default(),
+            admission: Admission::new(now),
             affinities: Affinities::new(),
             hangs: Hangs::default(),
             health: HealthMonitor::default(),
@@ -209,7 +210,10 @@ impl Scheduler {
             Event::Copied { worker, id, outcome } => self.finish_order(worker, id, outcome),
             Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
             Event::Flushing { worker, attempt } => self.take_back_grant(worker, attempt),
-            Event::Stalled { worker, attempt } => self.note_stall(worker, attempt),
+            Event::Stalled { worker, attempt } => {
+                self.admission.note_return(attempt);
+                self.note_stall(worker, attempt)
+            }
             Event::RowsSent(query) => {
                 if let Some(query) = self.live_query(query) {
                     query.has_sent_rows = true;
@@ -229,6 +233,10 @@ impl Scheduler {
                     self.shares.add(query, user, team);
                 }
             }
+            Event::TermsSet { query, terms } if self.live_query(query).is_some() => {
+                self.admission.set_terms(query, terms, now)
+            }
+            Event::TermsSet { .. } => {}
             Event::QueryContinued { query, epoch } => self.continue_in(query, epoch),
             Event::StagesAdopted(stages) => self.adopt(stages),
             Event::StageAdded(spec) => self.add_stage(spec),
@@ -249,6 +257,25 @@ impl Scheduler {
 
     pub fn workers(&self) -> impl Iterator<Item = WorkerLoad> {
         self.pool.iter().map(|worker| worker.load(self.health.symptom(worker.spec.id)))
+    }
+
+    /// Why the query is not getting on, if it is not.
+    pub fn obstacle(&self, id: QueryId) -> Option<Obstacle> {
+        let query = self.queries.get(&id).filter(|query| !query.ended)?;
+        let has_no_workers = || self.active_workers().next().is_none();
+        match query.hold {
+            _ if query.has_work() && has_no_workers() => Some(Obstacle::Workers),
+            Some(hold) if query.has_work() => Some(hold),
+            _ if query.parked_until.is_some() => Some(Obstacle::Store),
+            _ if query.running > 0 => None,
+            _ if query.has_work() => Some(Obstacle::Slots),
+            _ => query.awaits_client().then_some(Obstacle::Client),
+        }
+    }
+
+    /// Whether a query that has `waited` this long may be refused, since workers have not been lost or started meanwhile.
+    pub fn is_steady(&self, waited: Duration) -> bool {
+        self.admission.is_steady(waited, self.now)
     }
 
     /// Whether workers have lacked room for any output that the query still has.
@@ -388,13 +415,14 @@ impl Scheduler {
             stage.unsettled.into_values().for_each(|task| self.stop_attempts(task));
         }
         self.forget_if_drained(id);
-        self.vacate(id);
+        self.admission.leave(id);
     }
 
     fn forget_if_drained(&mut self, id: QueryId) {
         if self.queries.get(&id).is_some_and(|query| query.ended && query.running == 0) {
             self.queries.remove(&id);
             self.shares.remove(id);
+            self.admission.forget(id);
             self.commands.push(Command::Drained(id));
         }
     }
@@ -403,43 +431,26 @@ impl Scheduler {
     fn requeue(&mut self, id: QueryId) {
         let Some(query) = self.queries.get_mut(&id).filter(|query| !query.ended) else { return };
         query.reweigh(self.pool.capacity().cores);
-        let before = query.standing;
-        query.standing = match before {
-            _ if query.awaits_client() => Standing::Paced,
-            Standing::Paced => Standing::Paced,
-            _ if query.parked_until.is_some() => Standing::Parked,
-            Standing::Small | Standing::Parked if query.is_large(self.pool.capacity().cores) => {
-                Standing::Waiting
-            }
-            Standing::Parked => Standing::Small,
-            unchanged => unchanged,
-        };
-        let (user, after) = (query.user, query.standing);
-        let waiting = after != Standing::Waiting && query.has_work();
+        let hold = self.admission.update(id, query.demand(), self.pool.capacity().cores, self.now);
+        if std::mem::replace(&mut query.hold, hold) != hold
+            && hold.is_some_and(|hold| hold != Obstacle::RoleMemory)
+        {
+            self.commands.push(Command::Queued(id));
+        }
+        let waiting = hold.is_none() && query.has_work();
         self.shares.set_waiting(id, query.weight, waiting.then(|| query.task_cpu()));
-        match (before, after) {
-            (Standing::Small | Standing::Parked, Standing::Waiting) => {
-                self.admission.join(id, user);
-                self.fill_places();
-                if self.queries[&id].standing == Standing::Waiting {
-                    self.commands.push(Command::Queued(id));
-                }
-            }
-            (Standing::Waiting | Standing::Placed, Standing::Paced | Standing::Parked) => self.vacate(id),
-            _ => {}
-        }
     }
 
-    fn vacate(&mut self, id: QueryId) {
-        if self.admission.leave(id) {
-            self.fill_places();
-        }
-    }
-
-    fn fill_places(&mut self) {
-        while let Some(id) = self.admission.place_next(self.now) {
-            self.live_query(id).expect("an ended query does not wait").standing = Standing::Placed;
+    fn release_queries(&mut self) {
+        while let Some(id) = self.admission.release_next(self.pool.capacity().cores, self.now) {
             self.requeue(id);
+        }
+    }
+
+    fn refuse_the_hopeless(&mut self) {
+        let active_cores = self.active_workers().map(|worker| worker.spec.cores).sum();
+        for (id, error) in self.admission.tick(active_cores, self.now) {
+            self.fail_query(id, error);
         }
     }
 

@@ -157,6 +157,7 @@ impl Scheduler {
     fn close(&mut self, attempt: &Attempt, state: AttemptState, cpu: Duration) {
         let id = attempt.id;
         self.commands.push(Command::Ended { attempt: id, state });
+        self.admission.note_return(id);
         let query = self.queries.get_mut(&id.query()).expect("a query outlasts its attempts");
         query.running -= 1;
         query.cpu += cpu;

@@ -14,7 +14,6 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::{AttemptId, QueryId, TaskId, Weight, WorkerId};
 use itertools::Itertools;
 
-use crate::admission::Standing;
 use crate::preemption::{LONG_ATTEMPT, LONG_WAIT, Victim, candidates_on, holds_slot};
 use crate::query::Query;
 use crate::task::Task;
@@ -265,5 +264,5 @@ impl Scheduler {
 /// Whether it has tasks that need nothing but workers.
 fn could_run(query: &Query) -> bool {
     let has_tasks = query.has_work() || query.stages.values().any(|stage| !stage.unsettled.is_empty());
-    has_tasks && query.standing != Standing::Waiting && query.parked_until.is_none()
+    has_tasks && query.hold.is_none() && query.parked_until.is_none()
 }

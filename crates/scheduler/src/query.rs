@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use crossdock_protocol::{TaskId, UserId, Weight, WorkerId};
 
 use crate::Near;
-use crate::admission::Standing;
+use crate::admission::{Demand, Need, Obstacle};
 use crate::homes::Homes;
 use crate::overdue::Wait;
 use crate::pool::Pool;
@@ -19,15 +19,12 @@ use crate::worker::Worker;
 /// A large cluster holds large tables. So on one that has more cores than this, service counts for less in proportion.
 const SMALL_CLUSTER_CORES: u32 = 40;
 
-/// One that would have the whole cluster busy for this long is large, and needs admission.
-const LARGE_CPU_PER_CORE: Duration = Duration::from_millis(250);
-const MIN_LARGE_CPU: Duration = Duration::from_secs(5);
-
 pub(crate) struct Query {
     pub(crate) user: UserId,
     /// It never rises.
     pub(crate) weight: Weight,
-    pub(crate) standing: Standing,
+    /// Why admission lets it start no task.
+    pub(crate) hold: Option<Obstacle>,
     pub(crate) started: Instant,
     pub(crate) last_stage_added: Instant,
     pub(crate) wait: Wait,
@@ -73,7 +70,7 @@ impl Query {
         Self {
             user,
             weight: Weight::GREATEST,
-            standing: Standing::Small,
+            hold: None,
             started: now,
             last_stage_added: now,
             wait: Wait::default(),
@@ -112,8 +109,14 @@ impl Query {
         stage.map_or(Duration::ZERO, Stage::cpu_per_task).max(self.longest_preempted())
     }
 
-    pub(crate) fn is_large(&self, cluster_cores: u32) -> bool {
-        self.cpu_in_sight() > (LARGE_CPU_PER_CORE * cluster_cores).max(MIN_LARGE_CPU)
+    pub(crate) fn demand(&self) -> Demand {
+        let need = match self.has_work() {
+            _ if self.has_sent_rows || self.parked_until.is_some() => Need::Nothing,
+            true => Need::MoreSlots,
+            false if self.awaits_client() => Need::Nothing,
+            false => Need::Time,
+        };
+        Demand { user: self.user, need, cpu: self.cpu_in_sight(), used_cpu: self.cpu }
     }
 
     /// The home of each shard of a stage's output. It is empty if that is not partitioned, or no worker can be a home.

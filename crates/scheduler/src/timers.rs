@@ -124,7 +124,7 @@ impl Scheduler {
             self.unpark_if_due(query);
             self.tend_copies(query);
         }
-        self.fill_places();
+        self.refuse_the_hopeless();
         self.weigh_long_attempts();
         self.serve_overdue();
         // Cores are idle only if they stay so after every waiting task has had its chance.

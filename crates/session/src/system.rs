@@ -29,7 +29,9 @@ pub(crate) fn table(
         "jobs" => crate::jobs::jobs_table(&database.jobs(user)),
         "operators" => operators(&details()),
         "queries" => queries(&database.queries(user)),
-        "roles" => crossdock_users::roles_table(&directory.roles_visible_to(user)),
+        "roles" => crossdock_users::roles_table(&directory.roles_visible_to(user), |role| {
+            database.coordinator().cpu_spent_today(role)
+        }),
         "stages" => stages(&details()),
         "tasks" => tasks(&details()),
         "users" => users(&directory.visible_to(user)),
@@ -91,7 +93,7 @@ pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 13]> {
         ("jobs", crate::jobs::jobs_table(&[])?),
         ("operators", operators(&[])?),
         ("queries", queries(&[])?),
-        ("roles", crossdock_users::roles_table(&[])?),
+        ("roles", crossdock_users::roles_table(&[], |_| Default::default())?),
         ("stages", stages(&[])?),
         ("table_versions", table_versions(&[])?),
         ("tasks", tasks(&[])?),
@@ -167,6 +169,11 @@ pub(crate) fn queries(queries: &[QueryStatus]) -> Result<RecordBatch> {
         .optional_text("sqlstate", |query| Some(query.error.as_ref()?.kind.sqlstate()))
         .optional_text("error", |query| query.error.as_ref())
         .optional_text("reused", |query| query.reuse.description())
+        .optional_text("role_name", |query| query.payer.role.as_ref())
+        .optional_text("application_name", |query| query.payer.application.as_ref())
+        .float("memory_gib_seconds", |query| Some(query.memory_gib_seconds))
+        .optional_text("waiting_for", |query| Some(query.wait?.name()))
+        .seconds("seconds_left", |query| query.time_left)
         .finish()
 }
 

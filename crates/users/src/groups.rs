@@ -2,24 +2,23 @@
 //!
 //! As in PostgreSQL, a role and a user are one kind of thing. A role is usually an account with no password.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use crossdock_catalog::{PUBLIC, Principal, READERS, WRITERS};
-use crossdock_coordinator::{Floor, Limits, Seat};
+use crossdock_coordinator::{Budget, Gate, Limits, Payer, Seat, Team};
 use crossdock_protocol::{ErrorKind, Result, UserId};
 use crossdock_table_builder::TableBuilder;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 
 use crate::{Account, Edit, Role, User, Users, no_user};
 
 const BUILT_IN: [(&str, UserId); 3] = [("public", PUBLIC), ("read", READERS), ("write", WRITERS)];
-/// The scheduler never forgets a floor, so it must not know a group by an id that is also a user's.
-const AS_A_GROUP: u32 = 1 << 31;
+const MAX_WEIGHT: u64 = 10_000;
 /// The rest is for those who have no floor.
 const MAX_PERCENT_IN_FLOORS: u32 = 90;
 
@@ -31,6 +30,10 @@ pub(crate) enum Limit {
     MaxSeconds,
     MaxScannedMib,
     FloorPercent,
+    Weight,
+    /// These two are of all members together.
+    MaxMemoryMib,
+    MaxDailyCpuSeconds,
 }
 
 /// What an account has by itself and through all its roles.
@@ -38,6 +41,10 @@ pub(crate) struct Standing {
     pub principal: Principal,
     /// With the role that sets each, in the order of those.
     limits: Vec<(UserId, Limit, u32)>,
+    /// The role that its queries are booked under.
+    payer: Option<Arc<str>>,
+    /// That role's share of the cluster, if it has a weight or a floor.
+    team: Option<Team>,
     impersonates: BTreeSet<UserId>,
 }
 
@@ -69,7 +76,7 @@ fn memberships(accounts: &BTreeMap<String, Account>) -> HashMap<UserId, BTreeSet
 }
 
 /// By the role, with the number of queries that it was made for.
-pub(crate) type Gates = Mutex<HashMap<UserId, (u32, Arc<Semaphore>)>>;
+pub(crate) type Gates = Mutex<HashMap<UserId, (u32, Arc<Gate>)>>;
 
 pub struct RoleRow {
     pub principal: Principal,
@@ -84,6 +91,7 @@ pub struct RoleRow {
 pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<UserId, Standing> {
     let by_id: HashMap<_, _> = accounts.values().map(|account| (account.id, account)).collect();
     let memberships = memberships(accounts);
+    let names: HashMap<_, _> = accounts.iter().map(|(name, account)| (account.id, name.as_str())).collect();
     let standing = |(name, account): (&String, &Account)| {
         let mut roles = BTreeSet::from([PUBLIC]);
         let mut pending = vec![account.id];
@@ -101,6 +109,13 @@ pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<User
             .collect();
         let holders = roles.iter().filter_map(|id| by_id.get(id));
         let impersonates = holders.flat_map(|role| &role.impersonates).copied().collect();
+        let payers = roles.iter().filter_map(|id| by_id.get(id));
+        let payer =
+            payers.filter(|role| role.id != account.id || team_of(role).is_some()).max_by_key(|role| {
+                let share = team_of(role).map(|team| (team.floor_percent, team.weight));
+                (share, memberships[&account.id].contains(&role.id), Reverse(names[&role.id]))
+            });
+        let (payer, team) = (payer.map(|role| names[&role.id].into()), payer.and_then(|role| team_of(role)));
         let is_administrator = account.role == Role::Administer;
         let administers = |id: &UserId| by_id.get(id).is_some_and(|role| role.role == Role::Administer);
         let principal = Principal {
@@ -110,9 +125,15 @@ pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<User
             roles: Arc::new(roles),
             is_administrator,
         };
-        (account.id, Standing { principal, limits, impersonates })
+        (account.id, Standing { principal, limits, payer, team, impersonates })
     };
     accounts.iter().map(standing).collect()
+}
+
+fn team_of(role: &Account) -> Option<Team> {
+    let [weight, floor] = [Limit::Weight, Limit::FloorPercent].map(|limit| role.limits.get(&limit).copied());
+    weight.or(floor)?;
+    Some(Team { id: role.id, weight: weight.unwrap_or(1), floor_percent: floor.unwrap_or(0) })
 }
 
 impl Users {
@@ -177,31 +198,40 @@ impl Users {
         Ok(roles)
     }
 
-    /// The strictest limits of all the user's roles, with the highest floor.
+    /// The strictest limits of all the user's roles, with the share of the one that has the highest floor or weight.
     pub fn limits_of(&self, user: &User, seat: &Seat) -> Limits {
         let directory = self.directory();
-        let all = directory.standings.get(&user.id).map_or(&[][..], |standing| &standing.limits);
+        let standing = directory.standings.get(&user.id);
+        let all = standing.map_or(&[][..], |standing| &standing.limits);
         let of_kind = |kind| {
             all.iter().filter(move |(_, limit, _)| *limit == kind).map(|&(role, _, value)| (value, role))
         };
         let least = |kind| of_kind(kind).min().map(|(value, _)| u64::from(value));
+        let budget = |(seconds, role): (u32, UserId)| Budget {
+            role,
+            role_name: directory.standings[&role].principal.name.clone(),
+            cpu: Duration::from_secs(seconds.into()),
+        };
         Limits {
-            waits_for_queue: false,
+            refusable: Default::default(),
             time_left: least(Limit::MaxSeconds).map(Duration::from_secs),
             max_scanned_bytes: least(Limit::MaxScannedMib).map(|mib| mib << 20),
-            floor: of_kind(Limit::FloorPercent)
-                .max()
-                .map(|(percent, role)| Floor { group: UserId(role.0 | AS_A_GROUP), percent }),
+            team: standing.and_then(|standing| standing.team),
+            payer: Payer { role: standing.and_then(|standing| standing.payer.clone()), application: None },
+            memory_bytes: of_kind(Limit::MaxMemoryMib)
+                .map(|(mib, role)| (role, u64::from(mib) << 20))
+                .collect(),
+            budgets: of_kind(Limit::MaxDailyCpuSeconds).map(budget).collect(),
             gates: of_kind(Limit::MaxQueries).map(|(count, role)| self.gate_of(role, count)).collect(),
             seat: seat.clone(),
         }
     }
 
     /// When the limit changes, queries that are in flight go on under the old one.
-    fn gate_of(&self, role: UserId, count: u32) -> Arc<Semaphore> {
+    fn gate_of(&self, role: UserId, count: u32) -> Arc<Gate> {
         let mut gates = self.gates.lock();
         if gates.get(&role).is_none_or(|(known, _)| *known != count) {
-            gates.insert(role, (count, Arc::new(Semaphore::new(count as usize))));
+            gates.insert(role, (count, Gate::new(count)));
         }
         gates[&role].1.clone()
     }
@@ -255,12 +285,12 @@ fn set_edit<T: Ord + Clone + Send + Sync + 'static>(
 pub fn limit_edit(role: &str, name: &str, value: Option<u64>) -> Result<Edit> {
     let limit: Limit = serde_json::from_value(name.into()).map_err(|_| {
         let error = ErrorKind::UndefinedObject.with(format!("there is no limit \"{name}\""));
-        error.with_hint("The limits are max_queries, max_seconds, max_scanned_mib and floor_percent.")
+        error.with_hint("The limits are max_queries, max_seconds, max_scanned_mib, max_memory_mib, max_daily_cpu_seconds, \
+            weight and floor_percent.")
     })?;
-    if value.is_some_and(|value| !(1..1 << 28).contains(&value)) {
-        return Err(
-            ErrorKind::InvalidArgument.with(format!("{name} must be at least 1, and less than {}", 1 << 28))
-        );
+    let most = if limit == Limit::Weight { MAX_WEIGHT } else { (1 << 28) - 1 };
+    if value.is_some_and(|value| !(1..=most).contains(&value)) {
+        return Err(ErrorKind::InvalidArgument.with(format!("{name} must be at least 1, and at most {most}")));
     }
     let role = role.to_owned();
     Ok(Arc::new(move |accounts| {
@@ -276,7 +306,7 @@ pub fn limit_edit(role: &str, name: &str, value: Option<u64>) -> Result<Edit> {
     }))
 }
 
-pub fn roles_table(rows: &[RoleRow]) -> Result<RecordBatch> {
+pub fn roles_table(rows: &[RoleRow], cpu_spent_today: impl Fn(UserId) -> Duration) -> Result<RecordBatch> {
     // What does not fit a bigint shows as null.
     let limit =
         |limit| move |row: &RoleRow| row.limits.get(&limit).map_or(u64::MAX, |&value| u64::from(value));
@@ -289,5 +319,12 @@ pub fn roles_table(rows: &[RoleRow]) -> Result<RecordBatch> {
         .integer("floor_percent", limit(Limit::FloorPercent))
         .text("directory_groups", |row| row.directory_groups.join(", "))
         .text("impersonates", |row| row.impersonates.join(", "))
+        .integer("weight", limit(Limit::Weight))
+        .integer("max_memory_mib", limit(Limit::MaxMemoryMib))
+        .integer("max_daily_cpu_seconds", limit(Limit::MaxDailyCpuSeconds))
+        .integer("cpu_seconds_today", |row| match row.limits.contains_key(&Limit::MaxDailyCpuSeconds) {
+            true => cpu_spent_today(row.principal.id).as_secs(),
+            false => u64::MAX,
+        })
         .finish()
 }

@@ -176,8 +176,8 @@ impl Control {
         state.send_news_of_stages(worker, &known_stages);
         state.send_forgets(worker, known_stages);
         for (attempt, cpu) in cpu_times {
-            if let Some(run) = state.runs.get(&attempt.query()) {
-                run.record.attempt_has_used(attempt, cpu);
+            if self.charge(state, attempt, cpu) {
+                self.enforce_limits(state, attempt.query());
             }
         }
         for (attempt, bytes) in spooled_bytes {

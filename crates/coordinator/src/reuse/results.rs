@@ -66,7 +66,7 @@ async fn open_whole(handle: &QueryHandle, plan: Key, query: Arc<Query>, tables: 
         return replay(handle, &result).await;
     }
     // A follower passes its gates too, since it may have to run at any moment.
-    let permits = distributed::pass_gates(handle).await;
+    let permits = distributed::pass_gates(handle).await?;
     let batches = match key {
         Some(key) => follow_or_lead(handle, key, query, tables).await?,
         None => computed(handle.for_its_run(), query, tables),

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::key::Key;
 use crate::record::Record;
+use crate::status::Wait;
 
 /// Once a follower has waited for this part of its time limit, the next run starts too.
 /// That bounds how much of the limit its leader's cancel can cost it.
@@ -45,8 +46,8 @@ impl<T: Clone> SharedRuns<T> {
     }
 
     pub(crate) fn enqueue(&self, key: Key, query: Arc<Record>, run: Run<T>) -> Place<'_, T> {
-        // A follower shows as running. Its own run will say when it waits for the cluster.
-        query.set_queued(false);
+        // Its own run, if that starts, will say what it waits for instead.
+        query.wait_for(Wait::SharedRun);
         let member = Arc::new(Member { query, run, left: CancellationToken::new() });
         self.queues.lock().entry(key).or_default().push(member.clone());
         Place { runs: self, key, member }
@@ -101,8 +102,8 @@ impl<T> Member<T> {
         let leader = &self.query;
         // Until it has started, another user's run waits behind that user's other queries.
         let is_queued_elsewhere = leader.user_id != follower.user_id && !leader.has_attempts();
-        let would_lose_floor = follower.floor().is_some_and(|floor| leader.floor() != Some(floor));
-        !leader.has_ended() && !is_queued_elsewhere && !would_lose_floor
+        let would_lose_share = follower.team().is_some_and(|team| leader.team() != Some(team));
+        !leader.has_ended() && !is_queued_elsewhere && !would_lose_share
     }
 }
 

@@ -1,6 +1,6 @@
 //! Everything that clients and workers can make the coordinator hold is bounded.
 
-use crossdock_coordinator::{Floor, Limits, Pinned, QueryState, Tuning};
+use crossdock_coordinator::{Limits, Pinned, QueryState, Team, Tuning};
 use crossdock_plan::{Expression, Query, Relation, Rows, batch_of, schema_of};
 use crossdock_protocol::messages::{ToCoordinator, ToWorker};
 use crossdock_protocol::{ErrorKind, UserId};
@@ -82,12 +82,12 @@ async fn history_keeps_the_latest_and_whatever_is_in_flight() {
 async fn a_users_floor_goes_with_their_first_query_that_has_none() {
     for is_reset in [false, true] {
         let rig = Rig::start().await;
-        let floor = Some(Floor { group: UserId(1), percent: 100 });
+        let floor = Some(Team { id: UserId(1), weight: 1, floor_percent: 100 });
         let mut clients = Vec::new();
         for (user, floor) in [(1, floor), (1, floor.filter(|_| !is_reset)), (2, None)] {
             let mut handle = rig.coordinator.begin("analyst", UserId(user), "a test").unwrap();
             handle.tune(Tuning { task_bytes: Some(8000), ..Tuning::default() });
-            handle.limit(Limits { floor, ..Limits::default() });
+            handle.limit(Limits { team: floor, ..Limits::default() });
             let id = handle.id();
             clients.push((id, spawn(numbers(handle.run(Query::of(series(10_000)), Pinned::new())))));
             until(async || !rig.coordinator.query(id).unwrap().stages.is_empty()).await;

@@ -1,11 +1,14 @@
-//! `/metrics`, in Prometheus's text format. No label holds anything that a user wrote.
+//! `/metrics`, in Prometheus's text format. Only an administrator gets labels that users wrote.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use crossdock_coordinator::{QueryState, QueryStatus, Symptom, Totals, WorkerState, WorkerStatus};
+use crossdock_coordinator::{
+    Bill, Payer, QueryState, QueryStatus, Symptom, Totals, WorkerState, WorkerStatus,
+};
 use crossdock_session::{Database, Role};
 
 use super::LoggedIn;
@@ -23,6 +26,9 @@ pub(super) async fn render(State(database): State<Database>, LoggedIn(user): Log
     };
     page.queries(&queries, &totals);
     page.work(&totals);
+    if user.role == Role::Administer {
+        page.bills(&totals.bills);
+    }
     page.workers(&coordinator.workers());
     page.family("departed_workers_total", "counter", "Workers that have left or been lost.");
     page.sample("", coordinator.load().departed_workers);
@@ -104,6 +110,25 @@ impl Page {
         }
     }
 
+    fn bills(&mut self, bills: &BTreeMap<Payer, Bill>) {
+        let mut counter = |name, help, value: fn(&Bill) -> f64| {
+            self.family(name, "counter", help);
+            for (payer, bill) in bills {
+                let [role, application] = [&payer.role, &payer.application]
+                    .map(|name| escaped(name.as_deref().unwrap_or_default()));
+                self.sample(format_args!("{{role=\"{role}\",application=\"{application}\"}}"), value(bill));
+            }
+        };
+        counter("role_queries_total", "A role's queries that have ended.", |bill| bill.queries as f64);
+        counter("role_queued_seconds_total", "Time that they spent queued.", |bill| {
+            bill.queued.as_secs_f64()
+        });
+        counter("role_cpu_seconds_total", "Workers' CPU time for them.", |bill| bill.cpu.as_secs_f64());
+        counter("role_memory_gib_seconds_total", "Their attempts' peak memory times their time.", |bill| {
+            bill.memory_gib_seconds
+        });
+    }
+
     fn workers(&mut self, workers: &[WorkerStatus]) {
         self.family("workers", "gauge", "Connected workers. Only active ones take tasks.");
         for state in [
@@ -152,5 +177,10 @@ impl Page {
 }
 
 fn labels_of(worker: &WorkerStatus) -> String {
-    format!("{{worker=\"{}\",host=\"{}\"}}", worker.id, worker.host.escape_default())
+    format!("{{worker=\"{}\",host=\"{}\"}}", worker.id, escaped(&worker.host))
+}
+
+/// The format has only these three escapes, and one unknown to it fails the whole scrape.
+fn escaped(label: &str) -> String {
+    label.replace('\\', "\\\\").replace('"', "\\\"").replace('\n', "\\n")
 }

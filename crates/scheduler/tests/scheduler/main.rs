@@ -2,6 +2,7 @@
 
 mod failovers;
 mod long_shuffle;
+mod overload;
 mod script;
 mod sharing;
 mod simulation;

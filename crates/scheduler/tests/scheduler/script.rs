@@ -8,6 +8,7 @@
 //! `homes`. A shard whose home is the producer goes to the `spare`. Its `bytes` and `rows` are its fingerprint.
 //! If it is `unkept`, its producer had no room for it. The tasks of a stage that is a `scan` read a table.
 //! `copied by w1` answers that worker's oldest order to save or gather, and `missed` says that it found nothing.
+//! `obstacle 1` is no event, and shows what that query waits for.
 //!
 //! With `RECORD=1` the scripts are rewritten with what the scheduler did, for a review of the difference.
 
@@ -144,7 +145,9 @@ fn run(path: &str) {
     let mut transcript = String::new();
     for line in script.lines().filter(|line| !line.starts_with('>')) {
         transcript += &format!("{line}\n");
-        if !line.is_empty() && !line.starts_with('#') {
+        if let Some(number) = line.strip_prefix("obstacle ") {
+            transcript += &format!("> {:?}\n", player.scheduler.obstacle(query(number)));
+        } else if !line.is_empty() && !line.starts_with('#') {
             for command in player.play_line(line) {
                 transcript += &format!("> {}\n", player.show(&command).replace("q1_", ""));
             }

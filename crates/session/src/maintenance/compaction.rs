@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crossdock_catalog::DataFile;
-use crossdock_coordinator::{Coordinator, Floor};
+use crossdock_coordinator::{Coordinator, Team};
 use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use tokio::time::{sleep, timeout};
 
@@ -11,7 +11,7 @@ use super::policy::Aim;
 use crate::Database;
 
 /// Its tasks take their turns as those of a user of their own, who is owed nothing.
-const OWN_SHARE: Floor = Floor { group: UserId(u32::MAX), percent: 0 };
+const OWN_SHARE: Team = Team { id: UserId(u32::MAX), weight: 1, floor_percent: 0 };
 /// How long a step waits for an idle core, before it takes its fair turn. Small files make a busy cluster busier.
 const IDLE_CORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long it waits for a moment at which nobody may be changing the table's files.
@@ -34,7 +34,7 @@ pub(super) async fn run(database: &Database, folder: &str, aim: Aim, has_lost: b
     timeout(IDLE_CORE_TIMEOUT, until_a_core_is_idle(database.coordinator())).await.ok();
     timeout(CLAIM_TIMEOUT, catalog.until_present_claims_end(folder)).await.map_err(busy)?;
     let mut session = database.session(database.users().any_administrator()?);
-    session.floor = Some(OWN_SHARE);
+    session.team = Some(OWN_SHARE);
     let Some(name) = session.catalog.table_in(folder) else { return Ok(Step::default()) };
     let mut turn = None;
     if has_lost {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::DataType;
-use crossdock_coordinator::{Charge, ExplainFormat, Pinned, QueryHandle, planning};
+use crossdock_coordinator::{Charge, ExplainFormat, Limits, Pinned, QueryHandle, Refusable, planning};
 use crossdock_expression::time_tz;
 use crossdock_plan::{Assignment, FileFormat, Origin, Query, TableColumn, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -224,10 +224,20 @@ impl Session {
         handle.tune(self.settings.tuning());
         self.canceller.aim_at(handle.control());
         self.backend.status.lock().query = Some(handle.control());
-        self.details.queries.lock().push(handle.id());
-        let limits = self.limits();
+        let mut queries = self.details.queries.lock();
+        let refusable =
+            match queries.iter().filter_map(|query| query.status()).any(|query| query.attempts > 0) {
+                _ if self.runs_a_job => Refusable::Never,
+                true => Refusable::IfFull,
+                false => Refusable::IfFullOrLate,
+            };
+        queries.push(handle.control());
+        drop(queries);
+        let mut limits = self.limits();
+        limits.payer.application =
+            Some(self.settings.application_name()).filter(|name| !name.is_empty()).map(Arc::from);
         let time_left = self.time_left(limits.time_left);
-        handle.limit(crossdock_coordinator::Limits { time_left, waits_for_queue: self.runs_a_job, ..limits });
+        handle.limit(Limits { time_left, refusable, ..limits });
         let deadline = time_left.map(|time_left| {
             let control = handle.control();
             spawn(async move {
@@ -244,10 +254,10 @@ impl Session {
         Some(timeout.saturating_sub(self.waited + self.canceller.elapsed()))
     }
 
-    pub(crate) fn limits(&self) -> crossdock_coordinator::Limits {
-        match self.floor {
+    pub(crate) fn limits(&self) -> Limits {
+        match self.team {
             None => self.database.users().limits_of(self.database.users().limited_as(&self.user), &self.seat),
-            floor => crossdock_coordinator::Limits { floor, ..Default::default() },
+            team => Limits { team, ..Default::default() },
         }
     }
 
@@ -493,14 +503,15 @@ impl Session {
                 Ok(stored(&table, table.columns()))
             }
             (Some(table), Some(rest)) => {
+                let padding = ", NULL".repeat(rest.num_columns().saturating_sub(table.columns().len()));
                 facts.parts_of_trail = [
                     (crossdock_audit::STORED, stored(&table, table.columns())),
                     (crossdock_audit::UNSTORED, Table::Rows(rest)),
                 ]
                 .into();
                 pinned.insert(TableRef::current(system_names::SCHEMA, crossdock_audit::STORED), table);
-                let parts = [crossdock_audit::STORED, crossdock_audit::UNSTORED]
-                    .map(|part| format!("SELECT * FROM {}.{part}", system_names::SCHEMA));
+                let parts = [(crossdock_audit::UNSTORED, ""), (crossdock_audit::STORED, &padding)]
+                    .map(|(part, padding)| format!("SELECT *{padding} FROM {}.{part}", system_names::SCHEMA));
                 Ok(Table::View(View::new(parts.join(" UNION ALL "))))
             }
         }

@@ -99,8 +99,8 @@ impl Session {
         if let Some(block) = &self.block {
             error = block.forbid_retry_if_irreversible(error);
         }
-        for &query in self.details.queries.lock().iter() {
-            coordinator.fail_late(query, &error);
+        for query in self.details.queries.lock().iter() {
+            coordinator.fail_late(query.id(), &error);
         }
         Err(error)
     }

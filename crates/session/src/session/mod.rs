@@ -57,8 +57,8 @@ pub struct Session {
     /// The warnings about the files that the statement reads, which are found while the session is shared.
     pub(crate) file_notices: Mutex<std::collections::BTreeSet<String>>,
     pub(crate) seat: Seat,
-    /// If set, its queries take their turns as this group, and have none of their user's limits.
-    pub(crate) floor: Option<crossdock_coordinator::Floor>,
+    /// If set, its queries take their turns as this team, and have none of their user's limits.
+    pub(crate) team: Option<crossdock_coordinator::Team>,
     pub(crate) allowance: Allowance,
     /// Was begun while the statement waited for the catalog, and becomes its first query.
     pub(crate) early_query: Mutex<Option<(QueryHandle, Deadline)>>,
@@ -86,7 +86,7 @@ impl Session {
         Self {
             catalog: database.transaction(&user),
             seat: Seat::default(),
-            floor: None,
+            team: None,
             allowance: database.allowance(&user),
             early_query: Mutex::default(),
             runs_a_job: false,

@@ -185,7 +185,8 @@ impl Session {
         let runs_queries = !matches!(statement.syntax(), Some(ast::Statement::Truncate(_)));
         let wait = async {
             // The gates come first, as they do for a session that has a cursor open. The other order could deadlock.
-            let permits = if runs_queries { limits.pass_gates().await } else { Permits::default() };
+            let permits =
+                if runs_queries { limits.pass_gates(self.user.id).await } else { Permits::default() };
             // The statement itself will say what is wrong with the name.
             Ok(self.catalog.wait_for_table(&name).await.ok().map(|turn| (permits, turn)))
         };

@@ -284,6 +284,7 @@ impl Checker {
             Event::Tick
             | Event::Paced { .. }
             | Event::Probed { .. }
+            | Event::TermsSet { .. }
             | Event::QueryContinued { .. }
             | Event::StagesAdopted(_)
             | Event::Copied { .. }

@@ -1,0 +1,31 @@
+//! What admission sees of a query as it runs.
+
+use std::time::Duration;
+
+use crossdock_protocol::UserId;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Need {
+    /// It has a task that waits for nothing but a slot.
+    MoreSlots,
+    /// Its tasks are all running, or its next stage is being planned.
+    Time,
+    /// Its client or a store sets its pace.
+    Nothing,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    pub(crate) user: UserId,
+    pub(crate) need: Need,
+    /// What it has used, and what its stages so far are expected to use besides.
+    pub(crate) cpu: Duration,
+    /// The part of that which it has used.
+    pub(crate) used_cpu: Duration,
+}
+
+impl Demand {
+    pub(crate) fn wants_slots(self) -> bool {
+        self.need == Need::MoreSlots
+    }
+}

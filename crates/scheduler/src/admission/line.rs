@@ -1,0 +1,175 @@
+//! Queries of about one size: those that have begun, and those that wait to begin.
+//!
+//! The line is open unless the queries that have begun are delayed by a good part of the shortest
+//! time limit among them all. So it never closes without a deadline, and its size follows the cluster's.
+//! While it is closed, those that have begun have the slots to themselves, and end in time.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use crossdock_protocol::{QueryId, UserId};
+use itertools::Itertools;
+
+use super::demand::{Demand, Need};
+
+/// The line closes at a delay of the shortest time limit divided by this.
+const DELAY_PART: u32 = 4;
+
+/// A query is refused only once it has waited for its time limit divided by this.
+const REFUSAL_PART: u32 = 2;
+
+/// How many of the latest queries' costs are remembered.
+const SAMPLES: usize = 16;
+
+/// A query that costs this many times the usual is not of the line's size after all, and holds up nobody.
+const OUTLIER_RATIO: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Line {
+    begun: BTreeMap<QueryId, Begun>,
+    waiting: BTreeMap<QueryId, Waiter>,
+    /// Of the queries of both kinds.
+    limits: BTreeSet<(Duration, QueryId)>,
+    costs: VecDeque<Duration>,
+    /// How many queries have begun and ended.
+    ended: usize,
+}
+
+struct Begun {
+    since: Instant,
+    limit: Option<Duration>,
+    guess: Duration,
+    demand: Demand,
+}
+
+struct Waiter {
+    /// What it will be, but for `since`, which is when it joined.
+    query: Begun,
+    /// What [`Line::ended`] was then.
+    ended_before: usize,
+}
+
+/// Those with most of their time left go first, the oldest of them ahead. Then come those who may yet be in time.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    Early { begun_of_user: usize, since: Instant },
+    Late { begun_of_user: usize, time_left: Reverse<Duration> },
+}
+
+impl Line {
+    /// Returns whether the query may begin at once.
+    pub(super) fn join(
+        &mut self,
+        id: QueryId,
+        demand: Demand,
+        guess: Duration,
+        limit: Option<Duration>,
+        cores: u32,
+        now: Instant,
+    ) -> bool {
+        self.limits.extend(limit.map(|limit| (limit, id)));
+        let query = Begun { since: now, limit, guess, demand };
+        let may_begin = self.waiting.is_empty() && self.is_open(cores, now);
+        if may_begin {
+            self.begun.insert(id, query);
+        } else {
+            self.waiting.insert(id, Waiter { query, ended_before: self.ended });
+        }
+        may_begin
+    }
+
+    /// Returns whether the query has begun.
+    pub(super) fn update(&mut self, id: QueryId, demand: Demand) -> bool {
+        self.begun.get_mut(&id).map(|query| query.demand = demand).is_some()
+    }
+
+    /// Returns whether the query was waiting.
+    pub(super) fn leave(&mut self, id: QueryId) -> bool {
+        let waiter = self.waiting.remove(&id).map(|waiter| waiter.query);
+        let was_waiting = waiter.is_some();
+        let Some(query) = waiter.or_else(|| self.begun.remove(&id)) else { return false };
+        query.limit.map(|limit| self.limits.remove(&(limit, id)));
+        if !was_waiting {
+            self.ended += 1;
+            self.costs.push_front(query.demand.cpu);
+            self.costs.truncate(SAMPLES);
+        }
+        was_waiting
+    }
+
+    pub(super) fn admit_next(&mut self, cores: u32, now: Instant) -> Option<QueryId> {
+        if self.waiting.is_empty() || !self.is_open(cores, now) {
+            return None;
+        }
+        let (_, id) = self.turns(now).min()?;
+        let waiter = self.waiting.remove(&id)?;
+        self.begun.insert(id, Begun { since: now, ..waiter.query });
+        Some(id)
+    }
+
+    /// The queries that have waited for half of their time, and would not end in the rest at the pace that the line
+    /// has kept meanwhile. Each comes with how long it has waited.
+    pub(super) fn hopeless(&self, now: Instant) -> Vec<(QueryId, Duration)> {
+        if self.waiting.values().all(|waiter| waiter.time_left_after(REFUSAL_PART, now).is_none()) {
+            return Vec::new();
+        }
+        let mut ahead = self.begun.values().filter(|query| query.demand.need != Need::Nothing).count();
+        let mut hopeless = Vec::new();
+        for (_, id) in self.turns(now).sorted() {
+            let waiter = &self.waiting[&id];
+            let (waited, ended) = (now - waiter.query.since, self.ended - waiter.ended_before);
+            match waiter.time_left_after(REFUSAL_PART, now) {
+                Some(left) if waited * (ahead + 1) as u32 > left * ended as u32 => {
+                    hopeless.push((id, waited))
+                }
+                _ => ahead += 1,
+            }
+        }
+        hopeless
+    }
+
+    /// Users take turns, so one user's crowd is never ahead of another's query.
+    fn turns(&self, now: Instant) -> impl Iterator<Item = (Turn, QueryId)> {
+        let begun = self.begun.values().map(|query| query.demand.user).counts();
+        let begun_of = move |user: UserId| begun.get(&user).copied().unwrap_or(0);
+        self.waiting.iter().map(move |(&id, waiter)| {
+            let begun_of_user = begun_of(waiter.query.demand.user);
+            match waiter.time_left_after(DELAY_PART, now) {
+                None => (Turn::Early { begun_of_user, since: waiter.query.since }, id),
+                Some(left) => (Turn::Late { begun_of_user, time_left: Reverse(left) }, id),
+            }
+        })
+    }
+
+    /// The delay is how long the oldest query that wants slots has taken so far. A burst has no past, so the work
+    /// that all of them have left counts too. That can only make a query wait, and never has it refused.
+    fn is_open(&self, cores: u32, now: Instant) -> bool {
+        let Some(&(limit, _)) = self.limits.first() else { return true };
+        let (most_delay, cores) = (limit / DELAY_PART, cores.max(1));
+        let usual = self.usual_cost();
+        let mut work = Duration::ZERO;
+        self.begun.values().filter(|query| query.demand.need != Need::Nothing).all(|query| {
+            let expected = usual.unwrap_or(query.guess);
+            // Nobody gains by waiting for a query that the whole cluster could not finish within the limit.
+            if query.demand.cpu > (expected * OUTLIER_RATIO).min(limit.saturating_mul(cores)) {
+                return true;
+            }
+            work += query.demand.cpu.max(expected).saturating_sub(query.demand.used_cpu);
+            work / cores <= most_delay && (!query.demand.wants_slots() || now - query.since <= most_delay)
+        })
+    }
+
+    /// The upper quartile, since the costlier queries are the ones that overload a cluster.
+    fn usual_cost(&self) -> Option<Duration> {
+        self.costs.iter().copied().sorted_unstable().nth(self.costs.len() * 3 / 4)
+    }
+}
+
+impl Waiter {
+    /// `None` until it has waited for its time limit divided by `part`.
+    fn time_left_after(&self, part: u32, now: Instant) -> Option<Duration> {
+        let (limit, waited) = (self.query.limit?, now - self.query.since);
+        (waited >= limit / part).then(|| limit.saturating_sub(waited))
+    }
+}
