@@ -38,8 +38,8 @@ def exchange(options):
 
 def handover(options):
     """The same, with a standby that takes over again and again, and clocks that jump."""
-    return harm_and_judge(options, Workload, partial(faults.play, core_faults=standby.Successions), standby.NEEDED, has_standby=True,
-                          stagings=[StagedFailover, TwoFailovers])
+    play = partial(faults.play, worker_faults=[faults.WorkerFaults], core_faults=standby.Successions)
+    return harm_and_judge(options, Workload, play, standby.NEEDED, has_standby=True, stagings=[StagedFailover, TwoFailovers])
 
 
 def failovers(options):

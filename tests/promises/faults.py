@@ -372,11 +372,11 @@ def wait_for_workers(client, count, state="active"):
                f"{count} {state} workers", PATIENCE_S)
 
 
-def play(testbed, crowd, seed, rounds, outage_s, core_faults=CoreFaults):
+def play(testbed, crowd, seed, rounds, outage_s, worker_faults=(WorkerFaults, SlowWorkers), core_faults=CoreFaults):
     def play_in_turn(*kinds):
         for kind in kinds:
             kind(testbed, crowd, random.Random(f"{seed} {kind.__name__}"), outage_s).play(rounds)
 
     with ThreadPoolExecutor() as pool:
-        for playing in [pool.submit(play_in_turn, WorkerFaults, SlowWorkers), pool.submit(play_in_turn, core_faults)]:
+        for playing in [pool.submit(play_in_turn, *worker_faults), pool.submit(play_in_turn, core_faults)]:
             playing.result()

@@ -19,6 +19,10 @@ use crate::{AttemptCause, Command, Scheduler, WorkerState};
 const STRAGGLER_FACTOR: u32 = 3;
 const STRAGGLER_SLACK: Duration = Duration::from_millis(500);
 
+/// Once no more than one task in this many is left, the cluster is idle and a duplicate is quicker than the winners
+/// were. An attempt is then a straggler after half of `STRAGGLER_FACTOR` (`journal/slow-workers.md`).
+const TAIL_DIVISOR: usize = 20;
+
 /// How long any attempt may take before it is duplicated, when there are no winners to compare with.
 const STRAGGLER_WITHOUT_PEERS: Duration = Duration::from_secs(10);
 
@@ -70,13 +74,15 @@ impl Scheduler {
             self.health.note_attempt(worker, winner.started, false, self.now);
         }
         for &(rival, host) in &stage.unsettled[&id.number].running {
-            let attempts = self.pool.get(host).filter(|host| host.is_responsive()).map(|host| &host.attempts);
-            let Some(rival) = attempts.into_iter().flatten().find(|attempt| attempt.id == rival) else {
-                continue;
-            };
-            let is_fair = rival.warmth != Some(Warmth::Cold) || winner.warmth == Some(Warmth::Cold);
-            if is_fair && self.now - rival.started > elapsed * STRAGGLER_FACTOR + STRAGGLER_SLACK / 2 {
-                self.health.note_attempt(host, rival.started, true, self.now);
+            let Some(host) = self.pool.get(host).filter(|host| host.is_responsive()) else { continue };
+            let Some(rival) = host.attempts.iter().find(|attempt| attempt.id == rival) else { continue };
+            // It may have had to fill its cache, or to give way to another query.
+            let is_fair = (rival.warmth != Some(Warmth::Cold) || winner.warmth == Some(Warmth::Cold))
+                && host.attempts.iter().all(|attempt| attempt.id.query() == id.stage.query);
+            if is_fair
+                && self.now - rival.started > elapsed.max(usual) * STRAGGLER_FACTOR + STRAGGLER_SLACK / 2
+            {
+                self.health.note_attempt(host.spec.id, rival.started, true, self.now);
             }
         }
     }
@@ -118,7 +124,10 @@ impl Scheduler {
         let task = stage.unsettled.get(&id.number);
         let may_duplicate =
             task.is_some_and(|task| task.may_be_duplicated() && task.running[0].0 == attempt.id);
-        may_duplicate && stage.is_runnable() && elapsed > time_limit(stage, stage.usual_elapsed())
+        let tasks_left = stage.unsettled.len() + stage.waiting_tasks() as usize;
+        let is_in_tail = tasks_left * TAIL_DIVISOR <= stage.winner_count() as usize + tasks_left;
+        let usual = stage.usual_elapsed().map(|usual| if is_in_tail { usual / 2 } else { usual });
+        may_duplicate && stage.is_runnable() && elapsed > time_limit(stage, usual)
     }
 
     pub(crate) fn note_stall(&mut self, worker: WorkerId, id: AttemptId) {

@@ -198,6 +198,25 @@ fn a_reader_is_told_at_once_of_an_object_of_whole_rows_only_if_no_worker_has_the
     assert_eq!(player.scheduler.first_holdings(stage("1.1"), 0..1, || 0..1), all);
 }
 
+/// It would be too long as a script.
+#[test]
+fn the_last_twentieth_of_a_stage_is_duplicated_sooner() {
+    for (tasks_left, duplicates) in [(3, 0), (2, 2)] {
+        let mut player = Player::new();
+        (1..=40).for_each(|number| _ = player.play_line(&format!("join w{number}")));
+        ["query 1", "stage 1.1 tasks=40", "wait 1000ms"]
+            .into_iter()
+            .for_each(|line| _ = player.play_line(line));
+        (tasks_left..40).for_each(|task| _ = player.play_line(&format!("ok 1.1.{task}.0")));
+        let mut starts_within = |line| {
+            player.play_line(line).iter().filter(|command| matches!(command, Command::Start { .. })).count()
+        };
+        assert_eq!(starts_within("wait 1000ms"), 0);
+        assert_eq!(starts_within("wait 100ms"), duplicates);
+        assert_eq!(starts_within("wait 1500ms"), tasks_left - duplicates);
+    }
+}
+
 /// Kills each worker that the task starts on, and with `churn` an idle one too. Returns how many that took.
 fn deaths_until_given_up(churn: bool) -> Option<u32> {
     let mut player = Player::new();
