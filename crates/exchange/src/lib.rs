@@ -17,6 +17,7 @@ mod boundary;
 mod copies;
 mod copying;
 mod finder;
+mod forwarding;
 mod index;
 mod inquiry;
 mod peers;

@@ -1,5 +1,5 @@
-//! What workers ask of each other: to keep a run, to say where some partitions lie, to give their bytes, and to
-//! relay a log.
+//! What workers ask of each other: to keep a run, to say where some partitions lie, to give their bytes, to
+//! forward a request, and to relay a log.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,10 +11,12 @@ use crossdock_storage::Priority;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Exchange;
 use crate::boundary::{Boundary, Detail, SegmentKey};
 use crate::copies::{Copies, Role};
+use crate::forwarding::ForwardedAnswers;
 use crate::index::Found;
 use crate::peers::{self, Call, Peers, Service};
 use crate::range_set::RangeSet;
@@ -41,6 +43,8 @@ enum Verb {
     Keep { heads: Vec<PartHead>, wanted: RangeSet<u32>, body_bytes: usize, may_wait: bool },
     /// The answer has the boundaries of each part, and the bytes of those that fit in `eager_bytes`.
     List { parts: Vec<PartName>, detail: Detail, eager_bytes: usize },
+    /// Like a `List` to `home`, whose answer other callers want too.
+    Forward { home: WorkerId, parts: Vec<PartName>, detail: Detail, eager_bytes: usize },
     /// Each part comes with the range of its segment's bytes that is wanted.
     Read(Vec<(PartName, Range<u32>)>),
     /// The worker should download those of the objects that have at most `most_bytes`.
@@ -55,7 +59,7 @@ struct PartName {
     partitions: Range<u32>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Answer {
     Done,
     /// The worker is still restoring, or it had no room and expects to have some.
@@ -65,11 +69,19 @@ enum Answer {
     Parts(Vec<Option<Listing>>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Listing {
     boundaries: Vec<Boundary>,
     /// How much of the answer's body is this part's.
     body_bytes: usize,
+}
+
+/// Who is asked where some partitions lie.
+#[derive(Clone, Copy)]
+pub(crate) struct Route {
+    pub(crate) worker: WorkerId,
+    /// Set if the worker is to forward the request there.
+    pub(crate) home: Option<WorkerId>,
 }
 
 impl PartName {
@@ -137,7 +149,7 @@ impl Peers {
     /// For each want that `worker` has: its boundaries, which are unchecked, and perhaps the bytes between them.
     pub(crate) async fn list(
         &self,
-        worker: WorkerId,
+        Route { worker, home }: Route,
         stage: StageId,
         wants: Vec<&Want>,
         detail: Detail,
@@ -145,7 +157,11 @@ impl Peers {
         priority: Priority,
     ) -> Vec<Option<(Vec<Boundary>, Option<Bytes>)>> {
         let parts = wants.iter().copied().map(PartName::of).collect();
-        let request = Request { stage, verb: Verb::List { parts, detail, eager_bytes } };
+        let verb = match home {
+            Some(home) => Verb::Forward { home, parts, detail, eager_bytes },
+            None => Verb::List { parts, detail, eager_bytes },
+        };
+        let request = Request { stage, verb };
         let parts =
             self.ask_for_parts(worker, request, eager_bytes + wants.len() * LISTING_BYTES, priority).await;
         let with_data = |(boundaries, data): (Vec<Boundary>, Bytes)| {
@@ -195,12 +211,13 @@ impl Peers {
 pub async fn serve(listener: Arc<TcpListener>, exchange: Exchange) {
     let peers = exchange.peers.clone().expect("a worker has peers");
     let copies = exchange.copies.clone().expect("a worker has copies");
-    peers::serve(listener, peers, CopyService { exchange, copies }).await;
+    peers::serve(listener, peers, CopyService { exchange, copies, forwarded: ForwardedAnswers::new() }).await;
 }
 
 struct CopyService {
     exchange: Exchange,
     copies: Arc<Copies>,
+    forwarded: ForwardedAnswers<(Answer, Bytes)>,
 }
 
 impl Service for CopyService {
@@ -226,6 +243,14 @@ impl Service for CopyService {
                 let list = |part| self.list(stage, part, detail, &mut eager_bytes, &mut regions);
                 Answer::Parts(parts.iter().map(list).collect())
             }
+            Verb::Forward { home, parts, detail, eager_bytes } => {
+                let most_bytes = eager_bytes.saturating_add(parts.len() * LISTING_BYTES);
+                let request = Request { stage, verb: Verb::List { parts, detail, eager_bytes } };
+                let forwarded = self.forward(home, request, most_bytes).await;
+                let (answer, body) = forwarded.unwrap_or((Answer::Parts(Vec::new()), Bytes::new()));
+                regions.push(body.into());
+                answer
+            }
             Verb::Restore { objects, most_bytes } => {
                 let restore = |object: Object| self.exchange.restore(stage, object.path(stage), most_bytes);
                 let all = tokio::time::timeout(LONGEST_WAIT, join_all(objects.into_iter().map(restore)));
@@ -250,6 +275,23 @@ impl Service for CopyService {
 impl CopyService {
     async fn is_room_coming(&self, bytes: usize) -> bool {
         tokio::time::timeout(LONGEST_WAIT, self.copies.wait_for_room(bytes)).await.unwrap_or(true)
+    }
+
+    /// The request is made as a short query's. This worker's own readers may hold all other places, and wait for forwarders.
+    async fn forward(
+        &self,
+        home: WorkerId,
+        request: Request,
+        answer_bytes: usize,
+    ) -> Option<(Answer, Bytes)> {
+        let peers = self.exchange.peers.clone()?;
+        let key = xxh3_128(&postcard::to_stdvec(&(home, &request)).ok()?);
+        let fetch = async move {
+            let call =
+                Call { request: &request, body: Vec::new(), answer_bytes, priority: Priority::Interactive };
+            peers.call(home, call).await
+        };
+        tokio::time::timeout(LONGEST_WAIT, self.forwarded.get(key, answer_bytes, fetch)?).await.ok()?
     }
 
     async fn winners(&self, stage: StageId, positions: Range<u32>) -> Option<Bytes> {

@@ -24,6 +24,7 @@ use pieces::{At, OBJECTS_AT_ONCE, as_damage, missing};
 use crate::Exchange;
 use crate::boundary::{self, Boundary, Detail, SegmentKey};
 use crate::index::{Cover, Index, overlap};
+use crate::requests::Route;
 use crate::source::{Source, Want};
 use crate::spool::Object;
 
@@ -232,15 +233,18 @@ impl Finder {
     ) -> Vec<(Search, Reply)> {
         let stage = self.source.stage;
         let mut here = Vec::new();
-        let mut workers = BTreeMap::<WorkerId, Questions>::new();
+        let mut workers = Round::new();
         let mut objects = Vec::new();
         for (origin, searches) in round {
             match origin {
                 Origin::Worker(worker) if !self.is_own(origin) => {
-                    workers.entry(worker).or_default().searches.extend(searches)
+                    questions_for(&mut workers, worker, None).searches.extend(searches)
+                }
+                Origin::Forwarder { worker, home } => {
+                    questions_for(&mut workers, worker, Some(home)).searches.extend(searches)
                 }
                 Origin::Restorer(worker) => {
-                    let questions = workers.entry(worker).or_default();
+                    let questions = questions_for(&mut workers, worker, None);
                     let objects = searches
                         .iter()
                         .filter_map(|search| self.origins.restorable(&self.source, &search.want));
@@ -317,6 +321,13 @@ struct Questions {
     searches: Vec<Search>,
 }
 
+/// By worker, and then by the home to which it is to forward them, if any.
+type Round = BTreeMap<WorkerId, BTreeMap<Option<WorkerId>, Questions>>;
+
+fn questions_for(round: &mut Round, worker: WorkerId, home: Option<WorkerId>) -> &mut Questions {
+    round.entry(worker).or_default().entry(home).or_default()
+}
+
 /// Makes one round's requests, on the I/O threads.
 struct Asker {
     exchange: Exchange,
@@ -327,17 +338,18 @@ struct Asker {
 }
 
 impl Asker {
-    async fn ask_all(
-        self,
-        workers: BTreeMap<WorkerId, Questions>,
-        objects: Vec<(String, Vec<Search>)>,
-    ) -> Vec<(Search, Reply)> {
+    async fn ask_all(self, workers: Round, objects: Vec<(String, Vec<Search>)>) -> Vec<(Search, Reply)> {
         let workers: Vec<_> = match &self.exchange.peers {
             Some(peers) => peers.in_own_order(workers).collect(),
             None => workers.into_iter().collect(),
         };
-        let workers =
-            join_all(workers.into_iter().map(|(worker, questions)| self.ask_worker(worker, questions)));
+        let mut requests = Vec::new();
+        for (worker, by_home) in workers {
+            for (home, questions) in by_home {
+                requests.push(self.ask_worker(Route { worker, home }, questions));
+            }
+        }
+        let workers = join_all(requests);
         let objects: Vec<_> =
             objects.into_iter().map(|(path, searches)| self.ask_object(path, searches)).collect();
         let objects = stream::iter(objects).buffer_unordered(OBJECTS_AT_ONCE).collect::<Vec<_>>();
@@ -345,7 +357,8 @@ impl Asker {
         workers.into_iter().chain(objects).flatten().collect()
     }
 
-    async fn ask_worker(&self, worker: WorkerId, questions: Questions) -> Vec<(Search, Reply)> {
+    async fn ask_worker(&self, route: Route, questions: Questions) -> Vec<(Search, Reply)> {
+        let worker = route.worker;
         let Questions { to_restore, searches } = questions;
         let Some(peers) = &self.exchange.peers else { return answer_each(searches, |_| Ok(None)) };
         if !to_restore.is_empty() {
@@ -357,10 +370,14 @@ impl Asker {
         let partitions: usize = wants.iter().map(|want| want.partitions.len()).sum();
         let eager_bytes = (partitions as f64 * self.eager_share) as usize;
         let listings =
-            peers.list(worker, self.stage, wants, self.detail, eager_bytes, self.exchange.priority).await;
+            peers.list(route, self.stage, wants, self.detail, eager_bytes, self.exchange.priority).await;
         let mut listings = listings.into_iter();
         answer_each(searches, |search| {
             let Some((boundaries, data)) = listings.next().flatten() else { return Ok(None) };
+            // A forwarder keeps nothing that could be fetched later.
+            if route.home.is_some() && data.is_none() {
+                return Ok(None);
+            }
             let want = search.want.clone();
             let origin = search.origin();
             let bytes = boundary::check(

@@ -21,6 +21,10 @@ const FEW_HOMES: usize = 4;
 /// link by asking the producers, unless that takes requests to more workers than this.
 const FEW_PRODUCERS: usize = 128;
 
+/// A partition with many readers and more producers than the first number is forwarded, by the second number of workers.
+const MIN_FORWARDED_PRODUCERS: usize = 48;
+const STRIPES: usize = 24;
+
 /// One copy of some part of a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Origin {
@@ -29,6 +33,11 @@ pub(crate) enum Origin {
     Worker(WorkerId),
     /// A worker that is first asked to download an object.
     Restorer(WorkerId),
+    /// A worker that asks the `home` on behalf of all readers.
+    Forwarder {
+        worker: WorkerId,
+        home: WorkerId,
+    },
     Object(Object),
 }
 
@@ -52,6 +61,8 @@ pub(super) struct Origins {
     /// It is `None` if the reader does better to ask the store itself.
     restoring_peers: Option<Arc<Peers>>,
     restorers: OnceLock<Vec<WorkerId>>,
+    /// By stripe. It is empty unless the partition is forwarded.
+    forwarders: Vec<WorkerId>,
     /// These are slow or have failed us once, and so are tried last.
     suspects: HashSet<Origin>,
 }
@@ -74,7 +85,12 @@ impl Origins {
             .peers
             .clone()
             .filter(|_| exchange.uses_restorers && is_one_of_many && pays_for_each_range);
+        let is_forwarded = source.has_many_readers
+            && own_holdings.is_empty()
+            && source.producers().unique().nth(MIN_FORWARDED_PRODUCERS).is_some();
+        let forwarding_peers = exchange.peers.as_ref().filter(|_| is_forwarded);
         Self {
+            forwarders: forwarding_peers.map(|peers| choose_forwarders(source, peers)).unwrap_or_default(),
             own,
             own_holdings,
             other_workers,
@@ -169,8 +185,15 @@ impl Origins {
         };
         let homes = self.other_workers.iter().filter_map(held);
         let spares_home = prefers_row && homes.clone().next().is_some();
+        // It comes even before this worker's own rows, so that all readers ask it for the same.
+        let forwarder = self.forwarders.get(segment.task as usize % STRIPES).filter(|_| stray.is_none());
+        let forwarder = forwarder.and_then(|&worker| match homes.clone().next()? {
+            (Origin::Worker(home), shards) => Some((Origin::Forwarder { worker, home }, shards)),
+            _ => None,
+        });
         chain!(
             location.inline.is_some().then(|| (Origin::Inline(winner), all.clone())),
+            forwarder,
             row.clone().filter(move |(origin, _)| Some(*origin) == own),
             self.own_holdings.iter().filter_map(held),
             row.clone().filter(move |_| spares_home),
@@ -182,4 +205,12 @@ impl Origins {
             location.is_stored.then_some((Origin::Object(Object::Segment(segment)), all)),
         )
     }
+}
+
+/// All readers choose the same, by rendezvous hashing.
+fn choose_forwarders(source: &Source, peers: &Peers) -> Vec<WorkerId> {
+    let stage = source.stage;
+    let seed = stage.query.number << 40 ^ u64::from(stage.number) << 24 ^ u64::from(source.partitions.start);
+    let rank = |worker: &WorkerId| xxh3_64_with_seed(&worker.0.to_le_bytes(), seed);
+    peers.well_workers().into_iter().k_smallest_by_key(STRIPES, rank).collect()
 }

@@ -6,6 +6,7 @@ mod columns;
 mod copying;
 mod damage;
 mod encodings;
+mod forwarding;
 mod overflow;
 mod partitions;
 mod peers;
