@@ -29,6 +29,8 @@ struct Entry {
     worker: Worker,
     /// By weight: its key in `open`.
     crowding: [Option<u64>; Weight::COUNT],
+    /// Its number among the workers of its machine. It breaks ties in `open`, so that a few tasks use many machines' links.
+    rank: u8,
 }
 
 impl Pool {
@@ -37,13 +39,17 @@ impl Pool {
         self.ring.extend(ring_points(&worker.spec));
         self.cores += worker.spec.cores;
         self.share_bytes += worker.bulk_share_bytes();
-        let previous = self.workers.insert(id, Entry { worker, crowding: [None; Weight::COUNT] });
+        let neighbours =
+            self.workers.values().filter(|other| other.worker.spec.machine == worker.spec.machine);
+        let taken: BTreeSet<_> = neighbours.map(|other| other.rank).collect();
+        let rank = (0..u8::MAX).find(|rank| !taken.contains(rank)).unwrap_or(u8::MAX);
+        let previous = self.workers.insert(id, Entry { worker, crowding: [None; Weight::COUNT], rank });
         assert!(previous.is_none(), "{id} joined twice");
         self.change(id, |_| ());
     }
 
     pub(crate) fn remove(&mut self, id: WorkerId) -> Option<Worker> {
-        let Entry { worker, crowding } = self.workers.remove(&id)?;
+        let Entry { worker, crowding, .. } = self.workers.remove(&id)?;
         for (open, crowding) in self.open.iter_mut().zip(crowding) {
             crowding.map(|crowding| open.remove(&(crowding, id)));
         }
@@ -59,7 +65,9 @@ impl Pool {
     pub(crate) fn change<T>(&mut self, id: WorkerId, change: impl FnOnce(&mut Worker) -> T) -> Option<T> {
         let entry = self.workers.get_mut(&id)?;
         let result = change(&mut entry.worker);
-        let before = std::mem::replace(&mut entry.crowding, entry.worker.crowding());
+        let ranked = |crowding: u64| (crowding << u8::BITS) + u64::from(entry.rank);
+        let crowding = entry.worker.crowding().map(|crowding| crowding.map(ranked));
+        let before = std::mem::replace(&mut entry.crowding, crowding);
         for (open, (before, after)) in self.open.iter_mut().zip(before.into_iter().zip(entry.crowding)) {
             if before != after {
                 before.map(|crowding| open.remove(&(crowding, id)));

@@ -7,6 +7,7 @@ use super::Peers;
 
 /// More producers than this would swamp the link of the collector that they share.
 const MAX_SHARERS: usize = 32;
+const LARGE_GROUP: usize = 4;
 
 impl Peers {
     /// Tells whether a copy on a given worker would outlast this worker's machine.
@@ -26,7 +27,15 @@ impl Peers {
         let mut workers = self.well_workers();
         // Groups have a power of two of members, so that producers which disagree on the size still agree on some spares.
         let group = 1 << sharers.min(MAX_SHARERS).min(workers.len().isqrt()).max(1).ilog2();
-        let own = workers.partition_point(|&worker| Some(worker) < self.own_id);
+        // Collectors that take several workers' outputs should be spread evenly over the machines.
+        let directory = self.directory();
+        let place = |worker: WorkerId| {
+            let machine =
+                directory.get(worker).filter(|_| group >= LARGE_GROUP).map(|contact| contact.peer.machine);
+            (machine, worker)
+        };
+        workers.sort_by_cached_key(|&worker| place(worker));
+        let own = workers.partition_point(|&worker| Some(place(worker)) < self.own_id.map(place));
         let turn = stage.query.number as usize + stage.number as usize;
         let first = ((own / group + 1) * group + turn).checked_rem(workers.len())?;
         workers.rotate_left(first);

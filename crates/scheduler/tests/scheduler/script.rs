@@ -124,6 +124,7 @@ scripts! {
     only_large_worker_hangs
     only_large_worker_waits_for_a_slow_store
     machine_that_keeps_hanging_sits_out
+    few_tasks_use_many_machines
     damaged_result_keeps_its_input
     partly_sent_task_gets_the_same_memory
     worker_without_a_reserve_makes_room
