@@ -31,6 +31,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Probing during the scan](probing-during-the-scan.md): it tied or lost, so the barrier stays.
 - [The tail on S3](the-tail-on-s3.md): the round trips that a cold short query waits for.
 - [Relaying the log](relaying-the-log.md): workers pass a stage's winners on to each other.
+- [Narrow shuffles](narrow-shuffles.md): on a wide cluster, each request must bring enough work.
 - [What faults cost](what-faults-cost.md): where the seconds go after machines are lost.
 - [Timing the third exchange](timing-the-third-exchange.md): what those changes gained together.
 - [Bytes in flight](bytes-in-flight.md): a window keeps a link full and its queue short.

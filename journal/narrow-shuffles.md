@@ -1,0 +1,68 @@
+# Narrow shuffles
+
+**Decision.** Beyond 32 workers, every request between workers must bring enough work to pay for it. That decides how many homes, producers,
+readers and parts of a hot partition an exchange has. The other side of a hot partition is forwarded in stripes. On 32 workers or fewer, plans are as they were.
+
+## The problem
+
+We ran 600 million orders on 600 workers, four to a machine. The join took 7.9 s for 0.6 s of CPU a core, and the final aggregate 5.3 s for 0.04 s.
+Links carried a tenth of what they can, while over a third of the cores moved packets. The attempts' records and the code show these causes:
+
+| Cause | Requests, by calculation |
+|---|---|
+| The scan's last tasks were made small, and 801 had one row group. Their 6.4 MB fell just under the 7.2 MB at which an output is cut up, so each went whole to a collector of its own. All 1,800 ordinary join tasks then asked about 450 workers | over a million |
+| 677 parts of hot partitions each asked all 600 producers of the orders | about a million |
+| The join's outputs of 1.7 MB went to 150 or 300 collectors, which each of 1,200 final tasks asked | about 700,000 |
+| An answer brought at most 2 MB along, so each of those readers went round its workers several times | included above |
+
+**A wrong guess:** we had blamed the hot key and the log of winners alone. But ordinary tasks, which should read from their own worker, waited 3 s too.
+
+On one machine, connections cost most. A first run on 150 workers opened 21,000, at about 1.4 ms each. A third of that is cryptography.
+
+## The rules
+
+| Rule | On 600 workers at full size, by calculation |
+|---|---|
+| An exchange has √(work ÷ cores of a worker ÷ 1 MiB) homes, and at least 32. It has more if a core would otherwise get over two usual tasks. The planner says so by the number of partitions, two for each core | The scans keep 600 homes. The sort has 128 ranges, not 445 |
+| A scan's task has 256 KiB for each home, unless its output is small enough to be collected | 1.6 million pushes, not 2.4, and no tiny last tasks |
+| An output is collected only if at least four producers can share the collector | No scan output is collected. The join's go to 150 workers at most |
+| A reader of collectors, or a part of a hot partition, has 1 MiB of work for each worker beyond 32 that it may have to ask | About 200 final tasks, not 1,200. About 110 hot parts, not 677 |
+| A reader of many workers takes up to 16 MB with the first answers | One round, not three or four |
+| 24 forwarders each fetch a stripe of a hot partition's other side from its home, once | 24 requests for each part, not 600 or more |
+| Ties among idle workers, and the choice of collectors, go round the machines | 200 tasks use 150 links, not 55 |
+
+A square root balances a home's share of the work against a request from every producer. Ours is about a third of the width at which a lone query
+on a perfect network would be quickest. By estimate that costs such a query up to 0.1 s, and saves two thirds of its requests.
+An estimate can be far too low, so an exchange is sized for at least an eighth of what its producers read.
+
+A query that is alone takes the same homes as the last one did, since connections to them are open. Queries that run together begin at different workers.
+
+## A hot partition's other side
+
+| Option | Verdict |
+|---|---|
+| Filter it by the hot keys, and broadcast that | Not built. A hot partition also holds ordinary keys, spread over all its parts, and they need the rest. Writers would have to set hot rows apart, and would do so differently when run again with other memory |
+| A small stage that gathers it into a few outputs | Not built. It adds a barrier |
+| Read it from its home | 110 parts would take 630 MB through one link |
+| Forwarders | Chosen. They keep no state that matters, and the reader checks the producers' seals as ever. If one fails, the reader asks the producers |
+
+## Handshakes
+
+The TLS library's default made each client generate a P-384 key that no server ever picked: 1.7 of 11 CPU s of cryptography in the first run above.
+Nodes now offer only the hybrid of X25519 and ML-KEM that they always agreed on. Resuming sessions would save only the signatures, under a tenth of a connection's cost, and was not built.
+
+## Figures
+
+`wide_job.py` with 3 million orders on 150 workers, which shared five cores of a busy machine. These are development builds, once each, before forwarders and the ties by machine.
+
+| | CPU s: first run; second; third | Connections of the first | TCP segments: first; third |
+|---|---|---|---|
+| Before | 78; 31; 25 | 22,155 | 516,000; 66,000 |
+| After | 38; 25; 21 | 6,827 | 188,000; 50,000 |
+
+300 workers on five cores gave no usable figure for either build: leases lapsed, and requests timed out.
+
+## Not done
+
+- **Partitioning in two levels.** Collectors are a second level for requests, but blocks stay as small as they were written.
+- **Idle workers** still use about 5 ms of CPU a second, in heartbeats and in three threads that poll.
