@@ -29,6 +29,7 @@ use std::sync::Arc;
 
 pub use crossdock_commit::errors::may_have_landed;
 use crossdock_datafile::{Cache, Reader};
+pub use crossdock_measurements::{Measurements, now_ms};
 use crossdock_plan::{AsOf, TableRef};
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Result};
 use crossdock_resources::{AbortOnDropHandle, essential};
@@ -54,7 +55,9 @@ pub use crossdock_table_format::statistics::{ColumnStatistics, TableStatistics};
 pub use crossdock_table_format::subset::{DataFile, RowsToSkip};
 pub use crossdock_table_format::table::Table;
 pub use crossdock_table_format::top::Top;
+pub use crossdock_table_format::totals::{KnownTotals, Total};
 pub use crossdock_table_format::types::table_type;
+pub use crossdock_table_format::unmeasured::Coverage;
 use crossdock_table_format::version::Version;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join};
@@ -208,6 +211,7 @@ impl Catalog {
         let background = join(background, uploads::keep_aborting_copies(shared.clone()));
         let background = join(background, stale_entries::keep_removing(shared.clone()));
         let background = join(background, repair::keep_repairing(shared.clone()));
+        let background = join(background, keep_measurements(shared.clone()));
         let background = crossdock_resources::spawn(essential(background.map(drop)));
         let catalog = Self {
             shared,
@@ -241,6 +245,11 @@ impl Catalog {
     /// The reader through which planning gets the footers of data files.
     pub fn reader(&self) -> &Reader {
         &self.shared.files.reader
+    }
+
+    /// What scans have seen of other programs' files.
+    pub fn measurements(&self) -> &Measurements {
+        &self.shared.files.measurements
     }
 
     /// The commit protocol, to which the coordinator reports what its workers and predecessors do.
@@ -353,4 +362,13 @@ impl Catalog {
             version.map_err(|error| error.context(format_args!("table {}", names::quoted(name))))?;
         Ok(Arc::new(Table::new(version, files, pointer)))
     }
+}
+
+/// Measurements last as long as the table of ours, the location or the catalog that their files are in.
+async fn keep_measurements(shared: Arc<Shared>) {
+    let owners = || {
+        let root = shared.ledger.root();
+        root.pointers().map(|pointer| pointer.folder.clone()).chain(shared.connections().urls()).collect()
+    };
+    shared.files.measurements.run(owners).await
 }

@@ -166,6 +166,7 @@ fn text(stages: &[StageStatus], status: Option<&QueryStatus>) -> Vec<String> {
             .and_then(|status| status.reuse.description())
             .map(|reused| format!("Reused {reused}. SET result_cache = off to measure all the work")),
     );
+    lines.extend(status.and_then(QueryStatus::advice));
     lines.extend(status.map(|status| {
         format!(
             "Query {}: rows {}, time {}, queued {}, CPU {}, spooled {}, spilled {}",
@@ -192,6 +193,7 @@ fn json(stages: &[StageStatus], status: Option<&QueryStatus>) -> Value {
         query["queued_seconds"] = status.queued.as_secs_f64().into();
         query["cpu_seconds"] = status.usage.cpu.as_secs_f64().into();
         query["network_wait_seconds"] = status.usage.network_wait.as_secs_f64().into();
+        query["avoidable_bytes"] = status.usage.avoidable_bytes.into();
         query["cached_bytes"] = status.usage.cached_bytes.into();
         query["fetched_bytes"] = status.usage.fetched_bytes.into();
         query["spooled_bytes"] = status.spooled_bytes.into();

@@ -194,8 +194,17 @@ impl QueryHandle {
     }
 
     /// The query starts when its results are first polled, and ends when they do.
-    pub fn run(self, query: impl Into<Arc<Query>>, tables: Pinned) -> Results {
-        let query = query.into();
+    pub fn run(self, query: impl Into<Arc<Query>>, mut tables: Pinned) -> Results {
+        let query: Arc<Query> = query.into();
+        if query.scans().any(|scan| scan.files.measuring.is_some()) {
+            let inherited = self.predecessor.as_ref().and_then(|(orphan, _)| orphan.measured_ms);
+            let moment =
+                *self.record.measured_ms.get_or_init(|| inherited.unwrap_or_else(crossdock_catalog::now_ms));
+            tables
+                .values_mut()
+                .filter(|_| inherited.is_some())
+                .for_each(|table| *table = table.as_measured_at(moment));
+        }
         self.record.may_quote_hidden_rows.store(self.will_meet_hidden_rows.load(Relaxed), Relaxed);
         let (control, _charges) = (self.control(), (self.backlog.clone(), self.plan_charge.clone()));
         let opened = async move {
@@ -308,6 +317,11 @@ impl QueryControl {
 
     pub fn detail(&self) -> QueryDetail {
         self.record.shown_detail()
+    }
+
+    /// See [`crate::QueryStatus::advice`].
+    pub fn advice(&self) -> Option<String> {
+        self.record.measured_ms.get().and_then(|_| self.record.status().redacted().advice())
     }
 
     /// Does nothing if the query has already ended.

@@ -43,6 +43,8 @@ pub(crate) struct Record {
     pub(crate) id: QueryId,
     /// Set if it goes on with the stages of an earlier query. See [`Self::run_id`].
     pub(crate) adopted_run: OnceLock<QueryId>,
+    /// Set if it reads files whose statistics are unchecked: the moment as of which it uses their measurements.
+    pub(crate) measured_ms: OnceLock<u64>,
     /// See [`crate::Resumable::resumable_write`]. It is kept, since the query can be cancelled again after its end.
     pub(crate) resumable_write: Mutex<Option<uuid::Uuid>>,
     /// Whether a checkpoint has been sent to the store. It is locked during each save.
@@ -112,6 +114,7 @@ impl Record {
             limits: OnceLock::new(),
             probation: OnceLock::new(),
             adopted_run: OnceLock::new(),
+            measured_ms: OnceLock::new(),
             resumable_write: Mutex::default(),
             has_checkpoint: false.into(),
             is_confidential: AtomicBool::new(false),
@@ -505,6 +508,7 @@ fn combined(left: Usage, right: Usage) -> Usage {
         cached_bytes: left.cached_bytes + right.cached_bytes,
         fetched_bytes: left.fetched_bytes + right.fetched_bytes,
         scanned_bytes: left.scanned_bytes + right.scanned_bytes,
+        avoidable_bytes: left.avoidable_bytes + right.avoidable_bytes,
         network_wait: left.network_wait + right.network_wait,
         spilled_bytes: left.spilled_bytes + right.spilled_bytes,
         peak_memory_bytes: left.peak_memory_bytes.max(right.peak_memory_bytes),

@@ -135,6 +135,19 @@ pub struct QueryStatus {
 }
 
 impl QueryStatus {
+    /// What to tell the user of a query that would have read far less with checked statistics.
+    pub fn advice(&self) -> Option<String> {
+        const NOTICEABLE_BYTES: u64 = 16 << 20;
+        let Usage { avoidable_bytes, scanned_bytes, .. } = self.usage;
+        (avoidable_bytes >= NOTICEABLE_BYTES.max(scanned_bytes / 2)).then(|| {
+            format!(
+                "{} were read only because the files' statistics had not been checked. Later queries skip by what this \
+                 one has seen, and ANALYZE checks a table ahead of time",
+                crossdock_protocol::describe_bytes(avoidable_bytes)
+            )
+        })
+    }
+
     /// As anyone but an administrator may see it.
     pub fn redacted(self) -> Self {
         if !self.is_confidential {

@@ -322,6 +322,10 @@ impl Footer {
             .map(|(index, _)| index)
     }
 
+    pub(crate) fn groups_with_rows(&self) -> usize {
+        self.row_groups().iter().filter(|group| group.num_rows() > 0).count()
+    }
+
     pub(crate) fn row_groups(&self) -> &[RowGroupMetaData] {
         self.arrow.metadata().row_groups()
     }

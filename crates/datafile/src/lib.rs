@@ -17,6 +17,7 @@ mod fetch;
 mod footer;
 mod import;
 mod limits;
+pub mod measure;
 mod memory;
 mod named_files;
 mod packed;
@@ -46,7 +47,7 @@ use futures::TryFutureExt;
 pub use import::LocalFile;
 pub use limits::check_column_count;
 pub use scan::RARE_VALUE_BYTES;
-pub use statistics::StatisticsCheck;
+pub use statistics::{StatisticsCheck, folder_bounds};
 pub use whole::verify_whole;
 pub use write::{
     ParquetWriter, WrittenFile, as_stored, check_writable, file_batch, file_schema, normalized_text,
@@ -59,6 +60,7 @@ pub struct Reader {
     storage: Storage,
     cache: TableCache,
     columns: Option<CachedColumns>,
+    collector: Option<measure::Collector>,
     is_for_short_queries: bool,
     /// The most memory that a scan's task could be given, if it were tried again.
     largest_share_bytes: usize,
@@ -76,7 +78,14 @@ impl Reader {
     }
 
     pub fn with_cache(storage: Storage, cache: TableCache) -> Self {
-        Self { storage, cache, columns: None, is_for_short_queries: false, largest_share_bytes: usize::MAX }
+        Self {
+            storage,
+            cache,
+            columns: None,
+            collector: None,
+            is_for_short_queries: false,
+            largest_share_bytes: usize::MAX,
+        }
     }
 
     /// A scan that has about this much and still runs out of memory goes on in a slower way, if there is one.
@@ -86,6 +95,11 @@ impl Reader {
 
     pub fn with_column_cache(self, columns: CachedColumns) -> Self {
         Self { columns: Some(columns), ..self }
+    }
+
+    /// A reader whose scans measure the chunks that they read whole.
+    pub fn with_collector(&self, collector: measure::Collector) -> Self {
+        Self { collector: Some(collector), ..self.clone() }
     }
 
     /// A reader whose requests go first, and whose reads count for more in the caches.

@@ -51,6 +51,10 @@ impl Naming {
         column
     }
 
+    pub fn changes(&self, column: &TableColumn) -> bool {
+        self.corrections.iter().any(|correction| correction.changes(column))
+    }
+
     /// Whether a file with these `fields` may be from its time.
     pub fn fits(&self, fields: &[FieldRef]) -> bool {
         self.held.iter().all(|path| has_path(fields, path))

@@ -299,6 +299,11 @@ impl TableColumn {
     /// Of a column whose value is among each split's [`FileSplit::constants`]. Iceberg reserves the id, and has not assigned it.
     pub const SPLIT_TAG_ID: i32 = i32::MAX - 190;
 
+    /// Whether Iceberg keeps the id for columns that describe a row, and are no part of it.
+    pub fn is_reserved_id(field_id: i32) -> bool {
+        field_id > i32::MAX - 200
+    }
+
     /// The URL of the file that a row is in.
     pub fn file_url() -> Self {
         Self { stored_names: Vec::new(), ..Self::new(Self::FILE_URL_ID, FILE_URL_NAME, DataType::Utf8View) }
@@ -412,11 +417,30 @@ pub struct TableFiles {
     /// How many of those the `*` leaves out, by `EXCLUDE` or `REPLACE`.
     #[serde(default)]
     pub omitted_from_star: usize,
+    /// Set if some of the files have statistics that Crossdock has not checked.
+    #[serde(default)]
+    pub measuring: Option<Measuring>,
+}
+
+/// Tells a scan to report the true bounds of the column chunks that it reads whole.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measuring {
+    /// Where the coordinator keeps the table's measurements.
+    pub folder: Arc<str>,
+    /// Whether they are what the scan is for. It then measures every column that it emits, whatever that costs.
+    pub is_requested: bool,
 }
 
 impl TableFiles {
     pub fn new(access: Access, format: FileFormat) -> Self {
-        Self { access, format, trusts_statistics: false, starred_names: None, omitted_from_star: 0 }
+        Self {
+            access,
+            format,
+            trusts_statistics: false,
+            starred_names: None,
+            omitted_from_star: 0,
+            measuring: None,
+        }
     }
 }
 
@@ -475,6 +499,12 @@ impl FileSplit {
             is_of_earlier_load: false,
             deletes: Arc::default(),
         }
+    }
+
+    /// Whether the file gives `column` just as its table describes it, whichever of the namings is the true one.
+    pub fn reads_plainly(&self, column: &TableColumn) -> bool {
+        self.constants.iter().all(|(field_id, _)| *field_id != column.field_id)
+            && !self.namings.iter().any(|naming| naming.changes(column))
     }
 
     /// `column`, with this file's constant, if there is one, as its default, and with the names that it has there.

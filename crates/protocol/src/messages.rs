@@ -66,6 +66,12 @@ pub enum ToCoordinator {
         /// Set if it failed because this attempt's output was missing, damaged or on a store that is lost.
         unreadable_input: Option<AttemptId>,
     },
+    /// The true bounds of column chunks that an attempt of `query` has read whole, as encoded
+    /// `crossdock_datafile::measure::Report`s. It comes before that attempt's `Finished`.
+    Measured {
+        query: QueryId,
+        reports: Bytes,
+    },
     /// The attempt has computed all of its output, and needs neither its slot nor its grant to send the rest.
     Flushing(AttemptId),
     /// Sent once for every `Copy`.
@@ -380,6 +386,8 @@ pub struct Usage {
     pub fetched_bytes: u64,
     /// Bytes of tables that a scan has used. Those that were only fetched ahead are left out, since they depend on timing.
     pub scanned_bytes: u64,
+    /// The part of those that was read in vain, and that statistics would have ruled out if they had been checked.
+    pub avoidable_bytes: u64,
     /// How long its thread stood still, waiting for the store or for other nodes.
     pub network_wait: Duration,
     pub spilled_bytes: u64,

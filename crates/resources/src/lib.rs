@@ -76,6 +76,7 @@ struct Inner {
     cached_bytes: AtomicU64,
     fetched_bytes: AtomicU64,
     scanned_bytes: AtomicU64,
+    avoidable_bytes: AtomicU64,
     spilled_bytes: Arc<AtomicU64>,
     spooled_bytes: AtomicU64,
     unreadable_input: OnceLock<AttemptId>,
@@ -99,6 +100,7 @@ impl Resources {
             cached_bytes: AtomicU64::new(0),
             fetched_bytes: AtomicU64::new(0),
             scanned_bytes: AtomicU64::new(0),
+            avoidable_bytes: AtomicU64::new(0),
             spilled_bytes: Arc::default(),
             spooled_bytes: AtomicU64::new(0),
             unreadable_input: OnceLock::new(),
@@ -238,6 +240,11 @@ impl Resources {
         self.0.scanned_bytes.fetch_add(bytes, Relaxed);
     }
 
+    /// See [`Usage::avoidable_bytes`].
+    pub fn record_avoidable(&self, bytes: u64) {
+        self.0.avoidable_bytes.fetch_add(bytes, Relaxed);
+    }
+
     /// Bytes of a table that the worker's cache supplied.
     pub fn record_cached(&self, bytes: u64) {
         self.0.cached_bytes.fetch_add(bytes, Relaxed);
@@ -273,6 +280,7 @@ impl Resources {
             cached_bytes: self.0.cached_bytes.load(Relaxed),
             fetched_bytes: self.0.fetched_bytes.load(Relaxed),
             scanned_bytes: self.0.scanned_bytes.load(Relaxed),
+            avoidable_bytes: self.0.avoidable_bytes.load(Relaxed),
             network_wait: Duration::from_nanos(self.0.waited_nanoseconds.load(Relaxed)),
             spilled_bytes: self.0.spilled_bytes.load(Relaxed),
             peak_memory_bytes: self.0.share.peak() as u64,

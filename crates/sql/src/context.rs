@@ -145,6 +145,7 @@ impl Table {
                 columns == other_columns
                     && files.format == other_files.format
                     && files.trusts_statistics == other_files.trusts_statistics
+                    && files.measuring == other_files.measuring
                     && files.access.is_to_same_own_table(&other_files.access)
                     && statistics.rows.abs_diff(other_statistics.rows)
                         <= statistics.rows.min(other_statistics.rows)

@@ -7,6 +7,8 @@ const MOST_BYTES: usize = 1536 << 20;
 #[derive(Clone, Copy)]
 pub struct CacheSizes {
     pub manifests: usize,
+    pub(crate) measurements: usize,
+    pub(crate) partition_summaries: usize,
     pub versions: usize,
     /// For the live files, and again for the expired ones.
     pub file_sets: usize,
@@ -21,7 +23,9 @@ impl CacheSizes {
     pub fn within(bytes: usize) -> Self {
         let part = bytes.min(MOST_BYTES) / 96;
         Self {
-            manifests: 64 * part,
+            manifests: 48 * part,
+            partition_summaries: 2 * part,
+            measurements: 16 * part,
             versions: 8 * part,
             file_sets: 4 * part,
             recent_files: 2 * part,

@@ -21,7 +21,7 @@ pub struct CommittedFile {
 impl Table {
     pub async fn files_in_commit_order(&self) -> Result<Vec<CommittedFile>> {
         let everything = self.scan_of_no_columns();
-        let (manifests, delete_manifests) = self.manifests_for(&everything, &mut []).await?;
+        let (manifests, delete_manifests) = self.stated_manifests_for(&everything).await?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
         let mut files = Vec::new();
         for (listed, manifest) in &manifests {

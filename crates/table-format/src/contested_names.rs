@@ -57,6 +57,11 @@ impl ContestedNames {
         self.parts.values().flatten().copied().collect()
     }
 
+    /// Whether [`Self::namings`] may have a correction for this field.
+    pub fn concerns(&self, field_id: i32) -> bool {
+        self.parts.contains_key(&field_id)
+    }
+
     /// The possible ones for a file that the snapshot `added_by` added, with metrics for the `measured` fields.
     pub fn namings(&self, added_by: i64, measured: &[i32]) -> Vec<Naming> {
         if let Some(then) = self.schemas_of_snapshots.get(&added_by) {

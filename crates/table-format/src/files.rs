@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crossdock_datafile::{Cache, Footer, Reader, WrittenFile};
+use crossdock_measurements::{Measurements, table_folder};
 use crossdock_protocol::{Access, Deletion, ErrorKind, FileId, FileTag, FileVersion, Grant, Result};
 use crossdock_storage::{Storage, TABLES_FOLDER};
 use futures::future::try_join_all;
@@ -29,6 +30,7 @@ use crate::manifest_list::{self, LiveCounts};
 use crate::manifest_schema::ManifestSchema;
 use crate::manifest_writer::{self, Entry, Header};
 use crate::outline::SUFFIX as OUTLINE_SUFFIX;
+use crate::partitions::PartitionBounds;
 use crate::{checksum, delete_ranges, entry, metadata};
 
 pub const METADATA_SUFFIX: &str = "metadata.json";
@@ -49,7 +51,12 @@ pub struct Files {
     pub version: FileVersion,
     /// Whether the table's location or catalog has `trust_statistics`.
     pub trusts_statistics: bool,
+    pub measurements: Measurements,
+    /// The [`table_folder`] of the table's measurements. Without one, nothing is measured.
+    pub measured_in: Option<Arc<str>>,
     pub manifests: Arc<Cache<ManifestKey, Arc<Manifest>>>,
+    /// The true bounds of the partitions in other programs' manifests. They stay long after the manifests have been evicted.
+    pub(crate) partition_summaries: Arc<Cache<ManifestKey, Arc<[PartitionBounds]>>>,
     /// The locations in which any table may have files.
     pub locations: Arc<dyn Locations>,
     /// By path, the small files that commits have written lately. A busy table's next commit and reads need them at once.
@@ -95,11 +102,16 @@ impl Files {
             MANIFEST_ENTRY_BYTES + manifest.memory_bytes()
         });
         Self {
+            measurements: Measurements::new(storage.clone(), sizes.measurements),
+            measured_in: None,
             storage,
             reader,
             version: FileVersion::Unique,
             trusts_statistics: false,
             manifests: Arc::new(manifests),
+            partition_summaries: Arc::new(Cache::new(sizes.partition_summaries, |fields| {
+                fields.iter().map(|field| field.bounds.memory_bytes()).sum()
+            })),
             locations: Arc::new(NoLocations),
             recent: Arc::new(Cache::new(sizes.recent_files, Bytes::len)),
             parsed: Arc::new(Cache::new(sizes.parsed_metadata, |parsed| parsed.memory_bytes)),
@@ -115,13 +127,15 @@ impl Files {
             storage: self.storage.with_access(access),
             reader: self.reader.with_access(access),
             version,
+            measured_in: None,
             ..self.clone()
         }
     }
 
     /// A view whose access grows by the locations that one query turns out to need. See [`Self::admit`].
     pub fn for_own_table(&self, folder: &str) -> Self {
-        self.with_access(&Access::to_own_table(folder), FileVersion::Unique).using_recent()
+        let files = self.with_access(&Access::to_own_table(folder), FileVersion::Unique);
+        Self { measured_in: Some(table_folder(folder, "")), uses_recent: true, ..files }
     }
 
     /// Fails unless tasks may read `url`. If a location is what allows that, its grant is added to their access.
@@ -346,6 +360,7 @@ impl Files {
     pub fn forget(&self, deletion: &Deletion) {
         let is_stale = |path: &String| deletion.includes(FileTag::of(path));
         self.manifests.remove_where(|(_, url, _)| is_stale(url));
+        self.partition_summaries.remove_where(|(_, url, _)| is_stale(url));
         self.parsed.remove_where(is_stale);
         self.recent.remove_where(is_stale);
         self.reader.forget_files(deletion);
@@ -426,6 +441,10 @@ impl Files {
         self.manifest_at(&listed.manifest_path, listed.added_snapshot_id, &Arc::default()).await
     }
 
+    pub(crate) fn manifest_key(&self, url: &str, added_by: i64, schema: &ManifestSchema) -> ManifestKey {
+        (self.version_of(url, Uuid::nil(), added_by), url.to_owned(), schema.fingerprint)
+    }
+
     /// `added_by` is the snapshot that added it. That does not matter for a manifest that we wrote ourselves.
     pub async fn manifest_at(
         &self,
@@ -433,7 +452,7 @@ impl Files {
         added_by: i64,
         schema: &Arc<ManifestSchema>,
     ) -> Result<Arc<Manifest>> {
-        let key = (self.version_of(url, Uuid::nil(), added_by), url.to_owned(), schema.fingerprint);
+        let key = self.manifest_key(url, added_by, schema);
         let schema = schema.clone();
         let load = self.decode(url, move |bytes| Manifest::decode(bytes, &schema).map(Arc::new));
         self.manifests.get_or_load(key, load).await

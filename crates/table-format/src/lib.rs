@@ -1,7 +1,7 @@
 //! Apache Iceberg's table format: metadata files, manifest lists and manifests, and the versions that they describe.
 //!
 //! A read goes from `version` to `table`, which prunes by `outline`, `manifest`, `partitions` and `top`, and finds in
-//! `deletes` what has been deleted. A write goes from `file_changes` to `snapshot`, and a change of columns through `alter`.
+//! `deletes` what has been deleted. `measured` and `totals` add what scans have seen of other programs' files. A write goes from `file_changes` to `snapshot`, and a change of columns through `alter`.
 //! `files` reads, writes and caches all of these, and `checksum` makes sure that what is read is what was written.
 //!
 //! This crate is given the path of a table's metadata. It knows nothing of the root, of transactions or of other catalogs,
@@ -34,8 +34,10 @@ mod manifest_fields;
 mod manifest_list;
 mod manifest_schema;
 pub mod manifest_writer;
+mod measured;
 pub mod metadata;
 pub mod names;
+mod opened;
 pub mod origin;
 pub mod outline;
 pub mod own_properties;
@@ -55,5 +57,7 @@ pub mod subset;
 pub mod summary;
 pub mod table;
 pub mod top;
+pub mod totals;
 pub mod types;
+pub mod unmeasured;
 pub mod version;

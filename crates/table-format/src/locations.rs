@@ -12,6 +12,8 @@ pub trait Locations: Send + Sync {
 
     /// Grows with every change of the locations.
     fn serial(&self) -> u64;
+    /// Equal in all processes for as long as the locations stay the same.
+    fn digest(&self) -> u128;
 }
 
 /// Allows nothing outside the cluster.
@@ -24,6 +26,10 @@ impl Locations for NoLocations {
 
     fn grant_for_writing(&self, _: &str) -> Option<Grant> {
         None
+    }
+
+    fn digest(&self) -> u128 {
+        0
     }
 
     fn serial(&self) -> u64 {

@@ -176,11 +176,17 @@ impl Manifest {
         self.files.iter().map(|file| file.rows).fold(0, u64::saturating_add)
     }
 
-    /// Which of `files` may hold rows for `scan`. With `tops`, only for the first rows in those orders.
-    pub fn files_for(&self, scan: &Scan, tops: &[Top]) -> Vec<usize> {
-        let wanted = may_match(scan, self.files.len(), |column| self.bounds(column));
+    /// Which of `files` may hold rows for `scan`, by their partitions and these `bounds`. With `tops`, only for the first
+    /// rows in those orders.
+    pub fn files_for(
+        &self,
+        scan: &Scan,
+        tops: &[Top],
+        bounds: impl Fn(&TableColumn) -> Bounds,
+    ) -> Vec<usize> {
+        let wanted = may_match(scan, self.files.len(), &bounds);
         let wanted = &wanted & &self.in_partitions_for(scan);
-        let first = may_be_first(scan, tops, self.files.len(), |column| self.bounds(column));
+        let first = may_be_first(scan, tops, self.files.len(), &bounds);
         (&wanted & &first).set_indices().collect()
     }
 
@@ -189,6 +195,13 @@ impl Manifest {
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
         let all = BooleanBuffer::new_set(self.files.len());
         self.partitions.iter().fold(all, |wanted, field| &wanted & &field.may_match(scan, bounds))
+    }
+
+    /// What the manifest list should say of its partitions.
+    pub(crate) fn summary_of_partitions(&self) -> Arc<[PartitionBounds]> {
+        let stated =
+            |field: &PartitionBounds| self.columns.get(&field.source_id).map(|column| &column.bounds);
+        self.partitions.iter().filter_map(|field| field.merged(stated(field))).collect()
     }
 
     /// For each file.

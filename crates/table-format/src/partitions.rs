@@ -112,6 +112,22 @@ impl PartitionBounds {
         }
     }
 
+    /// The bounds of all these files together. `None` if their partitions are out of order.
+    pub(crate) fn merged(&self, column_bounds: Option<&Bounds>) -> Option<Self> {
+        let has_wrapped = self.transform == Transform::Hour
+            && column_bounds.is_some_and(|column| has_wrapped_hours(column).count_set_bits() > 0);
+        let merged = self.bounds.merged();
+        // A slice would keep every file's value alive.
+        let own = |bound: &ArrayRef| ScalarValue::try_from_array(bound, 0).ok()?.to_array().ok();
+        let bounds = Bounds { min: own(&merged.min)?, max: own(&merged.max)?, ..merged };
+        (!has_wrapped).then_some(Self { bounds, ..*self })
+    }
+
+    /// For bounds that have been [merged](Self::merged).
+    pub(crate) fn may_match_as_a_whole(&self, scan: &Scan) -> bool {
+        self.may_match(scan, |column| Bounds::unknown(&scan.columns[column].data_type, 1)).value(0)
+    }
+
     /// `None` if `predicate` says nothing about the partition.
     fn implied(&self, predicate: &Expression, about: &Subject) -> Option<Expression> {
         use BinaryOperator::*;

@@ -15,7 +15,7 @@ use crate::deletes::{DeleteIndex, DeletedRows};
 use crate::limits::CONCURRENT_READS;
 use crate::manifest::{File, values_in_partition_key};
 use crate::provenance::Provenance;
-use crate::table::{Entry, Table, entries_for};
+use crate::table::{Entry, Table, all_entries};
 
 /// Writing one delete file takes about as long as scanning this much.
 const DELETE_FILE_WORK_BYTES: u64 = 4 << 20;
@@ -119,13 +119,13 @@ impl Table {
     pub async fn data_files(&self, scan: Option<&Scan>) -> Result<Vec<DataFile>> {
         let everything = self.scan_of_no_columns();
         let scan = scan.unwrap_or(&everything);
-        let (manifests, delete_manifests) = self.manifests_for(scan, &mut []).await?;
+        let (manifests, delete_manifests) = self.stated_manifests_for(scan).await?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
         let mut files = Vec::new();
         for (listed, manifest) in &manifests {
             let bounds = |column: usize| manifest.bounds(&scan.columns[column]);
             let outcomes = Outcomes::of_filter(scan.filter.as_ref(), manifest.files.len(), &bounds);
-            for position in manifest.files_for(scan, &[]) {
+            for position in manifest.files_for(scan, &[], |column| manifest.bounds(column)) {
                 let file = &manifest.files[position];
                 let entry = Entry { listed, manifest, position };
                 files.push(DataFile {
@@ -149,7 +149,7 @@ impl Table {
         if !self.version.has_unchecked_files {
             return Ok(HashSet::new());
         }
-        let (manifests, _) = self.manifests_for(&self.scan_of_no_columns(), &mut []).await?;
+        let (manifests, _) = self.stated_manifests_for(&self.scan_of_no_columns()).await?;
         let mut found = HashSet::new();
         for (listed, manifest) in &manifests {
             for (position, file) in manifest.files.iter().enumerate() {
@@ -202,10 +202,10 @@ impl Table {
     pub async fn deleted_positions(&self, files: HashMap<Arc<str>, RowsToSkip>) -> Result<Arc<Self>> {
         let chosen = self.only_files(files);
         let scan = self.scan_of_no_columns();
-        let (manifests, delete_manifests) = self.manifests_for(&scan, &mut []).await?;
+        let (manifests, delete_manifests) = self.stated_manifests_for(&scan).await?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
         let mut splits = Vec::new();
-        for entry in entries_for(&manifests, &scan, &[]) {
+        for entry in all_entries(&manifests) {
             if chosen.subset.contains(entry.file()) {
                 // The data file is not read, so the range only sizes the tasks.
                 let range = 0..entry.file().bytes.min(DELETE_FILE_WORK_BYTES);

@@ -1,13 +1,11 @@
 //! A pinned version of a table, and the files that a scan of it must read.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crossdock_datafile::prune::{Bounds, may_match};
+use crossdock_datafile::prune::Bounds;
 use crossdock_plan::{
-    Codec, DeleteFile, FileFormat, FileSplit, NameCorrection, Naming, PartitionKey, Scan, SortKey,
+    Codec, DeleteFile, FileFormat, FileSplit, Measuring, NameCorrection, Naming, PartitionKey, Scan, SortKey,
     TableColumn, TableFiles,
 };
 use crossdock_protocol::{ErrorKind, FileId, Result};
@@ -19,7 +17,10 @@ use crate::files::Files;
 use crate::limits::CONCURRENT_READS;
 use crate::lineage::{self, Lineage};
 use crate::manifest::{Content, File, Manifest};
+use crate::measured::{Measured, compared_columns};
+use crate::opened::Opened;
 use crate::origin::says_created_here;
+use crate::partitions::PartitionBounds;
 use crate::properties::NAME_MAPPING;
 use crate::provenance::{Provenance, TRUST_STATISTICS};
 use crate::statistics::ColumnStatistics;
@@ -41,6 +42,8 @@ pub struct Table {
     pub version: Arc<Version>,
     pub files: Files,
     pub(crate) subset: Arc<Subset>,
+    /// See [`Self::as_measured_at`].
+    pub(crate) measured_before: Option<u64>,
     /// Keeps the sweeper away from its files: the table's pointer, and a transaction's open folders.
     pub(crate) _held: Arc<dyn Send + Sync>,
 }
@@ -48,12 +51,18 @@ pub struct Table {
 impl Table {
     /// `held` is whatever must last for as long as the table is read.
     pub fn new(version: Arc<Version>, files: Files, held: Arc<dyn Send + Sync>) -> Self {
-        Self { version, files, subset: Arc::default(), _held: held }
+        Self { version, files, subset: Arc::default(), measured_before: None, _held: held }
     }
 
     /// The same definition, for a writer that reads no row. It does not keep the version's files.
     pub fn without_hold(&self) -> Arc<Self> {
         Arc::new(Self { _held: Arc::new(()), ..self.clone() })
+    }
+
+    /// The same table, without what has been measured since this many milliseconds after 1970. A query that goes on from an
+    /// earlier one's stages must choose the same files.
+    pub fn as_measured_at(&self, moment_ms: u64) -> Arc<Self> {
+        Arc::new(Self { measured_before: Some(moment_ms), ..self.clone() })
     }
 
     /// The same through all of a table's versions and names.
@@ -64,9 +73,7 @@ impl Table {
     /// Within this process, two tables with the same serial have the same files, and the same locations decide whether
     /// those may be read. A part of a table has none.
     pub fn version_serial(&self) -> Option<(u64, u64)> {
-        static SERIALS: AtomicU64 = AtomicU64::new(0);
-        let serial = || *self.version.serial.get_or_init(|| SERIALS.fetch_add(1, Relaxed));
-        matches!(*self.subset, Subset::All).then(|| (serial(), self.files.locations.serial()))
+        matches!(*self.subset, Subset::All).then(|| (self.version.serial(), self.files.locations.serial()))
     }
 
     /// Whether rows that are written for one are right for the other, which may be a later version.
@@ -156,7 +163,21 @@ impl Table {
             trusts_statistics: self.trusts_statistics(),
             starred_names: None,
             omitted_from_star: 0,
+            measuring: self.measuring(),
         }
+    }
+
+    /// `None` if all its files have checked statistics, or can have none.
+    pub fn measuring(&self) -> Option<Measuring> {
+        let is_useful = (self.version.has_unchecked_files || self.is_listed())
+            && self.version.format == FileFormat::Parquet
+            && !matches!(*self.subset, Subset::Scratch(_) | Subset::DeletedPositions(_));
+        Some(Measuring { folder: self.files.measured_in.clone().filter(|_| is_useful)?, is_requested: false })
+    }
+
+    /// Whether its files are those of a folder.
+    pub(crate) fn is_listed(&self) -> bool {
+        self.version.data.manifests.first().is_some_and(|listed| listed.in_memory.is_some())
     }
 
     /// See [`TableFiles::trusts_statistics`].
@@ -173,20 +194,29 @@ impl Table {
             // The rows that prove a top might be in the files that are left out.
             Subset::Only(_) | Subset::Without(_) => tops.clear(),
         }
-        let (manifests, delete_manifests) = self.manifests_for(scan, &mut tops).await?;
+        let compared = compared_columns(scan, &tops);
+        let measured = Measured::of(self, &compared).await;
+        let (manifests, delete_manifests) = self.manifests_for(scan, &mut tops, &measured).await?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
-        tighten_by_files(&mut tops, scan, &manifests, &deletes);
-        let mut entries = entries_for(&manifests, scan, &tops);
+        tighten_by_files(&mut tops, scan, &manifests, &deletes, &measured);
+        let mut entries: Vec<_> = entries_for(&manifests, scan, &tops, &measured).collect();
         entries.retain(|entry| self.subset.contains(entry.file()));
         if entries.len() > MAX_FOOTERS || self.version.format != FileFormat::Parquet {
-            let files = entries.iter().map(|&entry| self.whole(entry, scan, &deletes));
-            return Ok(files
-                .collect::<Result<Vec<_>>>()?
-                .iter()
-                .flat_map(|file| cut_blindly(file, self.split_bytes(&file.file)))
-                .collect());
+            let mut splits = Vec::new();
+            for &entry in &entries {
+                let whole = self.whole(entry, scan, &deletes)?;
+                // Workers know no measurements, so a file of which those rule out a part is cut here.
+                let opened = (!compared.is_empty()).then(|| measured.opened(&whole, &compared, 0)).flatten();
+                match opened.map(|file| (file.groups_for(scan, &tops), file)) {
+                    Some((groups, file)) if groups.len() < file.groups.len() => {
+                        splits.extend(groups.into_iter().map(|group| file.split(group)))
+                    }
+                    _ => splits.extend(cut_blindly(&whole, self.split_bytes(&whole.file))),
+                }
+            }
+            return Ok(splits);
         }
-        let opened = self.open(&entries, scan, &tops, &deletes).await?;
+        let opened = self.open(&entries, scan, &compared, &deletes, &measured).await?;
         for top in &mut tops {
             let groups = opened
                 .iter()
@@ -206,15 +236,15 @@ impl Table {
             return Ok(Vec::new());
         }
         let key = &scan.columns[top.key.column];
-        let (manifests, delete_manifests) = tokio::try_join!(
-            self.manifests(&self.version.data, scan, &[]),
-            self.manifests(&self.version.deletes, scan, &[])
-        )?;
+        let compared = compared_columns(scan, std::slice::from_ref(top));
+        let measured = Measured::of(self, &compared).await;
+        let (manifests, delete_manifests) = self.manifests_for(scan, &mut [], &measured).await?;
         let deletes = DeleteIndex::new(self, &delete_manifests)?;
         let mut ranked = Vec::new();
         for (listed, manifest) in &manifests {
-            let bounds = manifest.bounds(key);
-            for position in manifest.files_for(scan, &[]) {
+            let bounds = measured.bounds(listed, manifest, key);
+            for position in manifest.files_for(scan, &[], |column| measured.bounds(listed, manifest, column))
+            {
                 ranked.extend(
                     top.last_of(&bounds, position).map(|last| (Entry { listed, manifest, position }, last)),
                 );
@@ -224,7 +254,7 @@ impl Table {
         let count = ranked.len().div_ceil(4).min(MAX_FOOTERS);
         let entries: Vec<_> = ranked.into_iter().take(count).map(|(entry, _)| entry).collect();
         let mut splits = Vec::new();
-        for file in self.open(&entries, scan, std::slice::from_ref(top), &deletes).await? {
+        for file in self.open(&entries, scan, &compared, &deletes, &measured).await? {
             let bounds = file.bounds(key);
             for group in file.groups_for(scan, &[]) {
                 splits.extend(top.last_of(&bounds, group).map(|last| (file.split(group), last)));
@@ -241,53 +271,89 @@ impl Table {
             Subset::Only(files) => return Ok(files.len() as u64),
             Subset::Scratch(splits) | Subset::DeletedPositions(splits) => return Ok(splits.len() as u64),
         }
-        let (manifests, delete_manifests) = self.manifests_for(scan, &mut tops).await?;
+        let measured = Measured::of(self, &compared_columns(scan, &tops)).await;
+        let (manifests, delete_manifests) = self.manifests_for(scan, &mut tops, &measured).await?;
         if !tops.is_empty() {
-            tighten_by_files(&mut tops, scan, &manifests, &DeleteIndex::new(self, &delete_manifests)?);
+            let deletes = DeleteIndex::new(self, &delete_manifests)?;
+            tighten_by_files(&mut tops, scan, &manifests, &deletes, &measured);
         }
-        Ok(manifests.iter().map(|(_, manifest)| manifest.files_for(scan, &tops).len() as u64).sum())
+        Ok(entries_for(&manifests, scan, &tops, &measured).count() as u64)
+    }
+
+    /// [`Self::manifests_for`] by the table's own metadata alone.
+    pub(crate) async fn stated_manifests_for(&self, scan: &Scan) -> Result<(Manifests<'_>, Manifests<'_>)> {
+        self.manifests_for(scan, &mut [], &Measured::nothing(self)).await
     }
 
     /// The manifests of data files, and those of delete files.
-    pub(crate) async fn manifests_for(
+    async fn manifests_for(
         &self,
         scan: &Scan,
         tops: &mut [Top],
+        measured: &Measured<'_>,
     ) -> Result<(Manifests<'_>, Manifests<'_>)> {
         // Each level of metadata tightens the tops, so that less of the next has to be read.
         let listed = &self.version.data;
         for top in &mut *tops {
             let rows = listed.manifests.iter().map(|manifest| manifest.surviving_rows).collect();
-            top.tighten(scan, [containers(scan, rows, |column| listed.bounds(column))].into_iter());
+            top.tighten(
+                scan,
+                [containers(scan, rows, |column| measured.bounds_of_manifests(listed, column))].into_iter(),
+            );
         }
-        tokio::try_join!(self.manifests(listed, scan, tops), self.manifests(&self.version.deletes, scan, &[]))
+        let of_deletes = Measured::nothing(self);
+        tokio::try_join!(
+            self.manifests(listed, scan, tops, measured),
+            self.manifests(&self.version.deletes, scan, &[], &of_deletes)
+        )
     }
 
-    pub(crate) async fn manifests<'a>(
+    async fn manifests<'a>(
         &self,
         list: &'a ManifestList,
         scan: &Scan,
         tops: &[Top],
+        measured: &Measured<'_>,
     ) -> Result<Manifests<'a>> {
-        let first = may_be_first(scan, tops, list.manifests.len(), |column| list.bounds(column));
-        let wanted = &list.may_match(scan, self.trusts_statistics()) & &first;
-        let reads = wanted.set_indices().map(|index| async move {
-            let listed = &list.manifests[index];
-            if let Some(manifest) = &listed.in_memory {
-                return Ok(Some((listed, manifest.clone())));
+        let bounds = |column: &TableColumn| measured.bounds_of_manifests(list, column);
+        let first = may_be_first(scan, tops, list.manifests.len(), bounds);
+        let wanted = &list.may_match(scan, self.trusts_statistics(), bounds) & &first;
+        let wanted = wanted.set_indices().map(|index| &list.manifests[index]);
+        let reads = wanted.filter(|listed| !measured.rules_out(listed, scan)).map(|listed| async move {
+            let may_match =
+                |fields: &[PartitionBounds]| fields.iter().all(|it| it.may_match_as_a_whole(scan));
+            let key = || self.files.manifest_key(&listed.url, listed.added_by, &listed.schema);
+            let needs_summary =
+                !listed.has_checked_summary && !listed.schema.spec.is_empty() && scan.filter.is_some();
+            let summary = needs_summary.then(|| self.files.partition_summaries.get(&key()));
+            if summary.iter().flatten().any(|fields| !may_match(fields)) {
+                return Ok(None);
             }
-            let manifest = self.files.manifest_at(&listed.url, listed.added_by, &listed.schema).await?;
-            listed.counts.check(&listed.url, manifest.files.len() as u64, manifest.rows())?;
+            let manifest = self.manifest(listed).await?;
             if manifest.files.first().is_none_or(|file| matches!(file.content, Content::Data)) {
-                // What a true summary would have ruled out is not held.
+                // What a true summary would have ruled out is not held, nor needed again.
+                if let Some(None) = summary {
+                    self.files.partition_summaries.insert(key(), manifest.summary_of_partitions());
+                }
                 let fits = || manifest.in_partitions_for(scan).count_set_bits() > 0;
-                return Ok((listed.has_checked_summary || fits()).then_some((listed, manifest)));
+                let is_wanted =
+                    (listed.has_checked_summary || fits()) && measured.may_match(listed, &manifest, scan);
+                return Ok(is_wanted.then_some((listed, manifest)));
             }
             let measured = self.files.measured_manifest_at(&listed.url, listed.added_by, &listed.schema);
             Ok(Some((listed, measured.await?)))
         });
         let reads = stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_READS);
         reads.try_collect::<Vec<_>>().await.map(|found| found.into_iter().flatten().collect())
+    }
+
+    pub(crate) async fn manifest(&self, listed: &ListedManifest) -> Result<Arc<Manifest>> {
+        if let Some(manifest) = &listed.in_memory {
+            return Ok(manifest.clone());
+        }
+        let manifest = self.files.manifest_at(&listed.url, listed.added_by, &listed.schema).await?;
+        listed.counts.check(&listed.url, manifest.files.len() as u64, manifest.rows())?;
+        Ok(manifest)
     }
 
     /// Fails if the file may not be read, or cannot be.
@@ -344,6 +410,14 @@ impl Table {
         })
     }
 
+    /// Whether a split of the file would [read](FileSplit::reads_plainly) `column` as the table describes it.
+    pub(crate) fn reads_plainly(&self, entry: Entry, column: &TableColumn) -> bool {
+        let namings = || entry.listed.schema.contested.namings(entry.added_by(), &entry.file().measured);
+        let is_renamed = entry.listed.schema.contested.concerns(column.field_id)
+            && namings().iter().any(|naming| naming.changes(column));
+        !is_renamed && !entry.manifest.has_constant(entry.position, column.field_id)
+    }
+
     /// Our own catalog lets no name in a mapping pass to another field. See [`crate::layout::with_name_mapping`].
     fn keeps_names_for(&self, file: &File) -> bool {
         self.properties().contains_key(NAME_MAPPING) && self.files.own_path(&file.url).is_some()
@@ -353,14 +427,16 @@ impl Table {
         &self,
         entries: &[Entry<'_>],
         scan: &Scan,
-        tops: &[Top],
+        compared: &[&TableColumn],
         deletes: &DeleteIndex<'_>,
+        measured: &Measured<'_>,
     ) -> Result<Vec<Opened>> {
-        let filtered = scan.filter.iter().flat_map(|filter| filter.columns());
-        let compared = filtered.chain(tops.iter().map(|top| top.key.column));
-        let compared = &compared.map(|column| &scan.columns[column]).collect::<Vec<_>>();
         let reads = entries.iter().map(|&entry| async move {
             let mut whole = self.whole(entry, scan, deletes)?;
+            let most_deleted = entry.file().rows - deletes.surviving_rows(entry);
+            if let Some(opened) = measured.opened(&whole, compared, most_deleted) {
+                return Ok(opened);
+            }
             let footer = self.files.reader.footer(&whole.file).await;
             let footer = footer.map_err(|error| error.context(format_args!("cannot read {}", whole.file)))?;
             footer.check_rows(&whole)?;
@@ -369,12 +445,9 @@ impl Table {
                 compared.iter().map(|&column| (column.clone(), footer.bounds(&whole.in_file(column))));
             let splits = (0..footer.group_rows().len()).map(|group| footer.split(group));
             let groups = splits.map(|split| (split.range, split.rows)).collect();
-            Ok(Opened {
-                bounds: bounds.collect(),
-                whole,
-                groups,
-                most_deleted: entry.file().rows - deletes.surviving_rows(entry),
-            })
+            let mut opened = Opened { bounds: bounds.collect(), whole, groups, most_deleted };
+            measured.improve(&mut opened);
+            Ok(opened)
         });
         stream::iter(reads.collect::<Vec<_>>()).buffered(CONCURRENT_FOOTERS).try_collect().await
     }
@@ -394,7 +467,7 @@ impl<'a> Entry<'a> {
     }
 
     /// Returns `None` for a file that was listed in a folder, whose rows are only estimated.
-    fn counted_rows(&self) -> Option<u64> {
+    pub(crate) fn counted_rows(&self) -> Option<u64> {
         self.file().version.is_none().then_some(self.file().rows)
     }
 
@@ -442,65 +515,46 @@ impl<'a> Entry<'a> {
 
 type Manifests<'a> = Vec<(&'a ListedManifest, Arc<Manifest>)>;
 
-fn tighten_by_files(tops: &mut [Top], scan: &Scan, manifests: &Manifests, deletes: &DeleteIndex) {
+fn tighten_by_files(
+    tops: &mut [Top],
+    scan: &Scan,
+    manifests: &Manifests,
+    deletes: &DeleteIndex,
+    measured: &Measured,
+) {
     for top in tops {
+        let key = &scan.columns[top.key.column];
         let files = manifests.iter().map(|(listed, manifest)| {
             let entries = (0..manifest.files.len()).map(|position| Entry { listed, manifest, position });
-            let rows = entries
-                .map(|entry| entry.counted_rows().map_or(0, |_| deletes.surviving_rows(entry)))
-                .collect();
-            containers(scan, rows, |column| manifest.bounds(column))
+            let list = measured.list(listed, manifest, key);
+            let rows = entries.map(|entry| match entry.counted_rows() {
+                Some(_) => deletes.surviving_rows(entry),
+                None => list.as_ref().and_then(|list| list.rows[entry.position]).unwrap_or(0),
+            });
+            containers(scan, rows.collect(), |column| measured.bounds(listed, manifest, column))
         });
         top.tighten(scan, files);
     }
 }
 
-pub(crate) fn entries_for<'a>(
-    manifests: &'a [(&'a ListedManifest, Arc<Manifest>)],
+fn entries_for<'a>(
+    manifests: &'a Manifests<'a>,
     scan: &Scan,
     tops: &[Top],
-) -> Vec<Entry<'a>> {
-    let entries = manifests.iter().flat_map(|(listed, manifest)| {
-        manifest.files_for(scan, tops).into_iter().map(|position| Entry { listed, manifest, position })
-    });
-    entries.collect()
+    measured: &Measured,
+) -> impl Iterator<Item = Entry<'a>> {
+    manifests.iter().flat_map(move |(listed, manifest)| {
+        let wanted = manifest.files_for(scan, tops, |column| measured.bounds(listed, manifest, column));
+        wanted.into_iter().map(|position| Entry { listed, manifest, position })
+    })
 }
 
-/// What planning needs of a data file's footer. The footers themselves could take gigabytes together.
-struct Opened {
-    whole: FileSplit,
-    /// Where each row group lies in the file, and how many rows it has.
-    groups: Vec<(Range<u64>, u64)>,
-    /// Of the columns that the scan is filtered or ordered by.
-    bounds: Vec<(TableColumn, Bounds)>,
-    /// No more of its rows than this have been deleted.
-    most_deleted: u64,
-}
-
-impl Opened {
-    /// For each row group.
-    fn bounds(&self, column: &TableColumn) -> Bounds {
-        match self.bounds.iter().find(|(known, _)| known == column) {
-            Some((_, bounds)) => bounds.clone(),
-            None => Bounds::unknown(&column.data_type, self.groups.len()),
-        }
-    }
-
-    /// For each row group, how many rows it has left at the least. All the file's deletes may be in any one.
-    fn surviving_rows(&self) -> Vec<u64> {
-        self.groups.iter().map(|(_, rows)| rows.saturating_sub(self.most_deleted)).collect()
-    }
-
-    fn groups_for(&self, scan: &Scan, tops: &[Top]) -> Vec<usize> {
-        let wanted = may_match(scan, self.groups.len(), |column| self.bounds(column));
-        let first = may_be_first(scan, tops, self.groups.len(), |column| self.bounds(column));
-        (&wanted & &first).set_indices().filter(|&group| self.groups[group].1 > 0).collect()
-    }
-
-    fn split(&self, group: usize) -> FileSplit {
-        let (range, rows) = self.groups[group].clone();
-        FileSplit { range, rows, ..self.whole.clone() }
-    }
+pub(crate) fn all_entries<'a>(
+    manifests: &'a [(&'a ListedManifest, Arc<Manifest>)],
+) -> impl Iterator<Item = Entry<'a>> {
+    manifests.iter().flat_map(|(listed, manifest)| {
+        (0..manifest.files.len()).map(|position| Entry { listed, manifest, position })
+    })
 }
 
 fn containers<'a>(

@@ -1,9 +1,11 @@
 //! One version of a table, as far as it is needed to plan a query.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use arrow::buffer::BooleanBuffer;
+use crossdock_datafile::measure::digest_of;
 use crossdock_datafile::prune::{Bounds, may_match};
 use crossdock_plan::{AsOf, FileFormat, PartitionKey, Scan, SortKey, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
@@ -32,8 +34,8 @@ use crate::types::sql_literal;
 #[derive(Default)]
 pub struct Version {
     pub uuid: Uuid,
-    /// See [`crate::table::Table::version_serial`].
-    pub serial: std::sync::OnceLock<u64>,
+    /// See [`Self::serial`].
+    pub serial: OnceLock<u64>,
     pub snapshot_id: Option<i64>,
     /// Whether the rows in `statistics` rest on another tool's count of deletes.
     pub has_estimated_rows: bool,
@@ -82,6 +84,8 @@ pub struct ListedManifest {
     pub url: String,
     /// Set for the listing of a folder, which has no URL.
     pub in_memory: Option<Arc<Manifest>>,
+    /// See [`Self::digest_of_listing`].
+    listing_digest: OnceLock<u128>,
     pub schema: Arc<ManifestSchema>,
     pub counts: LiveCounts,
     /// Whether the list's summary of its partitions is one that Crossdock has computed: it is ours, and the list is checked.
@@ -221,6 +225,12 @@ impl Version {
         Self { columns, data, statistics, format, has_one_line_records, ..Self::default() }
     }
 
+    /// A number that no other version in this process has.
+    pub(crate) fn serial(&self) -> u64 {
+        static SERIALS: AtomicU64 = AtomicU64::new(0);
+        *self.serial.get_or_init(|| SERIALS.fetch_add(1, Relaxed))
+    }
+
     pub fn key_column(&self, field_id: i32) -> Result<TableColumn> {
         self.key_columns.get(&field_id).cloned().ok_or_else(|| {
             ErrorKind::Unsupported
@@ -256,10 +266,15 @@ impl ManifestList {
         })
     }
 
-    /// Which of the manifests may have files for `scan`.
-    pub fn may_match(&self, scan: &Scan, trusts_statistics: bool) -> BooleanBuffer {
+    /// Which of the manifests may have files for `scan`, by their partitions and these `bounds`.
+    pub fn may_match(
+        &self,
+        scan: &Scan,
+        trusts_statistics: bool,
+        bounds: impl Fn(&TableColumn) -> Bounds,
+    ) -> BooleanBuffer {
+        let wanted = may_match(scan, self.manifests.len(), bounds);
         let bounds = |column: usize| self.bounds(&scan.columns[column]);
-        let wanted = may_match(scan, self.manifests.len(), |column| self.bounds(column));
         let is_doubted: BooleanBuffer =
             self.manifests.iter().map(|listed| !trusts_statistics && !listed.has_checked_summary).collect();
         self.partitions
@@ -283,10 +298,17 @@ impl ManifestList {
 }
 
 impl ListedManifest {
+    /// Of the files that a folder was found to have. `None` for a manifest that is stored.
+    pub(crate) fn digest_of_listing(&self) -> Option<u128> {
+        let files = self.in_memory.as_ref()?.files.iter().map(|file| (&file.url, file.bytes, &file.version));
+        Some(*self.listing_digest.get_or_init(|| u128::from_le_bytes(digest_of(&files.collect::<Vec<_>>()))))
+    }
+
     fn of(listed: &ManifestFile, schemas: &ManifestSchemas) -> Result<Self> {
         Ok(Self {
             url: listed.manifest_path.clone(),
             in_memory: None,
+            listing_digest: OnceLock::new(),
             schema: schemas.of(listed)?.clone(),
             counts: LiveCounts::of(listed),
             has_checked_summary: false,

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use crossdock_datafile::measure::Collector;
 use crossdock_exchange::ClosedWriter;
 use crossdock_link::MAX_MESSAGE_BYTES;
 use crossdock_protocol::messages::{ToCoordinator, Usage};
@@ -218,8 +219,13 @@ impl Attempt {
         self.thread.get_or_init(KernelThread::current);
         crashes::expect_on_this_thread();
         let is_short = work.assignment.weight.is_short();
+        let (query, collector) = (work.assignment.query, Collector::new(clients.reported.clone()));
         let run = || {
-            let output = self.account.charge(|| task::run(work, clients, &self.resources))?;
+            let output =
+                self.account.charge(|| task::run(work, clients, collector.clone(), &self.resources))?;
+            if let Some(reports) = collector.finish().filter(|_| !crashes::has_happened()) {
+                _ = self.outbox.try_send(ToCoordinator::Measured { query, reports });
+            }
             if is_short { output.flush() } else { self.flush_without_grant(output, flush_budget.clone()) }
         };
         let outcome =

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crossdock_datafile::Reader;
+use crossdock_datafile::measure::Reported;
 use crossdock_exchange::Exchange;
 use crossdock_protocol::messages::{self, Welcome};
 use crossdock_protocol::{Deletion, Result};
@@ -28,6 +29,7 @@ pub(crate) struct Clients {
     pub(crate) reader: Reader,
     /// The same, for short queries.
     pub(crate) foreground_reader: Reader,
+    pub(crate) reported: Arc<Reported>,
 }
 
 impl Stores {
@@ -50,7 +52,13 @@ impl Stores {
         let membership = Membership::begin(worker, welcome, storage.clone());
         let exchange = membership.exchange.clone();
         Ok(Self {
-            clients: Arc::new(Clients { storage, exchange, reader, foreground_reader }),
+            clients: Arc::new(Clients {
+                storage,
+                exchange,
+                reader,
+                foreground_reader,
+                reported: Arc::default(),
+            }),
             membership,
             _watch: watch,
         })

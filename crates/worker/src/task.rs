@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use crossdock_batch::BatchStream;
+use crossdock_datafile::measure::Collector;
 use crossdock_exchange::{ArrivingLog, ClosedWriter, Destination, Exchange, Writer};
 use crossdock_operators::{KeyFilters, Leaves};
 use crossdock_plan::{Batches, Scan, Source, SourceId, Task, WriteTarget};
@@ -17,7 +18,12 @@ use crate::stages::Work;
 use crate::stores::Clients;
 
 /// The caller must flush the output. The operators' memory is free by then.
-pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> Result<ClosedWriter> {
+pub(crate) fn run(
+    work: Work,
+    clients: Arc<Clients>,
+    collector: Collector,
+    resources: &Resources,
+) -> Result<ClosedWriter> {
     let Work { assignment, plan, homes, logs } = work;
     let Assignment {
         attempt,
@@ -47,6 +53,7 @@ pub(crate) fn run(work: Work, clients: Arc<Clients>, resources: &Resources) -> R
         inputs,
         logs,
         clients,
+        collector,
         exchange,
         weight,
         resources: resources.clone(),
@@ -65,6 +72,7 @@ struct TaskLeaves {
     /// There is one for each input.
     logs: Vec<ArrivingLog>,
     clients: Arc<Clients>,
+    collector: Collector,
     exchange: Exchange,
     weight: Weight,
     resources: Resources,
@@ -89,7 +97,12 @@ impl Leaves for TaskLeaves {
             true => &self.clients.foreground_reader,
             false => &self.clients.reader.with_weight(self.weight),
         };
-        reader.scan(scan, splits.clone(), key_filters, self.resources.clone())
+        reader.with_collector(self.collector.clone()).scan(
+            scan,
+            splits.clone(),
+            key_filters,
+            self.resources.clone(),
+        )
     }
 
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<BatchStream> {

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::{FileTag, Result};
+use crossdock_protocol::{Deletion, FileTag, Result};
 use crossdock_storage::clock;
 use crossdock_table_format::dates::milliseconds_of;
 use crossdock_table_format::errors::unless_gone;
@@ -395,6 +395,10 @@ impl Sweeper {
             }
         }
         self.shared.deleted_files.note(expired.data_files());
+        files
+            .measurements
+            .erase(table_folder, &Deletion::Of(expired.paths().map(FileTag::of).collect()))
+            .await?;
         expired.delete(files, ledger).await?;
         if overtakes {
             self.partly_swept.lock().insert(before.to_owned());

@@ -99,6 +99,8 @@ pub(crate) struct Connections {
     stored: Option<String>,
     /// Grows with every change that this process sees.
     pub serial: u64,
+    /// Of the locations among them, as they are stored.
+    digest: u128,
     all: Vec<Connection>,
     /// The names of the locations that were saved under another cluster secret. Any of them may have closed a part of another.
     void_locations: Vec<String>,
@@ -116,6 +118,10 @@ impl Locations for CurrentConnections {
 
     fn grant_for_writing(&self, url: &str) -> Option<Grant> {
         self.0.lock().grant_for(url, false, true)
+    }
+
+    fn digest(&self) -> u128 {
+        self.0.lock().digest
     }
 
     fn serial(&self) -> u64 {
@@ -244,6 +250,10 @@ impl Connections {
     fn of(value: Option<String>, storage: &Storage) -> Self {
         let mut connections = Self::default();
         for (kind, names) in decode(value.as_deref()).unwrap_or_default() {
+            if kind == ConnectionKind::Location {
+                connections.digest =
+                    xxhash_rust::xxh3::xxh3_128(serde_json::json!(names).to_string().as_bytes());
+            }
             for (name, sealed) in names {
                 match storage.unseal(&sealed).and_then(|json| serde_json::from_str(&json).ok()) {
                     Some(connection) => connections.all.push(connection),
@@ -301,6 +311,16 @@ impl Connections {
     /// Whether the most specific location that holds `url` has `plain_folder`.
     pub fn has_plain_folders_at(&self, url: &str) -> bool {
         self.location_of(url).is_some_and(|location| location.has_flag(PLAIN_OPTION))
+    }
+
+    /// Of each location and catalog, without a final slash.
+    pub fn urls(&self) -> Vec<String> {
+        self.all.iter().map(|connection| connection.url.trim_end_matches('/').to_owned()).collect()
+    }
+
+    /// That one of [`Self::urls`] which is of the most specific location that holds `url`.
+    pub fn url_of_location(&self, url: &str) -> Option<&str> {
+        Some(self.location_of(url)?.url.trim_end_matches('/'))
     }
 
     fn location_of(&self, url: &str) -> Option<&Connection> {

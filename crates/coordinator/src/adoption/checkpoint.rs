@@ -42,6 +42,8 @@ pub(crate) struct Head {
     pub(crate) shown_sql: Arc<str>,
     /// How many queries its statement had begun before it.
     pub(crate) ordinal: u32,
+    #[serde(default)]
+    pub(crate) measured_ms: Option<u64>,
     pub(crate) footprint: Footprint,
     pub(crate) statement: serde_json::Value,
 }

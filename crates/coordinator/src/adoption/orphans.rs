@@ -22,6 +22,8 @@ pub struct Orphan {
     pub statement: serde_json::Value,
     /// How many queries that statement had begun before this one.
     pub ordinal: u32,
+    /// See [`crossdock_catalog::Table::as_measured_at`].
+    pub(crate) measured_ms: Option<u64>,
     pub inheritance: Inheritance,
     /// The query that adopts it takes this, so a run goes on at most once in each epoch.
     pub(crate) progress: Mutex<Option<Progress>>,

@@ -76,7 +76,8 @@ fn add_orphans(control: &Control, catalog: &Catalog, mut found: Vec<(Head, Optio
         if head.footprint.stores_rows && !writes.insert(statement_of(&head)) {
             continue;
         }
-        let Head { query, run, user, user_id, shown_sql, ordinal, footprint, statement, .. } = head;
+        let Head { query, run, user, user_id, shown_sql, ordinal, measured_ms, footprint, statement, .. } =
+            head;
         let inheritance = catalog.inherit(footprint);
         // A checkpoint outlasts its statement for a moment, so it does not prove that the statement failed.
         if !inheritance.may_have_committed() {
@@ -85,7 +86,16 @@ fn add_orphans(control: &Control, catalog: &Catalog, mut found: Vec<(Head, Optio
             control.registry.add_failed(query, &user, user_id, &shown_sql, error);
         }
         let progress = progress.filter(|_| control.epoch.0 - run.epoch.0 <= MAX_EPOCHS_ADOPTED).into();
-        control.orphans.add(Orphan { query, run, user_id, statement, ordinal, inheritance, progress });
+        control.orphans.add(Orphan {
+            query,
+            run,
+            user_id,
+            statement,
+            ordinal,
+            measured_ms,
+            inheritance,
+            progress,
+        });
     }
 }
 

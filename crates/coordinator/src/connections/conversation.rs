@@ -95,6 +95,12 @@ impl Host {
                 Ok(ToCoordinator::CancelRemembered(write)) => {
                     self.control.note_remembered_cancel(worker, write)
                 }
+                // The files that a query has read may be erased as soon as it has ended.
+                Ok(ToCoordinator::Measured { query, reports }) => {
+                    if self.control.registry.find(query).is_some_and(|record| !record.has_ended()) {
+                        self.catalog.measurements().receive(reports);
+                    }
+                }
                 Ok(ToCoordinator::Flushing(attempt)) => self.control.note_flushing(worker, attempt),
                 Ok(ToCoordinator::Copied { id, outcome, .. }) => {
                     self.control.finish_copy(worker, id, outcome)

@@ -63,6 +63,7 @@ impl Snapshot {
             user_id: status.user_id,
             shown_sql: status.sql,
             ordinal: self.origin.ordinal,
+            measured_ms: self.record.measured_ms.get().copied(),
             footprint: self.footprint,
             statement: self.origin.statement.description(),
         };

@@ -7,8 +7,8 @@
 use arrow::datatypes::DataType;
 use crossdock_plan::BinaryOperator::{Equal, GreaterOrEqual, LessOrEqual};
 use crossdock_plan::{
-    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Expression, FileSplit, JoinKey, JoinKind,
-    Query, Relation, Scan, Side,
+    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Expression, ExpressionKind, FileSplit, JoinKey,
+    JoinKind, Query, Relation, Scan, Side,
 };
 use crossdock_planner::is_repeatable;
 use crossdock_protocol::Result;
@@ -42,9 +42,18 @@ impl Scouts<'_> {
     pub(super) async fn find_key_ranges(&mut self, query: &Query) -> Result<()> {
         let mut scouts = 0;
         for candidate in self.candidates(query) {
-            if scouts < MAX_SCOUTS && self.is_clustered(&candidate).await? {
+            if let Some(range) = range_of_constants(candidate.small, candidate.small_column) {
+                self.prune(candidate, range).await?;
+            } else if scouts < MAX_SCOUTS
+                && is_repeatable(candidate.small)
+                && self.is_clustered(&candidate).await?
+            {
                 scouts += 1;
-                self.prune(candidate).await?;
+                if let Some(range) = self.ask(least_and_greatest(&candidate), Files::new()).await? {
+                    let [least, greatest] =
+                        [0, 1].map(|end| ScalarValue::try_from_array(range.column(end), 0));
+                    self.prune(candidate, (least?, greatest?)).await?;
+                }
             }
         }
         Ok(())
@@ -78,7 +87,7 @@ impl Scouts<'_> {
         candidates
     }
 
-    /// `None` unless `relation` only filters one table, and gives the same rows each time.
+    /// `None` unless `relation` only filters one table, or is a series or a list.
     fn rows_read_by_filtered(&self, relation: &Relation) -> Option<u64> {
         let mut below = relation;
         let mut has_filter = false;
@@ -86,9 +95,14 @@ impl Scouts<'_> {
             has_filter |= matches!(below, Relation::Filter { .. });
             below = input;
         }
-        let Relation::Scan(scan) = below else { return None };
-        let is_suitable = (has_filter || scan.filter.is_some()) && is_repeatable(relation);
-        is_suitable.then(|| rows_in(&self.files[&scan.source]))
+        match below {
+            Relation::Scan(scan) if has_filter || scan.filter.is_some() => {
+                Some(rows_in(&self.files[&scan.source]))
+            }
+            Relation::Series { count, .. } => Some(*count),
+            Relation::Values(rows) => Some(rows.0.num_rows() as u64),
+            _ => None,
+        }
     }
 
     /// Whether a value from the middle of the key's range rules out most of what is left of the scan.
@@ -104,12 +118,11 @@ impl Scouts<'_> {
         Ok(splits.len() >= MIN_SPLITS && rows_in(&kept) < rows_in(splits) / 2)
     }
 
-    async fn prune(&mut self, candidate: Candidate<'_>) -> Result<()> {
-        let Some(range) = self.ask(least_and_greatest(&candidate), Files::new()).await? else {
-            return Ok(());
-        };
-        let least = ScalarValue::try_from_array(range.column(0), 0)?;
-        let greatest = ScalarValue::try_from_array(range.column(1), 0)?;
+    async fn prune(
+        &mut self,
+        candidate: Candidate<'_>,
+        (least, greatest): (ScalarValue, ScalarValue),
+    ) -> Result<()> {
         let scan = self.narrowed_by(&candidate, [(GreaterOrEqual, least), (LessOrEqual, greatest)]);
         let splits = table_of(&scan, self.tables)?.splits(&scan, Vec::new()).await?;
         // An earlier scout may have ruled out more.
@@ -135,6 +148,29 @@ impl Scouts<'_> {
             Expression::predicate(key.clone(), operator, Expression::literal(value))
         });
         Scan { filter: Expression::all_of(scan.filter.clone().into_iter().chain(tests)), ..scan.clone() }
+    }
+}
+
+/// The least and the greatest value of a column, if the plan itself shows them.
+fn range_of_constants(relation: &Relation, column: usize) -> Option<(ScalarValue, ScalarValue)> {
+    match relation {
+        &Relation::Series { start, step, count } => {
+            let last = start.checked_add(step.checked_mul(i64::try_from(count.checked_sub(1)?).ok()?)?)?;
+            Some((start.min(last).into(), start.max(last).into()))
+        }
+        Relation::Project { input, columns } => range_of_integers(&columns[column], input),
+        _ => None,
+    }
+}
+
+/// Follows a column of `input` through casts between integers, which keep the order.
+fn range_of_integers(value: &Expression, input: &Relation) -> Option<(ScalarValue, ScalarValue)> {
+    match (&value.kind, &value.operands[..]) {
+        (ExpressionKind::Cast { .. }, [operand]) if value.data_type.is_integer() => {
+            let (least, greatest) = range_of_integers(operand, input)?;
+            least.cast_to(&value.data_type).ok().zip(greatest.cast_to(&value.data_type).ok())
+        }
+        _ => range_of_constants(input, value.as_column()?),
     }
 }
 

@@ -3,6 +3,7 @@
 //! A scout is a small query that runs ahead of the plan, under the same id and on the same versions.
 //! Its stages are as fault-tolerant as any. The plan that follows is an ordinary one over fewer files.
 //!
+//! - `totals`, which needs no scout: how much of a `count`, a `min` or a `max` have earlier scans measured?
 //! - `first_rows`: how far does a filtered scan have to read for `ORDER BY ... LIMIT`?
 //! - `late_materialization`: which values of the first key do the rows of a wide top-N have?
 //! - `values`: what is the value of a subquery that a scan's column is compared with?
@@ -18,6 +19,7 @@ mod late_materialization;
 mod lookups;
 mod partial_aggregates;
 mod slices;
+mod totals;
 mod trial;
 mod values;
 
@@ -89,7 +91,9 @@ pub(crate) async fn plan(
     scouts.find_values(&mut query).await?;
     scouts.find_key_ranges(&query).await?;
     scouts.try_few_splits(&query).await?;
-    scouts.reuse_partial_aggregates(&mut query).await?;
+    // The scouts above may list a scan's files anew, which would count these rows twice.
+    let counted = totals::count_known_rows(&mut query, &mut scouts.files, tables).await;
+    scouts.reuse_partial_aggregates(&mut query, &counted).await?;
     let lookups = lookups::find_lookups(&query, &scouts.files, tables);
     let (id, files, stages) = (driver.query(), scouts.files, scouts.stages);
     driver

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use crossdock_plan::cardinality::ColumnEstimate;
-use crossdock_plan::{Expression, FileSplit, JoinKind, Query, Relation, Scan};
+use crossdock_plan::{Expression, FileSplit, JoinKind, Query, Relation, Scan, SourceId};
 use crossdock_protocol::Result;
 use itertools::Itertools;
 
@@ -33,7 +33,12 @@ struct SeenOnce;
 pub(super) struct TooManyStates;
 
 impl Scouts<'_> {
-    pub(super) async fn reuse_partial_aggregates(&mut self, query: &mut Query) -> Result<()> {
+    /// The `counted` scans are left as they are.
+    pub(super) async fn reuse_partial_aggregates(
+        &mut self,
+        query: &mut Query,
+        counted: &[SourceId],
+    ) -> Result<()> {
         if !self.driver.record.may_reuse_states() {
             return Ok(());
         }
@@ -41,7 +46,11 @@ impl Scouts<'_> {
         for (place, node) in query.nodes().enumerate() {
             let is_inside_last =
                 candidates.last().is_some_and(|(start, last)| place < start + last.nodes().count());
-            if !is_inside_last && candidates.len() < MAX_AGGREGATES && self.decomposed(node).is_some() {
+            if !is_inside_last
+                && candidates.len() < MAX_AGGREGATES
+                && self.decomposed(node).is_some()
+                && !node.scans().any(|scan| counted.contains(&scan.source))
+            {
                 candidates.push((place, node.clone()));
             }
         }

@@ -241,7 +241,7 @@ impl Drop for Decoder {
         // Nothing more is read on behalf of a query that was cancelled.
         if self.needs_filler && self.blocks.resources().check().is_ok() {
             // With the cache in it, a waiting request would keep its own queue open.
-            let reader = Reader { columns: None, ..self.blocks.reader().clone() };
+            let reader = Reader { columns: None, collector: None, ..self.blocks.reader().clone() };
             let footer = Arc::downgrade(&self.footer);
             self.columns
                 .filler

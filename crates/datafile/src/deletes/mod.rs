@@ -47,7 +47,7 @@ impl Deletes {
     ) -> Self {
         let source = Source {
             reader: reader.clone(),
-            files: TableFiles { format: FileFormat::Parquet, ..scan.files.clone() },
+            files: TableFiles { format: FileFormat::Parquet, measuring: None, ..scan.files.clone() },
             resources: resources.clone(),
             memory: memory.clone(),
         };

@@ -6,6 +6,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, StringViewArray, make_comparator, new_null_array,
 };
 use arrow::buffer::BooleanBuffer;
+use arrow::compute::kernels::zip::zip;
 use arrow::compute::{SortOptions, nullif};
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use crossdock_expression::cast;
@@ -66,6 +67,25 @@ impl Bounds {
     pub fn only_checked(self) -> Self {
         let unchecked = !&self.is_checked;
         if unchecked.count_set_bits() == 0 { self } else { self.forgetting(&unchecked) }
+    }
+
+    /// These bounds for the containers where they are checked, and those of `other` for the rest.
+    pub fn checked_or(&self, other: impl FnOnce() -> Self) -> Self {
+        if self.is_checked.count_set_bits() == self.is_checked.len() {
+            return self.clone();
+        }
+        let (other, is_own) = (other(), BooleanArray::from(self.is_checked.clone()));
+        let flags = |own, others| &(&self.is_checked & own) | &(&!&self.is_checked & others);
+        match (zip(&is_own, &self.min, &other.min), zip(&is_own, &self.max, &other.max)) {
+            (Ok(min), Ok(max)) => Self {
+                min,
+                max,
+                may_have_nulls: flags(&self.may_have_nulls, &other.may_have_nulls),
+                may_have_values: flags(&self.may_have_values, &other.may_have_values),
+                is_checked: &self.is_checked | &other.is_checked,
+            },
+            _ => other,
+        }
     }
 
     /// Keeps what may rule rows out. See [`crossdock_plan::TableFiles::trusts_statistics`].

@@ -4,7 +4,7 @@
 //! read last. So a column is not decoded at all for a batch that an earlier test empties. If
 //! the whole row group is expected to be emptied, the other columns are not even fetched until a row passes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,6 +17,7 @@ use parquet::basic::{Encoding, Type as PhysicalType};
 use parquet::file::metadata::ColumnChunkMetaData;
 
 use super::indexes::Narrowed;
+use super::measuring::GroupMeasurer;
 use super::summary::{Summary, SummaryBuilder};
 use super::{Job, conditions};
 use crate::Footer;
@@ -70,6 +71,7 @@ pub(super) struct Group {
     /// Of the first test's column. It becomes `summary` at the first read.
     missing_summary: Option<Summary>,
     summary: Option<SummaryBuilder>,
+    measurer: Option<GroupMeasurer>,
 }
 
 impl Selected {
@@ -94,7 +96,7 @@ impl Selected {
 
     /// A conversion may fail for a row that an earlier test is there to drop.
     fn tests_columns_as_stored(&self, job: &Job) -> bool {
-        self.tests.iter().flat_map(|&test| &job.tests[test].columns).all(|&column| {
+        self.tested_columns(job).all(|column| {
             let column = self.split.in_file(&job.columns[column]);
             self.footer.locate(&column).is_none_or(|field| {
                 *self.footer.fields()[field].data_type() == column.data_type
@@ -102,6 +104,15 @@ impl Selected {
                     && !(column.data_type.is_temporal() && self.footer.legacy_calendar(field).is_some())
             })
         })
+    }
+
+    fn tested_columns<'a>(&'a self, job: &'a Job) -> impl Iterator<Item = usize> + 'a {
+        self.tests.iter().flat_map(|&test| &job.tests[test].columns).copied()
+    }
+
+    fn measurer(&self, job: &Job) -> Option<GroupMeasurer> {
+        let (collector, group) = (job.collector.as_ref()?, (&*self.footer, &self.split, self.group));
+        GroupMeasurer::begin(collector, group, &job.columns, self.tested_columns(job).collect(), &job.output)
     }
 
     fn ranges(&self, job: &Job) -> Vec<Range<u64>> {
@@ -209,6 +220,7 @@ impl Group {
         }
         Ok(Self {
             may_reorder_tests: selected.tests.len() > 1 && selected.tests_columns_as_stored(job),
+            measurer: (batches.count_set_bits() == batches.len()).then(|| selected.measurer(job)).flatten(),
             selected,
             columns,
             bulky,
@@ -232,6 +244,16 @@ impl Group {
     pub fn finish(self, job: &Job) {
         if let Some(summary) = self.summary {
             summary.finish(&self.selected, job);
+        }
+        let Some(collector) = &job.collector else { return };
+        if let Some(measurer) = self.measurer {
+            measurer.finish(collector, &self.selected.footer);
+        }
+        if self.selected.is_said_to_be_empty && !self.has_given_rows {
+            let fields = self.selected.fields(job);
+            let tested: BTreeSet<_> =
+                self.selected.tested_columns(job).filter_map(|it| fields[&it]).collect();
+            job.resources.record_avoidable(self.selected.bytes_of(tested.into_iter()));
         }
     }
 
@@ -264,6 +286,13 @@ impl Group {
             group.rows_that_fit(first, end - first).and_then(|rows| group.read_rows(rows, job))
         };
         let mut outcome = read(self);
+        // Measuring decodes rows that deletes or tests drop. A fault in those must not fail the scan.
+        let drops_rows = self.live.is_some() || self.selected.tests.len() > 1;
+        let is_own_fault =
+            |error: &Error| !matches!(error.kind, ErrorKind::StoreUnavailable | ErrorKind::Cancelled);
+        if outcome.as_ref().is_err_and(is_own_fault) && drops_rows && self.measurer.is_some() {
+            outcome = self.stop_measuring(job).and_then(|()| read(self));
+        }
         if outcome.as_ref().is_err_and(|error| job.needs_last_resort(error)) && !self.is_reopening() {
             self.begin_reopening(job, &job.blocks);
             outcome = read(self);
@@ -294,6 +323,21 @@ impl Group {
         }
     }
 
+    /// Goes on with new decoders, which decode only the rows that are wanted.
+    fn stop_measuring(&mut self, job: &Job) -> Result<()> {
+        (self.summary, self.measurer) = (None, None);
+        self.columns.clear();
+        let Selected { split, footer, group, .. } = &self.selected;
+        let fetcher = Fetcher::new(&job.blocks, &job.memory, footer, *group, self.ahead);
+        for (column, field) in self.selected.fields(job) {
+            let piece_rows = piece_rows(self.batch_rows, self.bulky.contains(&column));
+            let decoder =
+                ColumnDecoder::open(&fetcher, field, &split.in_file(&job.columns[column]), piece_rows)?;
+            self.columns.insert(column, decoder);
+        }
+        Ok(())
+    }
+
     fn is_reopening(&self) -> bool {
         self.columns.values().any(|column| matches!(column, ColumnDecoder::Reopening(_)))
     }
@@ -312,7 +356,7 @@ impl Group {
         self.columns = self.selected.fields(job).into_iter().map(reopening).collect();
         // A batch must end wherever a column's run does.
         self.bulky = self.columns.keys().copied().collect();
-        self.summary = None;
+        (self.summary, self.measurer) = (None, None);
     }
 
     /// Bytes that were damaged on their way here must not fail every later scan too.
@@ -338,15 +382,18 @@ impl Group {
         Ok(Rows::new(first, count, self.live.as_ref().map(|live| live.slice(first, count))))
     }
 
-    /// If a summary is being made, decodes its column, which is that of the first test. Returns the wanted `rows` of it.
-    fn add_to_summary(&mut self, rows: &Rows, job: &Job) -> Result<BTreeMap<usize, Column>> {
+    /// Decodes every row of the columns that are being measured, and of a summary's, which is that of the first test.
+    /// Returns the wanted `rows` of them.
+    fn read_whole_columns(&mut self, rows: &Rows, job: &Job) -> Result<BTreeMap<usize, Column>> {
         let mut decoded = BTreeMap::new();
-        let (Some(summary), Some(&test)) = (&mut self.summary, self.selected.tests.first()) else {
-            return Ok(decoded);
-        };
         let all = Rows::new(rows.first, rows.count, None);
-        let columns = gather(&mut self.columns, &mut decoded, &job.tests[test].columns, &all)?;
-        summary.add(&columns[0].flatten()?);
+        if let (Some(summary), Some(&test)) = (&mut self.summary, self.selected.tests.first()) {
+            let columns = gather(&mut self.columns, &mut decoded, &job.tests[test].columns, &all)?;
+            summary.add(&columns[0].flatten()?);
+        }
+        if let Some(measurer) = &mut self.measurer {
+            measurer.add(&gather(&mut self.columns, &mut decoded, &measurer.places(), &all)?)?;
+        }
         if let Some(live) = rows.wanted() {
             for column in decoded.values_mut() {
                 *column = column.filter(live)?;
@@ -358,7 +405,7 @@ impl Group {
     fn read_rows(&mut self, mut rows: Rows, job: &Job) -> Result<Batch> {
         job.resources.record_input(rows.count as u64, 0);
         // Each of these holds exactly the wanted rows.
-        let mut decoded = self.add_to_summary(&rows, job)?;
+        let mut decoded = self.read_whole_columns(&rows, job)?;
         if rows.wanted_count() == 0 {
             return Ok(RecordBatch::new_empty(job.schema.clone()).into());
         }

@@ -3,6 +3,7 @@
 mod conditions;
 mod group;
 mod indexes;
+mod measuring;
 mod prefetch;
 mod remnants;
 mod summary;
@@ -25,6 +26,7 @@ use remnants::Remnants;
 use crate::cache::ScanKind;
 use crate::deletes::Deletes;
 use crate::fetch::Blocks;
+use crate::measure::ScanCollector;
 use crate::memory::{Held, Memory};
 use crate::prune::{BoundsOf, Outcomes};
 use crate::{Footer, Reader};
@@ -40,6 +42,7 @@ struct Job {
     schema: SchemaRef,
     trusts_statistics: bool,
     whole_star: Option<Vec<String>>,
+    collector: Option<ScanCollector>,
 }
 
 pub(crate) struct Scanner {
@@ -70,6 +73,7 @@ impl Scanner {
             false if scan.filter.is_some() => ScanKind::Filtered,
             false => ScanKind::Full,
         };
+        let collector = reader.collector.as_ref().and_then(|collector| collector.for_scan(scan));
         let blocks = Blocks::new(reader, resources.clone(), kind);
         let trusts_statistics = scan.files.trusts_statistics;
         let job = Job {
@@ -82,6 +86,7 @@ impl Scanner {
             schema,
             trusts_statistics,
             whole_star: scan.whole_star().map(Vec::from),
+            collector,
         };
         Ok(Self { job, deletes, prefetcher: Prefetcher::new(splits), current: None, remnants })
     }
@@ -179,6 +184,9 @@ impl Job {
     /// The row groups of `split` that may hold a row that passes, each with the tests that its
     /// statistics leave open.
     fn select(&self, footer: &Arc<Footer>, held: &Arc<Held>, split: &FileSplit) -> VecDeque<Selected> {
+        if let Some(collector) = &self.collector {
+            measuring::report_rows(collector, footer, split, &self.columns);
+        }
         let count = footer.row_groups().len();
         let stated = |column: usize| footer.bounds(&split.in_file(&self.columns[column]));
         let (wanted, verdicts) =

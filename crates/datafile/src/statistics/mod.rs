@@ -20,6 +20,15 @@ use crate::Footer;
 use crate::decode::{defaults, fits};
 use crate::prune::Bounds;
 
+/// The bounds of `count` row groups of a file whose folder gives `column` its value, whatever its footer says.
+pub fn folder_bounds(column: &TableColumn, count: usize) -> Option<Bounds> {
+    column.folder_value().map(|_| default_bounds(column, count))
+}
+
+fn default_bounds(column: &TableColumn, count: usize) -> Bounds {
+    defaults(column, count).map_or_else(|_| Bounds::unknown(&column.data_type, count), Bounds::exactly)
+}
+
 impl Footer {
     /// Whether Crossdock has computed or checked the statistics. Only then may they prove that a row passes a filter.
     pub fn has_checked_statistics(&self) -> bool {
@@ -41,7 +50,7 @@ impl Footer {
             return unknown(&column.data_type);
         }
         let Some(field) = self.locate(column).filter(|_| column.folder_value().is_none()) else {
-            return defaults(column, count).map_or_else(|_| unknown(&column.data_type), Bounds::exactly);
+            return default_bounds(column, count);
         };
         let stored_type = self.fields()[field].data_type();
         if !fits(stored_type, column) || self.needs_validation(field, column) {

@@ -250,6 +250,7 @@ impl Connection {
                     let columns = wire_columns(rows.columns(), &[], Some(&statement))?;
                     self.output.send(describe_rows(&columns))?;
                     OpenResult::new(rows, columns)?.send(&mut self.output, None).await?;
+                    self.send_warnings()?;
                 }
                 outcome => self.complete_in_script(outcome).await?,
             }

@@ -256,7 +256,7 @@ impl Connection {
                 self.extended
                     .portals
                     .insert(name, Portal { state: State::Open(result), is_described: true, ..portal });
-                Ok(())
+                self.send_warnings()
             }
         }
     }

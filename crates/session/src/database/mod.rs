@@ -16,6 +16,7 @@ use crate::activity::Backends;
 use crate::activity::revocation::Revoker;
 use crate::jobs::Runner;
 use crate::maintenance::status::Statuses;
+use crate::maintenance::watchlist::Watchlist;
 use crate::{Audit, Role, SignOn, User, Users};
 
 /// A cheap handle; clones share everything.
@@ -33,6 +34,8 @@ pub struct Database {
     _declaring_quotients: Option<Arc<AbortOnDropHandle<()>>>,
     maintenance: Arc<Statuses>,
     _maintaining: Option<Arc<AbortOnDropHandle<()>>>,
+    measuring: Arc<Watchlist>,
+    _measuring: Option<Arc<AbortOnDropHandle<()>>>,
     job_runner: Arc<Runner>,
     _running_jobs: Option<Arc<AbortOnDropHandle<()>>>,
     started: SystemTime,
@@ -69,6 +72,10 @@ impl Database {
 
     pub(crate) fn maintenance(&self) -> &Statuses {
         &self.maintenance
+    }
+
+    pub(crate) fn measuring(&self) -> &Watchlist {
+        &self.measuring
     }
 
     pub(crate) fn job_runner(&self) -> &Runner {

@@ -48,6 +48,8 @@ impl Database {
             _running_jobs: None,
             maintenance: Arc::default(),
             _maintaining: None,
+            measuring: Arc::default(),
+            _measuring: None,
             started: clock::now(),
             takes_remote_passwords: false,
         };
@@ -55,12 +57,14 @@ impl Database {
         let _declaring_quotients =
             crate::upgrade::quotient_columns::start(database.clone()).await.map(Arc::new);
         let _maintaining = Some(Arc::new(spawn(maintenance::run(database.clone()))));
+        let _measuring = Some(Arc::new(spawn(maintenance::new_files::run(database.clone()))));
         let running_jobs = spawn(essential(database.job_runner.clone().keep_running(database.clone())));
         Ok(Self {
             _upgrading,
             _declaring_quotients,
             _running_jobs: Some(Arc::new(running_jobs)),
             _maintaining,
+            _measuring,
             ..database
         })
     }

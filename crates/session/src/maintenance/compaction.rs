@@ -11,9 +11,9 @@ use super::policy::Aim;
 use crate::Database;
 
 /// Its tasks take their turns as those of a user of their own, who is owed nothing.
-const OWN_SHARE: Team = Team { id: UserId(u32::MAX), weight: 1, floor_percent: 0 };
+pub(super) const OWN_SHARE: Team = Team { id: UserId(u32::MAX), weight: 1, floor_percent: 0 };
 /// How long a step waits for an idle core, before it takes its fair turn. Small files make a busy cluster busier.
-const IDLE_CORE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const IDLE_CORE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long it waits for a moment at which nobody may be changing the table's files.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 /// Other tables wait for a step, and so may the statements that change its table.
@@ -76,7 +76,7 @@ pub(super) async fn run(database: &Database, folder: &str, aim: Aim, has_lost: b
     })
 }
 
-async fn until_a_core_is_idle(coordinator: &Coordinator) {
+pub(super) async fn until_a_core_is_idle(coordinator: &Coordinator) {
     while !coordinator.workers().iter().any(|worker| (worker.running_attempts as u64) < worker.cores as u64) {
         sleep(POLL_INTERVAL).await;
     }

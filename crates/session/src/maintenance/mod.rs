@@ -5,8 +5,10 @@
 //! loses to any transaction that it would fail.
 
 mod compaction;
+pub(crate) mod new_files;
 mod policy;
 pub(crate) mod status;
+pub(crate) mod watchlist;
 
 use std::collections::HashMap;
 use std::time::Duration;

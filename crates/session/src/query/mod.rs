@@ -140,8 +140,16 @@ impl Session {
         let query = Some(handle.id());
         let columns = plan.columns.clone();
         let held = (deadline, self.backend.clone());
-        let batches = handle.run(plan.query.clone(), pinned).inspect(move |_| {
+        self.database.measuring().watch_scans(&plan.query, &pinned);
+        let (control, notices) = (handle.control(), self.file_notices.clone());
+        let mut results = handle.run(plan.query.clone(), pinned);
+        let batches = futures::stream::poll_fn(move |context| {
             let _held_until_the_last_row = &held;
+            let next = std::task::ready!(results.poll_next_unpin(context));
+            if next.is_none() {
+                notices.lock().extend(control.advice());
+            }
+            next.into()
         });
         let rows = Rows { command: "SELECT", columns, query, batches: batches.boxed() };
         Ok(match &statement.catalog_query {

@@ -127,7 +127,7 @@ impl Session {
     ) -> Result<Outcome> {
         let _executing = self.canceller.executing();
         self.warnings.clear();
-        self.file_notices.get_mut().clear();
+        self.file_notices.lock().clear();
         self.stores_rows =
             statement.changes_tables() || matches!(statement.parsed.kind, StatementKind::Export(_));
         // Statements that are ours alone may hold a password or a key.
@@ -318,7 +318,7 @@ impl Session {
             // Pools send this to clean a connection. Nobody can listen, so there is nothing to undo.
             Sql::UNLISTEN { .. } => Outcome::done("UNLISTEN"),
 
-            Sql::Analyze(analyze) => unless(self.interruption(), self.analyze(analyze)).await,
+            Sql::Analyze(analyze) => unless(self.interruption(), self.analyze(statement, analyze)).await,
             Sql::Call(call) => commit_unless(self.interruption(), self.call(statement, call)).await,
             _ => {
                 let words = statement.parsed.text().split_whitespace().take(2).collect::<Vec<_>>().join(" ");

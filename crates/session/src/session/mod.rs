@@ -55,7 +55,7 @@ pub struct Session {
     pub(crate) backend: Arc<Backend>,
     pub(crate) warnings: Vec<String>,
     /// The warnings about the files that the statement reads, which are found while the session is shared.
-    pub(crate) file_notices: Mutex<std::collections::BTreeSet<String>>,
+    pub(crate) file_notices: Arc<Mutex<std::collections::BTreeSet<String>>>,
     pub(crate) seat: Seat,
     /// If set, its queries take their turns as this team, and have none of their user's limits.
     pub(crate) team: Option<crossdock_coordinator::Team>,
@@ -113,7 +113,7 @@ impl Session {
             cursors: Cursors::default(),
             canceller,
             warnings: Vec::new(),
-            file_notices: Mutex::default(),
+            file_notices: Arc::default(),
         }
     }
 
@@ -163,7 +163,7 @@ impl Session {
 
     /// What the last statement had to say beside its outcome.
     pub fn take_warnings(&mut self) -> Vec<String> {
-        self.warnings.extend(std::mem::take(self.file_notices.get_mut()));
+        self.warnings.extend(std::mem::take(&mut *self.file_notices.lock()));
         std::mem::take(&mut self.warnings)
     }
 

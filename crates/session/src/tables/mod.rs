@@ -2,6 +2,7 @@
 //! transaction, and none commits.
 
 mod alter;
+pub(crate) mod analyze;
 mod attached;
 mod attached_drafts;
 mod attached_names;
@@ -34,7 +35,7 @@ pub(crate) use changes::target_of;
 use crossdock_catalog::TableLock;
 use crossdock_coordinator::Permits;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{StatementKind, ast, identifier, table_name};
+use crossdock_sql::{StatementKind, ast, table_name};
 use datafusion_common::ScalarValue;
 pub(crate) use declarations::schema_comment_key;
 pub(crate) use ingest::Ingestion;
@@ -201,28 +202,6 @@ impl Session {
             }
             outcome => outcome.map(Some),
         }
-    }
-
-    /// A table's statistics are those of its files, and so are always up to date. This only checks the names.
-    pub(crate) async fn analyze(&self, analyze: &ast::Analyze) -> Result<Outcome> {
-        let ast::Analyze {
-            table_name,
-            columns,
-            partitions: None,
-            cache_metadata: false,
-            noscan: _,
-            for_columns: _,
-            compute_statistics: _,
-            has_table_keyword: _,
-        } = analyze
-        else {
-            return Err(unsupported("this form of ANALYZE"));
-        };
-        if let Some(name) = table_name {
-            let names: Vec<_> = columns.iter().map(identifier).collect();
-            columns::positions_of(&names, self.table(&self.resolve(name)).await?.columns())?;
-        }
-        Outcome::done("ANALYZE")
     }
 
     /// The procedures are `expire_versions(table, versions_to_keep)`, `rollback_to_version(table, version)` and

@@ -114,7 +114,23 @@ impl Folder {
         given.flag(PLAIN_OPTION, self.roots()?.iter().all(|root| connections.has_plain_folders_at(root)))
     }
 
-    async fn table_of(&self, files: Files, listed: Vec<ListedFile>, given: Given) -> Result<Arc<Table>> {
+    /// All patterns over one folder of partitions share their measurements, whichever of those they match.
+    fn folder_of_measurements(&self, listed: &[ListedFile]) -> Option<Arc<str>> {
+        let holds_all = |folder: &&str| {
+            listed.iter().all(|file| file.id.url.strip_prefix(folder).is_some_and(|it| it.starts_with('/')))
+        };
+        let is_partition = |folder: &&str| folder.rsplit('/').next().is_some_and(|name| name.contains('='));
+        let common = listings::folders_above(&listed[0].id.url).find(holds_all)?;
+        let root = [common].into_iter().chain(listings::folders_above(common)).find(|it| !is_partition(it));
+        let connections = self.catalog.connections();
+        Some(crossdock_measurements::table_folder(
+            connections.url_of_location(common)?,
+            root.unwrap_or(common),
+        ))
+    }
+
+    async fn table_of(&self, mut files: Files, listed: Vec<ListedFile>, given: Given) -> Result<Arc<Table>> {
+        files.measured_in = self.folder_of_measurements(&listed);
         let first = &listed[0].id.url;
         let mut format = given.format(format_to_read(first).unwrap_or("parquet"), first)?;
         if let FileFormat::Text(TextFormat { csv: Some(dialect), .. }) = &mut format {

@@ -310,6 +310,8 @@ impl AttachedCatalog {
         let (access, renewal) = vendor.open(std::mem::take(&mut loaded.vended)).await?;
         let mut files = self.shared.files.with_access(&access, FileVersion::OfTable(identity));
         files.trusts_statistics = self.client.trusts_statistics;
+        files.measured_in =
+            Some(crossdock_measurements::table_folder(&self.client.url, &identity.to_string()));
         Ok((files, renewal))
     }
 }
