@@ -2,7 +2,7 @@
 //!
 //! Every part is indexed under its own attempt, so a worker need not know who won. Two things limit what it holds:
 //! the room among the `regions`, and the memory for the index. What is not in the store is *pinned*. It may take half of
-//! the room, so that spills can always have the other half. When it takes two thirds of that or of the index, the worker
+//! the room, so that spills can always have the other half. When it takes about two thirds of that or of the index, the worker
 //! reports that it is short of room, and the scheduler has some saved. What is `saved` may fill the disk, and is evicted
 //! when a copy or a spill needs its room.
 
@@ -103,11 +103,12 @@ impl Copies {
         self.stages.try_lock_for(LOCK_PATIENCE).map_or(Vec::new(), |held| held.keys().copied().collect())
     }
 
-    /// Whether what may not be evicted takes over two thirds of its room.
+    /// Whether some of what is pinned should be saved.
     pub fn is_short_of_room(&self) -> bool {
         let Some(stages) = self.stages.try_lock_for(LOCK_PATIENCE) else { return false };
         let usage @ Usage { pinned, .. } = usage_of(&stages);
-        let is_short = (pinned.stored_bytes > 0 && !self.may_pin(pinned.stored_bytes / 2, usage))
+        let headroom_bytes = stages.values().map(StageCopies::headroom_bytes).sum();
+        let is_short = (pinned.stored_bytes > 0 && !self.may_pin(headroom_bytes, usage))
             || 3 * pinned.index_bytes > 2 * self.index_limit_bytes;
         if !is_short && let Some(mut full_since) = self.full_since.try_lock() {
             *full_since = None;

@@ -42,6 +42,17 @@ pub(super) struct SavedRuns {
     /// the evicted ones with one request. The run's address only makes the key unique.
     swept: BTreeMap<(u32, Option<SegmentKey>, usize), SavedRun>,
     finished: RangeSet<u32>,
+    phase: Phase,
+}
+
+/// How a stage's output stands on this worker.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Phase {
+    #[default]
+    Growing,
+    /// Wanted partitions have been evicted, and none has been finished since.
+    Crowded,
+    BeingRead,
 }
 
 impl SavedRun {
@@ -83,6 +94,10 @@ impl SavedRun {
 }
 
 impl SavedRuns {
+    pub(super) fn phase(&self) -> Phase {
+        self.phase
+    }
+
     pub(super) fn add(&mut self, saved: SavedRun) {
         if saved.held() != saved.wanted {
             self.with_backups.push_back(saved);
@@ -95,6 +110,7 @@ impl SavedRuns {
     }
 
     pub(super) fn note_finished(&mut self, partitions: &RangeSet<u32>) {
+        self.phase = Phase::BeingRead;
         self.finished = self.finished.with(partitions);
         self.unswept.extend(std::mem::take(&mut self.swept).into_values());
     }
@@ -107,6 +123,7 @@ impl SavedRuns {
             Tier::Finished => self.unswept.pop_front()?,
             Tier::Wanted => {
                 let (_, mut saved) = self.swept.pop_last()?;
+                self.phase = Phase::Crowded;
                 let end = saved.end();
                 saved.wanted = saved.wanted.without(&(end.saturating_sub(saved.step)..end).into());
                 saved

@@ -10,7 +10,7 @@ use tokio::sync::OnceCell;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::merge::has_small_extents;
-use super::saved::{SavedRun, SavedRuns, Tier, partitions_of};
+use super::saved::{Phase, SavedRun, SavedRuns, Tier, partitions_of};
 use crate::index::{Index, overlap};
 use crate::range_set::RangeSet;
 use crate::regions::StageBytes;
@@ -142,6 +142,19 @@ impl StageCopies {
         let is_mergeable = may_merge && has_small_extents(&heads, stored_bytes);
         self.unmerged_bytes += if is_mergeable { stored_bytes } else { 0 };
         self.pinned.push(KeptRun { run, heads, wanted, size, is_mergeable, unsaved });
+    }
+
+    /// The room that should be left for more pinned runs, beside this stage's. With less, some should be saved.
+    pub(super) fn headroom_bytes(&self) -> usize {
+        let pinned_bytes = self.usage.pinned.stored_bytes;
+        match self.evictable.phase() {
+            // Saves take a while to make room.
+            Phase::Growing => pinned_bytes / 2,
+            // Half of what is pinned is backups, and each of their bytes now has another read back from the store.
+            Phase::Crowded => 2 * pinned_bytes,
+            // No more is coming, and it may well be deleted before it has to be saved.
+            Phase::BeingRead => pinned_bytes / 8,
+        }
     }
 
     /// Chooses small runs on the disk that add up to `bytes`, or none. No run is chosen twice.

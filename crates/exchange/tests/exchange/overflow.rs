@@ -85,6 +85,25 @@ fn spills_evict_backups_then_finished_partitions_and_then_the_last_ones() {
 }
 
 #[test]
+fn a_worker_asks_for_saves_sooner_while_it_evicts_wanted_partitions_and_later_while_they_are_read() {
+    let mut cluster = cluster_with_saved_output(SMALL_DISK);
+    drop(spill(&cluster, 500_000));
+    let copies = cluster.nodes[0].copies.clone();
+    // Each output pins 133 kB at its producer, which may pin 2.1 MB.
+    let mut outputs_until_short = || {
+        while !copies.is_short_of_room() {
+            let attempt = STAGE.task(cluster.log.len() as u32).attempt(0);
+            let written = cluster.attempt(attempt, 0, &random_rows(20_000));
+            cluster.log.push(written.winner);
+        }
+        cluster.log.len() - TASKS
+    };
+    assert_eq!(outputs_until_short(), 6);
+    copies.mark_finished(STAGE, vec![0..1, 2..3]);
+    assert_eq!(outputs_until_short(), 15);
+}
+
+#[test]
 fn a_spill_evicts_nothing_that_is_not_in_the_store() {
     let mut cluster = Cluster::new(&[SMALL_DISK; 4], false);
     cluster.write_in(4);
