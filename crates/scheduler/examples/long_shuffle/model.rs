@@ -21,6 +21,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 
+use super::disk::Disk;
 use super::setup::{Fault, Figures, Link, Setup};
 
 const QUERY: QueryId = QueryId { epoch: Epoch(1), number: 1 };
@@ -65,6 +66,9 @@ pub struct Model {
     /// The worker of each attempt, and the size of its entry in the log if it wins.
     hosts: HashMap<AttemptId, (WorkerId, u64)>,
     positions: HashMap<TaskId, u32>,
+    disk: Disk,
+    /// By stage: the winners that workers may not evict.
+    pinned: HashMap<u32, WinnerSet>,
     figures: Figures,
 }
 
@@ -87,6 +91,8 @@ impl Model {
             orphans: HashMap::new(),
             hosts: HashMap::new(),
             positions: HashMap::new(),
+            disk: Disk::new(setup.disk_bytes),
+            pinned: HashMap::new(),
             figures: Figures::default(),
             setup,
         };
@@ -112,6 +118,10 @@ impl Model {
     fn happen(&mut self, happening: Happening) {
         match happening {
             Happening::Tick => self.tick(),
+            // A producer waits for room.
+            Happening::Report(_, Event::Finished { attempt, .. }) if self.must_wait_for_room(attempt) => {
+                self.at(self.now + TICK, happening);
+            }
             Happening::Report(worker, event) if self.machines.contains_key(&worker) => self.tell(event),
             Happening::Report(..) => {}
             Happening::Strike(fault) => self.strike(fault),
@@ -129,14 +139,27 @@ impl Model {
         }
     }
 
+    fn must_wait_for_room(&self, attempt: AttemptId) -> bool {
+        self.disk.is_full() && (attempt.task.stage.number as usize) < self.setup.stages.len() - 1
+    }
+
+    /// What one copy of so many winners takes of the average disk.
+    fn share_of(&self, stage: u32, winners: u64) -> f64 {
+        (winners * self.setup.stages[stage as usize].output_bytes) as f64 / self.setup.workers as f64
+    }
+
     /// Each worker sends a heartbeat at every other tick.
     fn tick(&mut self) {
         self.at(self.now + TICK, Happening::Tick);
         let turn = (self.now.as_millis() / TICK.as_millis()) as u64 % 2;
+        let is_short_of_room = self.disk.is_short_of_room();
         let due = self.machines.iter().filter(|(worker, _)| worker.0 % 2 == turn);
         for (worker, draining) in Vec::from_iter(due.map(|(&worker, machine)| (worker, machine.is_draining)))
         {
-            self.tell(Event::Heartbeat { worker, health: Health { draining, ..Health::WELL } });
+            self.tell(Event::Heartbeat {
+                worker,
+                health: Health { draining, is_short_of_room, ..Health::WELL },
+            });
             self.stream_logs(worker);
         }
         self.tell(Event::Tick);
@@ -242,9 +265,32 @@ impl Model {
                 let tasks_left =
                     self.setup.stages[number as usize].tasks.saturating_sub(producers.len() as u32);
                 self.logs.entry(number).or_default().append(entry_bytes, tasks_left);
+                self.pinned.entry(number).or_default().insert(self.positions[&attempt.task]);
+                self.disk.add(number, self.share_of(number, 1));
             }
             Command::Withdraw(task) => {
                 self.orphans.entry(task.stage.number).or_default().remove(self.positions[&task]);
+                let was_pinned =
+                    self.pinned.entry(task.stage.number).or_default().remove(self.positions[&task]);
+                self.disk
+                    .remove_unsaved(task.stage.number, self.share_of(task.stage.number, was_pinned.into()));
+            }
+            Command::Saved { stage, winners } => {
+                let pinned = self.pinned.entry(stage.number).or_default();
+                let count = pinned.intersection_len(&winners);
+                **pinned -= &*winners;
+                self.disk.mark_saved(stage.number, self.share_of(stage.number, count));
+            }
+            Command::Read { stage, partitions, .. } => {
+                let count: usize = partitions.iter().map(ExactSizeIterator::len).sum();
+                self.disk.mark_finished(
+                    stage.number,
+                    count as f64 / f64::from(self.scheduler.layout(stage).partitions),
+                );
+            }
+            Command::Discard(stage) => {
+                self.pinned.remove(&stage.number);
+                self.disk.discard(stage.number);
             }
             Command::Fail { error, .. } => panic!("the query failed: {error}"),
             _ => {}
@@ -300,11 +346,18 @@ impl Model {
         let mut local = 0;
         // A reader turns to the store only for what no worker has, the producer included.
         let mut missing = self.orphans.get(&input.number).cloned().unwrap_or_default();
+        let mut evicted = WinnerSet::default();
+        if self.disk.has_evicted(input.number, partition) {
+            let objects = holdings.iter().filter(|holding| matches!(holding.holder, Holder::Object(_)));
+            objects.for_each(|object| *evicted |= &*object.winners);
+        }
+        *missing |= &*evicted;
         for holding in holdings {
             match holding.holder {
                 Holder::Worker(holder) => {
-                    local += if holder == worker { holding.winners.len() } else { 0 };
-                    *missing -= &*holding.winners;
+                    let held = &*holding.winners - &*evicted;
+                    local += if holder == worker { held.len() } else { 0 };
+                    *missing -= held;
                 }
                 Holder::Object(_) => {
                     self.figures.gets += u64::from(missing.intersection_len(&holding.winners) > 0)
@@ -315,6 +368,7 @@ impl Model {
         let stage = self.setup.stages[input.number as usize];
         let remote = u64::from(stage.tasks).saturating_sub(local);
         let bytes = |winners: u64| winners * stage.output_bytes / u64::from(layout.partitions);
+        self.figures.read_back_bytes += bytes(stored.min(remote));
         (bytes(remote.saturating_sub(stored)), bytes(stored.min(remote)))
     }
 

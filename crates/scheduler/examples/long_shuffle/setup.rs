@@ -11,6 +11,8 @@ pub struct Setup {
     pub cores: u32,
     pub worker_bytes_per_second: f64,
     pub store_bytes_per_second: f64,
+    /// Each worker's limit on spills and copies.
+    pub disk_bytes: f64,
     pub replaced_after: Duration,
     /// What each task of the first stage reads of a table.
     pub scanned_bytes: u64,
@@ -45,6 +47,8 @@ pub struct Figures {
     pub winners: u32,
     pub saved_bytes: u64,
     pub gathered_bytes: u64,
+    /// What readers fetched of the saved bytes.
+    pub read_back_bytes: u64,
     pub orders: u64,
     pub gets: u64,
     /// By stage: the most homes that any attempt pushed to.
@@ -72,20 +76,40 @@ pub struct Link {
 impl Setup {
     /// Each worker has four cores and shuffles 5 GB, so 2,000 of them shuffle 10 TB.
     pub fn new(workers: usize) -> Self {
-        let stage = |tasks_per_worker: u32, milliseconds, output_bytes| Stage {
-            tasks: tasks_per_worker * workers as u32,
-            task_time: Duration::from_millis(milliseconds),
-            output_bytes,
-        };
+        let stage = Stage::on(workers);
         Self {
             workers,
             cores: 4,
             worker_bytes_per_second: 240e6,
             store_bytes_per_second: 140e6 * workers as f64,
+            disk_bytes: f64::INFINITY,
             replaced_after: Duration::from_secs(1),
             scanned_bytes: 175_000_000,
             is_reproducible: true,
             stages: [stage(40, 4000, 125_000_000), stage(16, 6000, 2_000_000), stage(4, 500, 100_000)],
+        }
+    }
+
+    /// Each worker has two cores and shuffles 17 GB, as 600 of them do for 600 billion events.
+    pub fn deep(workers: usize, disk_bytes: f64) -> Self {
+        let stage = Stage::on(workers);
+        Self {
+            cores: 2,
+            worker_bytes_per_second: 72e6,
+            store_bytes_per_second: 36e6 * workers as f64,
+            disk_bytes,
+            stages: [stage(138, 1400, 120_000_000), stage(56, 2000, 12_000_000), stage(4, 500, 25_000_000)],
+            ..Self::new(workers)
+        }
+    }
+}
+
+impl Stage {
+    fn on(workers: usize) -> impl Fn(u32, u64, u64) -> Self {
+        move |tasks_per_worker, milliseconds, output_bytes| Self {
+            tasks: tasks_per_worker * workers as u32,
+            task_time: Duration::from_millis(milliseconds),
+            output_bytes,
         }
     }
 }

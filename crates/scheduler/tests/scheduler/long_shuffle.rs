@@ -1,5 +1,7 @@
 //! What faults cost a long query. These are small runs of the benchmark's model, whose clock is simulated.
 
+#[path = "../../examples/long_shuffle/disk.rs"]
+mod disk;
 #[path = "../../examples/long_shuffle/model.rs"]
 mod model;
 #[path = "../../examples/long_shuffle/setup.rs"]
@@ -61,6 +63,27 @@ fn losing_every_worker_late_in_a_calm_stage_of_twenty_minutes_costs_at_most_ten_
             assert!(repeated <= 4 * 2 * 300, "struck after {second} of {calm} s: {run:?}");
         }
     }
+}
+
+#[test]
+fn a_deep_shuffle_saves_and_reads_back_only_what_its_disks_cannot_hold() {
+    // Each worker is home to 16.6 GB, and produces as much.
+    let gb_per_worker = |disk_gb: f64| {
+        let run = Model::run(Setup::deep(8, disk_gb * 1e9), &[]);
+        [run.saved_bytes, run.read_back_bytes].map(|bytes| bytes as f64 / 8e9)
+    };
+    let [ample, half, tight, small] = [110.0, 50.0, 25.0, 10.0].map(gb_per_worker);
+    assert!(ample[0] < 0.7 && half[0] < 13.0, "{ample:?} {half:?}");
+    assert_eq!([ample[1], half[1], tight[1]], [0.0; 3]);
+    assert!((6.0..9.0).contains(&small[1]), "{small:?}");
+}
+
+#[test]
+fn an_overflowing_shuffle_computes_nothing_twice_through_single_crashes_and_a_reclaimed_quarter() {
+    let setup = Setup::deep(16, 10e9);
+    let run = Model::run(setup, &[Fault::crash(1, 30.0).every(240), Fault::reclaim(4, 400.0)]);
+    assert!(run.lost_machines >= 8 && run.read_back_bytes > 0, "{run:?}");
+    assert_eq!(run.winners, setup.stages.iter().map(|stage| stage.tasks).sum::<u32>());
 }
 
 #[test]
