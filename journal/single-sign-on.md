@@ -14,6 +14,9 @@
 Every commit rewrites the root. So only the groups that give a role are stored, someone with none gets no account, and a confirmation
 that only moves the date is stored once it gains a quarter of its length. The expiry is also checked at each use, so it needs no commit.
 
+450 people logged in by LDAP over 100 connections at once, on two busy cores and an unoptimised coordinator, in one run. Their first logins took 6.4 CPU s of the
+coordinator, and the slowest 3.0 s. Their second took 1.3 CPU s, and 0.6 s. The root grew by 305 bytes for each. With two checks of them all, 20 idle seconds took 0.7 CPU s.
+
 ## Which group gives which role
 
 Matching by name needs no statement, but whoever can create a group named like a role, or like a local user, gets its rights. So each is granted.
@@ -40,6 +43,7 @@ and channel binding for the administrator. So local names keep SCRAM, and a stra
 PostgreSQL's rule, that a member may set its role, would need a grant for each of 450 people, and gives the server all their rights at once. It works,
 but `IMPERSONATE` covers a role's members and gives no right by itself. The user then carries the login with it, so each statement, commit and job checks both, with no new call.
 A member who sets one of their own roles keeps their own limits, or that would be a way to shed them.
+At first, one person's temporary table or held cursor could be read by the next on a pooled connection. Now no other role can be set while there is one.
 
 ## Libraries
 

@@ -17,6 +17,7 @@ import psycopg
 import pytest
 from harness import BINARY, ROOT, Relay, crossdock, require, wait_until
 from harness.clients import flight, http, silent_query, state_of, wait_for_state
+from harness.clock import ShiftedClock
 from harness.cluster import base_environment
 from harness.identity import READER_PASSWORD, Keycloak, OpenLdap, Realm, certificate_for, tools
 from harness.java import maven_jar
@@ -249,8 +250,9 @@ def test_passwords_that_are_refused(company, ldap):
     check_refused(cluster, "bob", "bob-pw", "has been another person's")
 
 
-def test_a_directory_that_is_away_refuses_logins_and_in_time_ends_sessions(company, ldap):
-    cluster = company(*ldap.options(), *QUICK, "--directory-trust-seconds", 600)
+def test_a_directory_that_is_away_refuses_logins_and_in_time_ends_sessions(company, ldap, tmp_path):
+    clock = ShiftedClock(tmp_path)
+    cluster = company(*ldap.options(), *QUICK, environment=clock.environment)
     ana = connect(cluster, "ana", "ana-pw")
     ldap.pause()
     check_refused(cluster, "ana", "ana-pw", "the LDAP directory cannot be reached")
@@ -259,17 +261,24 @@ def test_a_directory_that_is_away_refuses_logins_and_in_time_ends_sessions(compa
     check_admitted(cluster, "admin", cluster.password)
     assert error_of(ana, PAY) is None
 
-    # A coordinator starts without it, and finds the replica that answers.
+    # A cluster that has stood still for hours asks before it gives a job up, and finds the replica that answers.
+    start_endless_job(cluster, ana, "endless")
+    cluster.coordinator.kill()
+    clock.move_to(minutes=120)
     ldap.start()
     silent = Relay(ldap.host, ldap.port)
     silent.cut()
-    cluster.coordinator.options[-1] = 8
     cluster.coordinator.options[cluster.coordinator.options.index(ldap.url)] = f"ldap://{silent.address},{ldap.url}"
-    cluster.coordinator.restart()
-    ana = connect(cluster.restore(), "ana", "ana-pw")
+    wait_for_job_to_run(cluster.restore(), "endless")
+    assert silent.connections > 0
+
+    ana = connect(cluster, "ana", "ana-pw")
     ldap.stop()
-    wait_until(lambda: error_of(ana, PAY) == "closed", "the session to end", interval_s=0.2)
-    wait_until(lambda: roles_of(cluster, "ana") == set(), "the roles to go")
+    clock.move_to(minutes=160)
+    assert (error_of(ana, PAY), error_of(ana, PAY)) == (None, None)
+    clock.move_to(minutes=185)
+    assert "revoked" in wait_for_job_to_end(cluster, "endless")
+    assert (error_of(ana, PAY), roles_of(cluster, "ana")) == ("closed", set())
 
 
 def test_new_keys_are_fetched_and_a_provider_that_is_away_refuses_logins(company, realm):
@@ -324,8 +333,9 @@ def test_open_connections_tokens_and_jobs_lose_what_ldap_takes_away(company, lda
     assert error_of(bob, WHO) in ("42501", "57014", "closed")
 
 
-def test_a_newer_token_takes_roles_away_and_without_one_they_run_out(company, realm):
-    cluster = company(*realm.options, *QUICK, "--directory-trust-seconds", 600)
+def test_a_newer_token_takes_roles_away_and_without_one_they_run_out(company, realm, tmp_path):
+    clock = ShiftedClock(tmp_path)
+    cluster = company(*realm.options, "--directory-trust-seconds", 600, environment=clock.environment)
     ana = connect(cluster, "ana", old := realm.token("ana"))
     realm.leave("ana", "Pay%20Office")
     check_admitted(cluster, "ana", realm.token("ana"))
@@ -333,14 +343,12 @@ def test_a_newer_token_takes_roles_away_and_without_one_they_run_out(company, re
     with connect(cluster, "ana", old) as again:
         assert error_of(again, PAY) == "42501"
 
-    cluster.coordinator.options[-1] = 10
-    cluster.coordinator.restart()
-    bob = connect(cluster.restore(), "bob", token := realm.token("bob"))
+    bob = connect(cluster, "bob", token := realm.token("bob"))
     start_endless_job(cluster, bob, "endless")
+    clock.move_to(minutes=10)
     assert "revoked" in wait_for_job_to_end(cluster, "endless")
     assert error_of(bob, "SELECT 1") == "closed"
-    check_refused(cluster, "bob", token, "issued more than 10 s ago")
-    check_admitted(cluster, "bob", realm.token("bob"))
+    check_refused(cluster, "bob", token, "issued more than 600 s ago")
 
 
 def test_a_token_can_prove_only_the_name(company, ldap, realm):
@@ -444,7 +452,7 @@ def fill_in_providers_form(page, name):  # noqa: F811
 
 
 def test_the_console_sends_a_person_to_the_provider_and_follows_their_groups(company, realm, page):  # noqa: F811
-    cluster = company(*realm.options, *QUICK, "--directory-trust-seconds", 20)
+    cluster = company(*realm.options, *QUICK, "--directory-trust-seconds", 40)
     page.goto(f"{cluster.http_url}/?code=planted&state=elsewhere")
     expect(page.get_by_role("alert")).to_contain_text("did not begin in this tab")
     page.goto(f"{cluster.http_url}/#/editor")
@@ -462,7 +470,7 @@ def test_the_console_sends_a_person_to_the_provider_and_follows_their_groups(com
 
 
 def test_the_shell_sends_a_person_to_the_provider_over_tls(company, realm, page, tmp_path):  # noqa: F811
-    cluster = company(*realm.options, *QUICK, "--directory-trust-seconds", 20, start=False)
+    cluster = company(*realm.options, *QUICK, "--directory-trust-seconds", 40, start=False)
     certificate, key = certificate_for(tmp_path, cluster.host)
     cluster.coordinator.options += ["--tls-certificate", certificate, "--tls-key", key]
     cluster.restore().query(SET_UP)

@@ -70,7 +70,7 @@ pub struct DeviceCode {
     interval: Option<u64>,
 }
 
-/// What OAuth answers, whatever the status.
+/// What OAuth answers.
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum Answer<T> {
@@ -224,6 +224,10 @@ fn protected(text: &str) -> Result<Url, String> {
 
 async fn read<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, String> {
     let mut response = request.send().await.map_err(|error| causes(&error))?;
+    // OAuth refuses with a status under 500. A provider's own fault may have the same form, and ends no sign-in.
+    if response.status().is_server_error() {
+        return Err(format!("{} answered {}", response.url(), response.status()));
+    }
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await.map_err(|error| causes(&error))? {
         body.extend(chunk);

@@ -496,7 +496,7 @@ impl Users {
 
     pub fn any_administrator(&self) -> Result<User> {
         let directory = self.directory();
-        let found = directory.accounts.iter().find(|(_, account)| account.role == Role::Administer);
+        let found = directory.accounts.iter().find(|(_, account)| account.is_local_administrator());
         let (name, account) =
             found.ok_or_else(|| ErrorKind::Internal.with("the cluster has no administrator"))?;
         Ok(account.user(name))
@@ -542,7 +542,7 @@ impl Users {
 }
 
 fn check_has_administrator(accounts: &Accounts) -> Result<()> {
-    if !accounts.values().any(|account| account.role == Role::Administer && account.verifier.is_some()) {
+    if !accounts.values().any(Account::is_local_administrator) {
         return Err(ErrorKind::Forbidden.with("someone must be left who can administer"));
     }
     Ok(())
@@ -636,6 +636,10 @@ impl Directory {
 }
 
 impl Account {
+    fn is_local_administrator(&self) -> bool {
+        self.role == Role::Administer && self.verifier.is_some()
+    }
+
     /// What its logins are tied to. `None` if it cannot log in.
     fn credential(&self) -> Option<String> {
         self.verifier.clone().or_else(|| self.enrolment.as_ref()?.credential())

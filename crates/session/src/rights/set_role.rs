@@ -24,6 +24,12 @@ impl Session {
             let message = "the role cannot be changed in a transaction that has changed something";
             return Err(ErrorKind::ActiveTransaction.with(message).with_hint("COMMIT first."));
         }
+        // A pool gives one connection to many people, and these hold the rows of whoever had it before.
+        let holds_rows = self.catalog.has_changes() || !self.cursors.names().is_empty();
+        if role.id != self.user.id && role.id != self.user.session_user().id && holds_rows {
+            let message = "another role cannot be set in a session that has temporary tables or cursors";
+            return Err(ErrorKind::ActiveTransaction.with(message).with_hint("DISCARD ALL first."));
+        }
         self.settings.set_role(role, for_block);
         self.follow_role();
         Ok(())
