@@ -100,10 +100,14 @@ fn is_slow_cache(stage: &Stage, home: &Worker, waiting: usize, now: Instant) -> 
     stage.locality == Locality::WarmCaches && home.bulk_start_interval(now) * waiting as u32 > patience
 }
 
-/// The first task of the least crowded home. It goes through the homes or the open workers, whichever are fewer.
+/// The first task of the least crowded home. It goes through no more open workers than there are homes.
 fn first_with_room_at_home(stage: &Stage, pool: &Pool, weight: Weight) -> Option<u32> {
-    if pool.open_count(weight) <= stage.line_count() {
-        return pool.open(weight).find_map(|worker| stage.first_in_line(Some(worker.spec.id)));
+    let first = pool
+        .open(weight)
+        .take(stage.line_count())
+        .find_map(|worker| stage.first_in_line(Some(worker.spec.id)));
+    if first.is_some() || pool.open_count(weight) <= stage.line_count() {
+        return first;
     }
     let ranked = stage.lines().filter_map(|(home, task, _)| Some((pool.crowding(home?, weight)?, task)));
     ranked.min().map(|(_, task)| task)
