@@ -26,7 +26,8 @@ On one machine, connections cost most. A first run on 150 workers opened 21,000,
 | An exchange has √(work ÷ cores of a worker ÷ 1 MiB) homes, and at least 32. It has more if a core would otherwise get over two usual tasks. The planner says so by the number of partitions, two for each core | The scans keep 600 homes. The sort has 128 ranges, not 445 |
 | A scan's task has 256 KiB for each home, unless its output is small enough to be collected | 1.6 million pushes, not 2.4, and no tiny last tasks |
 | An output is collected only if at least four producers can share the collector | No scan output is collected. The join's go to 150 workers at most |
-| A reader of collectors, or a part of a hot partition, has 1 MiB of work for each worker beyond 32 that it may have to ask | About 200 final tasks, not 1,200. About 110 hot parts, not 677 |
+| A reader of collectors has 1 MiB of work for each one beyond 32 | About 200 final tasks, not 1,200 |
+| A hot partition has over 96 parts only if each has as much for every producer of the other side | About 170 parts of four partitions, not 677 |
 | A reader of many workers takes up to 16 MB with the first answers | One round, not three or four |
 | 24 forwarders each fetch a stripe of a hot partition's other side from its home, once | 24 requests for each part, not 600 or more |
 | Ties among idle workers, and the choice of collectors, go round the machines | 200 tasks use 150 links, not 55 |
@@ -43,7 +44,7 @@ A query that is alone takes the same homes as the last one did, since connection
 |---|---|
 | Filter it by the hot keys, and broadcast that | Not built. A hot partition also holds ordinary keys, spread over all its parts, and they need the rest. Writers would have to set hot rows apart, and would do so differently when run again with other memory |
 | A small stage that gathers it into a few outputs | Not built. It adds a barrier |
-| Read it from its home | 110 parts would take 630 MB through one link |
+| Read it from its home | 96 parts would take 550 MB through one link |
 | Forwarders | Chosen. They keep no state that matters, and the reader checks the producers' seals as ever. If one fails, the reader asks the producers |
 
 ## Handshakes
@@ -65,4 +66,4 @@ Nodes now offer only the hybrid of X25519 and ML-KEM that they always agreed on.
 ## Not done
 
 - **Partitioning in two levels.** Collectors are a second level for requests, but blocks stay as small as they were written.
-- **Idle workers** still use about 5 ms of CPU a second, in heartbeats and in three threads that poll.
+- **Idle workers** still use about 5 ms of CPU a second each, with the coordinator's part, in heartbeats and in three threads that poll.

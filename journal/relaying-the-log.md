@@ -35,3 +35,18 @@ Homes now go as runs of shards that have moved. The first list still has a run f
 The scheduler's longest step, 599 ms, started 9,500 attempts, and `perf` showed four fifths of it in the search for a home with room. A step now starts at most 2,048 in a lane.
 
 A log takes about 140 bytes an entry on a worker. That comes out of each reader's grant once it passes 2 MB, and out of the memory for copies at all times.
+
+## Streaming it
+
+The log still travelled at the barrier. On 600 real workers the coordinator sent 37 MB in the join's first second, while the workers waited.
+
+It now goes while its stage runs, by the same tree, to the workers that run the stage's tasks. A worker is sent the next instalment when its heartbeat is answered.
+Tasks still name a version, so an entry that is superseded later does no harm.
+
+| Option | Verdict |
+|---|---|
+| An instalment every 4 KiB | Messages would grow as producers times workers again |
+| An instalment whenever a quarter of the remaining tasks have won, and 4 KiB have come | Chosen. Their number grows as the logarithm of the tasks |
+| Also for outputs that are not partitioned, or that ride in the log | Not done. Often one task reads those |
+
+In the model of 2,000 workers, tasks wait for 96 MB of logs as they start, where they waited for all 3,900. The coordinator sends 37 MB in all, against 35.

@@ -19,6 +19,9 @@ use crate::shape::{ClusterShape, work_to_pay_for_requests};
 /// `EXPLAIN` names this many of a stage's hot partitions.
 const NAMED_HOT_PARTITIONS: usize = 16;
 
+/// With this many parts, each of the exchange's forwarders sends four times what one part reads.
+const FORWARDED_PARTS: u64 = 96;
+
 pub(super) fn divide(
     hashed: &Hashed,
     tasks: u64,
@@ -101,14 +104,16 @@ fn homes_worth_following(hashed: &Hashed, total_bytes: u64, shape: &ClusterShape
 
 /// If several inputs are hot, every part of one meets every part of the others.
 ///
-/// Each part fetches the other inputs from all of their producers, so on a wide cluster the parts are fewer and larger.
+/// Each part fetches the other inputs. Forwarders can serve those to a few parts, and any more must be large enough to
+/// pay for asking all of their producers.
 fn split(hashed: &Hashed, partition: usize, target: u64, most_parts: u64) -> Vec<Slices> {
     let bytes = |input: &HashedInput| input.output.partition_bytes[partition];
     let mut parts_left = most_parts;
     let slices = hashed.inputs.iter().sorted_by_key(|input| Reverse(bytes(input))).map(|input| {
         let others = || hashed.inputs.iter().filter(|other| other.source != input.source);
         let least_bytes = work_to_pay_for_requests(others().map(|other| other.output.producer_count()).sum());
-        let parts = (bytes(input) / target.max(least_bytes)).clamp(1, parts_left);
+        let paid_for = bytes(input).checked_div(least_bytes).unwrap_or(u64::MAX).max(FORWARDED_PARTS);
+        let parts = (bytes(input) / target).min(paid_for).clamp(1, parts_left);
         let parts = if input.splittable { parts } else { 1 };
         parts_left /= parts;
         let others_bytes = others().map(bytes).sum::<u64>() + least_bytes;

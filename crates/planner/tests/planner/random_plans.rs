@@ -25,23 +25,32 @@ const STRATEGIES: [&str; 5] = ["broadcast", "merged", "split hot", "must stay wh
 #[test]
 fn any_plan_means_the_same_on_any_cluster() {
     let threads = (0..8).map(|thread| {
-        std::thread::spawn(move || (0..400).flat_map(|seed| check(seed * 8 + thread)).collect_vec())
+        std::thread::spawn(move || {
+            (0..400).flat_map(|seed| check(seed * 8 + thread, &[(1, 1), (1, 3), (1, 16)])).collect_vec()
+        })
     });
     let used: BTreeSet<_> =
         threads.collect_vec().into_iter().flat_map(|thread| thread.join().unwrap()).collect();
     assert_eq!(used.len(), STRATEGIES.len() + 1, "only these strategies were exercised: {used:?}");
 }
 
-/// Returns the strategies that the planner used.
-fn check(seed: u64) -> Vec<&'static str> {
+#[test]
+fn any_plan_means_the_same_when_its_exchanges_are_narrower_than_the_cluster() {
+    let seeds = STEADY_SEEDS - 100..STEADY_SEEDS + 100;
+    let used: BTreeSet<_> = seeds.flat_map(|seed| check(seed, &[(40, 40), (600, 1200)])).collect();
+    assert!(used.contains("split hot") && used.contains("merged"), "{used:?}");
+}
+
+/// Takes the workers and cores of each cluster that it may choose. Returns the strategies that the planner used.
+fn check(seed: u64, clusters: &[(u32, u32)]) -> Vec<&'static str> {
     let mut generator =
         Generator { rng: StdRng::seed_from_u64(seed), tables: Tables::default(), shared: Vec::new() };
     let (root, ordered) = (generator.relation(4), generator.rng.random());
     let root = if ordered { sort(root, generator.total_order(), None) } else { root };
     let Generator { mut rng, tables, shared } = generator;
     let query = Query { shared, ..Query::of(root) };
-    let shape =
-        tiny_shape(*[1, 3, 16].choose(&mut rng).unwrap(), *[0, 2000, 1 << 30].choose(&mut rng).unwrap());
+    let &(workers, cores) = clusters.choose(&mut rng).unwrap();
+    let shape = ClusterShape { workers, ..tiny_shape(cores, *[0, 2000, 1 << 30].choose(&mut rng).unwrap()) };
 
     let changed = ClusterShape {
         cores: *[1, 16, 64].choose(&mut rng).unwrap(),
