@@ -173,15 +173,15 @@ impl Control {
         self.state.lock().scheduler.is_steady(waited)
     }
 
-    /// Adds what only the scheduler knows to the status of `record`.
-    pub(crate) fn add_obstacle(&self, record: &Record, status: &mut QueryStatus) {
+    /// Adds to the status of `record` what the scheduler has it wait for, or else its time left.
+    pub(crate) fn add_outlook(&self, record: &Record, status: &mut QueryStatus) {
         if matches!(status.state, QueryState::Queued | QueryState::Running) && status.wait.is_none() {
             let obstacle = self.state.lock().scheduler.obstacle(record.run_id());
             status.wait = obstacle.map(Wait::Cluster);
             // Waits for slots and for a role's memory come and go, and are a part of the measured pace.
-            status
-                .time_left
-                .take_if(|_| !matches!(obstacle, None | Some(Obstacle::Slots | Obstacle::RoleMemory)));
+            if matches!(obstacle, None | Some(Obstacle::Slots | Obstacle::RoleMemory)) {
+                status.time_left = record.time_left();
+            }
         }
     }
 

@@ -503,7 +503,7 @@ impl Coordinator {
         let control = &self.0.control;
         let status = |record: &Arc<_>| {
             let mut status = record::Record::shown_status(record);
-            control.add_obstacle(record, &mut status);
+            control.add_outlook(record, &mut status);
             status
         };
         control.registry.all().iter().map(status).collect()
@@ -512,7 +512,7 @@ impl Coordinator {
     pub fn query(&self, query: QueryId) -> Option<QueryDetail> {
         let record = self.0.control.registry.find(query)?;
         let mut detail = record.shown_detail();
-        self.0.control.add_obstacle(&record, &mut detail.status);
+        self.0.control.add_outlook(&record, &mut detail.status);
         Some(detail)
     }
 

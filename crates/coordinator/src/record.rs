@@ -344,7 +344,6 @@ impl Record {
         };
         let more = cpu.saturating_sub(running.cpu);
         stage.usage.cpu += more;
-        stage.running_cpu += more;
         running.cpu += more;
         if let Some(index) = running.index {
             stage.attempts[index].usage.cpu = running.cpu;
@@ -364,7 +363,6 @@ impl Record {
         let running = progress.running_attempts.remove(&id).unwrap_or_default();
         usage.cpu = running.cpu;
         stage.usage = combined(stage.usage, Usage { cpu: Duration::ZERO, ..usage });
-        stage.running_cpu -= usage.cpu;
         let seconds = (self.age() - running.started).as_secs_f64();
         progress.memory_gib_seconds += usage.peak_memory_bytes as f64 / f64::from(1 << 30) * seconds;
         if state == AttemptState::Committed {
@@ -428,7 +426,7 @@ impl Record {
             committed_tasks: stages().map(|stage| stage.committed_tasks).sum(),
             attempts: progress.attempts,
             progress: if state == QueryState::Finished { 1.0 } else { progress.fraction_shown },
-            time_left: progress.time_left(elapsed).filter(|_| state == QueryState::Running),
+            time_left: None,
             memory_gib_seconds: progress.memory_gib_seconds,
             usage: stages().map(|stage| stage.usage).fold(Usage::default(), combined),
             spooled_bytes: progress.spooled_bytes,
@@ -439,6 +437,11 @@ impl Record {
             error: error
                 .map(|error| if self.withholds_error.load(Relaxed) { error.withheld() } else { error }),
         }
+    }
+
+    /// It is left out of [`Self::status`], which is asked for far more often.
+    pub(crate) fn time_left(&self) -> Option<Duration> {
+        self.progress.lock().time_left(self.age())
     }
 
     /// As users may see it.
@@ -482,7 +485,8 @@ impl Progress {
     fn time_left(&self, now: Duration) -> Option<Duration> {
         // Adopted tasks have cost this query nothing, and so say nothing of the rest.
         let unplanned_bytes = self.unplanned_work_bytes.filter(|_| self.reuse.adopted_tasks == 0)?;
-        estimate::time_left(self.stages.values(), unplanned_bytes, &self.pace, now)
+        let running = self.running_attempts.iter().map(|(id, running)| (id.task.stage.number, running.cpu));
+        estimate::time_left(self.stages.values(), running, unplanned_bytes, &self.pace, now)
     }
 
     /// The work of the tasks that have winners, over that of all stages, started or not.

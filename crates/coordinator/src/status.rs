@@ -227,9 +227,8 @@ pub struct StageStatus {
     pub committed_tasks: u32,
     /// Whether a few tasks may have all the rows that are wanted.
     pub may_end_early: bool,
-    /// The parts of `usage.cpu` that the winners of `committed_tasks` have used, and that running attempts have.
+    /// The part of `usage.cpu` that the winners of `committed_tasks` have used.
     pub committed_cpu: Duration,
-    pub running_cpu: Duration,
     /// `attempts` lists them all, unless the query has had tens of thousands.
     pub started_attempts: u32,
     /// Counted from the query's submission.

@@ -22,7 +22,7 @@ use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, UserId};
 
 use self::backlog::Backlogs;
 pub(crate) use self::demand::{Demand, Need};
-use self::line::Line;
+use self::line::{Congestion, Line};
 use self::quota::Quotas;
 
 /// Queries share a line if the guesses at their cost have the same whole logarithm to this base.
@@ -69,6 +69,8 @@ pub(crate) struct Admission {
     lines: BTreeMap<LineId, Line>,
     /// How many queries wait in all lines.
     waiting: usize,
+    /// What the line that last had a turn had been served. One that has been idle gains no credit beyond this.
+    served: Duration,
     backlogs: Backlogs,
     quotas: Quotas,
     /// The queries whose roles have spent their memory, or have got some back.
@@ -87,7 +89,16 @@ struct Entry {
 impl Admission {
     pub(crate) fn new(now: Instant) -> Self {
         let (queries, lines, backlogs, quotas, affected) = Default::default();
-        Self { queries, lines, waiting: 0, backlogs, quotas, affected, strength: (0, now) }
+        Self {
+            queries,
+            lines,
+            waiting: 0,
+            served: Duration::ZERO,
+            backlogs,
+            quotas,
+            affected,
+            strength: (0, now),
+        }
     }
 
     pub(crate) fn set_terms(&mut self, id: QueryId, terms: Terms, now: Instant) {
@@ -113,7 +124,9 @@ impl Admission {
             None if !demand.wants_slots() => return None,
             None => {
                 let guess = demand.cpu.max(entry.terms.scan_cpu);
-                let key = (entry.terms.team, guess.as_millis().max(1).ilog(SIZE_RATIO));
+                // A role that is short of memory must not close others' lines.
+                let group = entry.terms.memory_limits.first().map(|&(role, _)| role).or(entry.terms.team);
+                let key = (group, guess.as_millis().max(1).ilog(SIZE_RATIO));
                 let line = self.lines.entry(*entry.line.insert(key)).or_default();
                 let time_left = entry.terms.time_left.map(|left| left.saturating_sub(now - entry.arrived));
                 self.waiting += usize::from(!line.join(id, demand, guess, time_left, cores, now));
@@ -124,6 +137,7 @@ impl Admission {
             return Some(Obstacle::Overload);
         }
         if !self.backlogs.update(id, demand, cores, now) {
+            line.update(id, Demand { need: Need::Nothing, ..demand });
             return Some(Obstacle::OwnQueries);
         }
         self.is_out_of_memory(id).then_some(Obstacle::RoleMemory)
@@ -165,12 +179,36 @@ impl Admission {
             return Some(id);
         }
         if self.waiting > 0
-            && let Some(id) = self.lines.values_mut().find_map(|line| line.admit_next(cores, now))
+            && let Some(id) = self.admit_next(cores, now)
         {
             self.waiting -= 1;
             return Some(id);
         }
         self.backlogs.admit_next(cores, now)
+    }
+
+    /// Small queries outweigh large ones, so with a full line of each size the large ones would begin and never end.
+    /// Hence the lines in which queries wait take turns by cost, and together begin only what one of them may.
+    fn admit_next(&mut self, cores: u32, now: Instant) -> Option<QueryId> {
+        let congested: Vec<_> =
+            self.lines.iter().filter_map(|(&id, line)| Some((id, line.congestion(cores, now)?))).collect();
+        let may_admit = |&&(id, own): &&(LineId, Congestion)| {
+            // Queries with far more time are no reason to wait.
+            let rivals = || {
+                congested
+                    .iter()
+                    .filter(|((team, _), other)| *team == id.0 && other.most_delay / 2 <= own.most_delay)
+            };
+            own.is_open()
+                && rivals().all(|(other, _)| self.lines[other].served >= self.lines[&id].served)
+                && rivals().map(|(_, other)| other.work).sum::<Duration>() <= own.most_delay
+        };
+        let (id, _) = *congested.iter().find(may_admit)?;
+        let line = self.lines.get_mut(&id)?;
+        let (query, cost) = line.admit_next(now)?;
+        self.served = self.served.max(line.served);
+        line.served = self.served + cost;
+        Some(query)
     }
 
     /// Due every tick. Returns the queries to refuse, which are none whose wait may be due to workers that were lost or

@@ -10,7 +10,7 @@ pub(crate) enum Need {
     MoreSlots,
     /// Its tasks are all running, or its next stage is being planned.
     Time,
-    /// Its client or a store sets its pace.
+    /// It waits for its client, a store, or its user's other queries.
     Nothing,
 }
 

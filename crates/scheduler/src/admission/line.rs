@@ -34,6 +34,8 @@ pub(super) struct Line {
     costs: VecDeque<Duration>,
     /// How many queries have begun and ended.
     ended: usize,
+    /// The cost of those that had to wait, by which lines take turns.
+    pub(super) served: Duration,
 }
 
 struct Begun {
@@ -57,6 +59,24 @@ enum Turn {
     Late { begun_of_user: usize, time_left: Reverse<Duration> },
 }
 
+/// Of the queries that have begun.
+#[derive(Clone, Copy)]
+pub(super) struct Congestion {
+    /// The line is closed if either of the others is more.
+    pub(super) most_delay: Duration,
+    /// How long the oldest that wants slots has taken so far.
+    delay: Duration,
+    /// How long the whole cluster would take to finish them, since a burst has no past. This estimate can only make a
+    /// query wait, and never has it refused.
+    pub(super) work: Duration,
+}
+
+impl Congestion {
+    pub(super) fn is_open(self) -> bool {
+        self.delay.max(self.work) <= self.most_delay
+    }
+}
+
 impl Line {
     /// Returns whether the query may begin at once.
     pub(super) fn join(
@@ -70,7 +90,7 @@ impl Line {
     ) -> bool {
         self.limits.extend(limit.map(|limit| (limit, id)));
         let query = Begun { since: now, limit, guess, demand };
-        let may_begin = self.waiting.is_empty() && self.is_open(cores, now);
+        let may_begin = self.waiting.is_empty() && self.measure(cores, now).is_open();
         if may_begin {
             self.begun.insert(id, query);
         } else {
@@ -98,14 +118,18 @@ impl Line {
         was_waiting
     }
 
-    pub(super) fn admit_next(&mut self, cores: u32, now: Instant) -> Option<QueryId> {
-        if self.waiting.is_empty() || !self.is_open(cores, now) {
-            return None;
-        }
+    /// `None` if no query waits.
+    pub(super) fn congestion(&self, cores: u32, now: Instant) -> Option<Congestion> {
+        (!self.waiting.is_empty()).then(|| self.measure(cores, now))
+    }
+
+    /// Returns the query whose turn it is, and what it is expected to cost.
+    pub(super) fn admit_next(&mut self, now: Instant) -> Option<(QueryId, Duration)> {
         let (_, id) = self.turns(now).min()?;
-        let waiter = self.waiting.remove(&id)?;
-        self.begun.insert(id, Begun { since: now, ..waiter.query });
-        Some(id)
+        let query = self.waiting.remove(&id)?.query;
+        let cost = self.usual_cost().unwrap_or(query.guess);
+        self.begun.insert(id, Begun { since: now, ..query });
+        Some((id, cost))
     }
 
     /// The queries that have waited for half of their time, and would not end in the rest at the pace that the line
@@ -142,22 +166,25 @@ impl Line {
         })
     }
 
-    /// The delay is how long the oldest query that wants slots has taken so far. A burst has no past, so the work
-    /// that all of them have left counts too. That can only make a query wait, and never has it refused.
-    fn is_open(&self, cores: u32, now: Instant) -> bool {
-        let Some(&(limit, _)) = self.limits.first() else { return true };
-        let (most_delay, cores) = (limit / DELAY_PART, cores.max(1));
-        let usual = self.usual_cost();
-        let mut work = Duration::ZERO;
-        self.begun.values().filter(|query| query.demand.need != Need::Nothing).all(|query| {
-            let expected = usual.unwrap_or(query.guess);
+    fn measure(&self, cores: u32, now: Instant) -> Congestion {
+        let mut congestion =
+            Congestion { most_delay: Duration::MAX, delay: Duration::ZERO, work: Duration::ZERO };
+        let Some(&(limit, _)) = self.limits.first() else { return congestion };
+        congestion.most_delay = limit / DELAY_PART;
+        let (usual, cores) = (self.usual_cost(), cores.max(1));
+        for Begun { since, guess, demand, .. } in self.begun.values() {
+            let expected = usual.unwrap_or(*guess);
             // Nobody gains by waiting for a query that the whole cluster could not finish within the limit.
-            if query.demand.cpu > (expected * OUTLIER_RATIO).min(limit.saturating_mul(cores)) {
-                return true;
+            let is_outlier = demand.cpu > (expected * OUTLIER_RATIO).min(limit.saturating_mul(cores));
+            if demand.need == Need::Nothing || is_outlier {
+                continue;
             }
-            work += query.demand.cpu.max(expected).saturating_sub(query.demand.used_cpu);
-            work / cores <= most_delay && (!query.demand.wants_slots() || now - query.since <= most_delay)
-        })
+            congestion.work += demand.cpu.max(expected).saturating_sub(demand.used_cpu) / cores;
+            if demand.wants_slots() {
+                congestion.delay = congestion.delay.max(now - *since);
+            }
+        }
+        congestion
     }
 
     /// The upper quartile, since the costlier queries are the ones that overload a cluster.

@@ -323,6 +323,38 @@ fn a_spike_keeps_the_cores_at_useful_work_and_is_soon_over() {
 }
 
 #[test]
+fn in_a_spike_of_several_sizes_each_gets_answers() {
+    let cases: [(_, _, &[u64]); _] =
+        [(4, 2, &[100, 400, 1600]), (30, 2, &[1000, 20_000]), (4, 2, &[150, 200, 300, 450, 600, 900])];
+    for (workers, cores, sizes_ms) in cases {
+        let mut cluster = Cluster::new(workers, cores);
+        cluster.spike(sizes_ms);
+        let (during, after) = (cluster.good(17..25), cluster.good(35..45));
+        assert!(during >= 0.8 && after >= 0.55, "{sizes_ms:?}: {during:.2}, {after:.2}");
+        for &size in sizes_ms {
+            let is_answer = |ended: &&Ended| {
+                ended.ending == Ending::Answered && ended.request.cpu == Duration::from_millis(size)
+            };
+            assert!(cluster.ended_in(17..25).filter(is_answer).count() >= 5, "{size} ms in {sizes_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn a_crowd_that_waits_for_its_roles_memory_holds_up_nobody_else() {
+    let mut cluster = Cluster::new(4, 2);
+    cluster.offer(0.3, 15, &[300], LIMIT);
+    for _ in 0..10 {
+        (0..20).for_each(|_| cluster.send(Request { memory_limit: Some(1), ..Request::new(0, 300, LIMIT) }));
+        cluster.offer(0.3, 1, &[300], LIMIT);
+    }
+    assert!(cluster.count(ALWAYS, Ending::Refused) > 100);
+    assert!(
+        cluster.ended.iter().all(|ended| ended.request.user == 0 || ended.took < Duration::from_millis(500))
+    );
+}
+
+#[test]
 fn a_pause_of_the_store_is_soon_over() {
     let mut cluster = Cluster::new(4, 1);
     for (is_store_paused, seconds) in [(false, 15), (true, 5), (false, 25)] {
