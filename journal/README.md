@@ -73,6 +73,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The memory ceiling](the-memory-ceiling.md): a gate on every allocation in a worker.
 - [Fair sharing and admission](fair-sharing.md): two lanes, by the CPU that a query turns out to need.
 - [Taking turns with long tasks](taking-turns.md): one rule for stopping an attempt, and what no rule can do.
+- [Admission by deadlines](admission.md): a line for each size of query, and the limits of teams.
+- [A running query's time left](time-left.md): what is estimated, its error, and when none is shown.
 - [Heavy tasks among busy neighbours](busy-neighbours.md): a worker stops lowering priorities when other programs take its cores.
 - [The short path](the-short-path.md): short queries have no mode of their own, and read less.
 - [Reusing work](reusing-work.md): results, runs, partial aggregates and plans.

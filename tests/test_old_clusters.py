@@ -202,3 +202,10 @@ def test_stored_queries_of_5eb2023_read_their_files_as_before(unpack):
         cluster.query(f"REFRESH MATERIALIZED VIEW {name}_kept")
     assert answers_about_files(cluster) == expected
     assert "columns" not in cluster.value("SHOW CREATE TABLE json_sorted")
+
+
+def test_an_earlier_builds_history_has_the_columns_of_todays(unpack):
+    cluster, _ = unpack("084df81f-1")
+    booked = "SELECT count(*) FILTER (WHERE queued_seconds IS NULL AND role_name IS NULL), count(queued_seconds) FROM system.history"
+    [(earlier, _)] = cluster.restore().query(booked)
+    assert earlier > 0 and cluster.query(booked)[0][0] == earlier and cluster.query(booked)[0][1] > 0

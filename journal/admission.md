@@ -1,0 +1,54 @@
+# Admission by deadlines
+
+**Decision.** Queries of about one size form a line. A newcomer waits while those that have begun are delayed by a quarter of the
+shortest time limit in the line. It is refused once it has waited for half of its own limit, and the line's pace over that time shows
+that it cannot end in the rest. Without a deadline a line never closes. The code is in `scheduler/src/admission`.
+
+## The problem
+
+450 users sent a join at 60% of capacity, with a `statement_timeout` of 3 s and three tries. After 10 s at three times the capacity,
+the cluster answered nothing for as long as the run lasted. Fair sharing advances all queries together, so all missed their limit, and
+their retries kept the load above capacity.
+
+## Options that were only reasoned about
+
+| Option | Why not |
+|---|---|
+| A number of places | Right for one size of query on one size of cluster. Sixteen had shut out a 17th user for hours |
+| CoDel over all queries | Forty long queries are a standing queue for ever, and a short newcomer, which sharing serves at once, would be held for them. Hence a line for each size |
+| Refuse by predicted cost | The scheduler's first guess is often ten times off. Here a guess only chooses the line, and the line learns what its queries cost |
+| Delay alone closes the line | A burst has no past: 300 queries are in before any delay shows. So the work that is in sight closes it too, though it never refuses |
+| Refuse on arrival | Clients that try again at once would have the coordinator plan as fast as it can |
+
+## What each step gained
+
+In `scheduler/tests/scheduler/overload.rs`: the part of the cores' time that went into answers during the last 8 s of the spike.
+The guess at a query's cost is a tenth of the truth. The first two rows ran on the two lanes, and the rest on one rule for sharing.
+
+| | 0.3 s of CPU, 4 cores | 2 s, 4 cores | 0.1, 0.4 and 1.6 s, 8 cores | 1 and 20 s, 60 cores |
+|---|---|---|---|---|
+| Count the work of queries that have a task waiting | 0.90 | 0.31 | | |
+| Count all that have begun, since slots outnumber cores | 0.96 | 0.88 | 0.66 | 0.66 |
+| The same under the new sharing | 0.98 | 0.69 | | |
+| Those that have waited a quarter of their limit, not half, go behind fresh ones | 0.98 | 0.94 | 0.73 | 0.68 |
+| *Dropped:* a line waits for a larger query that is late | 0.98 | 0.94 | 0.80 | 0.75 |
+| *Dropped:* lines share one allowance, and a closed line loses its turn | 0.98 | 0.94 | 0.82 | 0.76 |
+| **Lines share one allowance, and wait for the least served** | 0.98 | 0.94 | **0.87** | **0.95** |
+| No deadlines told | under 0.3 | | 0.17 | 0.08 |
+
+Until the last step, a mix's largest queries began and then timed out, since small ones outweigh them: 0 to 3 were answered, and then 9 and 12.
+The price is that small queries get only an equal part of an overloaded cluster. With four sizes from 0.03 to 1.9 s on 4 cores the figure is 0.77, as it was before that step.
+
+
+## The rest
+
+- **Workers that are lost or starting.** Nothing is refused until the active cores have stayed within a tenth for 10 s, and for twice the query's wait.
+  Lines still close, so what is left of the cluster does useful work, and late queries time out without having started.
+- **Jobs, adopted queries and a statement's later queries** are given no deadline here, so they only wait.
+- **A user's large queries** had four places. Now one waits if its user's others would delay it by three times its own time, plus 10 s.
+  That is four for equal huge queries and more for smaller ones, and those with no task waiting do not count.
+- **`max_queries`** was one first-come queue, which under overload let each query in just as its time ran out. It now refuses a query that has
+  less than twice the usual stay left. Members take turns because each may have only one query in that queue.
+- **A role's memory** limits what is granted at once, and makes tasks wait. A limit for each query would have failed queries that can spill, and bounded nothing for a team.
+- **Daily CPU** is a value in the catalog's root, so it is fenced and replicated as any commit is. It is saved every 5 s while it changes, when it runs out, and at a clean stop.
+  Running queries are stopped too, or one endless query would make the budget meaningless.
