@@ -137,7 +137,7 @@ class Keycloak:
         with open(self.folder / "log", "w") as log:
             self._process = subprocess.Popen([tools() / "keycloak/bin/kc.sh", "start", "--optimized", "--cache=local", "--http-enabled=true",
                                               "--hostname-strict=false", f"--http-host={host}", f"--http-port={port}"],
-                                             env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                                             env=environment, stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0)
         url = f"http://{host}:{port}"
 
         def lets_in():
@@ -156,7 +156,9 @@ class Keycloak:
             with open(self.folder / "users", "w") as users:
                 fcntl.flock(users, fcntl.LOCK_EX)
                 (self.folder / "url").unlink(missing_ok=True)
-                self._process.kill()
+                # The script runs Java as its child.
+                with suppress(ProcessLookupError):
+                    os.killpg(self._process.pid, signal.SIGKILL)
                 self._process.wait()
 
 
