@@ -54,14 +54,25 @@ Nodes now offer only the hybrid of X25519 and ML-KEM that they always agreed on.
 
 ## Figures
 
-`wide_job.py` with 3 million orders on 150 workers, which shared five cores of a busy machine. These are development builds, once each, before forwarders and the ties by machine.
+`wide_job.py` with 3 million orders, on workers that shared five cores of a busy machine. Development builds ran in turn, three times each, and every answer was exact.
+The later build also has that day's changes to scheduling and overflow.
 
-| | CPU s: first run; second; third | Connections of the first | TCP segments: first; third |
-|---|---|---|---|
-| Before | 78; 31; 25 | 22,155 | 516,000; 66,000 |
-| After | 38; 25; 21 | 6,827 | 188,000; 50,000 |
+| | 5ccb913b | 3476ad6e |
+|---|---|---|
+| 30 workers, connected: CPU s | 15.8, 13.9, 15.6 | 14.3, 15.2, 14.6 |
+| 150 workers, first run: CPU s | 62, 59, 62 | 27, 25, 27 |
+| Its connections | 19,900, 20,000, 20,400 | 4,700, 4,500, 4,500 |
+| Its TCP segments, thousands | 454, 453, 459 | 125, 120, 121 |
+| 150 workers, second run: CPU s | 31, 27, 29 | 26, 19, 24 |
 
-300 workers on five cores gave no usable figure for either build: leases lapsed, and requests timed out.
+So the first run costs 1.8 times that of 30 connected workers, where it cost 4.0, and the second 1.6 where it cost 1.8.
+In the two worse series a worker was left out as slow, and the second run opened 2,400 connections and not 280.
+
+The rules were not timed one by one. An earlier build had only these rules, the streamed log and the handshake, without forwarders or ties by machine.
+In one series it cut a first run on 150 workers from 78 CPU s to 38, and the third from 25 to 21.
+Forwarders need more producers than these tables have, so their gain is only calculated.
+
+With 30 million orders, 300 workers on five cores gave no usable figure for either build: leases lapsed, and requests timed out.
 
 ## Not done
 
