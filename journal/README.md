@@ -162,6 +162,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [What tools ask of the catalog](what-tools-ask.md): views over a few true facts, and where that stops.
 - [Large results](large-results.md): compression, and ordered parts over several connections.
 - [The console says only what it knows](console-outcomes.md): cancels that wait for the answer, and buttons that stay in place.
+- [A console to work in](console-workbench.md): where drafts are kept, downloads that run again, and an editor without a library.
 - [Passing clients on](passing-clients-on.md): one tunnel to the successor.
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
 - [Single sign-on](single-sign-on.md): a directory's word counts for a stated time, and is kept in the catalog.

@@ -1,9 +1,11 @@
-"""The console, in Chromium. With SCREENSHOTS set to a folder, the tests save what they see there."""
+"""The console, in Chromium. With SCREENSHOTS set to a folder, the tests save what they see there.
+With CONSOLE_FROM_TREE set, the browser reads the scripts and styles from their folder, so a change of those needs no build."""
 import os
 import random
 import re
 import shutil
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -12,6 +14,7 @@ from harness.clients import Wire, message, silent_query, wait_for_state
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=60_000)
+SOURCES = Path(__file__).parents[2] / "crates/frontend/console"
 ATTACK = "<img src=x onerror=document.title='pwned'><script>document.title='pwned'</script>"
 
 
@@ -27,26 +30,33 @@ def page():
     require(chromium, "Chromium")
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=chromium, args=["--no-proxy-server"])
-        page, faults = browser.new_page(viewport={"width": 1440, "height": 900}), []
-        page.on("pageerror", faults.append)
-        page.on("console", lambda line: is_a_fault(line) and faults.append(line.text))
-        page.on("request", lambda request: request.url.startswith("http://127.") or faults.append(request.url))
-        yield page
+        # The tests' certificates sign themselves.
+        context, faults = browser.new_context(viewport={"width": 1440, "height": 900}, ignore_https_errors=True), []
+        context.on("weberror", lambda thrown: faults.append(thrown.error))
+        context.on("console", lambda line: is_a_fault(line) and faults.append(line.text))
+        context.on("request", lambda request: re.match(r"(blob:)?https?://127\.", request.url) or faults.append(request.url))
+        if os.environ.get("CONSOLE_FROM_TREE"):
+            context.route("**/console/*", lambda route: route.fulfill(path=SOURCES / route.request.url.rsplit("/", 1)[1]))
+        yield context.new_page()
         browser.close()
     assert faults == []
 
 
-def sign_in(page, cluster, place="", password=None):
+def sign_in(page, cluster, place="", password=None, user="admin"):
     page.goto(f"{cluster.http_url}/{place}")
-    page.get_by_label("User").fill("admin")
+    page.get_by_label("User").fill(user)
     page.get_by_label("Password").fill(password or cluster.password)
     page.get_by_role("button", name="Sign in").click()
+
+
+def button(page, name):
+    return page.get_by_role("button", name=name, exact=True)
 
 
 def run(page, sql):
     page.get_by_role("link", name="Editor").click()
     page.get_by_label("SQL").fill(sql)
-    page.get_by_role("button", name="Run").click()
+    button(page, "Run").click()
 
 
 def look(page, name):
@@ -85,8 +95,8 @@ def test_the_editor_reports_errors_long_results_and_cancels(page, cluster):
     sign_in(page, cluster)
     run(page, "SELECT * FORM orders")
     expect(page.get_by_role("alert")).to_contain_text("42601")
-    run(page, "SELECT * FROM orders")
-    expect(page.get_by_role("heading", name="The first 1,000 rows")).to_be_visible()
+    run(page, "SELECT * FROM generate_series(1, 100001)")
+    expect(page.get_by_role("heading", name="The first 100,000 rows")).to_be_visible()
     run(page, sql := silent_query())
     wait_for_state(cluster, sql, "running")
     page.get_by_role("button", name="Cancel").click()

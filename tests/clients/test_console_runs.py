@@ -8,13 +8,9 @@ from harness import wait_until
 from harness.clients import Wire, flooding_query, http, message, new_user, silent_query, state_of, wait_for_state
 from harness.tap import cluster_behind_a_tap
 from playwright.sync_api import expect
-from test_console import run, sign_in
+from test_console import button, run, sign_in
 
 page = test_console.page
-
-
-def button(page, name):
-    return page.get_by_role("button", name=name, exact=True)
 
 
 def middle_of(element):

@@ -154,6 +154,7 @@ PATHS = {
     "a load": (lambda scene: scene.load("t"), [{"INSERT"}]),
     "a load of a new table": (lambda scene: scene.load("u"), [{"CREATE"}]),
     "console query": (lambda scene: scene.http(f"{scene.cluster.http_url}/api/sql", f"SELECT * FROM {scene.table}"), [{"SELECT"}]),
+    "console download": (lambda scene: scene.http(f"{scene.cluster.http_url}/api/download/csv/1", f"SELECT * FROM {scene.table}"), [{"SELECT"}]),
     "console tables": (lambda scene: scene.lists(scene.http(f"{scene.cluster.http_url}/api/tables").replace(f"own_{scene.schema}", "")), ANY),
     "Iceberg list": (lambda scene: scene.lists(scene.http(scene.rest)), ANY),
     "Iceberg load": (lambda scene: scene.http(f"{scene.rest}/t"), [{"SELECT"}]),

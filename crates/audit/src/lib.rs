@@ -41,10 +41,10 @@ pub const TABLES: [&str; 4] = ["audit", "history", STORED, UNSTORED];
 pub const STORED: &str = "_stored_events";
 pub const UNSTORED: &str = "_unstored_events";
 
-/// The query of `system.history`.
-pub const HISTORY: &str = "SELECT query_id, started_at, user_name, address, sql, objects, sqlstate, error, \
+/// Those of `system.audit` that `system.history` has.
+const HISTORY_COLUMNS: &str = "query_id, started_at, user_name, address, sql, objects, sqlstate, error, \
     elapsed_seconds, cpu_seconds, input_bytes, result_rows, role_name, application_name, queued_seconds, \
-    peak_memory_bytes, memory_gib_seconds FROM system.audit WHERE query_id IS NOT NULL";
+    peak_memory_bytes, memory_gib_seconds";
 
 const MAX_TEXT_BYTES: usize = 8 << 10;
 /// A query's profile is kept if it took this long, on the clock or on all cores together.
@@ -263,6 +263,16 @@ impl Audit {
 
 pub fn empty_table() -> Result<RecordBatch> {
     files::batch_of(&[])
+}
+
+pub fn history_query() -> String {
+    format!("SELECT {HISTORY_COLUMNS} FROM system.audit WHERE query_id IS NOT NULL")
+}
+
+pub fn empty_history() -> Result<RecordBatch> {
+    let table = empty_table()?;
+    let places = HISTORY_COLUMNS.split(", ").map(|name| table.schema_ref().index_of(name));
+    Ok(table.project(&places.collect::<std::result::Result<Vec<_>, _>>()?)?)
 }
 
 impl Entry {

@@ -33,6 +33,7 @@ use crate::adoption::orphans::{Orphans, advice};
 use crate::assignment::Start;
 use crate::budgets::Budgets;
 use crate::connections::Outgoing;
+use crate::departures::{self, Departures};
 use crate::directory::Directory;
 use crate::record::{Record, Report};
 use crate::registry::Registry;
@@ -69,6 +70,7 @@ struct State {
     workers_seen: u64,
     /// The incarnations and ids of the latest workers to leave, the latest first.
     departed: VecDeque<(u64, WorkerId)>,
+    departures: Departures,
     /// By [`Record::run_id`]. Each is kept until its last attempt has reported.
     runs: HashMap<QueryId, Run>,
     /// The runs of which the store may hold a checkpoint.
@@ -93,6 +95,7 @@ impl Control {
             directory: Directory::new(peers),
             workers_seen: 0,
             departed: VecDeque::new(),
+            departures: Departures::default(),
             runs: HashMap::new(),
             checkpointed: HashSet::new(),
             held_bytes: 0,
@@ -350,7 +353,7 @@ impl Control {
                     state.send(worker, Outgoing::Message(ToWorker::Stop { attempt }));
                 }
                 Command::Probe(worker) => state.send(worker, Outgoing::Message(ToWorker::Probe)),
-                Command::Expel(worker) => state.forget_worker(worker),
+                Command::Expel(worker) => state.forget_worker(worker, departures::Cause::Silent),
                 Command::Ended { attempt, state: ending } => {
                     state.attempt_ended(attempt, ending, report.take())
                 }

@@ -25,6 +25,7 @@ mod budgets;
 mod connections;
 mod control;
 mod delivery;
+mod departures;
 mod directory;
 mod distributed;
 mod driver;
@@ -500,13 +501,17 @@ impl Coordinator {
 
     /// Those in flight and the most recent of those that have ended, oldest first.
     pub fn queries(&self) -> Vec<QueryStatus> {
-        let control = &self.0.control;
-        let status = |record: &Arc<_>| {
-            let mut status = record::Record::shown_status(record);
-            control.add_outlook(record, &mut status);
-            status
-        };
-        control.registry.all().iter().map(status).collect()
+        self.0.control.registry.all().iter().map(|record| self.status_of(record)).collect()
+    }
+
+    pub fn query_status(&self, query: QueryId) -> Option<QueryStatus> {
+        self.0.control.registry.find(query).map(|record| self.status_of(&record))
+    }
+
+    fn status_of(&self, record: &record::Record) -> QueryStatus {
+        let mut status = record.shown_status();
+        self.0.control.add_outlook(record, &mut status);
+        status
     }
 
     pub fn query(&self, query: QueryId) -> Option<QueryDetail> {

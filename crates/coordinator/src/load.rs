@@ -11,35 +11,27 @@ use serde::Serialize;
 
 use crate::WorkerStatus;
 use crate::control::Control;
+use crate::departures::Departures;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAMPLES: usize = 1800;
-const MAX_DEPARTURES: usize = 100;
 
-/// Both lists have the oldest first. Times are in seconds since 1970.
 #[derive(Clone, Default, Serialize)]
 pub struct Load {
+    /// The oldest first.
     samples: VecDeque<Sample>,
-    departures: VecDeque<Departure>,
-    /// Those that are no longer listed count too.
-    pub departed_workers: u64,
+    /// In the latest sample.
+    busy_cores_by_worker: HashMap<String, f32>,
+    #[serde(flatten)]
+    pub departures: Departures,
 }
 
 #[derive(Clone, Serialize)]
 struct Sample {
+    /// In seconds since 1970.
     at: f64,
     cores: u32,
     busy_cores: f32,
-}
-
-#[derive(Clone, Serialize)]
-struct Departure {
-    at: f64,
-    id: String,
-    host: String,
-    /// When it was last seen.
-    state: &'static str,
-    attempts: u32,
 }
 
 pub(crate) async fn keep_sampling(control: Arc<Control>, load: Arc<Mutex<Load>>) {
@@ -48,7 +40,10 @@ pub(crate) async fn keep_sampling(control: Arc<Control>, load: Arc<Mutex<Load>>)
         let started = Instant::now();
         tokio::time::sleep(SAMPLE_INTERVAL).await;
         let now = control.workers().into_iter().map(|worker| (worker.id, worker)).collect();
-        load.lock().add(&before, &now, started.elapsed());
+        let departures = control.departures();
+        let load = &mut *load.lock();
+        load.add(&before, &now, started.elapsed());
+        load.departures = departures;
         before = now;
     }
 }
@@ -61,27 +56,15 @@ impl Load {
         elapsed: Duration,
     ) {
         let at = clock::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
-        let mut cpu = Duration::ZERO;
-        for earlier in before.values() {
-            match now.get(&earlier.id) {
-                // Its first heartbeat had not come.
-                Some(_) if earlier.cpu.is_zero() => {}
-                Some(later) => cpu += later.cpu.saturating_sub(earlier.cpu),
-                None => {
-                    self.departed_workers += 1;
-                    self.departures.push_back(Departure {
-                        at,
-                        id: earlier.id.to_string(),
-                        host: earlier.host.clone(),
-                        state: earlier.state.name(),
-                        attempts: earlier.running_attempts,
-                    });
-                }
-            }
-        }
+        // Without any CPU time, a worker's first heartbeat had not come.
+        let busy_cores = before.values().filter(|earlier| !earlier.cpu.is_zero()).filter_map(|earlier| {
+            let cpu = now.get(&earlier.id)?.cpu.saturating_sub(earlier.cpu);
+            Some((earlier.id.to_string(), cpu.div_duration_f32(elapsed)))
+        });
+        self.busy_cores_by_worker = busy_cores.collect();
         let cores = now.values().map(|worker| worker.cores).sum();
-        self.samples.push_back(Sample { at, cores, busy_cores: cpu.div_duration_f32(elapsed) });
+        let busy_cores = self.busy_cores_by_worker.values().fold(0.0, |sum, busy| sum + busy);
+        self.samples.push_back(Sample { at, cores, busy_cores });
         self.samples.drain(..self.samples.len().saturating_sub(MAX_SAMPLES));
-        self.departures.drain(..self.departures.len().saturating_sub(MAX_DEPARTURES));
     }
 }

@@ -1,55 +1,114 @@
-// The SQL editor. Its text and its last run outlast a visit to another page.
+// The SQL editor. Each draft is a tab, whose run and results outlast a visit to another page.
 
-import { call } from "./api.js";
-import { h, panel, problem, render, table } from "./dom.js";
-import { duration, plural } from "./format.js";
+import { completion, forgetNames } from "./completion.js";
+import { h, moveAmong, problem, render } from "./dom.js";
+import { library } from "./library.js";
+import { results } from "./results.js";
+import { Run } from "./run.js";
+import { gist } from "./sql.js";
+import { drafts, remember, saved } from "./storage.js";
+import { sqlText } from "./text.js";
 
-const text = h("textarea", { spellcheck: "false", "aria-label": "SQL", placeholder: "SELECT * FROM system.workers" });
-const [controls, outcome] = [h("footer"), h("div")];
-
-const CANCEL_AGAIN_MILLISECONDS = 300;
 const NO_ANSWER = { message: "No answer came, so the outcome is not known.", hint: "Changes may have been committed. Look before you repeat them." };
-const TOO_LATE = "The cancel came too late: everything ran to its end.";
+const TOO_LATE = { message: "The cancel came too late: everything ran to its end.", hint: "Whatever it changed is committed." };
+const CANCELLED = "57014";
 
-/** The run that is under way: its `name`, its `request`, and whether it `isCancelled`. */
-let running = null;
+const text = sqlText();
+const { area } = text;
+const tabs = h("div.tabs", { role: "tablist", "aria-label": "Drafts", onkeydown: moveAmong("[role=tab]") });
+const [buttons, status, outcome] = [h("div"), h("div.muted"), h("div")];
+const nameField = h("input", { "aria-label": "Name", placeholder: "Name", required: true, maxlength: 100, oninput: showControls });
+const naming = h("form", { hidden: true, onsubmit: save });
+const saveAs = h("button");
+const shelves = library(openInEditor);
 
-export function openInEditor(sql) {
-  text.value = sql;
+/** By the draft's id. */
+const [runs, outcomes] = [new Map(), new Map()];
+let currentId = sessionStorage.getItem("draft");
+const current = () => drafts.get(currentId);
+
+/** No text is ever replaced: this goes to a draft that has it already, or else to an empty or a new one. */
+export function openInEditor(sql, name) {
+  const isFree = draft => !draft.sql.trim() && !runs.has(draft.id);
+  const same = drafts.all().find(draft => draft.sql === sql && (!name || draft.name === name));
+  choose((same ?? drafts.put({ ...drafts.all().find(isFree), sql, name })).id);
   location.hash = "#/editor";
+  area.focus();
+}
+
+function choose(id) {
+  if (id !== currentId) text.element.scrollTop = 0;
+  currentId = (drafts.get(id) ?? drafts.all().at(-1) ?? drafts.put({ sql: "" })).id;
+  sessionStorage.setItem("draft", currentId);
+  text.show(current().sql);
+  naming.hidden = true;
+  showOutcome();
+  showControls();
+}
+
+function close(draft) {
+  const isKept = saved.get(draft.name)?.sql === draft.sql || outcomes.get(draft.id)?.sql === draft.sql;
+  if (draft.sql.trim() && !isKept) remember(draft.sql, "closed");
+  drafts.delete(draft.id);
+  outcomes.delete(draft.id);
+  choose(currentId);
+}
+
+function tab(draft) {
+  const [isCurrent, title] = [draft.id === currentId, draft.name ?? (gist(draft.sql).slice(0, 40).trim() || "New query")];
+  const isChanged = draft.name && saved.get(draft.name)?.sql !== draft.sql;
+  return h("div", { class: runs.has(draft.id) && "busy" },
+    h("button", { role: "tab", "aria-selected": String(isCurrent), tabindex: isCurrent ? 0 : -1, onclick: () => choose(draft.id) }, title, isChanged && " •"),
+    h("button.cross", {
+      "aria-label": "Close the draft", title: "Its text stays in the history", tabindex: isCurrent ? 0 : -1, disabled: runs.has(draft.id),
+      onclick: event => event.detail > 1 || close(draft),
+    }, "×"));
 }
 
 /** Each button keeps its place, so that a second click never lands on another. */
 function showControls() {
-  const watch = ["Running. ", h("a", { href: "#/queries" }, "Watch it")];
-  const giveUp = ["Cancelling, and waiting for the outcome. ", h("button.small", { onclick: () => running.request.abort() }, "Stop waiting")];
-  render(controls,
+  const running = runs.get(currentId);
+  render(tabs, drafts.all().map(tab));
+  render(buttons,
     h("button.primary", { disabled: Boolean(running), onclick: run }, "Run"),
-    h("button.danger", { disabled: !running || running.isCancelled, onclick: () => cancel(running) }, "Cancel"),
-    h("span.muted", !running ? "Run and Ctrl+Enter run the selection, or else everything" : running.isCancelled ? giveUp : watch));
+    h("button.danger", { disabled: !running || running.isCancelled, onclick: () => showControls(running.cancel()) }, "Cancel"),
+    h("button", { disabled: !area.value.trim(), onclick: askForName }, "Save"));
+  const name = nameField.value.trim();
+  saveAs.textContent = saved.get(name) && name !== current().name ? "Replace" : "Keep";
+  status.hidden = !naming.hidden;
+  if (!running) status.replaceChildren("Ctrl+Enter runs the selection, or else everything. Ctrl+Space completes a name.");
+  else if (!running.isCancelled) status.replaceChildren(running.progress);
+  else status.replaceChildren("Cancelling, and waiting for the outcome. ", h("button.small", { onclick: running.stopWaiting }, "Stop waiting"));
 }
 
-/** The run's own request stays open, since only its answer says whether a write has committed. */
-async function cancel(target) {
-  target.isCancelled = true;
+function showOutcome() {
+  const element = outcomes.get(currentId)?.element ?? h("div");
+  if (outcome.firstChild !== element) outcome.replaceChildren(element);
+}
+
+function askForName() {
+  [naming.hidden, nameField.value] = [false, current().name ?? ""];
   showControls();
-  while (running === target) {
-    const options = { method: "POST", signal: target.request.signal };
-    await call(`runs/${target.name}/cancel`, options).catch(error => console.info("Cannot cancel yet:", error));
-    await new Promise(resolve => setTimeout(resolve, CANCEL_AGAIN_MILLISECONDS));
-  }
+  nameField.focus();
+  nameField.select();
 }
 
-function result(answer, seconds) {
-  const took = h("span.muted", duration(seconds), answer.query && [" · ", h("a", { href: `#/queries/${answer.query}` }, "Stages")]);
-  if (!answer.columns) return panel(answer.tag || "Nothing to run", took, answer.warnings?.map(warning => h("p.empty", warning)));
-  const columns = answer.columns.map((column, index) => [
-    [column.name, h("small", column.type)],
-    row => row[index] ?? h("span.null", "null"),
-    column.numeric ? "number" : null,
-  ]);
-  const title = `${answer.complete ? "" : "The first "}${plural(answer.rows.length, "row")}`;
-  return panel(title, took, h("div.rows", table(columns, answer.rows)));
+function stopNaming() {
+  naming.hidden = true;
+  showControls();
+  area.focus();
+}
+
+function save(event) {
+  event.preventDefault();
+  const [name, sql] = [nameField.value.trim(), area.value];
+  if (!name) return;
+  const replaced = saved.get(name);
+  saved.put({ id: name, sql });
+  if (replaced && replaced.sql !== sql) remember(replaced.sql, "replaced");
+  drafts.put({ ...current(), name });
+  shelves.draw();
+  stopNaming();
 }
 
 /**
@@ -58,41 +117,66 @@ function result(answer, seconds) {
  */
 function pointAt(before, sql, position) {
   const ahead = before + [...sql].slice(0, position - 1).join("");
-  if (text.selectionStart === text.selectionEnd) text.setSelectionRange(ahead.length, ahead.length);
+  if (area.selectionStart === area.selectionEnd && area.value.startsWith(before + sql)) text.moveCaret(ahead.length);
   const lines = ahead.split("\n");
   return h("p.muted", `At line ${lines.length}, column ${[...lines.at(-1)].length + 1}`);
 }
 
 async function run(event) {
+  const { id, name } = current();
   // A quick statement has ended before the second half of a double click, or before a held key repeats.
-  if (running || event.detail > 1 || event.repeat) return;
-  const [start, end] = text.selectionEnd > text.selectionStart ? [text.selectionStart, text.selectionEnd] : [0, text.value.length];
-  const [before, sql, began] = [text.value.slice(0, start), text.value.slice(start, end), performance.now()];
-  running = { name: crypto.getRandomValues(new Uint32Array(4)).join("-"), request: new AbortController(), isCancelled: false };
+  if (runs.has(id) || event.detail > 1 || event.repeat) return;
+  const [start, end] = area.selectionEnd > area.selectionStart ? [area.selectionStart, area.selectionEnd] : [0, area.value.length];
+  const [before, sql, began] = [area.value.slice(0, start), area.value.slice(start, end), performance.now()];
+  const note = ending => sql.trim() && remember(sql, ending);
+  const [running, element] = [new Run(sql), h("div.page")];
+  runs.set(id, running);
+  outcomes.set(id, { sql, element });
+  note("sent");
+  showOutcome();
   showControls();
-  outcome.replaceChildren();
   // A browser shows the selection only while the text has the focus.
-  text.focus();
-  try {
-    const headers = { "crossdock-run": running.name };
-    const answer = await call("sql", { method: "POST", body: sql, headers, signal: running.request.signal });
-    const tooLate = running.isCancelled && problem({ message: TOO_LATE, hint: "Whatever it changed is committed." });
-    render(outcome, tooLate, result(answer, (performance.now() - began) / 1000));
-  } catch (error) {
-    render(outcome, problem(error.sqlstate ? error : NO_ANSWER), error.position && pointAt(before, sql, error.position));
-  }
-  running = null;
+  area.focus();
+  const [answer, error] = await running.answer.then(answer => [answer], error => [null, error]);
+  runs.delete(id);
   showControls();
+  note(answer ? "finished" : !error.status ? "unknown" : error.sqlstate === CANCELLED ? "cancelled" : "failed");
+  if (!answer?.columns || answer.statement > 1) forgetNames();
+  if (error) return render(element, problem(error.status ? error : NO_ANSWER), error.position && pointAt(before, sql, error.position));
+  render(element, running.isCancelled && problem(TOO_LATE), results(answer, { sql, name: name ?? "result", seconds: (performance.now() - began) / 1000 }));
 }
 
-text.value = sessionStorage.getItem("sql") ?? "";
-text.oninput = () => sessionStorage.setItem("sql", text.value);
-text.onkeydown = event => {
-  if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) run(event);
-};
+area.addEventListener("input", () => {
+  drafts.put({ ...current(), sql: area.value });
+  showControls();
+});
+area.addEventListener("keydown", event => {
+  const action = (event.ctrlKey || event.metaKey) && { Enter: run, s: askForName }[event.key];
+  if (!action) return;
+  event.preventDefault();
+  action(event);
+});
+drafts.onchange = () => choose(currentId);
+naming.addEventListener("keydown", event => event.key === "Escape" && stopNaming());
+naming.append(nameField, saveAs);
+
+function newDraft() {
+  choose(drafts.put({ sql: "" }).id);
+  area.focus();
+}
+
+const layout = h("div.workbench",
+  h("div.page",
+    h("section.panel.editor",
+      h("header", tabs, h("button.cross", { "aria-label": "New draft", title: "New draft", onclick: newDraft }, "+")),
+      text.element, completion(text), h("footer", buttons, naming, status)),
+    outcome),
+  shelves.element);
 
 export const editorPage = root => async () => {
-  root.append(h("section.panel.editor", text, controls), outcome);
-  showControls();
-  text.focus();
+  root.append(layout);
+  forgetNames();
+  choose(currentId);
+  shelves.draw();
+  area.focus();
 };

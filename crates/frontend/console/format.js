@@ -14,14 +14,16 @@ export function duration(seconds) {
   if (seconds < 0.9995) return `${Math.round(seconds * 1000)} ms`;
   if (seconds < 99.95) return `${seconds.toPrecision(3)} s`;
   const whole = Math.round(seconds);
-  if (whole < 3600) return `${Math.floor(whole / 60)} min ${whole % 60} s`;
-  return `${Math.floor(whole / 3600)} h ${Math.floor(whole / 60) % 60} min`;
+  const both = (large, unit, small, smallUnit) => `${Math.floor(large)} ${unit}${small ? ` ${small} ${smallUnit}` : ""}`;
+  return whole < 3600 ? both(whole / 60, "min", whole % 60, "s") : both(whole / 3600, "h", Math.floor(whole / 60) % 60, "min");
 }
+
+const [TIME, DATE_AND_TIME] = [undefined, "medium"].map(dateStyle => new Intl.DateTimeFormat([], { dateStyle, timeStyle: "medium", hourCycle: "h23" }));
 
 export function moment(secondsSince1970) {
   const date = new Date(secondsSince1970 * 1000);
   const today = date.toDateString() === new Date().toDateString();
-  return date.toLocaleString([], { dateStyle: today ? undefined : "medium", timeStyle: "medium", hour12: false });
+  return (today ? TIME : DATE_AND_TIME).format(date);
 }
 
 export const plural = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
@@ -37,4 +39,25 @@ export function hitRate(queries) {
 
 export const exact = number => number.toLocaleString("en");
 
-export const withoutComments = sql => sql.replace(/--.*$/gm, "").trim() || sql;
+const WAITS = new Map(Object.entries({
+  "slots": "its share of the workers",
+  "overload": "earlier queries, since the cluster is overloaded",
+  "own queries": "its user's other large queries",
+  "max_queries": "room under its role's max_queries",
+  "max_memory_mib": "room under its role's max_memory_mib",
+  "many files": "its turn among queries over many files",
+  "full queue": "room in the queue",
+  "shared run": "an identical query",
+  "workers": "a worker to join",
+  "store": "a store that is away",
+  "client": "its client to read on",
+}));
+
+const roughly = seconds => seconds < 90 ? `${Math.ceil(seconds)} s` : seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+
+/** How far a query in flight has come, how long it may yet take, and why it waits. */
+export const outlook = ({ state, progress, seconds_left, waiting_for }) => [
+  state === "planning" ? "planning" : state !== "queued" ? `${Math.floor(100 * progress)}%` : !waiting_for && "queued",
+  seconds_left != null && `about ${roughly(seconds_left)} left`,
+  waiting_for && `waiting for ${WAITS.get(waiting_for) ?? waiting_for}`,
+].filter(Boolean).join(" · ");

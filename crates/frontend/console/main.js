@@ -1,9 +1,9 @@
 // Signs in, chooses the page from the address, and keeps it fresh.
 //
-// A page is a function of its element and the rest of the address. It returns an async function
+// A page is a function of its element, the id in the address, and its parameters. It returns an async function
 // that draws it, which in turn returns how many milliseconds to wait before drawing again, if ever.
 
-import { login, signIn, signOut } from "./api.js";
+import { borrowLogin, login, signIn, signOut } from "./api.js";
 import { h, problem, render } from "./dom.js";
 import { editorPage } from "./editor.js";
 import { jobsPage } from "./jobs.js";
@@ -11,21 +11,25 @@ import { finishSignIn, keepRenewing, leaveForProvider, offer } from "./provider.
 import { queriesPage } from "./queries.js";
 import { queryPage } from "./query.js";
 import { tablesPage } from "./tables.js";
+import { usagePage } from "./usage.js";
 import { workersPage } from "./workers.js";
 
-const PAGES = new Map(Object.entries({ jobs: jobsPage, workers: workersPage, tables: tablesPage, editor: editorPage }));
+const PAGES = new Map(Object.entries({ jobs: jobsPage, workers: workersPage, tables: tablesPage, editor: editorPage, usage: usagePage }));
 const RETRY_MILLISECONDS = 2000;
+const UNAVAILABLE = 503;
 const byId = id => document.getElementById(id);
 
 async function show() {
-  const [, asked, id] = location.hash.split("/");
+  const [path, parameters] = location.hash.split("?");
+  const [, asked, id] = path.split("/");
   const name = PAGES.has(asked) ? asked : "queries";
   const root = h("div.page");
   byId("view").replaceChildren(root);
   byId("tip").hidden = true;
+  byId("notice").replaceChildren();
   for (const link of document.querySelectorAll("nav a")) link.ariaCurrent = link.hash === `#/${name}` ? "page" : null;
 
-  const draw = (PAGES.get(name) ?? (id ? queryPage : queriesPage))(root, id);
+  const draw = (PAGES.get(name) ?? (id ? queryPage : queriesPage))(root, id, new URLSearchParams(parameters));
   for (let wait = 0; wait !== undefined;) {
     await new Promise(resolve => setTimeout(() => requestAnimationFrame(resolve), wait));
     if (!root.isConnected) return;
@@ -33,7 +37,7 @@ async function show() {
       wait = await draw();
       byId("offline").hidden = true;
     } catch (error) {
-      if (error.sqlstate) return render(root, problem(error));
+      if (error.sqlstate && error.status !== UNAVAILABLE) return render(root, problem(error));
       console.warn("Cannot refresh the page:", error);
       byId("offline").hidden = false;
       wait = RETRY_MILLISECONDS;
@@ -46,6 +50,7 @@ function start() {
   byId("bar").hidden = !login();
   if (!login()) return byId("sign-in").elements.user.focus();
   byId("who").textContent = login().user;
+  byId("usage").hidden = login().role !== "administer";
   onhashchange = show;
   show();
 }
@@ -63,4 +68,5 @@ byId("sign-in").onsubmit = event => {
 await finishSignIn().catch(showRefusal);
 start();
 keepRenewing();
+if (!login() && !byId("sign-in-error").textContent) borrowLogin(start);
 if (!login()) offer().then(found => byId("provider").hidden = !found, showRefusal);

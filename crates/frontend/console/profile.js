@@ -40,11 +40,12 @@ function row(operator, totalSeconds, costliest) {
   const ratio = (operator.rows + 1) / (operator.estimated_rows + 1);
   const misestimated = operator.stage.ended !== null && Math.max(ratio, 1 / ratio) >= MISESTIMATE;
   const size = value => h("td.number.minor", value ? bytes(value) : "");
-  const style = { paddingLeft: `${12 + 12 * Math.min(operator.indent, MAX_INDENT)}px`, borderLeftColor: stageColour(operator.stage.number) };
+  const style = { paddingLeft: `calc(12px + ${Math.min(operator.indent, MAX_INDENT)} * var(--indent))`, borderLeftColor: stageColour(operator.stage.number) };
   return h("tr", { class: operator === costliest ? "costliest" : share < MINOR_SHARE && "cheap" },
-    h("td.operator", { style, title: operator.description }, title(operator)),
+    h("td.operator", { style }, title(operator)),
     h("td.share", meter(share), h("span", percent(share))),
-    h("td.number", { title: `of which waiting: ${duration(operator.waited_seconds)}` }, duration(timeOf(operator))),
+    h("td.number", duration(timeOf(operator))),
+    h("td.number.minor", operator.waited_seconds >= 0.0005 ? duration(operator.waited_seconds) : ""),
     h("td.number", count(operator.rows)),
     h("td.number.minor", { class: misestimated && "alarming" }, count(operator.estimated_rows)),
     size(operator.input_bytes), size(operator.skipped_bytes), size(operator.peak_memory_bytes),
@@ -58,6 +59,7 @@ export function operatorTree(query, chosen) {
   const costliest = totalSeconds > 0 && operators.reduce((most, next) => timeOf(next) > timeOf(most) ? next : most);
   const figures = ["Estimated", "Read", "Skipped", "Memory", "Spilled"].map(name => h("th.number.minor", name));
   return h("div.scroll.plan", h("table",
-    h("thead", h("tr", h("th", "Operator"), h("th", "Share"), h("th.number", "Time"), h("th.number", "Rows"), figures)),
+    h("thead", h("tr", h("th", "Operator"), h("th.share", "Share"), h("th.number", "Time"), h("th.number.minor", "Waiting"),
+      h("th.number", "Rows"), figures)),
     h("tbody", operators.map(operator => row(operator, totalSeconds, costliest)))));
 }

@@ -1,10 +1,13 @@
 // One query: its stages, its attempts over time, and why any task ran more than once.
 
 import { cancel, isInFlight, queryDetail } from "./api.js";
-import { empty, figures, h, meter, panel, problem, render, state, table } from "./dom.js";
-import { bytes, count, duration, hitRate, moment, plural, withoutComments } from "./format.js";
+import { empty, figures, h, meter, notifyOfFailedCancel, panel, problem, render, state, table } from "./dom.js";
+import { openInEditor } from "./editor.js";
+import { bytes, count, duration, hitRate, moment, outlook, plural } from "./format.js";
 import { stageGraph } from "./graph.js";
 import { operatorTree } from "./profile.js";
+import { gist } from "./sql.js";
+import { coloured } from "./text.js";
 import { causeOf, drawTimeline, legend } from "./timeline.js";
 
 const LISTED_RETRIES = 50;
@@ -33,8 +36,8 @@ function linkedAttempts(query) {
 const heading = query => h("header.title",
   h("h1", query.id), state(query.state),
   h("span.muted", `${query.user} · ${moment(query.submitted)}${query.reused ? ` · reused ${query.reused}` : ""}`),
-  h("code", withoutComments(query.sql).replace(/\s+/g, " ").slice(0, 300)),
-  isInFlight(query) && [meter(query.progress), h("button.danger", { onclick: () => cancel(query.id) }, "Cancel query")]);
+  h("code", gist(query.sql).slice(0, 300)),
+  isInFlight(query) && [h("span.muted", outlook(query)), meter(query.progress), h("button.danger", { onclick: () => cancel(query.id).catch(notifyOfFailedCancel) }, "Cancel query")]);
 
 const summary = (query, retries) => figures(
   ["Elapsed", duration(query.elapsed)],
@@ -73,7 +76,7 @@ export function queryPage(root, id) {
         panel("Operators", h("span.muted", "Summed over finished tasks"), operatorTree(query, chosenStage))),
       h("div", retries.length > 0 &&
         panel("Retries", h("span.muted", listed), table(RETRY_COLUMNS, retries.slice(0, LISTED_RETRIES)))),
-      panel("SQL", null, h("pre", query.sql)));
+      panel("SQL", h("button.small", { onclick: () => openInEditor(query.sql) }, "Edit a copy"), coloured(query.sql)));
     const canvas = root.querySelector("canvas");
     if (canvas) drawTimeline(canvas, attempts, query.elapsed);
   }

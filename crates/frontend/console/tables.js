@@ -1,11 +1,12 @@
 // Tables and views, and the columns of the one that is chosen.
 
 import { call } from "./api.js";
-import { empty, figures, h, panel, problem, render, table } from "./dom.js";
+import { empty, figures, h, panel, problem, render, setParameters, table } from "./dom.js";
 import { openInEditor } from "./editor.js";
 import { bytes, count, exact, moment } from "./format.js";
+import { quoted } from "./sql.js";
+import { coloured } from "./text.js";
 
-const quoted = name => /^[a-z_][a-z0-9_]*$/.test(name) ? name : `"${name.replaceAll('"', '""')}"`;
 const nameParts = relation => [relation.catalog, relation.schema, relation.name].filter(Boolean);
 const fullName = relation => nameParts(relation).map(quoted).join(".");
 
@@ -28,13 +29,13 @@ function details(relation) {
       figures(["Rows", exact(relation.rows)], ["Files", exact(relation.files)], ["Size", bytes(relation.bytes)],
         ...maintenanceFigures(relation.maintenance)),
     panel("Columns", null, relation.columns.length ? table(COLUMNS, relation.columns) : empty("It cannot be read at present.")),
-    relation.kind === "view" && panel("Definition", null, h("pre", relation.definition)));
+    relation.kind === "view" && panel("Definition", null, coloured(relation.definition)));
 }
 
 const noTables = () => h("section.panel",
   empty("There are no tables yet. ", h("code", "crossdock load TABLE FILES"), " makes one from Parquet or CSV."));
 
-export const tablesPage = root => async () => {
+export const tablesPage = (root, _, parameters) => async () => {
   const [own, ...attached] = await call("databases");
   let latestChoice;
 
@@ -45,8 +46,10 @@ export const tablesPage = root => async () => {
     try {
       relations ??= (await call(`tables?${new URLSearchParams(catalog ? { catalog } : {})}`))
         .sort((a, b) => Number(a.kind === "system") - Number(b.kind === "system"));
-      chosen ??= relations[0];
+      const wanted = chosen;
+      chosen = relations.find(relation => relation.schema === wanted?.schema && relation.name === wanted.name) ?? relations[0];
       const { schema, name, kind } = chosen;
+      if (choice === latestChoice && root.isConnected) setParameters({ catalog, schema, name });
       const [described] = catalog && kind !== "system" ? await call(`tables?${new URLSearchParams({ catalog, schema, name })}`) : [];
       shown = details(described ? { ...described, catalog } : chosen);
     } catch (error) {
@@ -67,5 +70,6 @@ export const tablesPage = root => async () => {
       shown));
   }
 
-  await choose(null);
+  const asked = Object.fromEntries(parameters);
+  await choose(attached.includes(asked.catalog) ? asked.catalog : null, null, asked);
 };

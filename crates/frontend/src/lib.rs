@@ -10,6 +10,7 @@ mod bodies;
 mod flight;
 mod handover;
 mod http;
+mod portable;
 mod postgres;
 mod presence;
 mod relay;

@@ -84,12 +84,13 @@ pub(crate) async fn catalog_table(
 }
 
 /// Every table, with no rows.
-pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 13]> {
+pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 14]> {
     Ok([
         ("attached_tables", attached_tables(&[])?),
         ("audit", crossdock_audit::empty_table()?),
         ("connections", connections(&[])?),
         ("grants", grants_table(&[])?),
+        ("history", crossdock_audit::empty_history()?),
         ("jobs", crate::jobs::jobs_table(&[])?),
         ("operators", operators(&[])?),
         ("queries", queries(&[])?),

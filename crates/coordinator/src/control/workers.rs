@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Control, State};
 use crate::WorkerStatus;
 use crate::connections::{Outgoing, Reconnection};
+use crate::departures::{Cause, Departures};
 use crate::run::Run;
 
 pub(super) struct Peer {
@@ -27,6 +28,8 @@ pub(super) struct Peer {
     pub(super) kept_stages: Vec<StageId>,
     /// Whether it has sent a heartbeat.
     pub(super) has_reported: bool,
+    /// What it will mean if its connection ends.
+    cause_of_leaving: Cause,
     /// As the worker was last told.
     excluded_stores: Vec<usize>,
     outbox: mpsc::Sender<Outgoing>,
@@ -49,7 +52,7 @@ impl Control {
         let state = &mut *self.state.lock();
         let is_same = |peer: &Peer| peer.registration.incarnation == registration.incarnation;
         if let Some((&earlier, _)) = state.peers.iter().find(|(_, peer)| is_same(peer)) {
-            self.remove_worker(state, earlier);
+            self.remove_worker(state, earlier, Cause::Rejoined);
         }
         let victim = state
             .departed
@@ -57,6 +60,7 @@ impl Control {
             .find(|(incarnation, _)| Some(*incarnation) == registration.oom_killed_incarnation);
         if let Some(&(_, victim)) = victim {
             tracing::warn!(worker = %victim, "the kernel seems to have killed a worker for want of memory");
+            state.departures.correct(victim, Cause::OutOfMemory);
             self.apply(state, Event::WorkerWasOomKilled(victim), None);
         }
         state.workers_seen += 1;
@@ -72,6 +76,7 @@ impl Control {
             vitals: Vitals::default(),
             kept_stages: Vec::new(),
             has_reported: false,
+            cause_of_leaving: Cause::Disconnected,
             excluded_stores: Vec::new(),
             outbox,
             reconnect,
@@ -102,11 +107,17 @@ impl Control {
     }
 
     pub(crate) fn leave(&self, worker: WorkerId) {
-        self.remove_worker(&mut self.state.lock(), worker);
+        let state = &mut *self.state.lock();
+        let cause = state.peers.get(&worker).map_or(Cause::Disconnected, |peer| peer.cause_of_leaving);
+        self.remove_worker(state, worker, cause);
     }
 
-    fn remove_worker(&self, state: &mut State, worker: WorkerId) {
-        state.forget_worker(worker);
+    pub(crate) fn departures(&self) -> Departures {
+        self.state.lock().departures.clone()
+    }
+
+    fn remove_worker(&self, state: &mut State, worker: WorkerId, cause: Cause) {
+        state.forget_worker(worker, cause);
         self.apply(state, Event::WorkerLeft(worker), None);
     }
 
@@ -134,6 +145,7 @@ impl Control {
         if let Some(peer) = state.peers.get_mut(&worker) {
             peer.vitals = vitals;
             peer.has_reported = true;
+            peer.cause_of_leaving = if draining { Cause::Drained } else { Cause::Disconnected };
             peer.kept_stages.clone_from(&kept_stages);
         }
         let health = Health {
@@ -304,10 +316,11 @@ impl State {
         }
     }
 
-    pub(super) fn forget_worker(&mut self, worker: WorkerId) {
+    pub(super) fn forget_worker(&mut self, worker: WorkerId, cause: Cause) {
         if let Some(peer) = self.peers.remove(&worker) {
             self.departed.push_front((peer.registration.incarnation, worker));
             self.departed.truncate(REMEMBERED_DEATHS);
+            self.departures.add(worker, peer.registration.host.clone(), cause);
         }
         self.directory.remove(worker);
     }

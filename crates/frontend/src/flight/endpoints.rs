@@ -28,7 +28,8 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use uuid::Uuid;
 
 use super::options::Options;
-use super::results::{self, Batches, Messages, schema_of};
+use super::results::{self, Batches, Messages};
+use crate::portable::schema_of;
 
 const TICKET_TYPE: &str = "crossdock.ResultPart";
 const MESSAGES_IN_A_PART: usize = 5;

@@ -8,7 +8,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{DATABASE_NAME, RelationKind, Session};
 
 use super::keys::{foreign_keys, primary_keys, types};
-use super::results::schema_of;
+use crate::portable::schema_of;
 
 const TABLE: &str = "TABLE";
 const VIEW: &str = "VIEW";

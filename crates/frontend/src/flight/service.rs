@@ -34,8 +34,9 @@ use super::endpoints::{PartConnections, PartedResults};
 use super::handle::Handle;
 use super::ingest::{decoder_of, ingest, next_payload};
 use super::options::Options;
-use super::results::{Messages, schema_of, send_batch, send_rows};
+use super::results::{Messages, send_batch, send_rows};
 use super::{ReaderOfParts, metadata, status};
+use crate::portable::schema_of;
 use crate::tunnel::Arrival;
 
 type Reply<T> = Result<Response<T>, Status>;

@@ -5,6 +5,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use crossdock_session::Database;
 
+const STYLE: &str = "text/css; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 macro_rules! embed {
@@ -16,20 +17,32 @@ macro_rules! embed {
 const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     embed!("logo.svg", "image/svg+xml"),
-    embed!("style.css", "text/css; charset=utf-8"),
+    embed!("style.css", STYLE),
+    embed!("editor.css", STYLE),
     embed!("api.js", SCRIPT),
+    embed!("chart.js", SCRIPT),
+    embed!("completion.js", SCRIPT),
     embed!("dom.js", SCRIPT),
+    embed!("download.js", SCRIPT),
     embed!("editor.js", SCRIPT),
     embed!("format.js", SCRIPT),
     embed!("graph.js", SCRIPT),
+    embed!("grid.js", SCRIPT),
     embed!("jobs.js", SCRIPT),
+    embed!("library.js", SCRIPT),
     embed!("main.js", SCRIPT),
     embed!("profile.js", SCRIPT),
     embed!("provider.js", SCRIPT),
     embed!("queries.js", SCRIPT),
     embed!("query.js", SCRIPT),
+    embed!("results.js", SCRIPT),
+    embed!("run.js", SCRIPT),
+    embed!("sql.js", SCRIPT),
+    embed!("storage.js", SCRIPT),
     embed!("tables.js", SCRIPT),
+    embed!("text.js", SCRIPT),
     embed!("timeline.js", SCRIPT),
+    embed!("usage.js", SCRIPT),
     embed!("workers.js", SCRIPT),
 ];
 

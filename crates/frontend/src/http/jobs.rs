@@ -74,6 +74,9 @@ fn job_json(status: &JobStatus) -> Value {
         "submitted": since_1970(job.submitted),
         "ended": job.ended.map(since_1970),
         "query": status.query.as_ref().map(|query| query.id.to_string()),
+        "last_query": status.last_query.as_ref().map(|query| {
+            json!({"id": query.id.to_string(), "error": query.error.as_ref().map(super::status::error_json)})
+        }),
         "progress": status.progress(),
         "result": job.result(),
         "error": job.error().as_ref().map(super::status::error_json),

@@ -31,7 +31,7 @@ pub(super) async fn render(State(database): State<Database>, LoggedIn(user): Log
     }
     page.workers(&coordinator.workers());
     page.family("departed_workers_total", "counter", "Workers that have left or been lost.");
-    page.sample("", coordinator.load().departed_workers);
+    page.sample("", coordinator.load().departures.departed_workers);
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.text)
 }
 

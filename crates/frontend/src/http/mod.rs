@@ -2,7 +2,9 @@
 //! health checks, the console's own files and its way to the identity provider, say nothing of the cluster's data or queries.
 
 mod console;
+mod download;
 mod error;
+mod files;
 mod iceberg;
 mod jobs;
 mod load;
@@ -10,6 +12,7 @@ mod login;
 mod metrics;
 mod provider;
 mod runs;
+mod shown;
 mod sql;
 mod status;
 
@@ -48,12 +51,13 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How the requests begin that are served during a drain: those by which the console watches and cancels queries, those
 /// of loads that are open, and the checks without which a load balancer would bring none of them here.
-const URGENT_REQUESTS: [&str; 12] = [
+const URGENT_REQUESTS: [&str; 13] = [
     "GET /health",
     "GET /ready",
     "GET / ",
     "GET /console/",
     "GET /api/queries",
+    "GET /api/runs/",
     "GET /api/workers",
     "GET /api/load ",
     "POST /api/login",
@@ -89,6 +93,8 @@ fn router(database: Database, has_tls: bool) -> Router {
         .route("/api/queries/{id}", get(status::query))
         .route("/api/queries/{id}/cancel", post(status::cancel))
         .route("/api/sql", post(sql::run))
+        .route("/api/download/{file_type}/{statement}", post(download::run))
+        .route("/api/runs/{name}", get(runs::watch))
         .route("/api/runs/{name}/cancel", post(runs::cancel))
         .route("/api/load", get(status::load))
         .route("/api/workers", get(status::workers))
@@ -165,7 +171,8 @@ impl Server {
 
     async fn pass_on(&self, request: Request, arrival: Arrival) -> Result<Response> {
         let mut session = None;
-        if request.uri().path() == "/api/sql" && !self.gate.has_drained() {
+        let path = request.uri().path();
+        if (path == "/api/sql" || path.starts_with("/api/download/")) && !self.gate.has_drained() {
             login::refuse_other_sites(request.headers())?;
             let user = authenticate(&request.headers().clone(), arrival.client.ip(), &self.database).await?;
             session = Some(self.database.session(user));

@@ -1,4 +1,4 @@
-//! Lets a client cancel a run of `/api/sql` and still hear its answer, which alone says whether a write has committed.
+//! Lets a client watch a run, and cancel it and still hear its answer, which alone says whether a write has committed.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
+use super::status::query_json;
 use super::{HttpError, LoggedIn};
 
 /// The client chooses this header's value, since it must know the name before any answer has come.
@@ -72,6 +73,20 @@ impl Drop for Run {
             self.runs.0.lock().remove(key);
         }
     }
+}
+
+/// Answers with the run's latest query, if it has begun one.
+pub(super) async fn watch(
+    State(database): State<Database>,
+    Extension(runs): Extension<Runs>,
+    LoggedIn(user): LoggedIn,
+    Path(name): Path<String>,
+) -> Result<Json<Value>, HttpError> {
+    database.coordinator().confirm_epoch_or_doubt().await?;
+    let target = runs.0.lock().get(&(user.id, name.into_bytes())).cloned();
+    let id = target.as_ref().and_then(|target| target.backend.latest_query());
+    let query = id.and_then(|id| database.query_status(&user, id));
+    Ok(Json(json!({"in_flight": target.is_some(), "query": query.map(|query| query_json(&query, 0))})))
 }
 
 /// A cancel can overtake its run, so a client repeats it until the run has been answered.

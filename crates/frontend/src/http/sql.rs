@@ -1,25 +1,31 @@
 //! Runs what is typed into the console's editor. Closing the request cancels it, and so does [`super::runs`].
 
-use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::datatypes::DataType;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::rejection::StringRejection;
 use axum::extract::{FromRequest, Request, State};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json};
-use crossdock_coordinator::Charge;
-use crossdock_expression::{cast, check_escapes};
-use crossdock_plan::type_name;
+use crossdock_coordinator::{Allowance, Charge};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_session::{Database, Outcome, Rows, Session, Statement, blocking};
-use futures::StreamExt;
-use serde_json::{Value, json};
+use crossdock_session::{Database, Outcome, Session, Statement};
+use parking_lot::Mutex;
+use serde_json::json;
 
 use super::runs::{Run, Runs};
+use super::shown::{Room, first_rows};
 use super::{HttpError, LoggedIn};
 use crate::bodies;
 use crate::tunnel::Arrival;
 
-const SHOWN_ROWS: usize = 1000;
-const SHOWN_BYTES: usize = 8 << 20;
+/// Asks for up to this many rows of every result, in place of [`DEFAULT_ROWS`] of the last.
+const ROWS_HEADER: &str = "crossdock-rows";
+const DEFAULT_ROWS: usize = 1000;
+const MAX_ROWS: usize = 100_000;
+/// For all the results of a run together.
+const SHOWN_BYTES: usize = 16 << 20;
 
 /// The statements share one session, and the last one's outcome is the answer. The session ends with the
 /// request, so nothing may be left for the next one to rely on.
@@ -37,10 +43,9 @@ pub(super) async fn run(
     let user_id = user.id;
     let mut session = database.session(user).after_waiting(arrival.waited);
     let run = runs.begin(user_id, request.headers(), session.backend())?;
-    let (head, body) = request.into_parts();
-    let (body, _charge) = bodies::incoming(body, &session.allowance(), |refusal| refusal);
-    let text = match String::from_request(Request::from_parts(head, body), &()).await {
-        Ok(text) => text,
+    let wanted = Wanted::by(request.headers())?;
+    let (text, _charge) = match text_of(request, &session.allowance()).await {
+        Ok(read) => read,
         Err(rejection) => return Ok(rejection.into_response()),
     };
     let statements = session.parse_request(text).await?;
@@ -51,12 +56,46 @@ pub(super) async fn run(
         return Err(ErrorKind::Unsupported.with(message).with_hint(hint).into());
     }
     let (mut kept, mut progress) = (session.allowance().nothing(), Progress::default());
-    match run_all(&database, &mut session, &statements, &run, &mut kept, &mut progress).await {
-        Ok(mut answer) => {
-            answer["warnings"] = progress.warnings.into();
-            Ok(Json(answer).into_response())
+    match run_all(&database, &mut session, &statements, wanted, &run, &mut kept, &mut progress).await {
+        Ok(members) => {
+            let answer = format!(r#"{{{members},"warnings":{}}}"#, json!(progress.warnings));
+            Ok(([(CONTENT_TYPE, "application/json")], answer).into_response())
         }
         Err(error) => Err(progress.explain(error).into()),
+    }
+}
+
+/// Keep the charge until the request is answered.
+pub(super) async fn text_of(
+    request: Request,
+    allowance: &Allowance,
+) -> Result<(String, Arc<Mutex<Charge>>), StringRejection> {
+    let (head, body) = request.into_parts();
+    let (body, charge) = bodies::incoming(body, allowance, |refusal| refusal);
+    Ok((String::from_request(Request::from_parts(head, body), &()).await?, charge))
+}
+
+#[derive(Clone, Copy)]
+enum Wanted {
+    LastResult,
+    EveryResult { rows: usize },
+}
+
+impl Wanted {
+    fn by(headers: &HeaderMap) -> Result<Self> {
+        let Some(value) = headers.get(ROWS_HEADER) else { return Ok(Self::LastResult) };
+        match value.to_str().unwrap_or_default().parse() {
+            Ok(rows @ 0..=MAX_ROWS) => Ok(Self::EveryResult { rows }),
+            _ => Err(ErrorKind::InvalidArgument.with(format!("{ROWS_HEADER} must be from 0 to {MAX_ROWS}"))),
+        }
+    }
+
+    fn room_for_each(self, statements: &[Statement]) -> Room {
+        let results = statements.iter().filter(|statement| statement.returns_rows()).count();
+        match self {
+            Self::LastResult => Room { rows: DEFAULT_ROWS, bytes: SHOWN_BYTES / 2 },
+            Self::EveryResult { rows } => Room { rows, bytes: SHOWN_BYTES / results.max(1) },
+        }
     }
 }
 
@@ -88,15 +127,18 @@ impl Progress {
     }
 }
 
+/// Returns the members of the answer's JSON object. Results before the last statement's are listed as `earlier`.
 async fn run_all(
     database: &Database,
     session: &mut Session,
     statements: &[Statement],
+    wanted: Wanted,
     run: &Run,
     kept: &mut Charge,
     progress: &mut Progress,
-) -> Result<Value> {
-    let mut answer = json!({"tag": ""});
+) -> Result<String> {
+    let done = |tag: &str| format!(r#""tag":{}"#, json!(tag));
+    let (mut answer, mut earlier, room) = (done(""), Vec::new(), wanted.room_for_each(statements));
     for (number, statement) in (1..).zip(statements) {
         run.check_not_cancelled()?;
         if statements.len() > 1 {
@@ -109,13 +151,26 @@ async fn run_all(
         }
         answer = match outcome {
             // What follows a query runs only if all of that query succeeds.
-            Outcome::Rows(rows) | Outcome::Copy(rows, _) if number < statements.len() => {
+            Outcome::Rows(mut rows) | Outcome::Copy(mut rows, _) if number < statements.len() => {
+                if let Wanted::EveryResult { .. } = wanted {
+                    let shown = first_rows(&mut rows, room, kept).await?;
+                    earlier.push(format!(r#"{{"statement":{number},{}}}"#, shown.members));
+                    if shown.is_complete {
+                        continue;
+                    }
+                }
                 rows.discard().await?;
                 continue;
             }
-            Outcome::Rows(rows) | Outcome::Copy(rows, _) => first_rows(database, rows, kept).await?,
-            Outcome::Done(tag) => json!({ "tag": tag }),
-            Outcome::Deallocate { tag, .. } => json!({ "tag": tag }),
+            Outcome::Rows(mut rows) | Outcome::Copy(mut rows, _) => {
+                let shown = first_rows(&mut rows, room, kept).await?;
+                if let Some(query) = rows.query().filter(|_| !shown.is_complete) {
+                    database.coordinator().finish_early(query);
+                }
+                shown.members
+            }
+            Outcome::Done(tag) => done(&tag),
+            Outcome::Deallocate { tag, .. } => done(tag),
             Outcome::CopyIn(..) => {
                 return Err(ErrorKind::Unsupported.with("COPY FROM needs a PostgreSQL client"));
             }
@@ -123,39 +178,10 @@ async fn run_all(
     }
     session.end_implicit_block().await?;
     progress.warnings.extend(session.take_warnings());
-    Ok(answer)
-}
-
-/// `kept` grows by the rows that are shown.
-async fn first_rows(database: &Database, mut result: Rows, kept: &mut Charge) -> Result<Value> {
-    let (mut rows, mut bytes, mut complete) = (Vec::new(), 0, true);
-    while complete && let Some(batch) = result.next().await.transpose()? {
-        let wanted = batch.slice(0, batch.num_rows().min(SHOWN_ROWS + 1 - rows.len()));
-        for row in blocking(move || texts(&wanted)).await? {
-            bytes += row.iter().flatten().map(String::len).sum::<usize>();
-            complete &= rows.len() < SHOWN_ROWS && bytes <= SHOWN_BYTES;
-            rows.extend(complete.then_some(row));
+    Ok(match wanted {
+        Wanted::LastResult => answer,
+        Wanted::EveryResult { .. } => {
+            format!(r#"{answer},"statement":{},"earlier":[{}]"#, statements.len(), earlier.join(","))
         }
-        let values = rows.len() * result.columns().len();
-        kept.resize(kept.bytes().max(2 * (bytes + values * size_of::<Value>())))?;
-    }
-    if let Some(query) = result.query().filter(|_| !complete) {
-        database.coordinator().finish_early(query);
-    }
-    let columns = result.columns().iter().map(|column| {
-        json!({"name": column.name, "type": type_name(&column.data_type), "numeric": crossdock_plan::is_number(&column.data_type)})
-    });
-    let query = result.query().map(|id| id.to_string());
-    Ok(json!({"query": query, "columns": columns.collect::<Value>(), "rows": rows, "complete": complete}))
-}
-
-fn texts(batch: &RecordBatch) -> Result<Vec<Vec<Option<String>>>> {
-    check_escapes(batch.columns())?;
-    let columns =
-        batch.columns().iter().map(|column| Ok(cast(column, &DataType::Utf8View)?.as_string_view().clone()));
-    let columns = columns.collect::<Result<Vec<_>>>()?;
-    let row = |row| {
-        columns.iter().map(|column| column.is_valid(row).then(|| column.value(row).to_owned())).collect()
-    };
-    Ok((0..batch.num_rows()).map(row).collect())
+    })
 }

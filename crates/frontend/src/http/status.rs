@@ -18,15 +18,36 @@ const LISTED_SQL_BYTES: usize = 400;
 
 type Answer = Result<Json<Value>, HttpError>;
 
+/// Text that a query's id, state, user, role or whole SQL must contain, in any case.
+#[derive(Deserialize)]
+pub(super) struct Filter {
+    #[serde(default)]
+    search: String,
+}
+
 /// Newest first.
-pub(super) async fn queries(State(database): State<Database>, LoggedIn(user): LoggedIn) -> Answer {
+pub(super) async fn queries(
+    State(database): State<Database>,
+    LoggedIn(user): LoggedIn,
+    Query(filter): Query<Filter>,
+) -> Answer {
     database.coordinator().confirm_epoch_or_doubt().await?;
-    let (in_flight, ended): (Vec<_>, Vec<_>) =
-        database.queries(&user).into_iter().rev().partition(|query| query.state.is_in_flight());
-    let summary = |query| query_json(query, LISTED_SQL_BYTES);
-    let in_flight: Vec<_> = in_flight.iter().map(summary).collect();
-    let ended: Vec<_> = ended.iter().take(LISTED_ENDED_QUERIES).map(summary).collect();
-    Ok(Json(json!({"in_flight": in_flight, "ended": ended})))
+    let lists = blocking(move || {
+        let search = filter.search.to_lowercase();
+        let is_found = |query: &&QueryStatus| {
+            let (id, role) = (query.id.to_string(), query.payer.role.as_deref().unwrap_or_default());
+            let texts = [&id, query.state.name(), &*query.user, role, &*query.sql];
+            search.is_empty() || texts.iter().any(|text| text.to_lowercase().contains(&search))
+        };
+        let queries = database.queries(&user);
+        let (in_flight, ended): (Vec<_>, Vec<_>) =
+            queries.iter().rev().filter(is_found).partition(|query| query.state.is_in_flight());
+        let summary = |query| query_json(query, LISTED_SQL_BYTES);
+        let in_flight: Vec<_> = in_flight.into_iter().map(summary).collect();
+        let ended: Vec<_> = ended.into_iter().take(LISTED_ENDED_QUERIES).map(summary).collect();
+        Ok(Json(json!({"in_flight": in_flight, "ended": ended})))
+    });
+    Ok(lists.await?)
 }
 
 pub(super) async fn query(
@@ -126,7 +147,7 @@ pub(super) async fn tables(
     Ok(Json(relations.collect()))
 }
 
-fn query_json(query: &QueryStatus, sql_bytes: usize) -> Value {
+pub(super) fn query_json(query: &QueryStatus, sql_bytes: usize) -> Value {
     json!({
         "id": query.id.to_string(),
         "user": query.user,

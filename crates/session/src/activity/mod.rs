@@ -105,6 +105,11 @@ impl Backend {
         self.pid
     }
 
+    /// It may have ended.
+    pub fn latest_query(&self) -> Option<crossdock_protocol::QueryId> {
+        self.status.lock().query.as_ref().map(QueryControl::id)
+    }
+
     pub fn set_client(&self, address: SocketAddr) {
         self.status.lock().client = Some(address);
     }

@@ -208,6 +208,10 @@ impl Database {
             .collect()
     }
 
+    pub fn query_status(&self, user: &User, id: QueryId) -> Option<QueryStatus> {
+        as_seen_by(user, self.coordinator.query_status(id)?, self.coordinator.may_have_been_replaced())
+    }
+
     /// Another user's query gets the same error as one that never was.
     pub fn query(&self, user: &User, id: QueryId) -> Result<QueryDetail> {
         let is_doubted = self.coordinator.may_have_been_replaced();

@@ -22,6 +22,8 @@ pub struct JobStatus {
     pub job: Job,
     /// The query that is running for it.
     pub query: Option<QueryStatus>,
+    /// Once the job has ended, for as long as this coordinator remembers the query. Its error may quote values.
+    pub last_query: Option<QueryStatus>,
 }
 
 impl JobStatus {
@@ -55,8 +57,11 @@ impl Database {
     }
 
     fn status_of(&self, job: Job, user: &User) -> JobStatus {
-        let query = if job.state.has_ended() { None } else { self.job_runner().queries().remove(&job.id) };
-        JobStatus { job, query: query.and_then(|query| Some(self.query(user, query).ok()?.status)) }
+        let query = self.job_runner().last_query(&job.id).and_then(|query| self.query_status(user, query));
+        match job.state.has_ended() {
+            true => JobStatus { job, query: None, last_query: query },
+            false => JobStatus { job, query, last_query: None },
+        }
     }
 
     /// Returns once the job has ended, in whatever way.

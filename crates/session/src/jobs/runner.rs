@@ -8,7 +8,7 @@ use crossdock_protocol::{Epoch, Error, ErrorKind, Result};
 use crossdock_resources::spawn;
 use tokio::time::{sleep, timeout};
 
-use super::record::{Job, JobState, pins_key_of, unended_ids};
+use super::record::{Job, JobState, key_of, pins_key_of, unended_ids};
 use super::run::JobRun;
 use super::tasks::{Runner, Task};
 use crate::query::execution::{Resumption, Source, job_of};
@@ -38,7 +38,9 @@ impl Runner {
     fn follow_the_catalog(self: &Arc<Self>, database: &Database) {
         let mut tasks = self.tasks.lock();
         database.coordinator().catalog().with_values(|values| {
-            tasks.retain(|id, _| Job::find(values, id).is_ok_and(|job| job.state != JobState::Cancelled));
+            let may_run = |id: &str| Job::find(values, id).is_ok_and(|job| job.state != JobState::Cancelled);
+            tasks.extract_if(|id, _| !may_run(id)).for_each(|(id, task)| self.note_end(id, &task));
+            self.last_queries.lock().retain(|id, _| values.contains_key(&key_of(id)));
             for id in unended_ids(values).into_iter().filter(|_| !database.coordinator().is_closed()) {
                 let start = || Task {
                     _running: spawn(self.clone().see_through(database.clone(), id.clone())),
@@ -75,7 +77,10 @@ impl Runner {
         } else {
             give_up_orphans(&database, &id).await;
         }
-        let _own_task = self.tasks.lock().remove(&id);
+        let _own_task = {
+            let mut tasks = self.tasks.lock();
+            tasks.remove(&id).inspect(|task| self.note_end(id, task))
+        };
         self.has_news.notify_one();
     }
 

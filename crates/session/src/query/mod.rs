@@ -550,7 +550,7 @@ impl Session {
                 part @ (crossdock_audit::STORED | crossdock_audit::UNSTORED) => {
                     return Ok(facts.parts_of_trail.remove(part));
                 }
-                "history" => return Ok(Some(Table::View(View::new(crossdock_audit::HISTORY.into())))),
+                "history" => return Ok(Some(Table::View(View::new(crossdock_audit::history_query())))),
                 "grants" => return Ok(Some(Table::Rows(self.grants()?))),
                 _ => {}
             }
