@@ -195,13 +195,11 @@ impl Admission {
         let may_admit = |&&(id, own): &&(LineId, Congestion)| {
             // Queries with far more time are no reason to wait.
             let rivals = || {
-                congested
-                    .iter()
-                    .filter(|((team, _), other)| *team == id.0 && other.most_delay / 2 <= own.most_delay)
+                congested.iter().filter(|((team, _), other)| *team == id.0 && other.limit / 2 <= own.limit)
             };
             own.is_open()
                 && rivals().all(|(other, _)| self.lines[other].served >= self.lines[&id].served)
-                && rivals().map(|(_, other)| other.work).sum::<Duration>() <= own.most_delay
+                && rivals().map(|(_, other)| other.load).sum::<f64>() <= 1.0
         };
         let (id, _) = *congested.iter().find(may_admit)?;
         let line = self.lines.get_mut(&id)?;

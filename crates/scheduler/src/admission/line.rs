@@ -1,8 +1,8 @@
 //! Queries of about one size: those that have begun, and those that wait to begin.
 //!
-//! The line is open unless the queries that have begun are delayed by a good part of the shortest
-//! time limit among them all. So it never closes without a deadline, and its size follows the cluster's.
-//! While it is closed, those that have begun have the slots to themselves, and end in time.
+//! The line is open unless the queries that have begun are delayed by a good part of their time limits. So it never
+//! closes without a deadline, and its size follows the cluster's. While it is closed, those that have begun have the
+//! slots to themselves, and end in time.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,8 +13,9 @@ use itertools::Itertools;
 
 use super::demand::{Demand, Need};
 
-/// The line closes at a delay of the shortest time limit divided by this.
+/// A query may be delayed by its time limit divided by this, and always by the second.
 const DELAY_PART: u32 = 4;
+const LEAST_DELAY: Duration = Duration::from_millis(1);
 
 /// A query is refused only once it has waited for its time limit divided by this.
 const REFUSAL_PART: u32 = 2;
@@ -59,26 +60,26 @@ enum Turn {
     Late { begun_of_user: usize, time_left: Reverse<Duration> },
 }
 
-/// Of the queries that have begun.
+/// Of the queries that have begun, and have a time limit.
 #[derive(Clone, Copy)]
 pub(super) struct Congestion {
-    /// The line is closed if either of the others is more.
-    pub(super) most_delay: Duration,
-    /// How long the oldest that wants slots has taken so far.
-    delay: Duration,
-    /// How long the whole cluster would take to finish them, since a burst has no past. This estimate can only make a
-    /// query wait, and never has it refused.
-    pub(super) work: Duration,
+    /// The median, with that of the queries that wait.
+    pub(super) limit: Duration,
+    /// Whether one that wants slots has been delayed by as much as it may.
+    is_delayed: bool,
+    /// How long the whole cluster would take to finish each, over the delay that it may have, summed. A burst has no
+    /// past, so it takes this estimate to close the line. That can only make a query wait, and never has it refused.
+    pub(super) load: f64,
 }
 
 impl Congestion {
     pub(super) fn is_open(self) -> bool {
-        self.delay.max(self.work) <= self.most_delay
+        !self.is_delayed && self.load <= 1.0
     }
 }
 
 impl Line {
-    /// Returns whether the query may begin at once.
+    /// Returns whether the query may begin at once. One without a limit waits only if others do.
     pub(super) fn join(
         &mut self,
         id: QueryId,
@@ -90,7 +91,7 @@ impl Line {
     ) -> bool {
         self.limits.extend(limit.map(|limit| (limit, id)));
         let query = Begun { since: now, limit, guess, demand };
-        let may_begin = self.waiting.is_empty() && self.measure(cores, now).is_open();
+        let may_begin = self.waiting.is_empty() && (limit.is_none() || self.measure(cores, now).is_open());
         if may_begin {
             self.begun.insert(id, query);
         } else {
@@ -138,7 +139,11 @@ impl Line {
         if self.waiting.values().all(|waiter| waiter.time_left_after(REFUSAL_PART, now).is_none()) {
             return Vec::new();
         }
-        let mut ahead = self.begun.values().filter(|query| query.demand.need != Need::Nothing).count();
+        let mut ahead = self
+            .begun
+            .values()
+            .filter(|query| query.limit.is_some() && query.demand.need != Need::Nothing)
+            .count();
         let mut hopeless = Vec::new();
         for (_, id) in self.turns(now).sorted() {
             let waiter = &self.waiting[&id];
@@ -167,22 +172,22 @@ impl Line {
     }
 
     fn measure(&self, cores: u32, now: Instant) -> Congestion {
-        let mut congestion =
-            Congestion { most_delay: Duration::MAX, delay: Duration::ZERO, work: Duration::ZERO };
-        let Some(&(limit, _)) = self.limits.first() else { return congestion };
-        congestion.most_delay = limit / DELAY_PART;
+        let mut congestion = Congestion { limit: Duration::MAX, is_delayed: false, load: 0.0 };
+        let Some(&(median, _)) = self.limits.iter().rev().nth(self.limits.len() / 2) else {
+            return congestion;
+        };
+        congestion.limit = median;
         let (usual, cores) = (self.usual_cost(), cores.max(1));
-        for Begun { since, guess, demand, .. } in self.begun.values() {
-            let expected = usual.unwrap_or(*guess);
+        for Begun { since, guess, demand, limit } in self.begun.values() {
+            let Some(limit) = limit.filter(|_| demand.need != Need::Nothing) else { continue };
+            let (expected, most_delay) = (usual.unwrap_or(*guess), (limit / DELAY_PART).max(LEAST_DELAY));
             // Nobody gains by waiting for a query that the whole cluster could not finish within the limit.
-            let is_outlier = demand.cpu > (expected * OUTLIER_RATIO).min(limit.saturating_mul(cores));
-            if demand.need == Need::Nothing || is_outlier {
+            if demand.cpu > (expected * OUTLIER_RATIO).min(limit.min(median).saturating_mul(cores)) {
                 continue;
             }
-            congestion.work += demand.cpu.max(expected).saturating_sub(demand.used_cpu) / cores;
-            if demand.wants_slots() {
-                congestion.delay = congestion.delay.max(now - *since);
-            }
+            let work = demand.cpu.max(expected).saturating_sub(demand.used_cpu) / cores;
+            congestion.load += work.div_duration_f64(most_delay);
+            congestion.is_delayed |= demand.wants_slots() && now - *since > most_delay;
         }
         congestion
     }

@@ -330,6 +330,7 @@ fn in_a_spike_of_several_sizes_each_gets_answers() {
         let mut cluster = Cluster::new(workers, cores);
         cluster.spike(sizes_ms);
         let (during, after) = (cluster.good(17..25), cluster.good(35..45));
+        println!("{sizes_ms:?}: {during:.2}, {after:.2}");
         assert!(during >= 0.8 && after >= 0.55, "{sizes_ms:?}: {during:.2}, {after:.2}");
         for &size in sizes_ms {
             let is_answer = |ended: &&Ended| {
@@ -426,6 +427,30 @@ fn one_users_flood_has_no_other_users_query_refused() {
     }
     assert!(cluster.count(ALWAYS, Ending::Refused) > 1000);
     assert!(cluster.ended.iter().all(|ended| ended.request.user == 0 || ended.ending == Ending::Answered));
+}
+
+#[test]
+fn one_users_crowd_with_time_to_spare_keeps_nobody_from_beginning() {
+    for crowds_limit in [None, Some(Duration::from_secs(3000))] {
+        let mut cluster = Cluster::new(4, 1);
+        cluster.offer(0.2, 15, &[300], LIMIT);
+        (0..300).for_each(|_| cluster.send(Request::new(0, 300, crowds_limit)));
+        cluster.offer(0.2, 15, &[300], LIMIT);
+        assert!(cluster.queries.len() > 100, "the crowd is still there");
+        let mut others = cluster.ended.iter().filter(|ended| ended.request.user != 0);
+        assert!(others.all(|ended| ended.took < Duration::from_secs(1)));
+    }
+}
+
+#[test]
+fn a_few_hasty_users_neither_open_nor_close_a_line_for_the_rest() {
+    let mut cluster = Cluster::new(4, 1);
+    for second in 0..25 {
+        cluster.send(Request::new(0, 300, Some(Duration::from_millis(50))));
+        cluster.offer(if second < 15 { 0.6 } else { 3.0 }, 1, &[300], LIMIT);
+    }
+    assert!(cluster.ended_in(0..15).all(|ended| ended.request.user == 0 || ended.ending == Ending::Answered));
+    assert!(cluster.good(17..25) >= 0.8, "{}", cluster.good(17..25));
 }
 
 #[test]
