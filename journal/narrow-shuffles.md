@@ -68,6 +68,9 @@ The later build also has that day's changes to scheduling and overflow.
 So the first run costs 1.8 times that of 30 connected workers, where it cost 4.0, and the second 1.6 where it cost 1.8.
 In the two worse series a worker was left out as slow, and the second run opened 2,400 connections and not 280.
 
+On 300 workers, in one series, the later build took 45, 31 and 27 CPU s, and opened 7,700 connections at first. Idle workers take about 8 of those seconds.
+The earlier build never answered. Two runs passed their limit of 60 s, and one ran out of memory, each after opening about 200,000 connections or more.
+
 The rules were not timed one by one. An earlier build had only these rules, the streamed log and the handshake, without forwarders or ties by machine.
 In one series it cut a first run on 150 workers from 78 CPU s to 38, and the third from 25 to 21.
 Forwarders need more producers than these tables have, so their gain is only calculated.
@@ -78,3 +81,4 @@ With 30 million orders, 300 workers on five cores gave no usable figure for eith
 
 - **Partitioning in two levels.** Collectors are a second level for requests, but blocks stay as small as they were written.
 - **Idle workers** still use about 5 ms of CPU a second each, with the coordinator's part, in heartbeats and in three threads that poll.
+- **A storm of connections can still fail a small worker's task** with "out of memory", although the task needs 1 MiB. We saw that twice, on the earlier build only, and did not confirm that sockets' buffers are the cause.
