@@ -5,14 +5,17 @@ from datetime import datetime
 import psycopg
 import pyarrow as pa
 import pytest
-from harness import wait_until
+from harness import Running, wait_until
 from harness.clients import new_user
+from harness.exchange import SMALL_TASKS
+from harness.failover import GROUPED, adopted_tasks, crash_half_done
 from lake.files import append_unchecked, write
 from lake.footers import FALSE_FOOTERS, parquet
 from lake.measurements import restart_coordinator, rows_read, stored_objects, wait_until_stored
 
 FILES, FILE_ROWS, GROUP_ROWS = 10, 2000, 500
 ROWS = FILES * FILE_ROWS
+MANIFESTS = 70
 # A row group, and the few rows that later stages take in.
 ONE_GROUP = GROUP_ROWS + 50
 
@@ -216,3 +219,37 @@ def test_a_query_that_read_much_in_vain_says_so(own, tmp_path):
     for is_first in True, False:
         plan = own.query(f"EXPLAIN ANALYZE SELECT id FROM '{tmp_path}/large' WHERE copy = 1")
         assert any("statistics had not been checked" in line for line, in plan) == is_first
+
+
+def test_a_query_is_adopted_though_its_own_tasks_have_measured_files_since(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3, cores=1)
+    cluster.query(f"CREATE LOCATION files '{tmp_path}'")
+    for number in range(60):
+        # The filter passes no row of every other file, so a successor that planned afresh would leave out some.
+        write(tmp_path / f"{number:02}.parquet", {"n": pa.arange(number * 100_000, (number + 1) * 100_000), "odd": pa.repeat(number % 2, 100_000)})
+    sql = GROUPED.replace("150", "400").replace("FROM numbers", f"FROM '{tmp_path}' WHERE odd = 1")
+    first = Running(cluster, sql, SMALL_TASKS)
+    query = crash_half_done(cluster)
+    with pytest.raises(psycopg.OperationalError):
+        first.rows()
+    assert rows_read(cluster, f"SELECT n FROM '{tmp_path}' WHERE odd = 2", []) < 6_000_000
+    total = sum(sum(range(number * 100_000, (number + 1) * 100_000)) for number in range(1, 60, 2))
+    assert cluster.query(f"RESUME QUERY '{query}'") == [(3_000_000, total)]
+    assert adopted_tasks(cluster, query) >= 3
+
+
+def test_manifests_that_were_summarized_are_not_read_again(lake):
+    """Planning always samples the first and the last. There are more than it would otherwise read."""
+    table = lake.theirs.create_table("sales.events", events(0).schema)
+    with table.transaction() as change:
+        for number in range(MANIFESTS):
+            change.append(events(number, rows=10))
+    lake.cluster.query("ANALYZE lake.sales.events (id)")
+    restart_coordinator(lake.cluster)
+    read = set()
+    lake.files.always(lambda request: "-m0.avro" in request.path, lambda request: read.add(request.path) or request.forward())
+    assert lake.cluster.query("EXPLAIN SELECT ref FROM lake.sales.events WHERE id = 123")
+    assert lake.cluster.query("EXPLAIN SELECT max(id) FROM lake.sales.events")
+    assert len(read) == 3
+    assert lake.cluster.query("SELECT ref FROM lake.sales.events WHERE id IN (123, (SELECT max(id) FROM lake.sales.events)) ORDER BY 1") == [
+        ("ref-000123",), (f"ref-{10 * MANIFESTS - 1:06}",)]

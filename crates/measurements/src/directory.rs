@@ -68,6 +68,9 @@ impl Directory {
     }
 
     async fn read_object(&self, path: String, most_bytes: u64) -> Result<(String, Option<Vec<Encoded>>)> {
+        if !self.has_holder(&path) {
+            return Ok((path, None));
+        }
         let decode = |bytes: bytes::Bytes| {
             let path = path.clone();
             blocking(move || {
@@ -81,6 +84,17 @@ impl Directory {
             }
             records => Ok((path, Some(records?))),
         }
+    }
+
+    /// An object has one copy, so its name is drawn again if that would lie on a store that is excluded.
+    pub fn new_path(&self, column_folder: &str) -> String {
+        const DRAWS: usize = 64;
+        let draw = || object::new_path(column_folder);
+        std::iter::repeat_with(draw).take(DRAWS).find(|path| self.has_holder(path)).unwrap_or_else(draw)
+    }
+
+    fn has_holder(&self, path: &str) -> bool {
+        self.storage.holders_of(path).next().is_some()
     }
 
     pub async fn write(&self, path: String, records: Vec<Encoded>) -> Result<()> {

@@ -236,15 +236,13 @@ impl Measurements {
         // A column that no query compares gives way first.
         let is_full = !inbox.is_empty() && self.memory_bytes() > self.0.limit_bytes;
         for (reports, received_ms) in inbox {
-            for Report { folder, column, file, measurement } in
-                Report::decode_all(&reports).into_iter().flatten()
-            {
+            for Report { folder, column, files } in Report::decode_all(&reports).into_iter().flatten() {
                 let (column, is_used) = self.with_held(format!("{folder}/{column}"), |held| {
                     (held.column.clone(), held.used.is_some())
                 });
                 let records = &mut *column.records.write();
                 if (is_used || !is_full) && records.bytes < self.0.limit_bytes / 4 * 3 {
-                    records.add(file, measurement, received_ms);
+                    files.into_iter().for_each(|(file, measured)| records.add(file, measured, received_ms));
                 }
             }
         }
@@ -316,7 +314,7 @@ impl Measurements {
             return Ok(());
         }
         self.load(column).await?;
-        let (directory, path) = (&self.0.directory, object::new_path(&column.folder));
+        let (directory, path) = (&self.0.directory, self.0.directory.new_path(&column.folder));
         let Some(save) = column.records.write().begin_save(&path) else { return Ok(()) };
         let unfinished = Unfinished(column);
         let earlier = directory.objects_in(&column.folder).into_iter().map(|(path, ..)| path);
@@ -332,18 +330,18 @@ impl Measurements {
         self.columns_in(FOLDER).iter().map(|column| column.memory_bytes()).sum()
     }
 
-    /// Drops the columns that were used longest ago, until the rest fit. The caller holds `writing`.
+    /// Drops the columns that were used longest ago, until the rest fit or one is left. The caller holds `writing`.
     fn evict(&self) {
         let _intake = self.0.intake.lock();
         let held = |held: &Held| (held.used, held.column.clone());
         let mut columns: Vec<_> = self.0.columns.lock().values().map(held).collect();
         columns.sort_by_key(|(used, _)| std::cmp::Reverse(*used));
         let mut bytes = 0;
-        for (_, column) in columns {
+        for (rank, (_, column)) in columns.into_iter().enumerate() {
             bytes += column.memory_bytes();
             // What the store does not take has no claim to more than twice the room.
             let limit = self.0.limit_bytes * if column.records.read().is_saved() { 1 } else { 2 };
-            if bytes > limit {
+            if bytes > limit && rank > 0 {
                 bytes -= column.memory_bytes().min(bytes);
                 self.0.columns.lock().remove(&column.folder);
             }

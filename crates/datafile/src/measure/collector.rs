@@ -1,6 +1,6 @@
 //! Gathers the measurements of one attempt, for its worker to send to the coordinator.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,20 +14,19 @@ use super::extremes::is_measurable;
 use super::keys::{ColumnKey, FileKey};
 use super::record::{FileMeasurement, GroupMeasurement};
 
-/// An attempt reports no more chunks than this, which take 2 to 8 MB.
+/// An attempt reports no more chunks than this, which take 1 to 6 MB.
 const MAX_COLLECTED: usize = 1 << 15;
 const MAX_REMEMBERED: usize = 1 << 17;
 /// The coordinator may have dropped a report, so a chunk that is still being read after this long is measured again.
 const MEMORY_SPAN: Duration = Duration::from_secs(10 * 60);
 
-/// One column of one file.
+/// One column of some files.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     /// See [`Measuring::folder`].
     pub folder: Arc<str>,
     pub column: ColumnKey,
-    pub file: FileKey,
-    pub measurement: FileMeasurement,
+    pub files: Vec<(FileKey, FileMeasurement)>,
 }
 
 /// The chunks that a worker has lately reported to its present coordinator, so that a warm scan does not measure them again.
@@ -42,7 +41,13 @@ pub struct Reported {
 #[derive(Clone)]
 pub struct Collector {
     reported: Arc<Reported>,
-    reports: Arc<Mutex<Vec<Report>>>,
+    collected: Arc<Mutex<Collected>>,
+}
+
+#[derive(Default)]
+struct Collected {
+    reports: HashMap<(Arc<str>, ColumnKey), Report>,
+    chunks: usize,
 }
 
 /// The part of a [`Collector`] that one scan uses.
@@ -71,21 +76,24 @@ impl Reported {
         if chunks.len() >= MAX_REMEMBERED || since.is_none_or(|since| since.elapsed() >= MEMORY_SPAN) {
             (*chunks, *since) = (HashSet::new(), Some(Instant::now()));
         }
-        for Report { folder, column, file, measurement } in reports {
-            let starts = measurement.groups.iter().map(|group| group.range.start);
-            chunks.extend(starts.map(|start| self.hasher.hash_one((&**folder, *column, file, start))));
+        for Report { folder, column, files } in reports {
+            for (file, measurement) in files {
+                let starts = measurement.groups.iter().map(|group| group.range.start);
+                chunks.extend(starts.map(|start| self.hasher.hash_one((&**folder, *column, file, start))));
+            }
         }
     }
 }
 
 impl Collector {
     pub fn new(reported: Arc<Reported>) -> Self {
-        Self { reported, reports: Arc::default() }
+        Self { reported, collected: Arc::default() }
     }
 
     /// The encoded [`Report`]s, if there are any. From now on they count as reported.
     pub fn finish(&self) -> Option<Bytes> {
-        let reports = Some(std::mem::take(&mut *self.reports.lock())).filter(|all| !all.is_empty())?;
+        let collected = Some(std::mem::take(&mut *self.collected.lock())).filter(|all| all.chunks > 0)?;
+        let reports: Vec<_> = collected.reports.into_values().collect();
         self.reported.add(&reports);
         postcard::to_stdvec(&reports).ok().map(Bytes::from)
     }
@@ -111,14 +119,20 @@ impl ScanCollector {
 
     /// Whether to measure `column` in the row group that begins at `start`.
     pub fn wants(&self, column: ColumnKey, file: &FileKey, start: u64) -> bool {
-        let Collector { reported, reports } = &self.collector;
-        reports.lock().len() < MAX_COLLECTED
+        let Collector { reported, collected } = &self.collector;
+        collected.lock().chunks < MAX_COLLECTED
             && (self.is_requested() || !reported.contains(&self.measuring.folder, column, file, start))
     }
 
     pub fn add(&self, column: ColumnKey, file: FileKey, group_count: usize, groups: Vec<GroupMeasurement>) {
+        let (folder, collected) = (&self.measuring.folder, &mut *self.collector.collected.lock());
+        collected.chunks += groups.len().max(1);
         let measurement = FileMeasurement { group_count: group_count as u32, groups };
-        let report = Report { folder: self.measuring.folder.clone(), column, file, measurement };
-        self.collector.reports.lock().push(report);
+        let new = || Report { folder: folder.clone(), column, files: Vec::new() };
+        let files = &mut collected.reports.entry((folder.clone(), column)).or_insert_with(new).files;
+        match files.last_mut() {
+            Some((last, earlier)) if *last == file => _ = earlier.add(measurement),
+            _ => files.push((file, measurement)),
+        }
     }
 }

@@ -1,9 +1,9 @@
 //! Finds the least and the greatest value of a column chunk, a batch at a time.
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray};
-use arrow::compute::{max, max_binary_view, max_boolean, min, min_binary_view, min_boolean};
+use arrow::compute::{max, max_boolean, min, min_boolean};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
-use crossdock_batch::{Bounds, Column, is_narrowable, with_values};
+use crossdock_batch::{Bounds, Column, Integers, is_narrowable, map_values, with_values};
 use crossdock_plan::TableColumn;
 use crossdock_protocol::Result;
 
@@ -51,12 +51,41 @@ impl Extremes {
 
 /// Gives `counts` the bounds of `values`, of which some are not null.
 fn of_column(values: &Column, counts: Extremes) -> Result<Extremes> {
-    if let Column::Constant(constant) = values {
-        return of_column(&Column::Flat(constant.value().clone()), counts);
-    }
-    let Some(integers) = values.integers() else { return Ok(of_array(&values.flatten()?, counts)) };
+    let Some(integers) = values.integers() else {
+        return match candidates(values)? {
+            Some(fewer) => of_column(&fewer, counts),
+            None => Ok(of_array(&values.flatten()?, counts)),
+        };
+    };
     let bounds = with_values!(integers, |slots| Bounds::of_valid(slots, integers.nulls()));
     Ok(counts.between(bounds.map(|it| (it.min.into(), it.max.into())), Value::Integer))
+}
+
+/// A few of `values` that include the least and the greatest, if their encoding shows which. Spelling out every string
+/// would take longer than the scan's own test of them.
+fn candidates(values: &Column) -> Result<Option<Column>> {
+    let nulls = values.nulls();
+    let valid_rows = || (0..values.len()).filter(|&row| nulls.as_ref().is_none_or(|it| it.is_valid(row)));
+    Ok(match values {
+        Column::Constant(constant) => Some(Column::Flat(constant.value().clone())),
+        Column::Templated(templated) => {
+            let numbers = templated.numbers().to_i64();
+            let unsigned = map_values(&numbers, |number| number ^ i64::MIN);
+            let ends = Bounds::of_valid(&unsigned, nulls.as_ref())
+                .map(|it| vec![it.min ^ i64::MIN, it.max ^ i64::MIN]);
+            let spelled = |ends| {
+                Column::templated(templated.template().clone(), Integers::measured(ends, None)).flatten()
+            };
+            ends.map(spelled).transpose()?.map(Column::Flat)
+        }
+        Column::Dictionary(dictionary) if dictionary.entries().column().len() <= values.len() => {
+            let mut is_used = vec![false; dictionary.entries().column().len()];
+            valid_rows().for_each(|row| is_used[dictionary.codes()[row] as usize] = true);
+            Some(dictionary.entries().column().filter(&is_used.into())?)
+        }
+        Column::Dictionary(_) => Some(values.without_dictionary()?),
+        _ => None,
+    })
 }
 
 fn of_array(values: &ArrayRef, counts: Extremes) -> Extremes {
@@ -95,9 +124,20 @@ fn of_floats(values: impl Iterator<Item = f64>, counts: Extremes) -> Extremes {
 }
 
 fn of_strings(values: &BinaryViewArray, counts: Extremes) -> Extremes {
-    let Some((least, greatest)) = min_binary_view(values).zip(max_binary_view(values)) else {
-        return Extremes { is_exact: false, ..counts };
-    };
+    // A view has the first four bytes of its string, which mostly show that it lies between the bounds so far.
+    let start_of = |row: usize| ((values.views()[row] >> 32) as u32).swap_bytes();
+    let mut rows = (0..values.len()).filter(|&row| values.is_valid(row));
+    let Some(first) = rows.next() else { return Extremes { is_exact: false, ..counts } };
+    let (mut least, mut greatest) = (values.value(first), values.value(first));
+    let (mut least_start, mut greatest_start) = (start_of(first), start_of(first));
+    for row in rows {
+        let start = start_of(row);
+        if start >= greatest_start && values.value(row) > greatest {
+            (greatest, greatest_start) = (values.value(row), start);
+        } else if start <= least_start && values.value(row) < least {
+            (least, least_start) = (values.value(row), start);
+        }
+    }
     let max = if greatest.len() <= BOUND_BYTES { Some(greatest.to_vec()) } else { rounded_up(cut(greatest)) };
     Extremes {
         min: Some(Value::Bytes(cut(least).to_vec())),
@@ -127,6 +167,8 @@ mod tests {
     use std::sync::Arc;
 
     use arrow::array::{Float64Array, Int64Array, StringViewArray};
+    use crossdock_batch::{Entries, Templated};
+    use rand::prelude::*;
 
     use super::*;
 
@@ -141,6 +183,40 @@ mod tests {
         let mut measurer = Measurer::new();
         measurer.add(&Column::Flat(Arc::new(Int64Array::from(vec![1, 2])))).unwrap();
         assert_eq!(measurer.finish(3), None);
+    }
+
+    #[test]
+    fn strings_have_the_same_bounds_in_every_encoding() {
+        let mut random = StdRng::seed_from_u64(1);
+        for round in 0..200 {
+            let mut string = |_| {
+                let (number, letters) = (random.random::<u64>() >> (round % 64), random.random_range(0..7));
+                let short =
+                    || (0..letters).map(|at| ['\0', 'a', 'é'][(number >> (2 * at)) as usize % 3]).collect();
+                random
+                    .random_bool(0.9)
+                    .then(|| if round % 2 == 0 { format!("id-{number:016x}") } else { short() })
+            };
+            let strings: StringViewArray = (0..50).map(&mut string).collect();
+            let codes: Vec<u32> =
+                (0..random.random_range(10..100)).map(|_| random.random_range(0..50)).collect();
+            let flat = Column::Flat(Arc::new(strings.clone()));
+            let entries = Templated::of(&strings).map_or(flat.clone(), Column::Templated);
+            assert_eq!(matches!(entries, Column::Templated(_)), round % 2 == 0);
+            let rows = || codes.iter().map(|&code| code as usize).filter(|&row| strings.is_valid(row));
+            let used = || rows().map(|row| strings.value(row).as_bytes().to_vec());
+            let dictionary = Column::dictionary(Entries::new(entries.clone()), codes.clone().into(), None);
+            for column in [flat.take(&codes).unwrap(), entries.take(&codes).unwrap(), dictionary] {
+                let mut measurer = Measurer::new();
+                measurer.add(&column).unwrap();
+                let found = measurer.finish(codes.len()).unwrap();
+                assert_eq!(
+                    (found.min, found.max),
+                    (used().min().map(Value::Bytes), used().max().map(Value::Bytes))
+                );
+                assert_eq!(found.rows - found.nulls, rows().count() as u64);
+            }
+        }
     }
 
     #[test]
