@@ -55,7 +55,12 @@ def test_a_second_lookup_reads_one_row_group_even_under_a_new_coordinator(own, t
 
 def test_measurements_serve_counts_extremes_first_rows_and_joins(own, tmp_path):
     source = write_events(tmp_path)
-    own.query(f"ANALYZE {source}")
+    write(tmp_path / "events/empty.parquet", events(0).slice(0, 0))
+    with own.connect() as connection:
+        notices = []
+        connection.add_notice_handler(notices.append)
+        connection.execute(f"ANALYZE {source}")
+        assert not notices
     for sql, expected, groups in [
         (f"SELECT count(*) FROM {source}", [(ROWS,)], 0),
         (f"SELECT count(*), count(odd), min(odd), max(ref) FROM {source}", [(ROWS, ROWS // 2, 1, "ref-019999")], 2),
@@ -182,6 +187,10 @@ def test_an_attached_table_s_files_are_not_opened_and_its_former_files_are_forgo
     assert rows_read(cluster, *lookup("lake.sales.events", 4321)) < 2 * FILE_ROWS and len(opened) == 1
     wait_until_stored(cluster, b"ref-000000", is_stored=False)
     wait_until_stored(cluster, b"ref-002000")
+    cluster.query("SELECT id FROM lake.sales.events WHERE ref = 'none'")
+    table.append(events(4))
+    cluster.query("SELECT count(*) FROM lake.sales.events")
+    wait_until_stored(cluster, b"ref-009999")
 
 
 def test_analyze_needs_the_right_to_read(own, tmp_path):

@@ -223,10 +223,14 @@ impl Table {
                 .map(|file| containers(scan, file.surviving_rows(), |column| file.bounds(column)));
             top.tighten(scan, groups);
         }
-        Ok(opened
+        let splits = opened
             .iter()
-            .flat_map(|file| file.groups_for(scan, &tops).into_iter().map(|group| file.split(group)))
-            .collect())
+            .flat_map(|file| file.groups_for(scan, &tops).into_iter().map(|group| file.split(group)));
+        // Only a scan reports that a file has no rows.
+        let is_requested = scan.files.measuring.as_ref().is_some_and(|measuring| measuring.is_requested);
+        let empty =
+            opened.iter().filter(|file| is_requested && file.groups.iter().all(|&(_, rows)| rows == 0));
+        Ok(splits.chain(empty.map(|file| file.whole.clone())).collect())
     }
 
     /// The row groups that end first in the order of `top`, in that order, from at most a quarter of the
@@ -296,10 +300,12 @@ impl Table {
         let listed = &self.version.data;
         for top in &mut *tops {
             let rows = listed.manifests.iter().map(|manifest| manifest.surviving_rows).collect();
-            top.tighten(
-                scan,
-                [containers(scan, rows, |column| measured.bounds_of_manifests(listed, column))].into_iter(),
-            );
+            // Only another program's list says which manifests its deletes spare.
+            let bounds = |column: &TableColumn| match self.has_delete_files() {
+                true => listed.bounds(column),
+                false => measured.bounds_of_manifests(listed, column),
+            };
+            top.tighten(scan, [containers(scan, rows, bounds)].into_iter());
         }
         let of_deletes = Measured::nothing(self);
         tokio::try_join!(

@@ -52,7 +52,7 @@ impl Table {
                     if list.as_ref().is_some_and(|list| list.rows[position].is_some()) {
                         coverage.measured_rows += file.rows;
                     } else if file.provenance != Provenance::Checked && self.reads_plainly(entry, column) {
-                        coverage.lacking_rows += file.rows;
+                        coverage.lacking_rows += file.rows.max(1);
                         coverage.lacking.push((file.url.clone(), file.bytes));
                     }
                 }

@@ -73,10 +73,9 @@ impl Session {
                     break;
                 }
                 if left >= std::mem::replace(&mut left_before, left) {
-                    let message =
-                        "the table has more row groups than the coordinator has room to keep the bounds of";
-                    let hint = "Name fewer columns, or raise the coordinator's --client-memory.";
-                    return Err(ErrorKind::OutOfMemory.with(message).with_hint(hint));
+                    let notice = "the bounds of some files could not be kept. Name fewer columns, or raise the coordinator's --client-memory";
+                    self.file_notices.lock().insert(notice.to_owned());
+                    break;
                 }
                 let (handle, _deadline) = self.begin_query(query)?;
                 if is_confidential {
