@@ -1,7 +1,7 @@
 # Admission by deadlines
 
-**Decision.** Queries of about one size form a line. A newcomer waits while those that have begun are delayed by a quarter of the
-shortest time limit in the line. It is refused once it has waited for half of its own limit, and the line's pace over that time shows
+**Decision.** Queries of about one size form a line. A newcomer waits while those that have begun are delayed by a quarter of
+their time limits. It is refused once it has waited for half of its own limit, and the line's pace over that time shows
 that it cannot end in the rest. Without a deadline a line never closes. The code is in `scheduler/src/admission`.
 
 ## The problem
@@ -39,6 +39,31 @@ The guess at a query's cost is a tenth of the truth. The first two rows ran on t
 Until the last step, a mix's largest queries began and then timed out, since small ones outweigh them: 0 to 3 were answered, and then 9 and 12.
 The price is that small queries get only an equal part of an overloaded cluster. With four sizes from 0.03 to 1.9 s on 4 cores the figure is 0.77, as it was before that step.
 
+
+**A wrong guess.** At first a line measured all its queries against the shortest limit in it. By reading, one user's crowd without deadlines
+would then keep another user's query from beginning, though sharing would serve it at once. Now each counts by its own limit. The figures above did not change.
+
+## Real processes
+
+Four workers of one core, the coordinator and the clients shared four cores of a busy machine, in the dev profile. Each row is one run, and every answer was right.
+The figures are answers over the capacity that the run measured first, in periods of 5 s. The calm load is 0.6.
+
+| | During the spike | 10 s after it | Timeouts | Last error after it |
+|---|---|---|---|---|
+| Before | 0.11, 0 | 0 | 1,688 | Never ended |
+| The first row above | 0.67, 0.49 | 0.67 | 50 | 8.9 s |
+| The second row, twice | 0.77, 0.72; 0.86, 0.77 | 0.61; 0.59 | 17; 13 | 7.6 s; 7.0 s |
+| The last step | **0.86, 0.84** | 0.59 | 0 | 5.9 s |
+| … with all users under `max_queries = 6` | 0.89, 0.82 | 0.75 | 0 | 6.9 s |
+| … with the store paused for 5 s, and no spike | 0, then 0.75 | 0.58 | 14 | None |
+| Each by its own limit, twice | 0.90, 1.27; 1.20, 1.47 | 0.60; 0.62 | 1; 0 | 6.0 s; 3.2 s |
+
+The last two runs measured half of the usual capacity, because of other work on the machine, so their spike was milder and they flatter.
+In the spike no core was idle. The coordinator took 0.6 to 0.8 of a core, against 0.2 when calm, to plan queries that it then refused.
+
+Beside 15, 16 and 40 users' long queries, one of 3.4 s took 0.45, 0.44 and 0.54 of its time with even shares, and never queued.
+With 30, 300 and 950 clients without deadlines that never pause, the interactive mix ran 262, 331 and 349 a second, against 237, 320 and 273 before. None was refused.
+Both of those include the new rule for sharing.
 
 ## The rest
 

@@ -118,7 +118,7 @@ def test_the_manuals_query_makes_each_teams_bill(teams):
     def metrics(login):
         return http(f"{cluster.http_url}/metrics", login)[1]
     samples = dict(line.rsplit(" ", 1) for line in metrics(("admin", cluster.password)).splitlines())
-    assert float(samples['crossdock_role_cpu_seconds_total{role="finance",application="notebook"}']) == pytest.approx(cpu_seconds)
+    assert float(samples['crossdock_role_cpu_seconds_total{role="finance",application="notebook"}']) == pytest.approx(cpu_seconds, abs=1e-6)  # the history has whole microseconds
     assert samples['crossdock_role_queries_total{role="finance",application="d\\"b\\\\t\\n"}'] == "1"
     assert "finance" not in metrics(third)
 
