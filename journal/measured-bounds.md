@@ -41,3 +41,55 @@ No later event can make that false, so nothing is ever invalidated, ordered or f
 
 A successor must cut the same stages to [adopt](surviving-the-coordinator.md) them, but the dead query's own tasks have measured files meanwhile.
 So a checkpoint has the moment at which its query was planned, and a query that adopts it ignores later records.
+
+## Large tables
+
+Bounds of files alone would still have every manifest read, and held. Two summaries avoid that:
+
+- Once all of a manifest's files are measured, their sum is stored as a record of the manifest. A lookup or a `max` then reads only the manifests that it needs, also under a new coordinator.
+- The true bounds of a manifest's partitions stay in memory after the manifest has been evicted. They are not stored, so a new coordinator's first query by partition reads all manifests.
+
+A column's records are loaded whole, at about 150 bytes for a file and 30 more for each further row group. They get a sixth of the catalog's caches, which is 256 MB at most,
+and one column stops growing at three quarters of that. Shards by hash were considered, but one manifest's files would lie in all of them.
+
+## Measurements
+
+All with the development build, whose coordinator and `table-format` are not optimised, on three cores of a machine with a load average of 120 to 300.
+So the times are single runs and noisy, and the counts are the steadier figure. No release build has been timed.
+
+pyarrow's files behind 30 ms of latency, with empty caches and only the store kept, after one earlier query of the same kind. All answers were DuckDB's.
+
+| Iceberg | 2,000 files, s | DuckDB, s | Requests | 8,000 smaller files, s | DuckDB, s | Requests |
+|---|--:|--:|--:|--:|--:|--:|
+| By id | 0.28 | 0.33 | 5 | 0.84 | 0.80 | 4 |
+| By text | 0.43 | 0.32 | 5 | 1.36 | 0.56 | 5 |
+| One hour | 0.29 | 0.47 | 6 | 0.85 | 0.61 | 4 |
+| A join to a series | 0.31 | 0.20 | 6 | 0.88 | 0.67 | 4 |
+| The latest ten rows | 0.35 | 8.9 | 6 | 0.93 | 40 | 4 |
+| `max` | 0.43 | 7.2 | 5 | 0.89 | 30 | 4 |
+| `count(*)` | 0.22 | 0.20 | 2 | 0.82 | 0.40 | 3 |
+| Geometric mean of the ratios | 0.43 | | | 0.49 | | |
+
+The means rest on the two queries for which DuckDB opens every file. The others make the same four round trips as DuckDB's: list, manifest, footer and data.
+Without measurements the lookup by id took 3.5 s and 5,679 requests, and `count(*)` 2.2 s and 2,874.
+
+As a folder, three of those queries took 0.4 to 0.6 s against DuckDB's 6.3 to 7.7, but about 220 requests. Those are the sample of 128 footers from which the columns are inferred, and the listings. The sample is not remembered.
+
+The first read, in CPU seconds of one worker, on the Harrowgate tables of 3 million orders as pyarrow writes them. Medians of three, alternating with 5ccb913b.
+
+| | Before | With strings spelled out | With strings measured in their encoding |
+|---|--:|--:|--:|
+| A lookup by time | 1.66 | 1.65 | 1.72 |
+| A lookup by an identifier | 3.11 | 3.90 | 3.06 |
+| The main job | 12.1 to 12.7 | 12.3 | 12.1 |
+
+## What failed
+
+- The fallback for a row that fails to decode first used the decoders that reopen a column. Those decode every row too.
+- Counting by a folder's value first bypassed the check that refuses some folders' names. An existing test found it.
+- A file without rows got no task, so `ANALYZE` never finished with it.
+- The fuzzer's reference first read through a materialised CTE, into which the optimiser moved the filter. It now asserts that the reference has read every row.
+
+## Left open
+
+An object has one copy. One that lies on an excluded store during an erasure stays until its column is next saved or its table next queried, and for 30 days at most.
