@@ -1,0 +1,182 @@
+"""Analysts' queries of every size beside the main job, which loses a worker in every run. Run it with the packages of
+tests/requirements.txt, on a folder written by `crossdock generate`. Give the workers as many cores as the machine has.
+
+Queries are classed by the CPU that they use alone, in tenfold steps from 10 ms to 100 s. They arrive at random, whether
+or not earlier ones have ended, and each class uses the same part of the cores. A query's `slowdown` is its time, less
+50 ms, over its time alone. Every answer is compared with DuckDB's.
+"""
+import argparse
+import datetime
+import json
+import math
+import os
+import queue
+import random
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from pathlib import Path
+from statistics import mean, median
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+os.environ.setdefault("CROSSDOCK_PROFILE", "release")
+from harness import Cluster, Reference, harrowgate_query  # noqa: E402
+
+ALLOWANCE_S, ANALYSTS, CONNECTIONS_EACH = 0.05, 25, 4
+YEAR_BEGINS, YEAR = datetime.datetime(2026, 1, 1), datetime.timedelta(365)
+PERIOD = "occurred_at >= TIMESTAMP '{first}' AND occurred_at < TIMESTAMP '{end}'"
+SHAPES = [
+    f"SELECT count(*), min(md5(scanned_ref)) FROM events WHERE {PERIOD}",
+    f"SELECT event_type, count(*), sum(charged_amount), max(scanned_weight_kg) FROM events WHERE {PERIOD} GROUP BY 1 ORDER BY 1",
+    f"""SELECT service_level, count(*), sum(charged_amount), count(*) FILTER (WHERE scanned_ref <> tracking_ref)
+        FROM events JOIN orders USING (order_id) WHERE {PERIOD}
+        AND ordered_at BETWEEN TIMESTAMP '{{first}}' - INTERVAL '7 days' AND TIMESTAMP '{{end}}' GROUP BY 1 ORDER BY 1""",
+]
+JOB = harrowgate_query("reconciliation")
+JOB_TOTALS = """SELECT count(*), sum(events), sum(charged * (customer_id % 97)), sum(quoted_on_delivery), sum(late), sum(misrouted),
+    sum(mislabelled), sum(excess_kg) FROM {} AS result"""
+
+
+@dataclass
+class Query:
+    sql: str
+    rows: list[Any]
+    cpu_s: float
+    alone_s: float
+    beside_s: list[float] = field(default_factory=list)
+
+
+def time_alone(cluster: Cluster, reference: Reference, sql: str) -> Query:
+    """The first run fills the caches."""
+    seconds: list[float] = []
+    with cluster.connect() as connection:
+        rows = connection.execute(sql).fetchall()
+        while len(seconds) < 5 and sum(seconds) < 1:
+            began = time.monotonic()
+            connection.execute(sql).fetchall()
+            seconds.append(time.monotonic() - began)
+    reference.check(sql, rows)
+    cpu_s = cluster.value("SELECT min(cpu_seconds) FROM system.queries WHERE sql = %s", [sql])
+    return Query(sql, rows, float(cpu_s), median(seconds))
+
+
+def draw_classes(cluster: Cluster, reference: Reference, rng: random.Random, most_cpu_s: float) -> dict[float, list[Query]]:
+    """Each shape reads ever longer periods. The keys are the classes' upper limits."""
+    classes: dict[float, list[Query]] = {}
+    for shape in SHAPES:
+        for step in reversed(range(9)):
+            length = YEAR / 3**step
+            first = YEAR_BEGINS + (YEAR - length) * rng.random()
+            query = time_alone(cluster, reference, shape.format(first=first, end=first + length))
+            if query.cpu_s > most_cpu_s:
+                break
+            if query.cpu_s > 0.01:
+                classes.setdefault(10.0 ** math.ceil(math.log10(query.cpu_s)), []).append(query)
+            if query.cpu_s > most_cpu_s / 2:
+                break
+    return dict(sorted(classes.items()))
+
+
+def draw_arrivals(classes: dict[float, list[Query]], rng: random.Random, cores: float, duration_s: float) -> list[tuple[float, Query]]:
+    """The number in each class is fixed, so that the load is the same for every seed."""
+    arrivals = []
+    for queries in classes.values():
+        count = max(1, round(cores / len(classes) * duration_s / mean(query.cpu_s for query in queries)))
+        arrivals += [(rng.uniform(0, duration_s), queries[number % len(queries)]) for number in range(count)]
+    return sorted(arrivals, key=lambda arrival: arrival[0])
+
+
+def run_job(cluster: Cluster, totals: list[Any], rng: random.Random, kill_within_s: float | None) -> float:
+    with ThreadPoolExecutor(1) as pool:
+        began = time.monotonic()
+        job = pool.submit(lambda: cluster.query(f"CREATE TABLE reconciled AS {JOB}") or time.monotonic())
+        if kill_within_s:
+            time.sleep(rng.uniform(0, kill_within_s))
+            rng.choice(cluster.workers).restart(wipe_disk=True)
+        seconds = job.result() - began
+    assert cluster.query(JOB_TOTALS.format("reconciled")) == totals, "the job's answer is wrong"
+    cluster.query("DROP TABLE reconciled")
+    cluster.restore()
+    return seconds
+
+
+def serve(cluster: Cluster, arrivals: list[tuple[float, Query]]) -> None:
+    """A query's time runs from when it was due."""
+    arrived: queue.SimpleQueue[tuple[float, Query] | None] = queue.SimpleQueue()
+
+    def analyst(connection: Any) -> None:
+        for due, query in iter(arrived.get, None):
+            assert connection.execute(query.sql, prepare=False).fetchall() == query.rows, f"a wrong answer: {query.sql}"
+            query.beside_s.append(time.monotonic() - due)
+
+    connections = [cluster.connect(f"analyst{number}", cluster.password) for number in list(range(ANALYSTS)) * CONNECTIONS_EACH]
+    with ThreadPoolExecutor(len(connections)) as pool:
+        analysts, began = [pool.submit(analyst, connection) for connection in connections], time.monotonic()
+        for offset, query in arrivals:
+            time.sleep(max(0, began + offset - time.monotonic()))
+            arrived.put((began + offset, query))
+        for _ in analysts:
+            arrived.put(None)
+        for served in analysts:
+            served.result()
+
+
+def measure(cluster: Cluster, reference: Reference, args: argparse.Namespace) -> dict[str, Any]:
+    rng, is_over = random.Random(args.seed), threading.Event()
+    for number in range(ANALYSTS):
+        cluster.query(f"CREATE USER analyst{number} PASSWORD '{cluster.password}'; GRANT SELECT ON SCHEMA public TO analyst{number}")
+    classes = draw_classes(cluster, reference, rng, args.most_cpu_s)
+    arrivals = draw_arrivals(classes, rng, args.load * args.workers * args.cores, args.duration_s)
+    totals = reference.rows(JOB_TOTALS.format(f"({JOB})"))
+    kill_within_s = 0.8 * min(run_job(cluster, totals, rng, None) for _ in range(2))
+    job_alone_s = median(run_job(cluster, totals, rng, kill_within_s) for _ in range(3))
+
+    def repeat_job() -> list[float]:
+        seconds = []
+        while not is_over.is_set():
+            seconds.append(run_job(cluster, totals, rng, kill_within_s))
+        return seconds
+
+    with ThreadPoolExecutor(1) as pool:
+        jobs = pool.submit(repeat_job)
+        try:
+            serve(cluster, arrivals)
+        finally:
+            is_over.set()
+    figures: dict[str, Any] = {}
+    for limit, queries in classes.items():
+        slowdowns = sorted((seconds - ALLOWANCE_S) / query.alone_s for query in queries for seconds in query.beside_s)
+        figures[f"to {limit:g} CPU s"] = {"queries": len(slowdowns), "p50_slowdown": round(median(slowdowns), 2),
+                                          "p99_slowdown": round(slowdowns[len(slowdowns) * 99 // 100], 2)}
+    job_s = jobs.result()
+    return figures | {"job_alone_s": round(job_alone_s, 2), "job_runs": len(job_s),
+                      "job_over_alone": round(median(job_s) / job_alone_s, 2), "worst_job_over_alone": round(max(job_s) / job_alone_s, 2)}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("data", type=Path)
+    parser.add_argument("--workers", type=int, default=8)
+    parser.add_argument("--cores", type=int, default=4, help="of each worker")
+    parser.add_argument("--memory-mib", type=int, default=4096, help="of each worker")
+    parser.add_argument("--load", type=float, default=0.25, help="the part of the cores that the analysts use")
+    parser.add_argument("--most-cpu-s", type=float, default=100, help="of one query")
+    parser.add_argument("--duration-s", type=float, default=300)
+    parser.add_argument("--stop-to-make-room", action="store_true", help="as the coordinator's option")
+    parser.add_argument("--seed", type=int, default=1)
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(folder, workers=args.workers, cores=args.cores, memory_mib=args.memory_mib,
+                          coordinator_options=["--stop-to-make-room"] * args.stop_to_make_room)
+        try:
+            print(json.dumps(measure(cluster.restore().load_folders(args.data), Reference(args.data), args)))
+        finally:
+            cluster.stop()
+
+
+if __name__ == "__main__":
+    main()
