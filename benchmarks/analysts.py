@@ -127,6 +127,7 @@ def serve(cluster: Cluster, arrivals: list[tuple[float, Query]]) -> None:
 
 def measure(cluster: Cluster, reference: Reference, args: argparse.Namespace) -> dict[str, Any]:
     rng, is_over = random.Random(args.seed), threading.Event()
+    reference.db.execute(f"SET threads = {len(os.sched_getaffinity(0))}")
     for number in range(ANALYSTS):
         cluster.query(f"CREATE USER analyst{number} PASSWORD '{cluster.password}'; GRANT SELECT ON SCHEMA public TO analyst{number}")
     classes = draw_classes(cluster, reference, rng, args.most_cpu_s)

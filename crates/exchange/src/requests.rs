@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use crossdock_protocol::{Relay, StageId, WorkerId};
+use crossdock_protocol::{Relay, StageId, Weight, WorkerId};
 use crossdock_storage::Priority;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -103,13 +103,14 @@ impl Peers {
         run: &NewRun,
         wanted: RangeSet<u32>,
         priority: Priority,
+        weight: Weight,
     ) -> bool {
         let may_wait = priority != Priority::Interactive;
         let verb = Verb::Keep { heads: run.heads.clone(), wanted, body_bytes: run.body_bytes(), may_wait };
         let request = &Request { stage, verb };
         loop {
             let body = run.body.iter().cloned().map(Region::from).collect();
-            match self.call(worker, Call { request, body, answer_bytes: 0, priority }).await {
+            match self.call(worker, Call { request, body, answer_bytes: 0, priority, weight }).await {
                 Some((Answer::Done, _)) => return true,
                 Some((Answer::AskAgain, _)) => {}
                 Some(_) => {
@@ -133,7 +134,10 @@ impl Peers {
         let request = &Request { stage, verb: Verb::Restore { objects, most_bytes } };
         // A worker that has lost the store would keep trying it for minutes.
         while self.well_workers().contains(&worker) {
-            let call = self.call(worker, Call { request, body: Vec::new(), answer_bytes: 0, priority });
+            let call = self.call(
+                worker,
+                Call { request, body: Vec::new(), answer_bytes: 0, priority, weight: Weight::LEAST },
+            );
             let Some((Answer::AskAgain, _)) = call.await else { break };
         }
     }
@@ -142,7 +146,13 @@ impl Peers {
     pub(crate) async fn winners(&self, relay: &Relay) -> Option<Bytes> {
         let request = &Request { stage: relay.stage, verb: Verb::Winners(relay.positions.clone()) };
         let answer_bytes = relay.positions.len() * LISTING_BYTES;
-        let call = Call { request, body: Vec::new(), answer_bytes, priority: Priority::Interactive };
+        let call = Call {
+            request,
+            body: Vec::new(),
+            answer_bytes,
+            priority: Priority::Interactive,
+            weight: Weight::LEAST,
+        };
         self.call::<_, Answer>(relay.from, call).await.map(|(_, body)| body)
     }
 
@@ -196,7 +206,8 @@ impl Peers {
         answer_bytes: usize,
         priority: Priority,
     ) -> impl Iterator<Item = Option<(Vec<Boundary>, Bytes)>> + use<> {
-        let call = Call { request: &request, body: Vec::new(), answer_bytes, priority };
+        let call =
+            Call { request: &request, body: Vec::new(), answer_bytes, priority, weight: Weight::LEAST };
         let (listings, mut body) = match self.call(worker, call).await {
             Some((Answer::Parts(listings), body)) => (listings, body),
             _ => Default::default(),

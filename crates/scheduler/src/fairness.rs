@@ -87,7 +87,7 @@ impl Shares {
 
     /// Records the query's weight and, if it has a task to start, the CPU that is expected of that.
     pub(crate) fn set_waiting(&mut self, query: QueryId, weight: Weight, task_cpu: Option<Duration>) {
-        let cost = task_cpu.map(|cpu| cpu.max(LEAST_TURN).as_nanos() as u64 / u64::from(weight.get()));
+        let cost = task_cpu.map(|cpu| cpu.max(LEAST_TURN).as_nanos() as u64);
         self.change(query, false, |member| (member.weight, member.cost) = (weight.get(), cost));
     }
 
@@ -200,8 +200,11 @@ struct Member {
 
 impl Member {
     fn rank(&self) -> Option<(u64, u64)> {
-        let weight = u64::from(self.weight);
-        Some((self.held_bytes / weight, self.since + self.cost? / weight))
+        Some((self.held_bytes / u64::from(self.weight), self.since + self.weighted_cost()?))
+    }
+
+    fn weighted_cost(&self) -> Option<u64> {
+        Some(self.cost? / u64::from(self.weight))
     }
 
     /// A query's [`Weight::index`].
@@ -211,7 +214,7 @@ impl Member {
 
     fn stand_for<Id: Copy + Ord>(&mut self, line: &Line<Id>) {
         self.held_bytes = line.held_bytes;
-        self.cost = line.in_order().next().and_then(|first| line.members[&first].cost);
+        self.cost = line.in_order().next().and_then(|first| line.members[&first].weighted_cost());
     }
 }
 

@@ -12,6 +12,7 @@ use crate::admission::{Demand, Need, Obstacle};
 use crate::homes::Homes;
 use crate::overdue::Wait;
 use crate::pool::Pool;
+use crate::preemption::LONG_ATTEMPT;
 use crate::stage::Stage;
 use crate::task::Task;
 use crate::worker::Worker;
@@ -19,9 +20,11 @@ use crate::worker::Worker;
 /// A large cluster holds large tables. So on one that has more cores than this, service counts for less in proportion.
 const SMALL_CLUSTER_CORES: u32 = 40;
 
+/// A guess may be ten times too high, and would then cost a query its whole first round of tasks.
+const MOST_GUESSED_SERVICE: Duration = Duration::from_secs(16);
+
 pub(crate) struct Query {
     pub(crate) user: UserId,
-    /// It never rises.
     pub(crate) weight: Weight,
     /// Why admission lets it start no task.
     pub(crate) hold: Option<Obstacle>,
@@ -99,7 +102,13 @@ impl Query {
 
     /// Its service is its CPU, used or in sight, or the time for which it has held slots if that is more.
     pub(crate) fn reweigh(&mut self, cluster_cores: u32) {
-        self.weight = self.weight.min(weight_after(self.cpu_in_sight().max(self.slot_time), cluster_cores));
+        let timed = self.stages.values().filter(|stage| stage.mean_elapsed().is_some());
+        let known = (self.cpu + timed.map(Stage::cpu_in_sight).sum::<Duration>()).max(self.slot_time);
+        let guessed =
+            weight_after(self.cpu_in_sight(), cluster_cores).max(Weight::after(MOST_GUESSED_SERVICE));
+        // Real use overrides a guess. But a query does not become short again, since its stages were laid out for slots.
+        let ceiling = self.weight.max(Weight::after(LONG_ATTEMPT));
+        self.weight = weight_after(known, cluster_cores).min(guessed).min(ceiling);
     }
 
     /// What is expected of the task that it would start next.

@@ -356,11 +356,23 @@ impl Worker {
                 usage.slots < self.layout.slots && usage.slot_bytes + grant.bytes <= self.all_slots_bytes()
             }
             Place::Reserve => {
-                usage.small_grants < 2 * self.reserve_parts()
-                    && usage.small_bytes + grant.bytes + self.layout.slot_bytes <= self.spec.grantable_bytes
+                let places = 1 + self.places_to_leave(grant.weight, usage);
+                let bytes = grant.bytes * places as u64;
+                usage.small_grants + places <= 2 * self.reserve_parts()
+                    && usage.bytes() + bytes <= self.spec.grantable_bytes
+                    && usage.small_bytes + bytes + self.layout.slot_bytes <= self.spec.grantable_bytes
                     && (grant.weight.is_short() || self.may_borrow(grant, usage))
             }
         }
+    }
+
+    /// A query that was misjudged, or is merely wide, must not take the reserve's last places from smaller ones. So once
+    /// it has the cores, it leaves one for each step of weight above it, less those that greater weights have taken.
+    fn places_to_leave(&self, weight: Weight, usage: &Usage) -> usize {
+        let (cores, rivals) = (self.spec.cores.max(1) as usize, usage.rivals(weight));
+        let (steps, greater) =
+            (Weight::GREATEST.index() - weight.index(), rivals - usage.by_weight[weight.index()]);
+        if rivals < cores { 0 } else { steps.min(cores - 1).saturating_sub(greater) }
     }
 
     /// It must gain a core by it, and leave room for a short query. Each doubling of weight adds a quarter of the reserve.

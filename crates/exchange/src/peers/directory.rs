@@ -5,15 +5,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossdock_link::bulk::BulkStream;
-use crossdock_protocol::WorkerId;
 use crossdock_protocol::messages::{Peer, PeerChange, PeerStatus};
+use crossdock_protocol::{Weight, WorkerId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// A worker that has failed a request, or has no room, is left alone for this long.
 const AVOIDED_FOR: Duration = Duration::from_secs(3);
 
-/// This many connections to one worker are kept. Large pushes use no more, so a slow worker holds up few places.
+/// This many connections to one worker are kept. Large pushes of one weight use no more, so a slow worker holds up few places.
 const STREAMS_PER_WORKER: usize = 4;
 
 /// It is replaced whole at each change, so a reader needs no lock.
@@ -24,7 +24,7 @@ pub(super) struct Directory(BTreeMap<WorkerId, Contact>);
 pub(super) struct Contact {
     pub(super) peer: Peer,
     state: Arc<Mutex<State>>,
-    pushes: Arc<Semaphore>,
+    pushes: Arc<[Semaphore; Weight::COUNT]>,
 }
 
 #[derive(Default)]
@@ -79,7 +79,11 @@ impl Directory {
 
 impl Contact {
     fn new(peer: Peer) -> Self {
-        Self { peer, state: Arc::default(), pushes: Arc::new(Semaphore::new(STREAMS_PER_WORKER)) }
+        Self {
+            peer,
+            state: Arc::default(),
+            pushes: Arc::new(std::array::from_fn(|_| Semaphore::new(STREAMS_PER_WORKER))),
+        }
     }
 
     /// Whether the coordinator expects it to answer.
@@ -109,8 +113,8 @@ impl Contact {
         is_recent(self.state.lock().last_refusal)
     }
 
-    pub(super) async fn wait_to_push(&self) -> SemaphorePermit<'_> {
-        self.pushes.acquire().await.expect("the semaphore is never closed")
+    pub(super) async fn wait_to_push(&self, weight: Weight) -> SemaphorePermit<'_> {
+        self.pushes[weight.index()].acquire().await.expect("the semaphore is never closed")
     }
 
     pub(super) fn take_stream(&self) -> Option<BulkStream> {

@@ -28,7 +28,7 @@ use bytes::Bytes;
 use client::Reply;
 use crossdock_link::bulk::{BulkLinks, BulkStream};
 use crossdock_protocol::messages::{PeerChange, PeerStatus};
-use crossdock_protocol::{Epoch, WorkerId};
+use crossdock_protocol::{Epoch, Weight, WorkerId};
 use crossdock_storage::Priority;
 use crossdock_storage::window::Window;
 use directory::{Contact, Directory};
@@ -98,7 +98,8 @@ pub struct Peers {
     /// Each idle connection holds a permit.
     idle_streams: Arc<Semaphore>,
     push_window: Window,
-    bulk_pushes: Semaphore,
+    /// By weight, so that only the window decides whose push goes first.
+    bulk_pushes: [Semaphore; Weight::COUNT],
     bulk_fetches: Semaphore,
     interactive_requests: Semaphore,
     background_fetches: Semaphore,
@@ -114,6 +115,8 @@ pub(crate) struct Call<'a, R> {
     /// About how many bytes the worker must move to answer. It is given time in proportion.
     pub(crate) answer_bytes: usize,
     pub(crate) priority: Priority,
+    /// It orders bulk pushes.
+    pub(crate) weight: Weight,
 }
 
 impl Peers {
@@ -137,7 +140,7 @@ impl Peers {
             max_idle_streams,
             idle_streams: Arc::new(Semaphore::new(max_idle_streams)),
             push_window: Window::new(PUSH_LATENCY, FIRST_PUSH_WINDOW_BYTES),
-            bulk_pushes: Semaphore::new(BULK_PUSHES),
+            bulk_pushes: std::array::from_fn(|_| Semaphore::new(BULK_PUSHES)),
             bulk_fetches: Semaphore::new(BULK_FETCHES),
             interactive_requests: Semaphore::new(INTERACTIVE_REQUESTS),
             background_fetches: Semaphore::new(BACKGROUND_FETCHES),
@@ -302,18 +305,16 @@ impl Peers {
         let body_bytes = bodies::length_of(&call.body);
         let is_bulk_push = body_bytes > 0 && call.priority != Priority::Interactive;
         let contact = self.directory().get(worker)?.clone();
-        let _turn = OptionFuture::from(is_bulk_push.then(|| contact.wait_to_push())).await;
+        let _turn = OptionFuture::from(is_bulk_push.then(|| contact.wait_to_push(call.weight))).await;
         let places = match call.priority {
-            _ if is_bulk_push => &self.bulk_pushes,
+            _ if is_bulk_push => &self.bulk_pushes[call.weight.index()],
             Priority::Interactive => &self.interactive_requests,
             Priority::Bulk => &self.bulk_fetches,
             Priority::Background => &self.background_fetches,
         };
         let _place = places.acquire().await;
-        let admission = is_bulk_push.then(|| {
-            self.push_window
-                .admit(crossdock_protocol::Weight::LEAST, body_bytes.min(MAX_PUSH_WEIGHT_BYTES) as u64)
-        });
+        let admission = is_bulk_push
+            .then(|| self.push_window.admit(call.weight, body_bytes.min(MAX_PUSH_WEIGHT_BYTES) as u64));
         let in_window = OptionFuture::from(admission).await;
 
         // The worker may have failed or filled up while this call waited.

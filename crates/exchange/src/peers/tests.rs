@@ -67,7 +67,13 @@ impl Callee {
     }
 
     async fn echo(&self, caller: &Peers, is_wanted: bool, body: Vec<Region>) -> (bool, Bytes) {
-        let call = Call { request: &is_wanted, body, answer_bytes: 0, priority: Priority::Bulk };
+        let call = Call {
+            request: &is_wanted,
+            body,
+            answer_bytes: 0,
+            priority: Priority::Bulk,
+            weight: Weight::LEAST,
+        };
         caller.call(self.peer.id, call).await.expect("the call is answered")
     }
 
@@ -111,7 +117,7 @@ async fn several_large_pushes_are_under_way_at_once() {
     let pushes = callees.iter().map(|callee| callee.assert_echoes(&caller, 1 << 20));
     let mut pushes = Box::pin(join_all(pushes));
     assert!(futures::poll!(&mut pushes).is_pending());
-    let another = std::pin::pin!(caller.push_window.admit(crossdock_protocol::Weight::LEAST, 1));
+    let another = std::pin::pin!(caller.push_window.admit(Weight::LEAST, 1));
     assert!(futures::poll!(another).is_ready(), "some of the pushes wait for the window");
     pushes.await;
 }

@@ -231,9 +231,8 @@ impl Placer {
 
     async fn send(&self, holder: WorkerId, run: &NewRun) -> bool {
         let Some(peers) = &self.exchange.peers else { return false };
-        peers
-            .push(holder, self.attempt.task.stage, run, self.wanted_at(holder, run), self.exchange.priority)
-            .await
+        let (priority, weight) = (self.exchange.priority, self.exchange.storage.weight());
+        peers.push(holder, self.attempt.task.stage, run, self.wanted_at(holder, run), priority, weight).await
     }
 
     /// Gives the `shards` of a holder that has `failed` to a spare, or else to nobody.

@@ -1,5 +1,6 @@
 //! One readable script for each race, and seeded simulation for the races that nobody thought of.
 
+mod analysts;
 mod failovers;
 mod long_shuffle;
 mod overload;

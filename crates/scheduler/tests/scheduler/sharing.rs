@@ -215,23 +215,48 @@ fn short_queries_get_smaller_grants_only_beside_large_ones() {
     };
     let mut cluster = Cluster::new(1, 4, 1600);
     cluster.submit(1, 32, 10, Vec::new());
-    assert_eq!(load(&cluster), Some((14, 14 * 80)));
+    assert_eq!(load(&cluster), Some((12, 12 * 80)));
     cluster.run_for(1000);
     cluster.submit(1, 10_000, 60_000, Vec::new());
     cluster.submit(1, 32, 10, Vec::new());
-    assert_eq!(load(&cluster), Some((5 + 6, 5 * 256 + 6 * 48)));
+    assert_eq!(load(&cluster), Some((5 + 4, 5 * 256 + 4 * 48)));
+}
+
+#[test]
+fn a_misjudged_query_leaves_room_for_a_smaller_one() {
+    for (cores, grantable_mib) in [(2, 3000), (4, 1600)] {
+        let mut cluster = Cluster::new(1, cores, grantable_mib);
+        cluster.submit(1, 100_000, 60_000, Vec::new());
+        let misjudged = cluster.submit(2, 20, 1500, Vec::new());
+        let tiny = cluster.submit(3, 1, 10, Vec::new());
+        assert_eq!((cluster.hosts(misjudged).len(), cluster.hosts(tiny).len()), (cores as usize, 1));
+    }
 }
 
 #[test]
 fn the_more_a_query_weighs_the_more_of_the_reserve_it_borrows() {
-    // The job has every slot. The others need 2, 8, 40 and 200 s.
-    for (tasks, weight, attempts) in [(100, 16, 4), (400, 8, 4), (2000, 4, 3), (10_000, 2, 1)] {
+    // The job has the five slots. The others need 2, 8, 40 and 200 s.
+    for (tasks, weight, borrowed) in [(100, 16, 4), (400, 8, 4), (2000, 4, 3), (10_000, 2, 1)] {
         let mut cluster = Cluster::new(1, 4, 6400);
-        cluster.submit(1, 100_000, 60_000, Vec::new());
+        cluster.submit(1, 100_000, 600_000, Vec::new());
+        cluster.tick_for(60_000);
         let query = cluster.submit(2, tasks, 20, Vec::new());
-        assert_eq!((cluster.weights[&query].get(), cluster.hosts(query).len()), (weight, attempts));
+        cluster.run_for(100);
+        let attempts = cluster.scheduler.workers().map(|load| load.attempts).sum::<u32>();
+        assert_eq!((cluster.weights[&query].get(), attempts - 5), (weight, borrowed));
         let short = cluster.submit(3, 1, 10, Vec::new());
         assert_eq!(cluster.hosts(short).len(), 1, "some is always left");
+    }
+}
+
+#[test]
+fn real_use_overrides_a_guess() {
+    for (guessed_task_ms, task_ms, first, later) in [(2000, 20, 8, 16), (5, 1500, 32, 2)] {
+        let mut cluster = Cluster { guessed_task_ms, ..Cluster::new(1, 4, 1600) };
+        let query = cluster.submit(1, 100, task_ms, Vec::new());
+        assert_eq!(cluster.weights[&query].get(), first);
+        cluster.run_for(task_ms);
+        assert_eq!(cluster.weights[&query].get(), later);
     }
 }
 
