@@ -3,7 +3,8 @@ tests/requirements.txt, on a folder written by `crossdock generate`. Give the wo
 
 Queries are classed by the CPU that they use alone, in tenfold steps from 10 ms to 100 s. They arrive at random, whether
 or not earlier ones have ended, and each class uses the same part of the cores. A query's `slowdown` is its time, less
-50 ms, over its time alone. Every answer is compared with DuckDB's.
+50 ms, over its time alone. `cpu_over_alone` is the part of that which no scheduler can help, as from caches that the job
+or a lost worker has emptied. It covers the queries that system.queries still lists. Every answer is compared with DuckDB's.
 """
 import argparse
 import datetime
@@ -149,10 +150,13 @@ def measure(cluster: Cluster, reference: Reference, args: argparse.Namespace) ->
         finally:
             is_over.set()
     figures: dict[str, Any] = {}
+    costs = cluster.query("SELECT sql, cpu_seconds::float8 FROM system.queries WHERE user_name <> 'admin'")
     for limit, queries in classes.items():
         slowdowns = sorted((seconds - ALLOWANCE_S) / query.alone_s for query in queries for seconds in query.beside_s)
+        cpu_ratios = [cpu_s / query.cpu_s for query in queries for sql, cpu_s in costs if sql == query.sql]
         figures[f"to {limit:g} CPU s"] = {"queries": len(slowdowns), "p50_slowdown": round(median(slowdowns), 2),
-                                          "p99_slowdown": round(slowdowns[len(slowdowns) * 99 // 100], 2)}
+                                          "p99_slowdown": round(slowdowns[len(slowdowns) * 99 // 100], 2),
+                                          "cpu_over_alone": round(mean(cpu_ratios), 2) if cpu_ratios else None}
     job_s = jobs.result()
     return figures | {"job_alone_s": round(job_alone_s, 2), "job_runs": len(job_s),
                       "job_over_alone": round(median(job_s) / job_alone_s, 2), "worst_job_over_alone": round(max(job_s) / job_alone_s, 2)}

@@ -298,8 +298,13 @@ impl CopyService {
         let peers = self.exchange.peers.clone()?;
         let key = xxh3_128(&postcard::to_stdvec(&(home, &request)).ok()?);
         let fetch = async move {
-            let call =
-                Call { request: &request, body: Vec::new(), answer_bytes, priority: Priority::Interactive };
+            let call = Call {
+                request: &request,
+                body: Vec::new(),
+                answer_bytes,
+                priority: Priority::Interactive,
+                weight: Weight::LEAST,
+            };
             peers.call(home, call).await
         };
         tokio::time::timeout(LONGEST_WAIT, self.forwarded.get(key, answer_bytes, fetch)?).await.ok()?

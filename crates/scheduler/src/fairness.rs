@@ -130,8 +130,8 @@ impl Shares {
         if !open.contains(&true) {
             return None;
         }
-        let below_floor = self.floors.keys().copied().filter(|&team| self.surplus_bytes(team) < 0);
-        below_floor.chain(self.teams.in_order()).find_map(|team| {
+        let owed = self.floors.keys().copied().filter(|&team| self.surplus_bytes(team) <= 0);
+        owed.chain(self.teams.in_order()).find_map(|team| {
             self.users[&team].in_order().find_map(|user| self.queries[&(team, user)].next(open))
         })
     }
