@@ -35,6 +35,7 @@ Completion reads only tokens, since a statement that is being typed does not par
 | A jump in a grid of 100,000 rows and 10 columns | 35 ms | 35 ms | |
 | The same, with 2,000 rows and 500 columns | 1,099 ms | 91 ms | Drawing only the columns in sight |
 | A key, in 200 and 2,000 lines | 30 and 156 ms | 20 and 81 ms | Sticky patterns, in place of named groups |
+| A refresh of the list, with 300 queries in flight | 275 ms | 230 ms | One formatter for all times, and no animated meters. It still builds every row |
 
 Three million orders came whole as 205 MB of Parquet, and as 458 MB of CSV.
 

@@ -155,13 +155,17 @@ def test_the_browser_keeps_no_password_and_says_when_it_is_full(page, cluster):
     expect(page.locator("#notice")).to_contain_text("no room to keep this text")
 
 
-def test_a_reload_asks_only_while_it_would_cancel_a_statement(page, cluster):
+def test_a_reload_or_a_sign_out_asks_only_while_it_would_cancel_a_statement(page, cluster):
     sign_in(page, cluster)
     run(page, sql := silent_query())
     wait_for_state(cluster, sql, "running")
     with page.expect_event("dialog") as asked:
         page.evaluate("setTimeout(() => location.reload())")
     assert asked.value.type == "beforeunload"
+    asked.value.dismiss()
+    with page.expect_event("dialog") as asked:
+        button(page, "Sign out").evaluate("button => setTimeout(() => button.click())")
+    assert "cancels what is running" in asked.value.message
     asked.value.dismiss()
     assert state_of(cluster, sql) == "running"
     button(page, "Cancel").click()

@@ -110,6 +110,8 @@ def test_a_download_that_is_cut_short_says_so_and_saves_nothing(page, start_clus
     if fault == "cancel":
         cluster.query(f"CANCEL QUERY '{answer.value.headers['crossdock-query']}'")
     else:
+        # It must show even to someone who has gone on to another draft.
+        button(page, "New draft").click()
         cluster.coordinator.kill()
     expect(page.get_by_role("alert")).to_contain_text("no file was saved")
     expect(page.get_by_role("alert")).to_contain_text(said)
@@ -175,4 +177,6 @@ def test_a_run_and_a_download_over_tls_go_through_a_handover(page, start_cluster
         button(page, "Cancel").click()
         expect(page.get_by_role("alert")).to_contain_text("Nothing was committed")
     assert records(downloading.value.path()) == [["n"], ["1"], ["2"], ["3"]]
+    # The old coordinator would wait out the browser's idle connections.
+    page.context.close()
     assert cluster.coordinator.wait() == 0

@@ -1,7 +1,7 @@
 // Downloads a whole result. The browser is given the file only when all of it has come, so a part is never saved.
 
 import { call, request } from "./api.js";
-import { h, problem, render } from "./dom.js";
+import { h, notify, problem, render } from "./dom.js";
 import { bytes } from "./format.js";
 import { watched } from "./run.js";
 
@@ -38,6 +38,9 @@ export async function download(place, { sql, statement, type, name }) {
   } catch (error) {
     if (stop.signal.aborted) return render(place, h("p.note", "The download was stopped, and no file was saved."));
     const cause = (error.status ? error : await causeOf(response)) ?? { message: NO_CAUSE };
-    render(place, problem({ ...cause, message: `The download failed, and no file was saved: ${cause.message}` }));
+    const failure = { ...cause, message: `The download failed, and no file was saved: ${cause.message}` };
+    render(place, problem(failure));
+    // The user has gone on to another run, draft or page.
+    if (!place.isConnected) notify(failure);
   }
 }

@@ -10,6 +10,7 @@ import { jobsPage } from "./jobs.js";
 import { finishSignIn, keepRenewing, leaveForProvider, offer } from "./provider.js";
 import { queriesPage } from "./queries.js";
 import { queryPage } from "./query.js";
+import { hasRuns } from "./run.js";
 import { tablesPage } from "./tables.js";
 import { usagePage } from "./usage.js";
 import { workersPage } from "./workers.js";
@@ -58,7 +59,7 @@ function start() {
 const showRefusal = error => byId("sign-in-error").textContent = error.message;
 
 byId("provider").onclick = () => leaveForProvider().catch(showRefusal);
-byId("sign-out").onclick = signOut;
+byId("sign-out").onclick = () => (!hasRuns() || confirm("Signing out cancels what is running. Sign out?")) && signOut();
 byId("sign-in").onsubmit = event => {
   event.preventDefault();
   const { user, password } = event.target.elements;

@@ -1,6 +1,6 @@
 // Sends a text to the coordinator, shows how far it has come, and cancels it.
 
-import { call } from "./api.js";
+import { call, login } from "./api.js";
 import { h, meter, render } from "./dom.js";
 import { duration, outlook } from "./format.js";
 import { newId } from "./storage.js";
@@ -16,7 +16,10 @@ const pause = milliseconds => new Promise(resolve => setTimeout(resolve, millise
 
 /** The names of the runs in flight. Leaving the page would close their requests, which cancels them. */
 const inFlight = new Set();
-addEventListener("beforeunload", event => inFlight.size > 0 && event.preventDefault());
+export const hasRuns = () => inFlight.size > 0;
+
+// A login that has ended has cancelled them already.
+addEventListener("beforeunload", event => hasRuns() && login() && event.preventDefault());
 
 function progressOf({ in_flight, query }, seconds) {
   if (!query) return h("span", `${duration(seconds)} · ${in_flight ? "Running" : "Waiting for the coordinator"}`);
