@@ -136,6 +136,21 @@ def test_after_a_mass_failure_requests_to_s3_grow_with_the_segments_and_not_with
     assert segments <= reads < 3 * segments + 100
 
 
+@pytest.mark.parametrize("killed", [1, 2])
+def test_a_join_whose_input_has_outgrown_the_disks_outlasts_the_loss_of_homes(start_cluster, killed):
+    limit = 16 << 20
+    cluster = start_cluster(workers=4, cores=1, worker_options=[*COPIES_ON_DISK, "--spill-limit", "16MiB"])
+    job = paused_before_the_end_of(cluster, JOIN, ANSWER, stage=3)
+    shuffled = cluster.value("SELECT sum(output_bytes) FROM system.tasks WHERE stage < 3 AND state = 'committed'")
+    assert shuffled > len(cluster.workers) * limit and any(file.suffix == ".saved" for file in cluster.spool_files())
+    fullest = max(sum(file.stat().st_blocks * 512 for file in worker.nameless_files()) for worker in cluster.workers)
+    # An evicted range frees only the blocks that it covers whole.
+    assert limit * 5 // 8 < fullest < limit * 5 // 4
+    kill_and_resume(cluster, cluster.workers[:killed])
+    assert job.rows() == ANSWER
+    assert killed > 1 or tasks(cluster, "cause = 'recomputation'") == 0
+
+
 def test_without_peers_or_room_requests_to_s3_grow_with_the_segments_plus_their_readers(start_cluster, bucket):
     cluster = start_cluster(workers=2, cores=1, worker_options=["--spill-limit", "1MiB", "--machine", "one"], **bucket.cluster_options)
     bucket.requests(reset=True)

@@ -245,6 +245,9 @@ mod tests {
             for evicted in [8999..9001, 19_999..20_001, 40_000..65_536] {
                 assert_eq!(region.slice(evicted).read().unwrap_err().kind, ErrorKind::Corrupt);
             }
+            let mut sent = [1; 100];
+            region.read_into(19_950, &mut sent).unwrap();
+            assert_eq!(sent, [0; 100]);
             drop(region);
             assert_eq!(store.scratch.used_bytes(), 0);
         }
