@@ -205,8 +205,8 @@ fn expected_losses(query: &Query, hazard: Hazard) -> Vec<(u32, f64)> {
 fn pays(stage: &Stage, winner_loss: f64, prospect: Prospect, now: Instant) -> bool {
     let ledger = &stage.ledger;
     let uncovered = ledger.unstored.difference_len(&ledger.due);
-    let objects =
-        u64::from(prospect.workers).max(ledger.band_count()).min(uncovered * u64::from(ledger.layout.shards));
+    // Faults cut a home's shards into many bands, but it saves neighbouring ones together.
+    let objects = u64::from(prospect.workers).min(uncovered * u64::from(ledger.layout.shards));
     let object_seconds = objects as f64 * OBJECT_SECONDS;
     let is_worthwhile = uncovered as f64 * prospect.gain_per_winner(stage, winner_loss) > object_seconds;
     // While more winners are coming, waiting makes for fewer objects. As in Young's formula, the wait ends when the

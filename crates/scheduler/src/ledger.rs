@@ -295,10 +295,6 @@ impl Ledger {
         self.bands.range(first..shards.end).map(|(_, band)| band)
     }
 
-    pub(crate) fn band_count(&self) -> u64 {
-        self.bands.len() as u64
-    }
-
     pub(crate) fn shards_of(&self, span: &Span) -> Range<u32> {
         match span {
             Span::Whole => self.whole.shards.clone(),
