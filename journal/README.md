@@ -28,6 +28,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [UUIDs between operators](uuids.md): 16 bytes from the scan to the join.
 - [Keeping the links full](keeping-the-links-full.md): the next task starts while the last one sends.
 - [Overflow](overflow.md): saves that keep up, and compaction where workers have no room or no peers.
+- [Keeping what will be read](keeping-what-will-be-read.md): saved copies fill the disk, and are evicted by partition.
 - [Probing during the scan](probing-during-the-scan.md): it tied or lost, so the barrier stays.
 - [The tail on S3](the-tail-on-s3.md): the round trips that a cold short query waits for.
 - [Relaying the log](relaying-the-log.md): workers pass a stage's winners on to each other.

@@ -41,8 +41,7 @@ The last row meets the goal of 8,000, but its scans took 5 s longer than those o
 ## On real machines
 
 At five times the full size, an earlier build's join ran for 80 s. Its own output made workers short of room, so they saved 130 GB of its input, much of which had been read. That slowed it by about 7 s.
-Evicting finished shards without a save is not built. A pushed run spans all of its home's shards and a row spans all shards, so nothing would come free before the join's end.
-It needs runs by shard, and tasks that run in the order of their shards.
+Evicting finished shards without a save is not built. [Saved ones are now evicted by partition](keeping-what-will-be-read.md).
 
 ## No peers, or no room
 
