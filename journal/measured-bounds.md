@@ -83,6 +83,15 @@ The first read, in CPU seconds of one worker, on the Harrowgate tables of 3 mill
 | A lookup by an identifier | 3.11 | 3.90 | 3.06 |
 | The main job | 12.1 to 12.7 | 12.3 | 12.1 |
 
+`benchmarks/measured_files.py`, on a million tiny files in 1,000 manifests:
+
+| | Seconds | |
+|---|--:|---|
+| `ANALYZE` of one column | 382 | The coordinator's peak was 1.5 GB, since it plans a scan of all the files |
+| Planning a lookup under a new coordinator | 2.4 | Its peak was 470 MiB |
+| Planning it again | 0.037 | 0.062 for `max` |
+| Planning one partition | 0.23 | 7.4 the first time |
+
 ## What failed
 
 - The fallback for a row that fails to decode first used the decoders that reopen a column. Those decode every row too.
