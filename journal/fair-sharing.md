@@ -1,5 +1,7 @@
 # Fair sharing and admission
 
+[One rule](one-rule-for-sharing.md) has since replaced the lanes.
+
 **Decision.** Queries are sorted into two lanes by the CPU that they turn out to need. Every worker keeps slots and memory
 for both, and the kernel prefers the short lane. Within a lane, users share evenly, and a user's oldest queries go first. Only queries that have proved large
 wait for admission. There is nothing to configure.
