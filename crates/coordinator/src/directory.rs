@@ -3,7 +3,7 @@
 //! Changes go into one log, and a worker is sent those that it has not seen along with its next lease
 //! or task. So when hundreds of workers come or go at once, each of the others gets one message.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -21,13 +21,22 @@ pub(crate) struct Directory {
     trimmed: usize,
     /// How many changes each worker has been sent. `None` if it has yet to get the whole list.
     sent: BTreeMap<WorkerId, Option<usize>>,
+    /// Those that the log has called slow.
+    slow: BTreeSet<WorkerId>,
     /// The coordinator's own view, through which it reads results.
     own_peers: Arc<Peers>,
 }
 
 impl Directory {
     pub(crate) fn new(own_peers: Arc<Peers>) -> Self {
-        Self { listed: BTreeMap::new(), log: VecDeque::new(), trimmed: 0, sent: BTreeMap::new(), own_peers }
+        Self {
+            listed: BTreeMap::new(),
+            log: VecDeque::new(),
+            trimmed: 0,
+            sent: BTreeMap::new(),
+            slow: BTreeSet::new(),
+            own_peers,
+        }
     }
 
     pub(crate) fn add(&mut self, id: WorkerId, machine: u64, exchange_address: Option<SocketAddr>) {
@@ -41,6 +50,7 @@ impl Directory {
 
     pub(crate) fn remove(&mut self, id: WorkerId) {
         self.sent.remove(&id);
+        self.slow.remove(&id);
         if self.listed.remove(&id).is_some() {
             self.publish(vec![PeerChange::Left(id)]);
         }
@@ -52,9 +62,12 @@ impl Directory {
         for worker in workers {
             let status = status_of(&worker);
             if let Some(peer) = self.listed.get_mut(&worker.id).filter(|peer| peer.status != status) {
-                if let Some(symptom) = worker.symptom.filter(|_| peer.status == PeerStatus::Well) {
+                // A slow worker is often silent for a moment too.
+                if let Some(symptom) = worker.symptom
+                    && self.slow.insert(worker.id)
+                {
                     tracing::warn!(worker = %worker.id, reason = symptom.name(), "leaving out a slow worker");
-                } else if (peer.status, status) == (PeerStatus::Slow, PeerStatus::Well) {
+                } else if status == PeerStatus::Well && self.slow.remove(&worker.id) {
                     tracing::info!(worker = %worker.id, "a slow worker is in use again");
                 }
                 peer.status = status;

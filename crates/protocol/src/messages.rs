@@ -312,10 +312,21 @@ pub struct Pace {
     pub slowdown: Option<f32>,
     /// What it has received or sent, whichever is more, the stores included.
     pub link_bytes: u64,
-    /// A few workers that have kept its calls waiting, while others have not.
-    pub late_peers: Vec<WorkerId>,
-    /// Whether it has kept others' calls waiting on purpose, as for room.
-    pub has_held_calls: bool,
+    pub calls: Calls,
+}
+
+/// A worker's calls to other workers since its previous heartbeat, and theirs to it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Calls {
+    /// How many workers have kept it waiting, and which if they are few.
+    pub late_count: u32,
+    pub late: Vec<WorkerId>,
+    /// How many others have answered its latest call promptly, in the last few seconds.
+    pub prompt_count: u32,
+    /// How many calls have reached it.
+    pub received: u32,
+    /// Whether it has kept any of those waiting on purpose, as for room.
+    pub has_held_any: bool,
 }
 
 /// How long a worker took over a fixed piece of work of each kind.

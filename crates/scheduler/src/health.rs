@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::WorkerId;
-use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, Pace, ProbeTimes};
+use crossdock_protocol::messages::{Calls, HEARTBEAT_INTERVAL, Pace, ProbeTimes};
 use itertools::Itertools;
 use serde::{Serialize, Serializer};
 
@@ -28,6 +28,11 @@ const MIN_LINK_BYTES_PER_SECOND: f32 = 10e6;
 const LINK_PEAK_HALF_LIFE: Duration = Duration::from_secs(10);
 
 const AGREEMENT_WITHIN: Duration = Duration::from_secs(2);
+const SWAMPED_FOR: Duration = Duration::from_secs(2);
+/// More than one in this many machines with late calls is congestion, unless they are as few as the following.
+const MANY_MACHINES_DIVISOR: usize = 8;
+const FEW_SWAMPED_MACHINES: usize = 3;
+const FEW_LATE_MACHINES: usize = 8;
 
 /// How long a worker stays out at least, the first time and after many relapses.
 const EXCLUSION: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(300));
@@ -85,8 +90,8 @@ impl Symptom {
             Self::Pauses => (5, 30, 3, 0.06),
             // See `Pace::slowdown`.
             Self::Processor => (2, 10, 2, 6.0),
-            // For each heartbeat, 1 if it has kept another worker waiting.
-            Self::Transfers => (20, 30, 6, 1.0),
+            // For each heartbeat in which it was called, about what share of those calls it has kept waiting.
+            Self::Transfers => (20, 4, 6, 0.1),
             // For attempts that did not overlap, 1 if it was overtaken.
             Self::Tasks => (5, 3600, 3, 1.0),
         };
@@ -117,6 +122,7 @@ struct Norm {
     taken: Option<Instant>,
     /// By symptom.
     levels: [f32; Symptom::ALL.len()],
+    is_congested: bool,
     link_bytes_per_second: f32,
 }
 
@@ -130,6 +136,7 @@ struct Record {
     link_bytes_per_second: u64,
     latest_bytes_per_second: u64,
     complaints: Complaints,
+    caller: Caller,
     /// When it last returned, and how long it had been made to stay out then.
     last_return: Option<(Instant, Duration)>,
 }
@@ -147,7 +154,16 @@ struct Link {
 struct Complaints {
     /// The latest of each of two callers, the later first.
     latest: [Option<(WorkerId, Instant)>; 2],
-    is_new: bool,
+    /// How many have come since its last heartbeat.
+    new: u32,
+}
+
+/// How a worker's own calls have fared.
+#[derive(Default)]
+struct Caller {
+    is_calling: bool,
+    /// When it last waited for more workers than it could name.
+    last_swamped: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -197,8 +213,15 @@ impl HealthMonitor {
         let link = self.links.get_mut(&record.machine).expect("every worker has a link");
         link.note_traffic(record, pace);
         let is_link_busy = link.bytes_per_second as f32 >= BUSY_LINK_SHARE * self.norm.link_bytes_per_second;
-        let is_to_blame = record.complaints.take_is_credible(now) && !is_link_busy && !pace.has_held_calls;
-        record.add(Symptom::Transfers, is_to_blame.into(), now);
+        let complaints = std::mem::take(&mut record.complaints.new);
+        if self.norm.is_congested {
+            record.samples[Symptom::Transfers as usize].clear();
+        } else if complaints + pace.calls.received > 0 {
+            let is_to_blame =
+                record.complaints.are_credible(now) && !is_link_busy && !pace.calls.has_held_any;
+            let late_share = complaints as f32 / (complaints + pace.calls.received) as f32;
+            record.add(Symptom::Transfers, if is_to_blame { late_share } else { 0.0 }, now);
+        }
         // Its own threads may have had the cores.
         let pause = pace.interval.saturating_sub(HEARTBEAT_INTERVAL + pace.cpu);
         record.add(Symptom::Pauses, pause.min(MAX_PAUSE).as_secs_f32(), now);
@@ -206,7 +229,8 @@ impl HealthMonitor {
             record.add(Symptom::Processor, slowdown, now);
         }
         record.judge(&self.norm, now);
-        for peer in &pace.late_peers {
+        let is_witness = record.caller.note(&pace.calls, now);
+        for peer in pace.calls.late.iter().filter(|_| is_witness) {
             if let Some(record) = self.records.get_mut(peer) {
                 record.complaints.add(worker, now);
             }
@@ -275,18 +299,36 @@ impl HealthMonitor {
         }
     }
 
+    /// Whether so many wait or are waited for that the few who stand out do so by chance. A home that is really slow
+    /// soon holds up every producer, and so ends this.
+    fn is_congested(&self, now: Instant) -> bool {
+        let machines_where = |holds: &dyn Fn(&Record) -> bool| {
+            let well = self.records.values().filter(|record| matches!(record.standing, Standing::Well));
+            well.filter(|record| holds(record)).unique_by(|record| record.machine).count()
+        };
+        let many = machines_where(&|record| record.caller.is_calling) / MANY_MACHINES_DIVISOR;
+        machines_where(&|record| record.caller.is_swamped(now)) > many.max(FEW_SWAMPED_MACHINES)
+            || machines_where(&|record| record.complaints.are_credible(now)) > many.max(FEW_LATE_MACHINES)
+    }
+
     fn update_norm(&mut self, now: Instant) {
         if self.norm.taken.is_some_and(|taken| now - taken < HEARTBEAT_INTERVAL) {
             return;
         }
-        // A worker without samples vouches for nothing. So most must have had the same kind of work, and done it well.
         let level = |symptom| {
-            median(self.records.values().map(|record| record.level(symptom, now).unwrap_or(f32::INFINITY)))
+            let levels = self.records.values().map(|record| record.level(symptom, now));
+            match symptom {
+                // In a large cluster, an exchange may use only a few of the workers.
+                Symptom::Transfers => median(levels.flatten()),
+                // A worker without samples vouches for nothing. So most must have had such work, and done it well.
+                _ => median(levels.map(|level| level.unwrap_or(f32::INFINITY))),
+            }
         };
         let peak = median(self.links.values().map(|link| link.peak_bytes_per_second));
         self.norm = Norm {
             taken: Some(now),
             levels: Symptom::ALL.map(level),
+            is_congested: self.is_congested(now),
             link_bytes_per_second: peak.max(MIN_LINK_BYTES_PER_SECOND),
         };
     }
@@ -358,12 +400,27 @@ impl Complaints {
             self.latest.swap(0, 1);
         }
         self.latest[0] = Some((caller, now));
-        self.is_new = true;
+        self.new += 1;
     }
 
-    /// Whether there is a new one, and another caller has lately agreed. One alone may have a bad path.
-    fn take_is_credible(&mut self, now: Instant) -> bool {
-        std::mem::take(&mut self.is_new) && self.latest[1].is_some_and(|(_, at)| now - at <= AGREEMENT_WITHIN)
+    /// Whether two callers have lately agreed. One alone may have a bad path.
+    fn are_credible(&self, now: Instant) -> bool {
+        self.latest[1].is_some_and(|(_, at)| now - at <= AGREEMENT_WITHIN)
+    }
+}
+
+impl Caller {
+    /// Returns whether its complaints count. If it waits for many, the fault is its own or everybody's.
+    fn note(&mut self, calls: &Calls, now: Instant) -> bool {
+        self.is_calling = calls.late_count + calls.prompt_count > 0;
+        if calls.late_count as usize > calls.late.len() {
+            self.last_swamped = Some(now);
+        }
+        calls.late_count <= calls.prompt_count && !self.is_swamped(now)
+    }
+
+    fn is_swamped(&self, now: Instant) -> bool {
+        self.last_swamped.is_some_and(|at| now - at <= SWAMPED_FOR)
     }
 }
 
@@ -428,6 +485,21 @@ mod tests {
         Pace { interval: HEARTBEAT_INTERVAL, ..Pace::default() }
     }
 
+    /// It names the `late` workers, and is called itself so many times.
+    fn waiting_for(late: std::ops::Range<u64>, received: u32) -> Pace {
+        let late = Vec::from_iter(late.map(WorkerId));
+        Pace {
+            calls: Calls {
+                late_count: late.len() as u32,
+                late,
+                prompt_count: 8,
+                received,
+                has_held_any: false,
+            },
+            ..calm()
+        }
+    }
+
     fn first_pauses(length: Duration) -> impl Fn(u64) -> Pace {
         move |worker| Pace { interval: HEARTBEAT_INTERVAL + length * u32::from(worker == 0), ..calm() }
     }
@@ -438,10 +510,29 @@ mod tests {
             let mut cluster = Cluster::new();
             cluster.beat(20, |worker| match worker {
                 0..4 => Pace { link_bytes: LINK_BYTES / 4 / times_slower, ..calm() },
-                _ => Pace { late_peers: vec![WorkerId(0)], ..calm() },
+                _ => waiting_for(0..1, 1),
             });
             assert_eq!(cluster.symptom(), expected);
         }
+    }
+
+    #[test]
+    fn the_few_homes_of_a_narrow_exchange_are_compared_with_each_other() {
+        let mut cluster = Cluster::new();
+        cluster.beat(40, |worker| waiting_for(0..6, u32::from(worker < 6)));
+        assert_eq!(cluster.symptom(), None);
+        cluster.beat(40, |worker| waiting_for(0..1, u32::from(worker < 6)));
+        assert_eq!(cluster.symptom(), Some(Symptom::Transfers));
+    }
+
+    #[test]
+    fn nobody_is_singled_out_while_many_wait_for_many() {
+        let mut cluster = Cluster::new();
+        cluster.beat(40, |worker| match worker {
+            16.. => Pace { calls: Calls { late_count: 20, received: 1, ..Calls::default() }, ..calm() },
+            _ => waiting_for(0..1, 1),
+        });
+        assert_eq!(cluster.symptom(), None);
     }
 
     #[test]

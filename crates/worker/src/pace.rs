@@ -12,8 +12,8 @@ use crossdock_resources::Scratch;
 
 use crate::threads::process_cpu_time;
 
-/// About 30 ms of work, which is more than a kernel lets a thread run ahead of its busy neighbours.
-const PROBE_STEPS: u64 = 20_000_000;
+/// About 20 ms of work, which is more than a kernel lets a thread run ahead of its busy neighbours.
+const PROBE_STEPS: u64 = 10_000_000;
 const PROBE_DISK_BYTES: usize = 1 << 20;
 
 /// The totals at the last heartbeat.
@@ -37,8 +37,7 @@ impl PaceMeter {
             cpu: self.cpu.saturating_sub(before.cpu),
             slowdown,
             link_bytes: received_bytes.max(sent_bytes),
-            late_peers: peers.take_late_workers(),
-            has_held_calls: peers.take_has_held_calls(),
+            calls: peers.take_calls(),
         }
     }
 }

@@ -2,35 +2,38 @@
 //!
 //! Neither proves anything alone. The scheduler weighs what all workers say.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::collections::{BTreeSet, HashMap};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crossdock_protocol::WorkerId;
+use crossdock_protocol::messages::Calls;
 use parking_lot::Mutex;
 
 /// More than a push takes behind a full window, and less than TCP's shortest timeout for a lost packet.
 const LATE_AFTER: Duration = Duration::from_millis(150);
 
-const REMEMBERED_PROMPT_WORKERS: usize = 8;
+/// More than this many are not slow all at once, and a heartbeat must not grow with the cluster.
+const MAX_NAMED_WORKERS: usize = 8;
 /// A worker that has answered promptly shows for this long that our own end is well.
 const PROMPT_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Lateness {
-    calls: Mutex<Calls>,
+    calls: Mutex<OwnCalls>,
+    received_calls: AtomicU32,
     held_calls: AtomicUsize,
     has_held_calls: AtomicBool,
 }
 
 #[derive(Default)]
-struct Calls {
+struct OwnCalls {
     begun: u64,
     under_way: HashMap<u64, (WorkerId, Instant)>,
     /// Since the last report.
     ended_late: BTreeSet<WorkerId>,
-    /// The last few workers whose latest answer was prompt, and when it came.
-    prompt: VecDeque<(WorkerId, Instant)>,
+    /// The workers whose latest answer was prompt, and when it came.
+    prompt: HashMap<WorkerId, Instant>,
 }
 
 /// A call that is under way until this is dropped.
@@ -49,15 +52,25 @@ impl Lateness {
         TimedCall { lateness: self, number: calls.begun }
     }
 
-    /// The workers with a call that has been late since this was last asked. It names none unless as many others are
-    /// prompt, since the fault is otherwise likely to be our own.
-    pub(super) fn take_late_workers(&self) -> Vec<WorkerId> {
+    /// What has happened since this was last asked.
+    pub(super) fn take_report(&self) -> Calls {
         let calls = &mut *self.calls.lock();
         let mut late = std::mem::take(&mut calls.ended_late);
         let overdue = calls.under_way.values().filter(|(_, began)| began.elapsed() > LATE_AFTER);
         late.extend(overdue.map(|&(worker, _)| worker));
-        calls.prompt.retain(|(worker, answered)| !late.contains(worker) && answered.elapsed() < PROMPT_FOR);
-        if late.len() <= calls.prompt.len() { Vec::from_iter(late) } else { Vec::new() }
+        let now = Instant::now();
+        calls.prompt.retain(|worker, answered| !late.contains(worker) && now - *answered < PROMPT_FOR);
+        Calls {
+            late_count: late.len() as u32,
+            late: if late.len() <= MAX_NAMED_WORKERS { Vec::from_iter(late) } else { Vec::new() },
+            prompt_count: calls.prompt.len() as u32,
+            received: self.received_calls.swap(0, Relaxed),
+            has_held_any: self.has_held_calls.swap(false, Relaxed) || self.held_calls.load(Relaxed) > 0,
+        }
+    }
+
+    pub(super) fn note_received_call(&self) {
+        self.received_calls.fetch_add(1, Relaxed);
     }
 
     /// Another worker's call waits here for room or for data, until the result is dropped.
@@ -65,23 +78,16 @@ impl Lateness {
         self.held_calls.fetch_add(1, Relaxed);
         HeldCall(self)
     }
-
-    /// Whether any call has been held since this was last asked.
-    pub(super) fn take_has_held_calls(&self) -> bool {
-        self.has_held_calls.swap(false, Relaxed) || self.held_calls.load(Relaxed) > 0
-    }
 }
 
 impl TimedCall<'_> {
     pub(super) fn answered(self) {
         let calls = &mut *self.lateness.calls.lock();
         let (worker, began) = calls.under_way[&self.number];
-        calls.prompt.retain(|&(other, _)| other != worker);
         if began.elapsed() > LATE_AFTER {
             calls.ended_late.insert(worker);
         } else {
-            calls.prompt.truncate(REMEMBERED_PROMPT_WORKERS - 1);
-            calls.prompt.push_front((worker, Instant::now()));
+            calls.prompt.insert(worker, Instant::now());
         }
     }
 }

@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use client::Reply;
 use crossdock_link::bulk::{BulkLinks, BulkStream};
-use crossdock_protocol::messages::{PeerChange, PeerStatus};
+use crossdock_protocol::messages::{Calls, PeerChange, PeerStatus};
 use crossdock_protocol::{Epoch, Weight, WorkerId};
 use crossdock_storage::Priority;
 use crossdock_storage::window::Window;
@@ -162,14 +162,9 @@ impl Peers {
         !self.is_isolated.load(Relaxed)
     }
 
-    /// See [`crossdock_protocol::messages::Pace::late_peers`].
-    pub fn take_late_workers(&self) -> Vec<WorkerId> {
-        self.lateness.take_late_workers()
-    }
-
-    /// See [`crossdock_protocol::messages::Pace::has_held_calls`].
-    pub fn take_has_held_calls(&self) -> bool {
-        self.lateness.take_has_held_calls()
+    /// What has happened since this was last asked.
+    pub fn take_calls(&self) -> Calls {
+        self.lateness.take_report()
     }
 
     /// Moves a fixed number of bytes to a few well workers and back. Only the time that it takes is of interest.

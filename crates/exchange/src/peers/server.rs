@@ -109,6 +109,7 @@ impl<S: Service> Server<S> {
             Kind::Request | Kind::Offer => {}
             _ => return Err(header.unexpected()),
         }
+        self.peers.lateness.note_received_call();
         let request = header.receive_head(stream).await?;
         let body = match header.body_bytes {
             0 => Some(Region::from(Bytes::new())),

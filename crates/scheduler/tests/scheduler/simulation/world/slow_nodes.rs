@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use crossdock_protocol::WorkerId;
-use crossdock_protocol::messages::{HEARTBEAT_INTERVAL, Pace, ProbeTimes};
+use crossdock_protocol::messages::{Calls, HEARTBEAT_INTERVAL, Pace, ProbeTimes};
 use crossdock_scheduler::{Event, WorkerState};
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -113,7 +113,7 @@ impl World {
             condition => matches!(condition, HotHome | Full | NarrowLink),
         };
         let late = (0..self.machines.len()).filter(|&other| is_late(other));
-        let late_peers = late.filter_map(|other| self.machines[other].registration).collect();
+        let late = Vec::from_iter(late.filter_map(|other| self.machines[other].registration));
         // The shuffle comes in bursts, between which all wait for the homes that are behind.
         let is_burst = self.now.as_millis() % 1000 < 200;
         let link_share = match condition {
@@ -130,8 +130,13 @@ impl World {
             cpu: Duration::from_millis(5),
             slowdown: Some(slowdown * if condition == Smaller { 2.5 } else { 1.0 }),
             link_bytes: (link_share * LINK_BYTES_PER_HEARTBEAT) as u64,
-            late_peers,
-            has_held_calls: condition == Full,
+            calls: Calls {
+                late_count: late.len() as u32,
+                late,
+                prompt_count: self.machines.len() as u32,
+                received: 1,
+                has_held_any: condition == Full,
+            },
         };
         self.send_up(index, Event::Paced { worker, pace });
     }
@@ -161,14 +166,20 @@ impl World {
         let conditions = self.slow_nodes.conditions.iter();
         let has_true_baseline =
             conditions.filter(|(condition, _)| *condition == Condition::Throttled).count() < 3;
+        // So many late homes are congestion, in which no link is judged.
+        let conditions = self.slow_nodes.conditions.iter().map(|(condition, _)| condition);
+        let late = conditions
+            .filter(|it| matches!(it, Condition::HotHome | Condition::Full | Condition::NarrowLink));
+        let is_congested = late.count() > 8;
         for worker in workers {
             let (condition, onset) = self.slow_nodes.conditions[self.hosts[worker.id.0 as usize]];
             let is_left_out = worker.state == WorkerState::Slow;
             let may_be_out =
                 condition.is_fault() && (onset..MENDED_AT + 2 * RETURNS_WITHIN).contains(&self.now);
             let is_plain = condition.is_fault() && condition != Condition::Throttled;
+            let is_found = is_plain && !(is_congested && condition == Condition::NarrowLink);
             let must_be_out =
-                is_plain && has_true_baseline && (onset + FOUND_WITHIN..MENDED_AT).contains(&self.now);
+                is_found && has_true_baseline && (onset + FOUND_WITHIN..MENDED_AT).contains(&self.now);
             let must_be_back = is_plain && self.now > MENDED_AT + RETURNS_WITHIN;
             assert!(!is_left_out || may_be_out, "{condition:?} was taken for a fault: {worker:?}");
             assert!(is_left_out || !must_be_out, "{condition:?} is still in use: {worker:?}");
