@@ -43,7 +43,9 @@ The worst run is the first, in which the worker is found. With three jobs at onc
 
 - **A wrong suspicion could hang a query or fail it.** The simulation left a sound worker out while the other half had hung or broken disks, which no state shows.
   So a slow worker is taken back for a task that has had more trouble on every active worker, or has outgrown them.
-- **One probe for comparison is too few.** It may run on a worker that is slow and not yet found. The best of three counts.
+- **One probe for comparison is too few.** It may run on a worker that is slow and not yet found. A probe must keep up with two of three.
+- **A worker stayed out for nine minutes** after a stall of the whole machine. By reading: heartbeats that came together were judged against a norm that had not seen them, even on a cluster of two.
+  There the other worker has nobody to exchange a probe with, so its time cannot be matched. The norm is now taken afresh before a verdict, and of two workers neither is left out.
 - **Complaints were dropped if the caller's own link was busy.** That found a slow link 1.5 s after the first complaint, since callers are busy until they are all stuck.
   Replaying the same heartbeats without that rule took 0.9 s. Four bad heartbeats in place of six would have saved 0.2 s, and left a sound worker out.
 - **Links were judged for each worker.** Four workers that share a link a third as fast each move a twelfth. They are now summed by machine.

@@ -44,8 +44,8 @@ const PROBES_TO_PASS: u32 = 3;
 const PROBE_PAUSE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_secs(8));
 /// Each part of a probe may take this much longer besides, since a quick one mostly measures noise.
 const PROBE_SLACK: Duration = Duration::from_millis(20);
-/// How often a well worker runs the probe for comparison, while any is slow. The best of the last few counts, since
-/// any one may have been busy, or slow and not yet found out.
+/// How often a well worker runs the probe for comparison, while any is slow. Most of the last few count, since
+/// any one may have been lucky, busy, or slow and not yet found out.
 const BASELINE_INTERVAL: Duration = Duration::from_secs(10);
 const BASELINES: usize = 3;
 
@@ -228,12 +228,17 @@ impl HealthMonitor {
         if let Some(slowdown) = pace.slowdown {
             record.add(Symptom::Processor, slowdown, now);
         }
-        record.judge(&self.norm, now);
         let is_witness = record.caller.note(&pace.calls, now);
         for peer in pace.calls.late.iter().filter(|_| is_witness) {
             if let Some(record) = self.records.get_mut(peer) {
                 record.complaints.add(worker, now);
             }
+        }
+        // After a stall, many heartbeats come at once, and the norm may not have seen them.
+        if self.records[&worker].new_symptom(&self.norm, now).is_some() {
+            self.norm.taken = None;
+            self.update_norm(now);
+            self.records.get_mut(&worker).expect("it has just been read").judge(&self.norm, now);
         }
     }
 
@@ -284,7 +289,8 @@ impl HealthMonitor {
         if exclusion.next_probe.is_some() {
             return;
         }
-        if !still_pauses && self.baselines.iter().all(|baseline| keeps_up(times, *baseline)) {
+        let matched = self.baselines.iter().filter(|&&baseline| keeps_up(times, baseline)).count();
+        if !still_pauses && 2 * matched > BASELINES {
             exclusion.passed_probes += 1;
             exclusion.probe_pause = PROBE_PAUSE.0;
         } else {
@@ -364,11 +370,13 @@ impl Record {
             && self.level(symptom, now) >= Some(OUTLIER_FACTOR as f32 * norm.levels[symptom as usize])
     }
 
+    fn new_symptom(&self, norm: &Norm, now: Instant) -> Option<Symptom> {
+        let Standing::Well = self.standing else { return None };
+        Symptom::ALL.into_iter().find(|&symptom| self.shows(symptom, norm, now))
+    }
+
     fn judge(&mut self, norm: &Norm, now: Instant) {
-        let Standing::Well = self.standing else { return };
-        let Some(symptom) = Symptom::ALL.into_iter().find(|&symptom| self.shows(symptom, norm, now)) else {
-            return;
-        };
+        let Some(symptom) = self.new_symptom(norm, now) else { return };
         let relapse = self.last_return.filter(|&(returned, _)| now - returned < RELAPSE_WITHIN);
         let least_length = relapse.map_or(EXCLUSION.0, |(_, length)| (2 * length).min(EXCLUSION.1));
         self.standing = Standing::Slow(Exclusion {
@@ -533,6 +541,19 @@ mod tests {
             _ => waiting_for(0..1, 1),
         });
         assert_eq!(cluster.symptom(), None);
+    }
+
+    #[test]
+    fn heartbeats_that_come_together_after_a_stall_of_all_single_nobody_out() {
+        let mut monitor = HealthMonitor::default();
+        let now = Instant::now();
+        (0..2).for_each(|worker| monitor.add(WorkerId(worker), worker));
+        (0..2).for_each(|worker| monitor.note_pace(WorkerId(worker), &calm(), now));
+        let now = now + HEARTBEAT_INTERVAL;
+        for worker in [0, 0, 0, 1, 1, 1].map(WorkerId) {
+            monitor.note_pace(worker, &first_pauses(MAX_PAUSE)(0), now);
+            assert_eq!(monitor.symptom(worker), None);
+        }
     }
 
     #[test]

@@ -42,8 +42,10 @@ impl Scheduler {
     }
 
     /// A slow worker stays in use if fewer than half of the workers would be left, or if a task has no other hope.
+    /// So it does beside only one other, which would have nobody to run the probe with for comparison.
     pub(crate) fn is_left_out_as_slow(&self, worker: &Worker) -> bool {
         self.health.symptom(worker.spec.id).is_some()
+            && self.pool.capacity().workers > 2
             && self.are_half_active_without(worker)
             && !self.is_last_resort(worker)
     }

@@ -162,10 +162,10 @@ impl World {
         }
         let active = workers.iter().filter(|worker| worker.state == WorkerState::Active).count();
         assert!(2 * active >= workers.len(), "fewer than half are in use: {workers:?}");
-        // Otherwise every probe for comparison may run on a slow worker that has not been found.
+        // Otherwise most probes for comparison may run on a slow worker that has not been found.
         let conditions = self.slow_nodes.conditions.iter();
         let has_true_baseline =
-            conditions.filter(|(condition, _)| *condition == Condition::Throttled).count() < 3;
+            conditions.filter(|(condition, _)| *condition == Condition::Throttled).count() < 2;
         // So many late homes are congestion, in which no link is judged.
         let conditions = self.slow_nodes.conditions.iter().map(|(condition, _)| condition);
         let late = conditions
