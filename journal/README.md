@@ -166,6 +166,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The console says only what it knows](console-outcomes.md): cancels that wait for the answer, and buttons that stay in place.
 - [A console to work in](console-workbench.md): where drafts are kept, downloads that run again, and an editor without a library.
 - [Passing clients on](passing-clients-on.md): one tunnel to the successor.
+- [A handover that is hardly felt](handovers.md): close early, refuse at once, and notice a closed port.
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
 - [Single sign-on](single-sign-on.md): a directory's word counts for a stated time, and is kept in the catalog.
 - [Rights, and a record of their use](rights.md): checked by the transaction, lent by views, and written to plain files.

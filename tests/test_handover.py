@@ -140,51 +140,85 @@ def test_a_client_that_was_passed_on_can_cancel_at_the_old_address(handover):
     assert cluster.coordinator.wait() == 0
 
 
-def test_a_query_that_was_passed_on_can_be_cancelled_by_a_statement_at_the_old_address(handover):
+def test_a_query_that_was_passed_on_can_be_cancelled_by_a_statement_where_the_old_address_points(handover):
     cluster = handover.cluster
     latecomer = cluster.connect()
-    handover.job.cancel()
-    wait_until_it_lingers(handover)
     with ThreadPoolExecutor() as threads, latecomer:
         running = threads.submit(latecomer.execute, silent_query())
+        handover.job.cancel()
+        wait_until_it_lingers(handover)
         [query] = wait_until(lambda: handover.http("/api/queries")[1]["in_flight"], "the query")
         try:
-            with cluster.connect(channel_binding="require" if handover.tls else "disable") as other:
+            with pytest.raises(psycopg.OperationalError, match=f"Connect to {handover.standby.host}:{cluster.postgres_port}"):
+                cluster.connect()
+            with handover.at_successor().connect(channel_binding="require" if handover.tls else "disable") as other:
                 other.execute(f"CANCEL QUERY '{query['id']}'")
-        except psycopg.Error:
+        except BaseException:
             latecomer.cancel_safe()
             raise
         assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
     assert cluster.coordinator.wait() == 0
 
 
-def test_a_login_after_a_handover_is_passed_on_unless_its_client_tries_another_host(start_cluster):
+def test_a_login_after_a_handover_is_refused_so_that_its_client_tries_the_next_host(start_cluster):
     handover = Handover(start_cluster)
     cluster = handover.cluster
     latecomer = cluster.connect()
+    latecomer.execute("BEGIN")
     handover.job.cancel()
     wait_until_it_lingers(handover)
     both = cluster.url().replace(cluster.host, f"{cluster.host}:{cluster.postgres_port},{handover.standby.host}")
-    with psycopg.connect(both, connect_timeout=3) as direct:
+    # Without a timeout, only a refusal makes it move on.
+    with psycopg.connect(both, connect_timeout=0) as direct:
         assert direct.info.host == handover.standby.host
-        with pytest.raises(psycopg.OperationalError, match="password"):
-            cluster.connect("ana", "a-guess")
-        with cluster.connect(sslmode="disable", gssencmode="disable") as patient:
-            latecomer.close()
-            assert patient.execute("SELECT n FROM sales.total").fetchall() == [(7,)]
-            patient.cancel_safe()
+        with pytest.raises(psycopg.OperationalError, match="shutting down"):
+            cluster.connect()
+        latecomer.cancel_safe()
+        latecomer.close()
         assert cluster.coordinator.wait() == 0
+        assert direct.execute("SELECT n FROM sales.total").fetchall() == [(7,)]
 
 
-def test_a_session_whose_login_waited_as_the_last_one_ended_can_cancel(start_cluster):
-    handover = Handover(start_cluster)
-    latecomer = handover.cluster.connect()
+def port_from(cluster, address, target):
+    """Connects from `address` now, and returns a port at which one client can take that connection over."""
+    def serve():
+        with listener, server, listener.accept()[0] as client:
+            join(client, server)
+
+    server = socket.create_connection((cluster.host, target), source_address=(address, 0))
+    listener = socket.create_server((cluster.host, 0))
+    threading.Thread(target=serve, daemon=True).start()
+    return listener.getsockname()[1]
+
+
+def test_a_login_that_connected_in_time_is_passed_on_and_keeps_the_port_for_cancels_open(handover):
+    cluster = handover.cluster
+    guess, last = (port_from(cluster, cluster.host, cluster.postgres_port) for _ in range(2))
     handover.job.cancel()
     wait_until_it_lingers(handover)
-    threading.Timer(2, latecomer.close).start()
-    with handover.cluster.connect() as last:
-        last.cancel_safe()
-    assert handover.cluster.coordinator.wait() == 0
+    options = {"gssencmode": "disable", "sslmode": "require" if handover.tls else "disable"}
+    with pytest.raises(psycopg.OperationalError, match="password"):
+        cluster.connect("ana", "a-guess", port=guess, **options)
+    with cluster.connect(port=last, channel_binding="require" if handover.tls else "disable", **options) as patient:
+        assert patient.execute("SELECT n FROM sales.total").fetchall() == [(7,)]
+        socket.create_connection((cluster.host, cluster.postgres_port)).close()
+    assert cluster.coordinator.wait() == 0
+
+
+def test_sessions_that_were_passed_on_are_closed_between_transactions_so_that_the_old_coordinator_exits(start_cluster):
+    handover = Handover(start_cluster, prepare="CREATE TABLE notes (n int)")
+    cluster = handover.cluster
+    busy, pooled = cluster.connect(), cluster.connect()
+    busy.execute("BEGIN")
+    handover.job.cancel()
+    busy.execute("INSERT INTO notes VALUES (1)")
+    assert pooled.execute("SELECT n FROM sales.total").fetchall() == [(7,)]
+    with pytest.raises(psycopg.errors.AdminShutdown):
+        wait_until(lambda: not pooled.execute("SELECT 1"), "the idle session to be closed")
+    busy.execute("INSERT INTO notes VALUES (2)")
+    busy.execute("COMMIT")
+    assert cluster.coordinator.wait() == 0
+    assert handover.at_successor().value("SELECT sum(n) FROM notes") == 3
 
 
 @pytest.mark.parametrize("is_kept_open", [False, True], ids=["new connection", "open connection"])
@@ -424,22 +458,6 @@ def test_whoever_listens_at_the_successors_address_cannot_lead_a_latecomer_to_an
         assert stranger.recv(100) == b""
 
 
-def test_a_session_whose_login_waited_while_the_old_port_closed_can_cancel(start_cluster):
-    handover = Handover(start_cluster)
-    latecomer = handover.cluster.connect()
-    handover.job.cancel()
-    wait_until_it_lingers(handover)
-    threading.Timer(2, latecomer.close).start()
-    with handover.cluster.connect() as last_but_one:
-        time.sleep(2)
-        threading.Timer(2, last_but_one.close).start()
-        with handover.cluster.connect() as last:
-            with pytest.raises(psycopg.OperationalError, match="shutting down"):
-                handover.cluster.connect()
-            last.cancel_safe()
-    assert handover.cluster.coordinator.wait() == 0
-
-
 def test_a_statement_over_http_that_waits_for_the_successor_ends_at_its_time_limit(start_cluster):
     handover = Handover(start_cluster, prepare="ALTER ROLE ana SET max_seconds = 1")
     with ThreadPoolExecutor() as threads:
@@ -488,24 +506,15 @@ def test_the_trail_has_the_addresses_of_flight_clients_and_of_later_logins_too(s
     """The drivers cannot choose their address, so they connect through a socket that does."""
     handover = Handover(start_cluster)
     cluster = handover.cluster
-
-    def port_from(address, target):
-        def serve():
-            with listener, listener.accept()[0] as client, socket.create_connection((cluster.host, target), source_address=(address, 0)) as server:
-                join(client, server)
-
-        listener = socket.create_server((cluster.host, 0))
-        threading.Thread(target=serve, daemon=True).start()
-        return listener.getsockname()[1]
-
     login = {"username": "admin", "password": cluster.password}
     with cluster.connect():
+        late_port = port_from(cluster, "127.9.9.2", cluster.postgres_port)
         threading.Timer(1, handover.job.cancel).start()
-        with dbapi.connect(f"grpc://{cluster.host}:{port_from('127.9.9.1', cluster.flight_port)}", login, autocommit=True) as connection:
+        with dbapi.connect(f"grpc://{cluster.host}:{port_from(cluster, '127.9.9.1', cluster.flight_port)}", login, autocommit=True) as connection:
             with connection.cursor() as cursor:
                 cursor.execute("CREATE SCHEMA late_1")
         wait_until_it_lingers(handover)
-        with cluster.connect(port=port_from("127.9.9.2", cluster.postgres_port)) as connection:
+        with cluster.connect(port=late_port) as connection:
             connection.execute("CREATE SCHEMA late_2")
     assert cluster.coordinator.wait() == 0
     handover.at_successor().add_worker().start()

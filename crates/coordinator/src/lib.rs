@@ -35,6 +35,7 @@ mod fencing;
 mod footers;
 mod gate;
 mod handle;
+mod holder_port;
 mod identity;
 mod janitor;
 mod lasting;

@@ -1,7 +1,7 @@
 //! The lease by which several coordinators agree on which of them serves.
 //!
 //! The holder rewrites a small object on the first store several times a second. A standby reads it, and takes it
-//! by compare-and-swap once it has stood still for long enough. No clocks are compared. The lease only
+//! by compare-and-swap once it has stood still for long enough, which is sooner if the holder's port has closed. No clocks are compared. The lease only
 //! decides *when* to take over: what keeps two coordinators from both committing is the catalog's epoch.
 //!
 //! Commits need the other stores too, and queries need workers. A holder that lacks either says so in the lease, and a
@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::holder_port::HolderPort;
 use crate::worker_calls::WorkerCalls;
 
 const PATH: &str = "catalog/lease.json";
@@ -193,6 +194,7 @@ impl Lease {
         };
         let mut sighting = None;
         let mut calls = WorkerCalls::new(address_for_workers, secret.clone());
+        let mut holder_port = HolderPort::default();
         // For how long we have had every store, and something that the holder lacks.
         let mut better_placed_for = Duration::ZERO;
         let mut last_answer = Instant::now();
@@ -206,6 +208,9 @@ impl Lease {
                     && sighting.version == *version
                 {
                     sighting.count(gap, had_failures);
+                }
+                if let Some((Some(seen), _)) = &found {
+                    holder_port.follow(seen.holder, &seen.addresses.postgres);
                 }
                 let is_cut_off = matches!(&found, Some((Some(seen), _)) if seen.is_cut_off);
                 let lacks_workers = matches!(&found, Some((Some(seen), _)) if seen.lacks_workers);
@@ -228,6 +233,9 @@ impl Lease {
                     // A slow write is no outage. But the holder's may be as slow, so only a part of its time counts.
                     let taken = std::mem::replace(&mut last_answer, Instant::now()).elapsed();
                     sighting.count(taken.min(RENEWAL_INTERVAL), had_failures);
+                    if holder_port.has_closed().await {
+                        sighting.remaining = Duration::ZERO;
+                    }
                 }
                 Result::<bool>::Ok(false)
             };

@@ -6,7 +6,8 @@
 //! only sees a slow answer.
 //!
 //! A client that was passed on knows only the old address, and comes back there to cancel or to send a load's next file.
-//! So a port lingers for as long as such a client may need it.
+//! So a port lingers for as long as such a client may need it. The successor sees to it that that is not for ever, by
+//! closing those sessions between two transactions too.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,9 +16,9 @@ use std::time::{Duration, Instant};
 use crossdock_coordinator::ClientAddresses;
 use crossdock_link::{Guest, Lobby};
 use crossdock_protocol::{Error, ErrorKind, Result, Secret};
-use crossdock_resources::timeout_unpaused;
+use crossdock_resources::{AbortOnDropHandle, timeout_unpaused};
 use crossdock_session::Audit;
-use futures::future::join_all;
+use futures::future::{join, join_all, maybe_done};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::net::{TcpListener, TcpStream};
@@ -36,8 +37,8 @@ use crate::tunnel::{Accepted, Arrival, Tunnels};
 pub(crate) const GRACE: Duration = Duration::from_secs(2);
 /// A client may have been refused by the successor a moment before it served, and be on its way here.
 const LAST_CALL: Duration = Duration::from_secs(1);
-/// Just longer than the 3 s after which the documents have a client try its next host. Whoever comes to cancel waits it out.
-pub(crate) const LOGIN_DELAY: Duration = Duration::from_millis(3500);
+/// How long a session that was passed on stays open at least.
+pub(crate) const PASSED_ON_GRACE: Duration = Duration::from_secs(10);
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);
 const AUDIT_PATIENCE: Duration = Duration::from_secs(2);
 const DISMISSAL_PATIENCE: Duration = Duration::from_secs(2);
@@ -65,8 +66,6 @@ pub(crate) struct Gate {
     leaving: CancellationToken,
     /// The successor has its ports open, and ours are only for clients that were passed on.
     lingering: CancellationToken,
-    /// No further session is passed on. The port stays open for the cancel requests of those that were.
-    refusing: CancellationToken,
     pub closed: CancellationToken,
     /// Loads, and results that are sent in parts. They open new connections as they go, and a successor would
     /// not know them. So the drain waits for them.
@@ -74,6 +73,10 @@ pub(crate) struct Gate {
     /// Whether a new connection does not show what it is for. All are then served while anything is `under_way`.
     is_opaque: bool,
     served: TaskTracker,
+    /// Those of them that came less than [`GRACE`] ago.
+    young: TaskTracker,
+    /// Those of them, and the ones that are only being told why they are closed.
+    open: TaskTracker,
     /// Latecomers' logins and requests.
     served_late: TaskTracker,
     forwarded: TaskTracker,
@@ -86,7 +89,20 @@ pub(crate) struct Gate {
 /// A client that is to be served. The drain waits while this is held, though only briefly if the client is late.
 pub(crate) struct Admission {
     pub is_late: bool,
-    _token: TaskTrackerToken,
+    _served: TaskTrackerToken,
+    _young: Option<AbortOnDropHandle<()>>,
+    open: Option<TaskTrackerToken>,
+}
+
+impl Admission {
+    fn late(gate: &Gate) -> Self {
+        Self { is_late: true, _served: gate.served_late.token(), _young: None, open: None }
+    }
+
+    /// Its client runs nothing more, so the drain need not wait while it is told that.
+    pub fn into_farewell(self) -> impl Sized {
+        self.open
+    }
 }
 
 impl Handover {
@@ -103,7 +119,10 @@ impl Handover {
     pub async fn drain(&self) {
         let gates = [&self.postgres, &self.flight, &self.http];
         let leave_when_dropped = gates.map(|gate| gate.leaving.clone().drop_guard());
-        tokio::join!(self.postgres.drain(), self.flight.drain(), self.http.drain());
+        let mut others = std::pin::pin!(maybe_done(join(self.flight.drain(), self.http.drain())));
+        // Their idle connections cannot be told to leave, and take the whole grace. PostgreSQL's clients need not wait for that.
+        timeout(GRACE, &mut others).await.ok();
+        tokio::join!(self.postgres.drain_sessions(), others);
         drop(leave_when_dropped);
         for gate in gates {
             gate.served_late.close();
@@ -117,9 +136,9 @@ impl Handover {
         let gates = [&self.postgres, &self.flight, &self.http];
         for gate in gates {
             gate.closing.cancel();
-            gate.served.close();
+            gate.open.close();
         }
-        timeout_unpaused(DISMISSAL_PATIENCE, join_all(gates.map(|gate| gate.served.wait()))).await;
+        timeout_unpaused(DISMISSAL_PATIENCE, join_all(gates.map(|gate| gate.open.wait()))).await;
     }
 
     /// The last thing that a coordinator writes. It gives up soon if the store is away.
@@ -148,7 +167,7 @@ impl Handover {
             self.flight.closed.cancelled().await;
             self.http.close_when_unneeded().await;
         };
-        tokio::join!(self.postgres.close_after_last_session(), self.flight.close_when_unneeded(), close_http);
+        tokio::join!(self.postgres.close_when_unneeded(), self.flight.close_when_unneeded(), close_http);
     }
 
     /// Returns once the clients that were passed on have all left.
@@ -167,11 +186,12 @@ impl Gate {
             closing: CancellationToken::new(),
             leaving: CancellationToken::new(),
             lingering: CancellationToken::new(),
-            refusing: CancellationToken::new(),
             closed: CancellationToken::new(),
             under_way: TaskTracker::new(),
             is_opaque: false,
             served: TaskTracker::new(),
+            young: TaskTracker::new(),
+            open: TaskTracker::new(),
             served_late: TaskTracker::new(),
             forwarded: TaskTracker::new(),
             lingered_for: TaskTracker::new(),
@@ -186,14 +206,15 @@ impl Gate {
             self.closed.run_until_cancelled(sleep(CONNECT_PAUSE)).await?;
         }
         let (client, peer) = self.closed.run_until_cancelled(accept(listener)).await?;
-        let usual = self.served.token();
+        let usual = Admission {
+            is_late: false,
+            _served: self.served.token(),
+            _young: Some(AbortOnDropHandle::new(self.young.spawn(sleep(GRACE)))),
+            open: Some(self.open.token()),
+        };
         let is_awaited = self.is_opaque && !self.under_way.is_empty() && !self.has_drained();
         let is_late = self.is_draining() && !is_awaited;
-        Some((
-            client,
-            peer,
-            Admission { is_late, _token: if is_late { self.served_late.token() } else { usual } },
-        ))
+        Some((client, peer, if is_late { Admission::late(self) } else { usual }))
     }
 
     /// Serves a protocol that is encrypted from its first byte, if at all. `attend` is told whether its client is late.
@@ -250,7 +271,7 @@ impl Gate {
 
     /// For a latecomer's login, or one of its requests. `None` once the drain is over.
     pub fn admit_late(&self) -> Option<Admission> {
-        let admission = Admission { is_late: true, _token: self.served_late.token() };
+        let admission = Admission::late(self);
         (!self.has_drained()).then_some(admission)
     }
 
@@ -262,8 +283,9 @@ impl Gate {
         self.leaving.is_cancelled()
     }
 
-    pub fn is_refusing(&self) -> bool {
-        self.refusing.is_cancelled()
+    /// Where the successor serves, once our ports are only for the clients that were passed on.
+    pub fn serving_successor(&self) -> Option<&str> {
+        self.successor.get().filter(|_| self.is_lingering()).map(String::as_str)
     }
 
     pub fn is_lingering(&self) -> bool {
@@ -319,6 +341,16 @@ impl Gate {
         self.served.wait().await;
     }
 
+    /// A pool's connections are old, so they hold nothing up.
+    async fn drain_sessions(&self) {
+        self.draining.cancel();
+        self.young.close();
+        self.young.wait().await;
+        self.closing.cancel();
+        self.served.close();
+        self.served.wait().await;
+    }
+
     async fn forward_to(&self, successor: String) {
         // The drain may have run out of time before it got this far.
         self.draining.cancel();
@@ -326,19 +358,6 @@ impl Gate {
         self.successor.set(successor.clone()).ok();
         timeout(SUCCESSOR_TIMEOUT, connect(&successor)).await.ok();
         sleep(LAST_CALL).await;
-    }
-
-    /// A login that is waiting when the last session ends may become one, and then others may follow it. This is
-    /// granted only once, since on a busy cluster some login is always waiting.
-    async fn close_after_last_session(&self) {
-        self.lingered_for.close();
-        self.forwarded.close();
-        self.lingered_for.wait().await;
-        timeout(LOGIN_DELAY + LAST_CALL, self.forwarded.wait()).await.ok();
-        self.lingered_for.wait().await;
-        self.refusing.cancel();
-        self.forwarded.wait().await;
-        self.closed.cancel();
     }
 
     async fn close_when_unneeded(&self) {

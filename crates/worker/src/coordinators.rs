@@ -16,8 +16,10 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::witness::{self, Connection};
 use crate::{Worker, WorkerConfig};
 
-/// The mean pause between tries. It is jittered, so that workers do not return all at once.
+/// The mean pause between tries. It is jittered, so that workers do not return all at once. A successor that has been
+/// handed the lease serves within a fifth of a second, so the pause grows to this with the time that has passed.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const MIN_RETRY_PAUSE: Duration = Duration::from_millis(25);
 const INQUIRY_INTERVAL: Duration = Duration::from_millis(500);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -26,6 +28,7 @@ pub(crate) struct Dialer<'a> {
     config: &'a WorkerConfig,
     tries: JoinSet<(SocketAddr, Result<Connection>)>,
     being_tried: HashSet<SocketAddr>,
+    began: Instant,
     next_round: Instant,
     /// How many addresses the names led to in the latest round.
     pub address_count: usize,
@@ -37,6 +40,7 @@ impl<'a> Dialer<'a> {
             config,
             tries: JoinSet::new(),
             being_tried: HashSet::new(),
+            began: Instant::now(),
             next_round: Instant::now(),
             address_count: 0,
         }
@@ -56,7 +60,8 @@ impl<'a> Dialer<'a> {
     }
 
     async fn begin_round(&mut self) -> Result<()> {
-        self.next_round = Instant::now() + RETRY_PAUSE.mul_f64(rand::random_range(0.5..1.5));
+        let pause = (self.began.elapsed() / 8).clamp(MIN_RETRY_PAUSE, RETRY_PAUSE);
+        self.next_round = Instant::now() + pause.mul_f64(rand::random_range(0.5..1.5));
         let addresses = resolve(self.config).await?;
         self.address_count = addresses.len();
         for address in addresses.into_iter().filter(|&address| self.being_tried.insert(address)) {

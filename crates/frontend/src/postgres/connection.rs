@@ -45,13 +45,14 @@ struct Progress {
 
 impl Connection {
     /// Once `closing` is cancelled, the connection ends between two transactions, unless it is a `latecomer`.
+    /// It then returns the wire, for [`close_for_handover`].
     pub async fn run(
         wire: Wire,
         session: Session,
         mut cancels: Cancels<'_>,
         closing: &CancellationToken,
         mut latecomer: Option<Latecomer>,
-    ) -> Result<()> {
+    ) -> Result<Option<Wire>> {
         let Wire { mut input, output } = wire;
         input.charge = Some(session.allowance().nothing());
         let mut this = Self {
@@ -95,13 +96,13 @@ impl Connection {
                     // The buffer is no longer this session's to pay for.
                     input.charge = None;
                     latecomer.pass_on(Wire { input, output: this.output });
-                    return Ok(());
+                    return Ok(None);
                 }
                 Ok(Verdict::PassOn | Verdict::Close) => break,
                 Err(error) => Err(error),
             };
             match request {
-                Ok(Request::Terminate(_)) => return Ok(()),
+                Ok(Request::Terminate(_)) => return Ok(None),
                 Ok(request) => {
                     let failures = this.failures;
                     this.obey(request, &mut progress, &mut input, &mut cancels).await?;
@@ -113,7 +114,7 @@ impl Connection {
                 Err(error) => return this.output.refuse(error).await,
             }
         }
-        this.close_for_handover(input).await
+        Ok(Some(Wire { input, output: this.output }))
     }
 
     async fn obey(
@@ -161,16 +162,6 @@ impl Connection {
             cancels.ignored_during(self.output.flush()).await?;
         }
         Ok(())
-    }
-
-    async fn close_for_handover(mut self, mut input: Input) -> Result<()> {
-        // A reason that comes with the last answer is taken for a notice, so a busy client gets it as its next answer.
-        tokio::time::timeout(LINGER, input.next()).await.ok();
-        // If the socket closed with a request unread, the client would get a reset in place of the reason.
-        self.output.warn_of_end(&handed_over()).await?;
-        let discard = async { while input.next().await.is_ok() {} };
-        tokio::time::timeout(LINGER, discard).await.ok();
-        self.output.close().await
     }
 
     /// Commits the statements that the client sent together, and tells it that we are ready for more.
@@ -325,6 +316,16 @@ impl Connection {
         }
         self.output.send(ReadyForQuery::new(status))
     }
+}
+
+pub async fn close_for_handover(Wire { mut input, mut output }: Wire) -> Result<()> {
+    // A reason that comes with the last answer is taken for a notice, so a busy client gets it as its next answer.
+    tokio::time::timeout(LINGER, input.next()).await.ok();
+    // If the socket closed with a request unread, the client would get a reset in place of the reason.
+    output.warn_of_end(&handed_over()).await?;
+    let discard = async { while input.next().await.is_ok() {} };
+    tokio::time::timeout(LINGER, discard).await.ok();
+    output.close().await
 }
 
 /// The outer error ends the connection; the inner one only the request. Abandoning an answer

@@ -4,9 +4,8 @@
 //! the successor. That is then told who has logged in, is sent the setting up again, and takes over the connection.
 //! A session that has watched or cancelled cannot be repeated like that, so it is closed like those that came earlier.
 //!
-//! While a session that was passed on lasts, the port stays open, so that its queries can be cancelled. New sessions had
-//! better go elsewhere, or they keep this process alive. So a login is left unanswered for a while, as by a paused
-//! coordinator, which a client with a list of hosts must be able to pass by anyway. One that stays is passed on too.
+//! While a session that was passed on lasts, the port stays open, so that its queries can be cancelled. New sessions
+//! would keep this process alive, so they are refused once the successor serves.
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;
@@ -18,13 +17,13 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_session::{Purpose, Session, Statement, TransactionState};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, copy, split};
 
 use super::cancel::{CancelKey, Cancels};
 use super::connection::cancelled_by_user;
 use super::login::Login;
 use super::wire::{Input, Wire, split_message};
-use crate::handover::{Admission, Gate, LOGIN_DELAY, handed_over};
+use crate::handover::{Admission, Gate, handed_over};
 use crate::sockets::Socket;
 
 /// For the requests that are looked at together, and for all that are to be repeated.
@@ -56,25 +55,32 @@ pub async fn pass_on_cancel(gate: &Gate, client: SocketAddr, key: CancelKey) -> 
     Ok(successor.read(&mut [0]).await.map(drop)?)
 }
 
-pub async fn pass_on_login(gate: Gate, client: SocketAddr, login: Login, mut wire: Wire) -> Result<()> {
-    if gate.is_lingering() {
-        delay_login(&mut wire).await?;
-    }
-    let _until_the_end = gate.linger();
-    let mut successor = gate.tunnel(client, None, || json!(PassedOn::Login(login))).await?;
-    Ok(copy_bidirectional(&mut wire.into_socket_with_unread(), &mut successor).await.map(drop)?)
+pub async fn pass_on_login(gate: Gate, client: SocketAddr, login: Login, wire: Wire) -> Result<()> {
+    let successor = gate.tunnel(client, None, || json!(PassedOn::Login(login))).await?;
+    relay(wire, successor).await
+}
+
+/// Ends when the successor closes its end. A client in a pool may not notice that for hours.
+async fn relay(client: Wire, successor: impl AsyncRead + AsyncWrite) -> Result<()> {
+    let (mut from_client, mut to_client) = split(client.into_socket_with_unread());
+    let (mut from_successor, mut to_successor) = split(successor);
+    let requests = async {
+        // The successor's last words still count if it takes no more requests.
+        _ = copy(&mut from_client, &mut to_successor).await;
+        _ = to_successor.shutdown().await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        answers = copy(&mut from_successor, &mut to_client) => answers?,
+        never = requests => never,
+    };
+    Ok(to_client.shutdown().await?)
 }
 
 /// Answers as PostgreSQL does while its last sessions end. Most clients then try their next host.
-pub async fn refuse_login(gate: &Gate, mut wire: Wire) -> Result<()> {
-    gate.closed.run_until_cancelled(delay_login(&mut wire)).await.transpose()?;
+pub async fn refuse_login(successor: &str, mut wire: Wire) -> Result<()> {
     let error = ErrorKind::CannotConnectNow.with("this coordinator is shutting down");
-    wire.output.refuse(error.with_hint("Connect to the one that has taken over.")).await
-}
-
-/// Fails if the client leaves meanwhile.
-async fn delay_login(wire: &mut Wire) -> Result<()> {
-    tokio::time::timeout(LOGIN_DELAY, wire.input.hung_up()).await.map_or(Ok(()), Err)
+    wire.output.refuse(error.with_hint(format!("Connect to {successor}, which has taken over."))).await
 }
 
 pub struct Latecomer {
@@ -200,11 +206,10 @@ impl Latecomer {
 
     pub fn pass_on(self, mut wire: Wire) {
         self.gate.clone().spawn(async move {
-            let Ok(mut successor) = self.resume_at_successor().await else {
+            let Ok(successor) = self.resume_at_successor().await else {
                 return wire.output.refuse(handed_over()).await;
             };
-            let mut client = wire.into_socket_with_unread();
-            Ok(copy_bidirectional(&mut client, &mut successor).await.map(drop)?)
+            relay(wire, successor).await
         });
     }
 

@@ -26,16 +26,19 @@ use std::sync::Arc;
 
 use crossdock_link::{Guest, Lobby};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_resources::spawn;
 use crossdock_session::Database;
+use futures::FutureExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 use self::cancel::CancelKeys;
-use self::connection::Connection;
+use self::connection::{Connection, close_for_handover};
 use self::latecomer::Latecomer;
 use self::login::Greeting;
-use crate::handover::{Admission, GRACE, Gate};
+use crate::handover::{Admission, GRACE, Gate, PASSED_ON_GRACE};
 use crate::presence::while_present;
 use crate::sockets::{Tls, login_is_overdue};
 
@@ -82,22 +85,29 @@ pub async fn serve(
 
 impl Server {
     async fn attend(&self, socket: TcpStream, guest: &Guest, admission: Admission) -> Result<()> {
+        // A latecomer that came in time is passed on, however long it takes to introduce itself.
+        let lingering = (admission.is_late && !self.gate.is_lingering()).then(|| self.gate.linger());
         let greeting = async {
             let accepted = self.gate.tunnels.accept(socket).await?;
             let client = accepted.arrival.client;
-            login::greet(self, accepted).await.map(|greeting| (greeting, client))
+            let is_passed_on = accepted.state.is_some();
+            login::greet(self, accepted).await.map(|greeting| (greeting, client, is_passed_on))
         };
-        let (greeting, client) = tokio::select! {
+        let (greeting, client, is_passed_on) = tokio::select! {
             greeting = greeting => greeting?,
             error = login_is_overdue(&self.database) => return Err(error),
         };
         let (mut wire, session, introduction) = match greeting {
             Greeting::Session(wire, session, introduction) => (wire, session, introduction),
-            Greeting::ForTheSuccessor(_, wire) if self.gate.is_refusing() => {
-                return latecomer::refuse_login(&self.gate, wire).await;
+            Greeting::ForTheSuccessor(_, wire)
+                if lingering.is_none()
+                    && let Some(successor) = self.gate.serving_successor() =>
+            {
+                return latecomer::refuse_login(successor, wire).await;
             }
             Greeting::ForTheSuccessor(login, wire) => {
-                self.gate.spawn(latecomer::pass_on_login(self.gate.clone(), client, login, wire));
+                let passing_on = latecomer::pass_on_login(self.gate.clone(), client, login, wire);
+                self.gate.spawn(passing_on.map(move |_| drop(lingering)));
                 return Ok(());
             }
             Greeting::Cancel(key, mut wire) => {
@@ -116,13 +126,23 @@ impl Server {
         let backend = session.backend().clone();
         backend.set_client(client);
         let cancels = self.cancel_keys.register(introduction.key);
-        let latecomer = match admission.is_late {
-            true => Some(Latecomer::new(self.gate.clone(), client, *introduction, admission)),
-            false => None,
+        let (latecomer, admission) = match admission.is_late {
+            true => (Some(Latecomer::new(self.gate.clone(), client, *introduction, admission)), None),
+            false => (None, Some(admission)),
         };
-        tokio::select! {
-            ended = Connection::run(wire, *session, cancels, &self.gate.closing, latecomer) => ended,
-            () = backend.terminated() => Err(ErrorKind::Cancelled.with("another session terminated it")),
-        }
+        let closing = self.gate.closing.child_token();
+        // The predecessor cannot exit while it passes this session's bytes on.
+        let _releasing = is_passed_on.then(|| {
+            let closing = closing.clone();
+            spawn(sleep(PASSED_ON_GRACE).map(move |()| closing.cancel()))
+        });
+        let to_close = tokio::select! {
+            ended = Connection::run(wire, *session, cancels, &closing, latecomer) => ended?,
+            () = backend.terminated() => return Err(ErrorKind::Cancelled.with("another session terminated it")),
+        };
+        let Some(wire) = to_close else { return Ok(()) };
+        drop(backend);
+        let _farewell = admission.map(Admission::into_farewell);
+        close_for_handover(wire).await
     }
 }

@@ -1,0 +1,33 @@
+# A handover that is hardly felt
+
+**Decision.** Old PostgreSQL connections are closed as soon as the drain begins. Once the successor serves, the old coordinator refuses logins, and the successor closes passed-on sessions between transactions.
+A standby takes an overdue lease at once if the holder's port has closed.
+
+## The problem
+
+With 300 pooled connections and 150 queries a second, a handover gave a p99 of 3.7 s on five busy cores. The logs showed where that went.
+
+| Step | Took | Now |
+|---|---|---|
+| Every connection was kept for a grace, while new logins waited | 2 s | Only connections younger than 2 s are waited for |
+| The drain waited while closed connections were told why | 0.5 s | It does not |
+| The successor took the lease and opened its ports | 0.15 s | The same |
+| Workers found it | Up to 0.4 s | They try every 25 ms at first |
+| A later login at the old address was left unanswered, until its client's timeout | 3 s | It is refused with 57P03 |
+
+After a crash, the standby waited for the lease to stand still for 2 s. It now waits 0.8 s if the holder's machine refuses a connection that it once accepted. The epoch still makes any takeover safe.
+
+The gain has not been measured: the only run since was on a machine so busy that calm traffic had a p99 of 3.7 s.
+
+## Options for later logins
+
+| Option | Verdict |
+|---|---|
+| Pass them on at once | Not built. A client that lists the old address first would keep that process alive, or be closed twice |
+| **Refuse them at once** | Chosen. Clients with a list move on. One that knows only the old address loses a service that lasted only while some passed-on session did |
+
+A relay used to end only when both sides had closed, so an idle pooled client kept the old process alive even after the successor had closed its session. It now ends with the successor's side.
+
+## What is left
+
+A long statement still holds the drain for up to 25 s, and new statements wait meanwhile. To serve those, both coordinators would have to share the workers.
