@@ -113,6 +113,26 @@ def a_cancel_that_closed_the_connection(history):
     vars(history.completed("set up")[0]).update(complete=False, give_up="cancel", gave_up=True, error="closed")
 
 
+def refuse_a_read(history, waited_s, **manner):
+    read = history.completed("read")[0]
+    vars(read).update(manner, at=read.sent + waited_s, complete=False, sqlstate="53300", error="overloaded. It has not started")
+
+
+@caught_by("failures_have_a_cause")
+def a_refusal_without_a_time_limit(history):
+    refuse_a_read(history, 2, give_up=None, after_s=1)
+
+
+@caught_by("failures_have_a_cause")
+def a_refusal_before_half_of_the_time_limit(history):
+    refuse_a_read(history, 0.9, give_up="timeout", after_s=2)
+
+
+@caught_by("failures_have_a_cause")
+def a_refusal_after_a_moments_wait(history):
+    refuse_a_read(history, 0.1, give_up="timeout", after_s=0.1)
+
+
 @caught_by("failures_have_a_cause")
 def a_conflict_without_a_rival(history):
     vars(history.completed("unrivalled")[0]).update(complete=False, sqlstate="40001", error="a conflict")

@@ -10,6 +10,8 @@ from .protocols import CANCELS, PATIENCE_S
 STOP_S, DELETE_S, DRAIN_S = 5, 60, 25
 # Between the clocks of different machines, and between a fault's note and its effect.
 SKEW_S = 0.25
+# The least that a statement waits before it may be refused for overload.
+REFUSAL_S = 0.5
 # The only errors after which a write may have happened all the same say so.
 IN_DOUBT = "may have been saved"
 # Faults that end a process. Those of a coordinator end its queries too.
@@ -127,6 +129,8 @@ def failures_have_a_cause(history):
         # A cancel or a timeout must be answered. Only a client that has left hears nothing.
         has_left = statement.give_up == "drop" and sqlstate is None
         is_own_doing = statement.gave_up and statement.give_up and (sqlstate == "57014" or has_left)
+        is_refused = statement.give_up == "timeout" and sqlstate == "53300" and "It has not started" in statement.error
+        is_own_doing = is_own_doing or is_refused and statement.at - statement.sent >= max(REFUSAL_S, statement.after_s / 2)
         is_expected = sqlstate and sqlstate == statement.must_fail or sqlstate == "42P01" and statement.kind in ("table", "drop")
         is_expected = is_expected or sqlstate == "40001" and statement.may_conflict and has_a_rival(statement, history)
         is_expected = is_expected or sqlstate == "40001" and lost_to_diarists(statement, history)

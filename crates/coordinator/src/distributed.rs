@@ -6,7 +6,7 @@ use std::time::Duration;
 use crossdock_plan::Query;
 use crossdock_planner::{Describer, StageGraph};
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_scheduler::TICK;
+use crossdock_scheduler::{TICK, wait_before_refusal};
 
 use crate::admission::{FEW_FILES, Turn};
 use crate::delivery::Delivering;
@@ -91,7 +91,7 @@ pub(crate) async fn pass_gates(handle: &QueryHandle) -> Result<Option<Permits>> 
 /// none that has waited for less than half of its time, or while workers are lost or starting.
 async fn until_too_late(handle: &QueryHandle, gates: &[Arc<Gate>]) -> Error {
     let Some(limit) = handle.record.time_to_refuse_within() else { return std::future::pending().await };
-    tokio::time::sleep(limit / 2).await;
+    tokio::time::sleep(wait_before_refusal(limit)).await;
     loop {
         let left = handle.record.time_to_refuse_within().unwrap_or_default();
         let is_late = gates.iter().any(|gate| left < STAYS_NEEDED * gate.usual_stay());

@@ -22,6 +22,7 @@ use crossdock_protocol::{AttemptId, Error, ErrorKind, QueryId, UserId};
 
 use self::backlog::Backlogs;
 pub(crate) use self::demand::{Demand, Need};
+pub use self::line::wait_before_refusal;
 use self::line::{Congestion, Line};
 use self::quota::Quotas;
 

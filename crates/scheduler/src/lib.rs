@@ -69,7 +69,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use admission::Admission;
-pub use admission::{Obstacle, Terms};
+pub use admission::{Obstacle, Terms, wait_before_refusal};
 pub use adoption::{AdoptedStage, MAX_EPOCHS_ADOPTED};
 use affinity::Affinities;
 use checkpoints::SaveSpeed;

@@ -17,8 +17,13 @@ use super::demand::{Demand, Need};
 const DELAY_PART: u32 = 4;
 const LEAST_DELAY: Duration = Duration::from_millis(1);
 
-/// A query is refused only once it has waited for its time limit divided by this.
-const REFUSAL_PART: u32 = 2;
+/// A shorter wait is no sign of overload, since any burst or hiccup makes one.
+const LEAST_WAIT: Duration = Duration::from_millis(500);
+
+/// How long a query with this time limit must have waited before it may be refused.
+pub fn wait_before_refusal(limit: Duration) -> Duration {
+    LEAST_WAIT.max(limit / 2)
+}
 
 /// How many of the latest queries' costs are remembered.
 const SAMPLES: usize = 16;
@@ -136,7 +141,7 @@ impl Line {
     /// The queries that have waited for half of their time, and would not end in the rest at the pace that the line
     /// has kept meanwhile. Each comes with how long it has waited.
     pub(super) fn hopeless(&self, now: Instant) -> Vec<(QueryId, Duration)> {
-        if self.waiting.values().all(|waiter| waiter.time_left_after(REFUSAL_PART, now).is_none()) {
+        if self.waiting.values().all(|waiter| waiter.time_left_after(wait_before_refusal, now).is_none()) {
             return Vec::new();
         }
         let mut ahead = self
@@ -148,7 +153,7 @@ impl Line {
         for (_, id) in self.turns(now).sorted() {
             let waiter = &self.waiting[&id];
             let (waited, ended) = (now - waiter.query.since, self.ended - waiter.ended_before);
-            match waiter.time_left_after(REFUSAL_PART, now) {
+            match waiter.time_left_after(wait_before_refusal, now) {
                 Some(left) if waited * (ahead + 1) as u32 > left * ended as u32 => {
                     hopeless.push((id, waited))
                 }
@@ -164,7 +169,7 @@ impl Line {
         let begun_of = move |user: UserId| begun.get(&user).copied().unwrap_or(0);
         self.waiting.iter().map(move |(&id, waiter)| {
             let begun_of_user = begun_of(waiter.query.demand.user);
-            match waiter.time_left_after(DELAY_PART, now) {
+            match waiter.time_left_after(|limit| limit / DELAY_PART, now) {
                 None => (Turn::Early { begun_of_user, since: waiter.query.since }, id),
                 Some(left) => (Turn::Late { begun_of_user, time_left: Reverse(left) }, id),
             }
@@ -199,9 +204,9 @@ impl Line {
 }
 
 impl Waiter {
-    /// `None` until it has waited for its time limit divided by `part`.
-    fn time_left_after(&self, part: u32, now: Instant) -> Option<Duration> {
+    /// `None` until it has waited for the `wait` that its time limit gives.
+    fn time_left_after(&self, wait: fn(Duration) -> Duration, now: Instant) -> Option<Duration> {
         let (limit, waited) = (self.query.limit?, now - self.query.since);
-        (waited >= limit / part).then(|| limit.saturating_sub(waited))
+        (waited >= wait(limit)).then(|| limit.saturating_sub(waited))
     }
 }

@@ -451,6 +451,7 @@ fn a_few_hasty_users_neither_open_nor_close_a_line_for_the_rest() {
     }
     assert!(cluster.ended_in(0..15).all(|ended| ended.request.user == 0 || ended.ending == Ending::Answered));
     assert!(cluster.good(17..25) >= 0.8, "{}", cluster.good(17..25));
+    assert!(cluster.ended.iter().all(|ended| ended.request.user != 0 || ended.ending != Ending::Refused));
 }
 
 #[test]
