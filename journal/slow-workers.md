@@ -38,6 +38,8 @@ A worker reports a few numbers and at most eight names with each heartbeat, so n
 | Loses a tenth of its packets | 4.6, 5.3 | 4.0, 4.3; 4.1, 7.6 |
 
 The worst run is the first, in which the worker is found. With three jobs at once, a slow link took 10.1 s and a dead worker 10.5. A link that was 2.5 times slower was never suspected.
+`short_queries.py --faults slow-worker` had a p99 of 0.102 and 0.054 s, against 0.050 and 0.056 s without a fault.
+All these figures are from before the rule on congestion, below. With that rule, a replay of one run's heartbeats found the slow link in 1.4 s, and the lossy one only in the second job.
 
 ## What was wrong at first
 
