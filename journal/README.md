@@ -127,6 +127,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [The worst kind first](the-worst-kind-first.md): days, quotients, sliding totals and duplicates in joins, beside the fastest peers.
 - [Subqueries within a row](subqueries-within-a-row.md): no join for a row's own arrays.
 - [Lambdas](lambdas.md): the same closed queries, built by the binder.
+- [Functions whose body is SQL](sql-functions.md): stored as views, and inlined by the binder.
 - [SQL/JSON paths](json-paths.md): a search over the text, compared with PostgreSQL's.
 - [Sketches](sketches.md): estimates that do not depend on the plan.
 - [Fast on data that we did not choose](fast-on-other-data.md): text, regular expressions, shared hash tables, Bloom filters, top-N and CSV.

@@ -101,8 +101,8 @@ pub use transactions::transaction::{TEMPORARY_SCHEMA, Transaction, ValueChange};
 pub use transactions::version_reads::{TransactionKind, is_lasting_conflict};
 use transactions::{commit_dates, locks, maintenance, shared_commits, writer};
 pub use view::{
-    QUERY, QUERY_ENVIRONMENT, QueryEnvironment, REFRESH_CHECKPOINT, SourceColumn, Unresolved, View,
-    ViewSource,
+    FunctionCall, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, REFRESH_CHECKPOINT, SourceColumn, Unresolved,
+    View, ViewSource,
 };
 
 pub const DEFAULT_SCHEMA: &str = "public";

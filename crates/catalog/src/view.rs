@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -24,6 +25,9 @@ pub struct View {
     /// Whether it was made by `CREATE EXTERNAL TABLE`, and so is a table to its users.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_external_table: bool,
+    /// Present if this is a function, whose `query` is its `CREATE` statement. It lasts until the function is dropped.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub function_id: Option<Uuid>,
 }
 
 /// What the meaning of a stored query depends on, besides its text.
@@ -42,9 +46,32 @@ pub struct QueryEnvironment {
     /// Those of the relations that were views, materialized or not.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub views_read: BTreeSet<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub functions: Vec<FunctionCall>,
     /// A query that has this cannot be run.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unresolved: Option<Unresolved>,
+}
+
+/// The user's function that the author of stored SQL meant by a name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FunctionCall {
+    /// The parts of the name in the text.
+    pub written: Vec<String>,
+    schema: String,
+    key: String,
+    pub id: Uuid,
+}
+
+impl FunctionCall {
+    pub fn new(written: Vec<String>, key: &TableRef, id: Uuid) -> Self {
+        Self { written, schema: key.schema.clone(), key: key.name.clone(), id }
+    }
+
+    pub fn key(&self) -> TableRef {
+        TableRef::current(&self.schema, &self.key)
+    }
 }
 
 /// A table, a view or a set of files, as it was when a view of it was written.
@@ -124,12 +151,13 @@ impl View {
     /// About how many bytes the view adds to the root.
     pub(crate) fn bytes(&self) -> usize {
         const JSON_BYTES_PER_NAME: usize = 16;
-        let QueryEnvironment { sources, placements, views_read, .. } = &self.environment;
+        let QueryEnvironment { sources, placements, views_read, functions, .. } = &self.environment;
         let columns = sources.values().flat_map(|source| &source.columns);
         let names = columns
             .flat_map(|column| column.member_ids.keys().chain([&column.name, &column.type_name]))
             .chain(sources.keys())
             .chain(placements.keys())
+            .chain(functions.iter().flat_map(|call| call.written.iter().chain([&call.schema, &call.key])))
             .chain(views_read);
         self.written_bytes() + names.map(|name| name.len() + JSON_BYTES_PER_NAME).sum::<usize>()
     }

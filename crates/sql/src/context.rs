@@ -24,6 +24,9 @@ pub struct Context {
     /// The columns of a relation that a view, or with `None` the statement itself, was written for. For a pair that is
     /// missing, it sees those that the relation has now.
     pub resolved_columns: HashMap<(Option<TableRef>, TableRef), Vec<ResolvedColumn>>,
+    /// The user's function that a view or a function, or with `None` the statement itself, means by the parts of a name.
+    /// An error is raised only if the call comes to that function.
+    pub functions: HashMap<(Option<TableRef>, Vec<String>), Result<Function>>,
     /// Without them, every table may be read.
     pub rights: Option<ReadRights>,
     /// The values of `$1`, `$2` and so on.
@@ -90,6 +93,7 @@ impl Context {
             tables,
             known_as,
             resolved_columns,
+            functions,
             rights,
             parameters,
             parameter_types,
@@ -115,6 +119,7 @@ impl Context {
             && tables.iter().all(has_like_table)
             && self.known_as == *known_as
             && self.resolved_columns == *resolved_columns
+            && self.functions == *functions
             && self.rights == *rights
             && self.parameters == *parameters
             && self.parameter_types == *parameter_types
@@ -221,6 +226,17 @@ impl View {
     pub fn table_references(&self, query: &Statement, context: &Context) -> Vec<TableRef> {
         zone::reading_literals_in(self.zone_of_literals.as_deref(), || references_in(query, context))
     }
+}
+
+/// A function whose body is SQL.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Function {
+    /// Stands for it as a caller in [`Context::functions`].
+    pub key: TableRef,
+    /// The statement that created it.
+    pub text: String,
+    /// See [`Context::zone_of_literals`].
+    pub zone_of_literals: String,
 }
 
 /// Statistics only ever choose among equivalent plans, so wrong ones cannot change an answer.

@@ -9,6 +9,7 @@
 mod bind;
 mod context;
 mod files;
+mod function;
 mod limits;
 mod lower;
 mod optimize;
@@ -25,12 +26,15 @@ use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
 pub use context::{
-    ColumnStatistics, Context, Destination, ReadRights, ResolvedColumn, Table, TableStatistics, View,
+    ColumnStatistics, Context, Destination, Function, ReadRights, ResolvedColumn, Table, TableStatistics,
+    View,
 };
 pub use files::{READ_FILES, arguments_of_stored_call, calls_of_files};
+pub use function::{FunctionDefinition, FunctionName, FunctionStatement};
 pub use references::{
     DATABASE_NAME, any_table_name, copied_table, identifier, in_own_catalog, table_name, table_references,
 };
+pub use references::{bare_select, function_references, is_built_in, name_parts};
 pub use syntax::{
     ConnectionChange, ConnectionStatement, Export, JobStatement, ObjectKind, RenameView, RightsChange,
     job_literal, submission,
@@ -43,7 +47,7 @@ pub use syntax::{
     MembershipKind, Modifier, Optimize, Statement, StatementKind, UserChange, parse, parse_stored_query,
     parse_within,
 };
-pub use syntax::{default_placeholder, position_of_default, written_text};
+pub use syntax::{default_placeholder, function_definition, position_of_default, written_text};
 pub use tree::safety::cannot_fail;
 pub use typing::likeness::compares_like;
 pub use typing::names::{data_type, inner_limits, internal_type_name, sql_type};

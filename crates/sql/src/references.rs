@@ -19,7 +19,7 @@ pub fn identifier(name: &ast::Ident) -> String {
     if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }
 
-pub(crate) fn name_parts(name: &ast::ObjectName) -> Vec<String> {
+pub fn name_parts(name: &ast::ObjectName) -> Vec<String> {
     name.0.iter().filter_map(ast::ObjectNamePart::as_ident).map(identifier).collect()
 }
 
@@ -101,6 +101,7 @@ fn moment_of(moment: &ast::Expr, context: &Context) -> Result<Option<ScalarValue
         let zone_of_literals = zone.map(str::to_owned);
         let context = Context {
             tables: Default::default(),
+            functions: Default::default(),
             result_types: None,
             time_zone: zone_of_literals.clone().filter(|_| calls.is_continue()).or(context.time_zone.clone()),
             zone_of_literals,
@@ -276,4 +277,40 @@ impl Visitor for Readings<'_> {
 pub fn copied_table(column: &ast::ColumnDef) -> Option<&ast::ObjectName> {
     let ast::DataType::Custom(table, _) = &column.data_type else { return None };
     column.name.value.is_empty().then_some(table)
+}
+
+/// The `SELECT` of a query that has a select list and no other clause.
+pub fn bare_select(query: &ast::Query) -> Option<&ast::Select> {
+    let ast::Query { with: None, order_by: None, limit_clause: None, fetch: None, locks, body, .. } = query
+    else {
+        return None;
+    };
+    let select = body.as_select()?;
+    let ast::Select { distinct: None, selection: None, having: None, qualify: None, from, group_by, .. } =
+        select
+    else {
+        return None;
+    };
+    let is_grouped = !matches!(group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+    (locks.is_empty() && from.is_empty() && !is_grouped).then_some(select)
+}
+
+/// The parts of each name that [`Statement::query`] calls, and that may be a user's function.
+pub fn function_references(statement: &Statement) -> Vec<Vec<String>> {
+    let mut names = std::collections::BTreeSet::new();
+    if let Some(query) = statement.query() {
+        let _: ControlFlow<()> = ast::visit_expressions(query, |value| {
+            if let ast::Expr::Function(call) = value {
+                names.insert(name_parts(&call.name));
+            }
+            ControlFlow::Continue(())
+        });
+    }
+    names.into_iter().filter(|parts| parts.last().is_some_and(|name| !is_built_in(name))).collect()
+}
+
+/// Whether the registry has a function of this name. The binder knows a few more.
+pub fn is_built_in(name: &str) -> bool {
+    let all = crossdock_expression::functions();
+    all.scalar.contains_key(name) || all.aggregate.contains_key(name) || all.window.contains_key(name)
 }

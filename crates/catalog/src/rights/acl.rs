@@ -32,9 +32,12 @@ pub enum Privilege {
     /// To change, rename, compact or drop: all that an owner may, but to grant.
     Alter,
     Temporary,
+    /// Only a function has it.
+    Execute,
 }
 
 impl Privilege {
+    /// Those that a catalog has.
     pub const ALL: [Self; 7] =
         [Self::Select, Self::Insert, Self::Update, Self::Delete, Self::Create, Self::Alter, Self::Temporary];
 }

@@ -34,6 +34,7 @@ impl Transaction {
     /// A view lends its owner's rights, so nobody may give an object to a role that they are not in.
     pub fn set_owner(&mut self, object: &Object, owner: UserId) -> Result<()> {
         self.require_ownership(object)?;
+        self.require_authorship(object)?;
         if !self.acts_for(owner) {
             let error =
                 ErrorKind::Forbidden.with("permission denied: you must be a member of the new owner's role");

@@ -135,7 +135,7 @@ impl Transaction {
             self.rely_on(Right::OneOf(privileges.to_vec()), object);
             return Ok(());
         }
-        let message = format!("permission denied for {} {object}", object.kind());
+        let message = format!("permission denied for {} {object}", self.kind_of(object));
         Err(ErrorKind::Forbidden
             .with(message)
             .with_hint(format!("{} needs {} on it.", principal.name, privileges[0])))
@@ -182,7 +182,7 @@ impl Transaction {
             self.rely_on(Right::Ownership, object);
             return Ok(());
         }
-        Err(ErrorKind::Forbidden.with(format!("must be owner of {} {object}", object.kind())))
+        Err(ErrorKind::Forbidden.with(format!("must be owner of {} {object}", self.kind_of(object))))
     }
 
     /// What is in an attached catalog is no part of a snapshot, and may be newer. So its list is always the latest.

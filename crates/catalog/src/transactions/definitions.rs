@@ -131,7 +131,7 @@ impl Transaction {
         check_size_of_views(self.changes.names.values().filter_map(|change| change.after.as_ref()))?;
         let object = Object::relation(name);
         match self.entry(name) {
-            Some(Entry::View(old)) if replace => {
+            Some(Entry::View(old)) if replace && old.function_id == view.function_id => {
                 self.require(Privilege::Alter, &object)?;
                 if (&old.query, &old.environment) != (&view.query, &view.environment) {
                     self.take_ownership(&object)?;
@@ -146,7 +146,7 @@ impl Transaction {
     /// A table's files stay until the queries that pinned it have ended.
     pub fn drop(&mut self, kind: Kind, names: &[TableRef], if_exists: bool) -> Result<()> {
         for name in names {
-            match (self.entry(name), kind) {
+            match (self.relation_entry(name), kind) {
                 (None, _) if if_exists => {}
                 (None, _) => return Err(missing(name)),
                 (Some(Entry::View(view)), Kind::Table) if !view.is_external_table => {
@@ -162,7 +162,12 @@ impl Transaction {
         Ok(())
     }
 
-    fn unbind(&mut self, name: &TableRef) -> Result<()> {
+    /// A quoted name can spell the key of a function.
+    fn relation_entry(&self, name: &TableRef) -> Option<Entry> {
+        self.entry(name).filter(|_| self.function(name).is_none())
+    }
+
+    pub(super) fn unbind(&mut self, name: &TableRef) -> Result<()> {
         self.require(Privilege::Alter, &Object::relation(name))?;
         self.vacate(&Object::relation(name))?;
         self.set_acl(&Object::relation(name), Acl::default())?;
@@ -174,7 +179,7 @@ impl Transaction {
 
     pub fn rename(&mut self, from: &TableRef, to: &TableRef) -> Result<()> {
         check_name(&to.name)?;
-        let entry = self.entry(from).ok_or_else(|| missing(from))?;
+        let entry = self.relation_entry(from).ok_or_else(|| missing(from))?;
         if (from.schema == TEMPORARY_SCHEMA) != (to.schema == TEMPORARY_SCHEMA) {
             return Err(
                 ErrorKind::Unsupported.with("cannot move objects into or out of the temporary schema")

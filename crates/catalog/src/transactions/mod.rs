@@ -8,6 +8,7 @@ pub(crate) mod continuity;
 pub(crate) mod definitions;
 pub(crate) mod draft;
 pub(crate) mod erasure;
+mod functions;
 pub(crate) mod history;
 pub(crate) mod locks;
 pub(crate) mod maintenance;

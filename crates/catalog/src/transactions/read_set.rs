@@ -162,7 +162,7 @@ impl Transaction {
         self.catalog.shared.ledger.watch_pins(&earlier.tables);
         // An old definition is never put back, because a view also decides which rows its readers may see.
         let is_unchanged = |(name, digest): &(TableRef, u64)| {
-            self.view(name).is_some_and(|view| digest_of_view(&view) == *digest)
+            self.stored_sql(name).is_some_and(|view| digest_of_view(&view) == *digest)
         };
         if !earlier.views.iter().all(is_unchanged) || !earlier.attached.is_empty() {
             return Err(earlier_state_is_gone());

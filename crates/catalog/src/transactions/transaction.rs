@@ -210,7 +210,7 @@ impl Transaction {
     }
 
     pub fn views(&self) -> Vec<TableRef> {
-        self.names(|entry| matches!(entry, Entry::View(_)))
+        self.names(|entry| matches!(entry, Entry::View(view) if view.function_id.is_none()))
             .into_iter()
             .filter(|name| self.may_see(name))
             .collect()
@@ -254,6 +254,11 @@ impl Transaction {
     }
 
     pub fn view(&self, name: &TableRef) -> Option<Arc<View>> {
+        self.stored_sql(name).filter(|view| view.function_id.is_none())
+    }
+
+    /// A view or a function.
+    pub(crate) fn stored_sql(&self, name: &TableRef) -> Option<Arc<View>> {
         match self.entry(name)? {
             Entry::View(view) => Some(view),
             Entry::Table(_) => None,

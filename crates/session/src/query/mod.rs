@@ -1,6 +1,7 @@
 //! From a statement to a running query: make it visible, pin its tables, bind it, and hand it over.
 
 pub(crate) mod execution;
+mod functions;
 mod narrowing;
 mod pending_commits;
 mod plan_cache;
@@ -346,7 +347,7 @@ impl Session {
         let told = pinned.values().flat_map(|table| table.notices()).filter(|_| !is_confidential);
         self.file_notices.lock().extend(told.cloned());
         let names = context.tables.keys().chain(pinned.keys()).chain(context.known_as.values());
-        for name in names {
+        for name in names.chain(context.functions.values().flatten().map(|function| &function.key)) {
             self.catalog.note_read(name);
         }
         for (name, table) in pinned.iter().filter(|(name, _)| name.version.is_some()) {
@@ -470,6 +471,7 @@ impl Session {
         if let Some(environment) = &statement.environment {
             find_columns(&mut context, None, environment, &named, &pinned, &self.catalog)?;
         }
+        self.gather_functions(statement, &mut context, &mut rights);
         context.rights = Some(rights);
         self.guard_views_from_owners(&mut context);
         Ok((context, pinned, rows_charge))

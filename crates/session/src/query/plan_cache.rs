@@ -161,5 +161,12 @@ fn bytes_of(context: &Context) -> usize {
         Table::Rows(rows) => rows.get_array_memory_size(),
         Table::View(view) => view.text.len(),
     };
-    context.tables.values().map(of_table).chain(context.parameters.iter().map(ScalarValue::size)).sum()
+    let functions = context.functions.values().flatten().map(|function| function.text.len());
+    context
+        .tables
+        .values()
+        .map(of_table)
+        .chain(functions)
+        .chain(context.parameters.iter().map(ScalarValue::size))
+        .sum()
 }

@@ -17,7 +17,8 @@ use crossdock_coordinator::Pinned;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{
-    Context, DATABASE_NAME, ObjectKind, ReadRights, RightsChange, StatementKind, ast, identifier,
+    Context, DATABASE_NAME, FunctionName, ObjectKind, ReadRights, RightsChange, StatementKind, ast,
+    identifier,
 };
 
 use crate::activity::canceller::unless;
@@ -65,6 +66,9 @@ impl Session {
                 }
                 objects.iter().try_for_each(|object| self.catalog.set_owner(object, owner))?;
                 self.tie_grants(&objects).await?;
+                if *kind == ObjectKind::Function {
+                    return Ok("ALTER FUNCTION".into());
+                }
                 let otherwise = if *kind == ObjectKind::Schema {
                     ast::ObjectType::Schema
                 } else {
@@ -92,6 +96,7 @@ impl Session {
         use Privilege::*;
         let applicable: &[Privilege] = match kind {
             ObjectKind::Catalog => &Privilege::ALL,
+            ObjectKind::Function => &[Execute],
             ObjectKind::Schema => &[Select, Insert, Update, Delete, Create, Alter],
             ObjectKind::Relation | ObjectKind::AllRelationsInSchema => {
                 &[Select, Insert, Update, Delete, Alter]
@@ -138,6 +143,10 @@ impl Session {
         Ok(match (kind, own_parts) {
             (ObjectKind::Catalog, [catalog]) if catalog == DATABASE_NAME || is_attached(catalog) => {
                 vec![Object::catalog(catalog)]
+            }
+            (ObjectKind::Function, _) => {
+                let function = FunctionName { name: name.clone(), parameter_types: None };
+                vec![Object::relation(&self.function_named(&function)?)]
             }
             (ObjectKind::Catalog, _) => return Err(missing("catalog")),
             (ObjectKind::Schema, [catalog, schema]) if is_attached(catalog) => {
@@ -379,9 +388,9 @@ impl Session {
             let rights = acl.owner.map(|owner| (owner, "OWNER".to_owned())).into_iter().chain(rights);
             for (role, right) in rights.filter(|(role, _)| sees_all || viewer.roles.contains(role)) {
                 rows.extend(
-                    users
-                        .role_name(role)
-                        .map(|role| [object.kind().to_owned(), object.to_string(), role, right]),
+                    users.role_name(role).map(|role| {
+                        [self.catalog.kind_of(&object).to_owned(), object.to_string(), role, right]
+                    }),
                 );
             }
         }

@@ -41,7 +41,7 @@ impl Session {
     }
 
     pub(crate) async fn confirm_for_description(&self, statement: &Statement) -> Result<()> {
-        if !statement.needs_the_catalog() || self.is_batched(statement) {
+        if !self.depends_on_the_catalog(statement) || self.is_batched(statement) {
             return Ok(());
         }
         let coordinator = self.database.coordinator();
@@ -60,12 +60,16 @@ impl Session {
         only_reads(statement) && !self.is_confirmed() && !is_suspect
     }
 
+    fn depends_on_the_catalog(&self, statement: &Statement) -> bool {
+        statement.needs_the_catalog() || self.calls_a_function(statement)
+    }
+
     /// Every statement passes here before it takes its snapshot. A check that is returned is for [`Self::dispatch_beside`].
     pub(crate) async fn confirm_catalog(&self, statement: &Statement) -> Result<Option<Check>> {
         // The first statement of such a block takes the snapshot of them all.
         let fixes_a_snapshot = self.is_in_repeatable_block() && !self.catalog.has_snapshot();
         let coordinator = self.database.coordinator();
-        if !statement.needs_the_catalog() && !fixes_a_snapshot && !coordinator.is_challenged() {
+        if !self.depends_on_the_catalog(statement) && !fixes_a_snapshot && !coordinator.is_challenged() {
             if statement.reads_a_table() {
                 coordinator.confirm_epoch_or_doubt().await?;
             }

@@ -199,6 +199,7 @@ impl Session {
             StatementKind::Optimize(_)
             | StatementKind::Refresh(_)
             | StatementKind::RenameView(_)
+            | StatementKind::Function(_)
             | StatementKind::Rights(_) => self.change(statement, parameters).await,
             _ if statement.changes_tables() => self.change(statement, parameters).await,
             StatementKind::Sql(syntax) => self.execute_standard(statement, syntax, parameters).await,

@@ -313,8 +313,8 @@ impl Statement {
     }
 
     pub fn changes_tables(&self) -> bool {
-        use StatementKind::{Optimize, Refresh, RenameView, Rights};
-        matches!(self.parsed.kind, Optimize(_) | Refresh(_) | RenameView(_) | Rights(_))
+        use StatementKind::{Function, Optimize, Refresh, RenameView, Rights};
+        matches!(self.parsed.kind, Function(_) | Optimize(_) | Refresh(_) | RenameView(_) | Rights(_))
             || self.syntax().is_some_and(crate::statement::handles)
     }
 

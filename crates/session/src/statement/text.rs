@@ -2,6 +2,7 @@
 
 use crossdock_plan::{Origin, TableRef, always_quoted, quoted};
 use crossdock_protocol::{ErrorKind, Result};
+pub(crate) use crossdock_sql::bare_select;
 use crossdock_sql::{DATABASE_NAME, ast, identifier};
 
 /// For text that we wrote or stored ourselves.
@@ -17,22 +18,6 @@ pub(crate) fn parse_expression(text: &str) -> Result<ast::Expr> {
         Some([ast::SelectItem::UnnamedExpr(expression)]) => Ok(expression.clone()),
         _ => Err(ErrorKind::Syntax.with(format!("not an expression: {text}"))),
     }
-}
-
-/// The `SELECT` of a query that has a select list and no other clause.
-pub(crate) fn bare_select(query: &ast::Query) -> Option<&ast::Select> {
-    let ast::Query { with: None, order_by: None, limit_clause: None, fetch: None, locks, body, .. } = query
-    else {
-        return None;
-    };
-    let select = body.as_select()?;
-    let ast::Select { distinct: None, selection: None, having: None, qualify: None, from, group_by, .. } =
-        select
-    else {
-        return None;
-    };
-    let is_grouped = !matches!(group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
-    (locks.is_empty() && from.is_empty() && !is_grouped).then_some(select)
 }
 
 /// The library's own `Display` does not always double a quote, so what it prints must never be parsed.

@@ -83,6 +83,10 @@ impl Session {
                 self.pin_tables(&statement, Vec::new(), Facts::without_relations()).await?;
             context.result_types = Some(vec![column.assignment()]);
             context.zone_of_literals = zone;
+            // A default has no record of which function its author meant.
+            for function in context.functions.values_mut() {
+                *function = Err(unsupported("a user's function in a default"));
+            }
             let (bound, _) =
                 planning(&self.allowance(), move || crossdock_sql::bind(&statement.parsed, &context)).await?;
             one_row(&bound.query.root).and_then(|mut values| values.pop()).ok_or_else(refusal)

@@ -14,6 +14,7 @@ mod defaults;
 mod definition;
 mod drop;
 mod errors;
+mod functions;
 mod incremental;
 mod ingest;
 mod kinds;
@@ -73,6 +74,9 @@ impl Session {
         self.require_on_target(statement)?;
         let tag = match (&statement.parsed.kind, statement.syntax()) {
             (StatementKind::Rights(change), _) => self.change_rights(change).await?,
+            (StatementKind::Function(change), _) => {
+                Box::pin(self.change_functions(statement, change)).await?
+            }
             (StatementKind::RenameView(rename), _) => {
                 self.rename_view(rename).await.map(|()| format!("ALTER {}", rename.kind))?
             }

@@ -7,7 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::DataType;
-use crossdock_catalog::{QueryEnvironment, SourceColumn, Table, Transaction, Unresolved, View, ViewSource};
+use crossdock_catalog::{
+    FunctionCall, QueryEnvironment, SourceColumn, Table, Transaction, Unresolved, View, ViewSource,
+};
 use crossdock_coordinator::{Pinned, planning};
 use crossdock_plan::{AsOf, Origin, Relation, TableColumn, TableRef, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
@@ -45,6 +47,12 @@ impl Session {
         let named = crossdock_sql::table_references(&query.parsed, &context);
         let mut environment = self.trust_in(&named, &pinned);
         environment.time_zone = Some(self.time_zone_to_store());
+        for written in crossdock_sql::function_references(&query.parsed) {
+            if let Some(Ok(function)) = context.functions.get(&(None, written.clone())) {
+                let id = self.catalog.function(&function.key).and_then(|stored| stored.function_id);
+                environment.functions.extend(id.map(|id| FunctionCall::new(written, &function.key, id)));
+            }
+        }
         let catalog = self.catalog.clone();
         let resolve = move || {
             let found =

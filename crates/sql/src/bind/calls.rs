@@ -215,7 +215,7 @@ impl Binder<'_> {
         }
         match lists_of(&call.name, &arguments)? {
             Some(lists) => self.set_returning(lists),
-            None => self.named_call(&call.name, arguments),
+            None => self.built_in_or_own_call(&syntax.name, &call.name, arguments),
         }
     }
 

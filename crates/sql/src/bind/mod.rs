@@ -9,6 +9,7 @@ mod casts;
 mod column_names;
 mod conditionals;
 mod from;
+mod functions;
 mod given_digits;
 mod grouping;
 mod guessed_doubles;
@@ -99,6 +100,8 @@ struct Binder<'a> {
     context: &'a Context,
     /// The one being bound. Its text is not the client's, so an error in it has no position, and it has no parameters.
     view: Option<TableRef>,
+    /// The keys of the functions whose bodies are being bound, innermost last.
+    inlined: Vec<TableRef>,
     tree: Tree,
     levels: Vec<Level>,
     /// The common table expressions in scope, innermost last.
@@ -166,6 +169,7 @@ impl<'a> Binder<'a> {
         Self {
             context,
             view: None,
+            inlined: Vec::new(),
             tree: Tree::new(),
             levels: Vec::new(),
             common_tables: Vec::new(),

@@ -6,6 +6,7 @@
 
 mod calls;
 mod changes;
+mod functions;
 mod grammar;
 mod jobs;
 mod lake;
@@ -29,6 +30,7 @@ use sqlparser::ast::{self, Visit, Visitor};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
+use crate::function::{FunctionDefinition, FunctionStatement};
 use crate::limits::too_deep;
 pub use calls::first_lambda;
 use grammar::{Grammar, MAX_NESTING, is};
@@ -88,6 +90,7 @@ pub enum StatementKind {
     /// `REFRESH MATERIALIZED VIEW name`.
     Refresh(ast::ObjectName),
     RenameView(RenameView),
+    Function(Arc<FunctionStatement>),
 }
 
 /// `ALTER [MATERIALIZED] VIEW [IF EXISTS] name RENAME TO new_name`.
@@ -186,6 +189,16 @@ pub fn parse_stored_query(text: &str, make_room: impl FnMut(usize) -> Result<()>
         }
         _ => Err(ErrorKind::Syntax.with("stored SQL must be exactly one query")),
     }
+}
+
+/// Parses the statement that created a function.
+pub fn function_definition(text: &str) -> Result<FunctionDefinition> {
+    if let [Statement { kind: StatementKind::Function(statement), .. }] = &parse(text)?[..]
+        && let FunctionStatement::Create { definition, .. } = &**statement
+    {
+        return Ok(definition.clone());
+    }
+    Err(ErrorKind::Corrupt.with("a stored function is not one CREATE FUNCTION"))
 }
 
 /// The text of an expression that is to be stored, such as a column's default. The parser checks it, and then
@@ -339,6 +352,7 @@ impl Height {
             | Membership { .. }
             | User { .. }
             | Refresh(_)
+            | Function(_)
             | RenameView(_) => ControlFlow::Continue(()),
         }
     }

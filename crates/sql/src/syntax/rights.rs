@@ -37,6 +37,7 @@ pub enum ObjectKind {
     Relation,
     /// Those that are in a schema now.
     AllRelationsInSchema,
+    Function,
 }
 
 impl Grammar {
@@ -93,8 +94,9 @@ impl Grammar {
             });
         }
         self.expect("on")?;
+        self.refuse("all functions in", "ALL FUNCTIONS IN SCHEMA")?;
         let kind = self.object_kind();
-        let objects = self.list(Self::qualified_name)?;
+        let objects = self.list(|grammar| grammar.object_name(kind))?;
         self.expect(preposition)?;
         let roles = self.grantees()?;
         Ok(StatementKind::Rights(RightsChange::Privileges {
@@ -117,6 +119,11 @@ impl Grammar {
         Ok(roles)
     }
 
+    /// No two functions share a name, so the types after one add nothing.
+    fn object_name(&mut self, kind: ObjectKind) -> Result<ObjectName> {
+        if kind == ObjectKind::Function { Ok(self.function_name()?.name) } else { self.qualified_name() }
+    }
+
     fn object_kind(&mut self) -> ObjectKind {
         use ObjectKind::*;
         // A table may itself be called `catalog` or `schema`.
@@ -128,6 +135,7 @@ impl Grammar {
             ("catalog", Catalog),
             ("database", Catalog),
             ("schema", Schema),
+            ("function", Function),
             ("table", Relation),
             ("view", Relation),
             ("materialized view", Relation),
@@ -135,11 +143,12 @@ impl Grammar {
         self.choose(kinds).unwrap_or(Relation)
     }
 
-    /// The words `OWNER TO` come after a kind and a name, which are at most ten tokens.
+    /// The words `OWNER TO` come after a kind and a name, which are at most ten tokens, and after a function's parameters.
     fn at_change_of_owner(&self) -> bool {
-        let mut offsets = (3..12).take_while(|&ahead| !self.at_end(ahead));
+        let limit = if self.at("alter function") { usize::MAX } else { 12 };
+        let mut offsets = (3..limit).take_while(|&ahead| !self.at_end(ahead));
         self.at("alter")
-            && self.at_one_of(1, "table view materialized schema catalog database")
+            && self.at_one_of(1, "table view materialized schema catalog database function")
             && offsets
                 .any(|ahead| self.at_offset(ahead, "owner to") && !self.at_one_of(ahead - 1, "rename column"))
     }
@@ -149,7 +158,7 @@ impl Grammar {
         let kind_of_view = self.kind_of_view();
         let kind = if kind_of_view.is_some() { ObjectKind::Relation } else { self.object_kind() };
         let if_exists = self.eat("if exists");
-        let object = self.qualified_name()?;
+        let object = self.object_name(kind)?;
         self.expect("owner to")?;
         let owner = identifier(&self.label()?);
         Ok(StatementKind::Rights(RightsChange::Owner { kind, kind_of_view, object, if_exists, owner }))

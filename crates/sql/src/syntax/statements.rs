@@ -41,6 +41,8 @@ impl Grammar {
             StatementKind::Job(job)
         } else if let Some(kind) = self.lake_statement()? {
             kind
+        } else if let Some(function) = self.function_statement()? {
+            StatementKind::Function(Arc::new(function))
         } else if let Some(kind) = self.rights_statement()? {
             kind
         } else if self.at("alter view") || self.at("alter materialized view") {

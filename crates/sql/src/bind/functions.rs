@@ -1,0 +1,146 @@
+//! Puts the body of a user's function in the place of its call.
+
+use std::mem::{replace, take};
+use std::ops::ControlFlow;
+
+use arrow::datatypes::DataType;
+use crossdock_plan::{Expression, innermost, type_name};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use sqlparser::ast::{self, Expr, SelectItem, Visit, Visitor};
+
+use super::scope::{Clause, Field, Level};
+use super::{Binder, refuse, unsupported};
+use crate::function::FunctionDefinition;
+use crate::references::name_parts;
+use crate::tree::scalar;
+use crate::typing::{self, calls, numeric, strings, zone};
+use crate::{Function, parse_stored_query};
+
+impl Binder<'_> {
+    /// What is built in comes first, so that nobody's function can change what another's statement means.
+    pub(super) fn built_in_or_own_call(
+        &mut self,
+        written: &ast::ObjectName,
+        name: &str,
+        arguments: Vec<Expression>,
+    ) -> Result<Expression> {
+        let (context, caller) = (self.context, self.inlined.last().or(self.view.as_ref()).cloned());
+        let Some(function) = context.functions.get(&(caller, name_parts(written))) else {
+            return self.named_call(name, arguments);
+        };
+        match self.named_call(name, arguments.clone()) {
+            Err(Error { kind: ErrorKind::UndefinedFunction | ErrorKind::Unsupported, .. }) => {
+                let function = function.as_ref().map_err(Error::clone)?;
+                // A position would count from the start of the function's body.
+                self.inline(name, function, arguments).map_err(|error| Error { position: None, ..error })
+            }
+            built_in => built_in,
+        }
+    }
+
+    fn inline(&mut self, name: &str, function: &Function, arguments: Vec<Expression>) -> Result<Expression> {
+        if self.inlined.contains(&function.key) {
+            return Err(unsupported(format!("recursion in function {name}")));
+        }
+        // Each function may call the next twice.
+        if !self.inlined.is_empty() {
+            self.count_clause()?;
+        }
+        let definition = crate::function_definition(&function.text)?;
+        let arguments = passed(name, &definition, arguments)?;
+        if self.untyped.is_some() {
+            self.consumed.extend(arguments.clone());
+        }
+        let arguments = self.repeatable(arguments);
+        let body = parse_stored_query(&definition.body, |_| Ok(()))?;
+        let body = only_value(body.query())?;
+        let fields = definition
+            .parameters
+            .iter()
+            .zip(&arguments)
+            .filter_map(|((name, _), value)| Some(Field::new(name.clone()?, value.clone())));
+        let fields = fields.collect();
+
+        self.inlined.push(function.key.clone());
+        let outer = (replace(&mut self.parameters, arguments.clone()), take(&mut self.declared_types));
+        let value = zone::reading_literals_in(Some(&function.zone_of_literals), || {
+            typing::assign(self.value_among(fields, body)?, &zone::local_type(&definition.result))
+        });
+        (self.parameters, self.declared_types) = outer;
+        self.inlined.pop();
+
+        let value =
+            typing::settled(value.map_err(|error| error.context(format_args!("in function {name}")))?);
+        if !definition.is_strict || arguments.is_empty() {
+            return Ok(value);
+        }
+        let has_null = scalar::any(arguments.into_iter().map(scalar::is_null));
+        Ok(scalar::when(has_null, scalar::null(&value.data_type), value))
+    }
+
+    /// Binds a value that sees only `fields`. What it has to compute beforehand is left to the caller's level.
+    fn value_among(&mut self, fields: Vec<Field>, syntax: &Expr) -> Result<Expression> {
+        let hidden: Vec<_> = self.levels.iter_mut().map(|level| take(&mut level.fields)).collect();
+        let pending = take(&mut self.level().pending);
+        self.levels.push(Level { pending, ..Level::new(fields, Clause::Plain("a function's body")) });
+        let value = self.value(syntax);
+        let own = self.levels.pop().unwrap_or_default();
+        self.level().pending = own.pending;
+        self.levels.iter_mut().zip(hidden).for_each(|(level, fields)| level.fields = fields);
+        value
+    }
+}
+
+/// The arguments, as the types of the parameters.
+fn passed(
+    name: &str,
+    definition: &FunctionDefinition,
+    arguments: Vec<Expression>,
+) -> Result<Vec<Expression>> {
+    let types: Vec<_> = definition.parameter_types().iter().map(zone::local_type).collect();
+    if types.len() != arguments.len() || !arguments.iter().zip(&types).all(|(value, to)| may_pass(value, to))
+    {
+        let types: Vec<_> = types.iter().map(type_name).collect();
+        let error = Error { kind: ErrorKind::UndefinedFunction, ..calls::undefined(name, &arguments) };
+        return Err(error.with_hint(format!("It takes ({}).", types.join(", "))));
+    }
+    let convert = |(value, to)| typing::assign(typing::parameter_as(value, to), to).map(typing::settled);
+    arguments.into_iter().zip(&types).map(convert).collect()
+}
+
+/// No argument silently loses a fraction or a part of a moment. An integer that is too large is an error.
+fn may_pass(value: &Expression, parameter: &DataType) -> bool {
+    let (from, to) = (innermost(&value.data_type), innermost(parameter));
+    match typing::common_type(&value.data_type, parameter) {
+        _ if typing::is_untyped(value) => true,
+        _ if strings::is_string(&value.data_type) && strings::is_string(parameter) => true,
+        None => false,
+        Some(_) if from.is_null() => true,
+        Some(_) if to.is_integer() => from.is_integer(),
+        Some(_) if numeric::is_exact(to) => !from.is_floating(),
+        Some(common) if to.is_temporal() => zone::local_type(&common) == *parameter,
+        Some(_) => true,
+    }
+}
+
+/// The value of a query that is nothing but `SELECT value`.
+fn only_value(query: Option<&ast::Query>) -> Result<&Expr> {
+    let select = query.and_then(crate::references::bare_select);
+    let Some([SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }]) =
+        select.map(|select| &select.projection[..])
+    else {
+        return Err(unsupported("a function's body other than SELECT of one expression without clauses"));
+    };
+    refuse([(value.visit(&mut Subqueries).is_break(), "a subquery in a function's body")])?;
+    Ok(value)
+}
+
+struct Subqueries;
+
+impl Visitor for Subqueries {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+        ControlFlow::Break(())
+    }
+}

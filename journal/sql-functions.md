@@ -1,0 +1,27 @@
+# Functions whose body is SQL
+
+A function is stored as a view of its own `CREATE` statement, and the binder puts its body in the place of each call.
+
+## Where it is kept
+
+| Option | Verdict |
+|---|---|
+| A value of the root | Not built. It has no owner, no grants and no conflicts, and an earlier build would drop a schema from under it |
+| A third kind of entry | Not built. Limits, conflicts and the read set of a resumed statement would each need a second case |
+| **A view with a `function_id`, under the key `name()`** | Chosen |
+
+A catalog without functions is written as before. One with a function has members that earlier builds refuse, so they cannot lose it.
+`EXECUTE` is granted only on functions, so no stored list of rights changes.
+
+## The rules
+
+- **What is built in comes first.** Otherwise whoever may create in `public` could change everyone's statements. Such names are refused,
+  but a later version that builds a name in will take over its calls.
+- **Stored SQL records the id of each function that it calls.** A replacement keeps the id, and only the owner may make one. A function that is
+  dropped and made again has another, so nobody else can steer a view through it. A column's default has no such record, and so cannot call one.
+- **Only a random argument is computed beforehand,** as for `BETWEEN`. Any other is put wherever the body names it, so conditions still skip files.
+  One that the body does not need may never be computed, and then raises no error.
+- **Keys need nothing new.** A kept plan is compared by its context, which has each function's text. Kept results and refreshes go by the plan, which has the body.
+- **A body reads no table,** so no question arises of whose rights it reads with. That is why everyone may execute a new function, as in PostgreSQL.
+
+Nothing was timed.
