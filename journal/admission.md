@@ -71,6 +71,8 @@ Both of those include the new rule for sharing.
   Lines still close, so what is left of the cluster does useful work, and late queries time out without having started.
 - **A wait of under 0.5 s refuses nothing.** At first half of any limit would do, and the check of promises saw three statements with limits near 0.1 s refused
   "after 0.0 s in the queue". The check now allows 53300 only for a statement with a time limit that has waited as long as the promise says.
+- **A runaway** reports no CPU until an attempt ends, so it passed for a usual query that was late, and closed its line to every user until its own time was up.
+  No waiter began, so none preempted it. The slot time since its last finished task now counts as its cost. Giving the fault simulation's queries time limits found this.
 - **Jobs, adopted queries and a statement's later queries** are given no deadline here, so they only wait.
 - **A user's large queries** had four places. Now one waits if its user's others would delay it by three times its own time, plus 10 s.
   That is four for equal huge queries and more for smaller ones, and those with no task waiting do not count.

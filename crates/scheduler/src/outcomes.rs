@@ -185,6 +185,8 @@ impl Scheduler {
         let task = stage.commit(winner, cpu, elapsed);
         self.stop_attempts(task);
         self.admission.note_progress(id.stage.query, self.now);
+        let query = self.queries.get_mut(&id.stage.query).expect("the task was unsettled");
+        query.slot_time_at_progress = query.slot_time;
         self.hangs.forget(&self.pool.get(worker).expect("it has just reported").spec);
         self.compare_output(id, output.fingerprint);
         self.complete_if_due(id.stage);

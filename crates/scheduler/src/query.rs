@@ -37,6 +37,8 @@ pub(crate) struct Query {
     pub(crate) cpu: Duration,
     /// Of long attempts, whether or not they have reported.
     pub(crate) slot_time: Duration,
+    /// What that was when it last finished a task.
+    pub(crate) slot_time_at_progress: Duration,
     /// Attempts that hold a slot, stopped ones too.
     pub(crate) running: u32,
     /// An ended query is kept until `running` is 0.
@@ -80,6 +82,7 @@ impl Query {
             first_attempt: 0,
             cpu: Duration::ZERO,
             slot_time: Duration::ZERO,
+            slot_time_at_progress: Duration::ZERO,
             running: 0,
             ended: false,
             stages: BTreeMap::new(),
@@ -125,7 +128,8 @@ impl Query {
             false if self.awaits_client() => Need::Nothing,
             false => Need::Time,
         };
-        Demand { user: self.user, need, cpu: self.cpu_in_sight(), used_cpu: self.cpu }
+        let fruitless_time = self.slot_time - self.slot_time_at_progress;
+        Demand { user: self.user, need, cpu: self.cpu_in_sight(), used_cpu: self.cpu, fruitless_time }
     }
 
     /// The home of each shard of a stage's output. It is empty if that is not partitioned, or no worker can be a home.

@@ -22,6 +22,8 @@ pub(crate) struct Demand {
     pub(crate) cpu: Duration,
     /// The part of that which it has used.
     pub(crate) used_cpu: Duration,
+    /// For how long it has held slots since it last finished a task. Tasks that never end report no CPU.
+    pub(crate) fruitless_time: Duration,
 }
 
 impl Demand {

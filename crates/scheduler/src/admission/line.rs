@@ -187,7 +187,8 @@ impl Line {
             let Some(limit) = limit.filter(|_| demand.need != Need::Nothing) else { continue };
             let (expected, most_delay) = (usual.unwrap_or(*guess), (limit / DELAY_PART).max(LEAST_DELAY));
             // Nobody gains by waiting for a query that the whole cluster could not finish within the limit.
-            if demand.cpu > (expected * OUTLIER_RATIO).min(limit.min(median).saturating_mul(cores)) {
+            let cost = demand.cpu.max(demand.fruitless_time);
+            if cost > (expected * OUTLIER_RATIO).min(limit.min(median).saturating_mul(cores)) {
                 continue;
             }
             let work = demand.cpu.max(expected).saturating_sub(demand.used_cpu) / cores;

@@ -30,12 +30,15 @@ struct Request {
     tries_left: u32,
     /// That of the user's role.
     memory_limit: Option<u64>,
+    /// Its tasks never end, though nothing shows that beforehand.
+    is_runaway: bool,
 }
 
 impl Request {
     fn new(user: u32, cpu_ms: u64, limit: Option<Duration>) -> Self {
         let tasks = (cpu_ms / 100).clamp(2, 200) as u32;
-        Self { user, cpu: Duration::from_millis(cpu_ms), tasks, limit, tries_left: TRIES, memory_limit: None }
+        let cpu = Duration::from_millis(cpu_ms);
+        Self { user, cpu, tasks, limit, tries_left: TRIES, memory_limit: None, is_runaway: false }
     }
 
     fn task_cpu(self) -> Duration {
@@ -135,7 +138,8 @@ impl Cluster {
                 let known = self.queries.get_mut(&attempt.query());
                 let needs = known.map_or(Duration::MAX, |(request, _, has_started)| {
                     *has_started = true;
-                    request.task_cpu().mul_f64(self.random.random_range(0.5..1.5))
+                    let usual = request.task_cpu().mul_f64(self.random.random_range(0.5..1.5));
+                    if request.is_runaway { Duration::MAX } else { usual }
                 });
                 let running = Running { attempt, used: Duration::ZERO, needs, memory_bytes };
                 self.workers.get_mut(&worker).unwrap().push(running);
@@ -462,6 +466,20 @@ fn long_queries_with_deadlines_keep_no_short_one_waiting() {
     cluster.offer(0.1, 90, &[100], limit);
     let short = || cluster.ended.iter().filter(|ended| ended.request.user < 1000);
     assert!(short().count() > 600 && short().all(|ended| ended.took < Duration::from_secs(2)));
+}
+
+#[test]
+fn a_runaway_with_a_deadline_keeps_no_query_of_its_apparent_size_waiting() {
+    let request =
+        |user| Request { tries_left: 1, ..Request::new(user, 4000, Some(Duration::from_secs(120))) };
+    let mut cluster = Cluster::new(2, 2);
+    cluster.send(Request { is_runaway: true, ..request(0) });
+    cluster.offer(0.0, 40, &[], None);
+    cluster.send(request(1));
+    cluster.drain();
+    let [other, runaway] = &cluster.ended[..] else { panic!("two queries were sent") };
+    assert_eq!((other.ending, runaway.ending), (Ending::Answered, Ending::TimedOut));
+    assert!(other.took < Duration::from_secs(10), "{:?}", other.took);
 }
 
 #[test]
