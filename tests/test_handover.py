@@ -218,7 +218,8 @@ def test_sessions_that_were_passed_on_are_closed_between_transactions_so_that_th
     busy.execute("INSERT INTO notes VALUES (2)")
     busy.execute("COMMIT")
     assert cluster.coordinator.wait() == 0
-    assert handover.at_successor().value("SELECT sum(n) FROM notes") == 3
+    handover.at_successor().add_worker().start()
+    assert cluster.value("SELECT sum(n) FROM notes") == 3
 
 
 @pytest.mark.parametrize("is_kept_open", [False, True], ids=["new connection", "open connection"])
