@@ -36,3 +36,7 @@ These are medians of three to five scans, in one run of each development build o
 | Has a disk of 2 MB/s | 17.7, likewise | 3.6, and at worst 5.6 |
 
 Healthy stores gain too, since a few files never fall evenly. **Writes still wait for a slow disk,** for the whole fault: a commit needs both copies, and only a store that is away is excluded.
+
+[At full size](where-the-time-goes.md), on the same 50 stores, the job's scans went from 14.7 and 16.7 s to 11.5 and 13.2. Reading the job's columns alone took 6.8 s, where the slowest store's share would have taken 9.9.
+
+**A cost:** a damaged copy is noticed only by a read that goes to it. So a test that damages both copies in different places now reads until one has been met.

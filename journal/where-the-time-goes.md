@@ -55,3 +55,48 @@ The shares of the workers' cores, and their links, are measured up to the 90%. N
 3. **The join has a tail of 5 s in three runs of four,** and none of its attempts got a duplicate.
 
 **A wrong guess:** that the scans' tail came from our receive windows, which had clamped slow workers before. The late attempts were spread over 100 machines, and the late bytes came from three stores.
+
+## The second question
+
+[Reading the quicker copy](the-quicker-copy.md), [narrow shuffles](narrow-shuffles.md) and [leaving out slow workers](slow-workers.md) were built for those three causes. Most of their gain at this width is only calculated,
+and uneven machines may draw false verdicts. What do they gain at full size, beside the earlier build on the same machines, and where does the time go then?
+
+## After those changes: 22.4 s, or 3.0 times the limit
+
+Build 4a8d160a, on new machines of the same shapes, with seed 80231. These stores gave 187 to 887 MB/s, so the scans' limit is 4.0 s and **the job's is 7.4 s.**
+Even the slowest store alone would need only 9.9 s for its share, so these machines flatter the earlier build. It ran first. Every answer was exact, that in the table too.
+
+| Seconds | In all | The scans | The join | The final aggregate | The sort and the client |
+|---|--:|--:|--:|--:|--:|
+| 5ccb913b, the cluster's first query | 43.0 | 16.7 | 15.1 | 5.5 | 5.7 |
+| 5ccb913b, calm | 32.9 | 14.7 | 9.0 | 4.4 | 4.8 |
+| 4a8d160a, the first query | 26.9 | 13.2 | 7.3 | 1.1 | 5.3 |
+| **4a8d160a, calm** | **22.4** | 11.5 | 4.8 | 1.9 | 4.2 |
+| … a machine destroyed in the scans, with 13 attempts | 29.7 | 14.3 | 6.6 | 1.1 | 7.7 |
+| … written to a table | 19.0 | 11.9 | 4.6 | 1.0 | 1.5 |
+| … only reading the job's columns | 6.8 | 6.7 | | | |
+
+Each change has a stage of its own: the quicker copy has the scans, and narrow shuffles the join and the final aggregate. The calm run, stage by stage:
+
+| Stage | Tasks | Start | Half | 90% | Last | Computing | Tunnels | Idle | MB/s in, out | Attempts wait for input | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Scan orders | 473 | 0.0 | 7.5 | 10.1 | 10.7 | 14% | 30% | 56% | 109, 44 | 93% | Duplicates that began only at 9.5 s, and then took 1 s |
+| Scan events | 2,400 | 0.0 | 9.3 | 10.6 | 11.5 | 13% | 29% | 58% | 105, 43 | 94% | They waited 7 s for input, while the stores stood idle |
+| Join | 2,051 | 11.5 | 12.7 | 14.2 | 16.3 | 21% | 14% | 65% | 20, 20 | 42% | They waited 2 to 4 s for other workers, and so did their duplicates |
+| Final aggregate | 352 | 16.3 | 17.0 | 17.1 | 18.2 | 6% | 20% | 74% | 29, 28 | 84% | Two duplicates, which began 0.7 s after the 90% |
+| Partition by ranges | 352 | 18.2 | 18.3 | 18.4 | 18.5 | 3% | 13% | 84% | 9, 9 | 65% | |
+| Sort | 156 | 18.5 | 18.7 | 19.5 | 19.7 | 2% | 4% | 94% | 2, 5 | 74% | They start as the client takes rows |
+| The client | | 18.7 | | | 22.4 | | | | | | 137 MB/s, with 5.3 of its cores busy and 3.4 of the coordinator's |
+
+Three workers were left out as slow in these five runs, each for under 5 s.
+
+## What stands in the way
+
+The bulk of each stage is now near its limit, and **the tails are about 9 of the 15 s that are lost.** Their causes are not yet known.
+
+| Loss | The measurement | What to try |
+|---|---|---|
+| 4.5 s at the end of the scans | The stores had sent nearly everything after 7 s, and then under 70 MB/s each. Workers logged about 700 times in five runs that a store was silent, though none was away, and 24 tasks were run again for that | Probes may wait behind a saturated store's downloads, or new connections may be lost in the tunnels. A read whose rest is small never moves, and none moves to a store that counts as lost. Duplicates could begin sooner |
+| 3.6 s after half of the join's machines have finished, and up to 6 | The cluster is idle, and duplicates wait as long as the first attempts | They probably ask the same slow home. Move a read between workers as between stores |
+| 3 s in the bulk of the scans | A plain scan ends after 6.7 s, of which 4.0 are the limit | Tunnels and tasks together take over 60% of the workers' cores, and more on slow machines |
+| 1.2 s in the client | It uses 5.3 of 8 cores | Fetching from the workers can gain little more than this |

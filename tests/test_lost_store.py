@@ -398,7 +398,13 @@ def test_a_copy_that_is_damaged_elsewhere_is_read_but_never_copied(start_cluster
     for path, share in zip(copies, [0.1, 0.9], strict=True):
         flip(path, int(path.stat().st_size * 8 * share))
     damaged = contents(cluster.stores)
-    assert cluster.value("SELECT sum(length(digest)) FROM t") == 32 * 800000
+
+    def has_met_the_damage():
+        """Each range goes to the quicker store, so one scan may happen to avoid both flaws."""
+        assert cluster.value("SELECT sum(length(digest)) FROM t") == 32 * 800000
+        return "was read from another copy" in cluster.workers[0].log()
+
+    wait_until(has_met_the_damage, "a read to meet the damage")
     wait_until(lambda: count_in_log(cluster, "no copy can be proved whole"), "the repair to be refused")
     assert contents(cluster.stores) == damaged
 
