@@ -154,3 +154,51 @@ lose the test of its stale reads. So the workers' lane gives way after 10 s of o
 
 **We loosened the judge when the product was wrong.** A cancelled leader's thread ran for 7 s more, for a follower. We took that for right, and made the 5 s count from
 a run's last follower (02bc444e). But the promise has no such exception. The judge is strict again, and [a cancel stops a shared run](reusing-work.md#sharing-a-run).
+
+## After sharing, admission, slow workers, overflow and narrow shuffles changed
+
+All runs used development builds on six busy cores, and each was made once. The later build is edfdee79 with 973f5bb7.
+
+| Check | Build | Seed | Statements | Faults | Verdict |
+|---|---|--:|--:|--:|---|
+| The independent check, corrected as below | 26f41444 | 7701 | 3,658 | 116 | **Broken**: one 53300 after a wait of 0.3 s, 11 s after half of the workers had gone. edfdee79 refuses none so early |
+| The same, with three stores | Later | 7702 | 3,889 | 129 | Kept |
+| `scripts/check-promises`: every node | Later | 77100 for all four | 1,645 | 34 | Kept |
+| Handover | Later | | 3,903 | 35 | Kept |
+| Exchange | Later | | 1,087 | 68 | Kept |
+| Exchange on S3 | Later | | 1,097 | 70 | **Failed**: 15 workers "exited by themselves" |
+
+That failure is the watcher's. It took up to 21 s for one look, which begins by listing the bucket, and the judge allows 5 s between a process's last sighting and its kill.
+The coordinator's log shows that each of the 15 connections ended only after its kill had been ordered.
+
+Joins of 3 million orders with 5 million events were harmed in the scans, the join or the next stage, and compared with DuckDB. All on 26f41444:
+
+| Cluster | Faults | Queries | Wrong, failed or hung |
+|---|---|--:|--:|
+| 60 workers | Up to half killed or paused; some made slow and others then killed; cancels | 64 | 0 |
+| 64 workers, three quarters of the events on one key | Up to half killed or paused as the join begins. A debugger showed a forwarder at work in the second series only | 46 and 67 | 0 |
+| 4 workers with `--spill-limit 64MiB`, three stores | As the first, and a store paused, also with a worker killed | 37 | 0 |
+| 4 workers with `--spill-limit 32MiB`, S3 | Kills, pauses and slowness | 12 | 0 |
+
+Some queries ended before their fault came. No worker passed its 256 MiB, cancelled threads went within 0.1 s, and nothing was left.
+
+The scheduler's simulation sets no time limits, roles' memory or teams' weights. With each of those added, for 199 seeds of five kinds, it found
+[a runaway that closed its line](admission.md#the-rest). Two seeds passed their deadline because a role could run only one attempt; both were still finishing tasks.
+
+**The independent check left clocks wrong for ever,** and a coordinator no longer starts beside one that is a minute off. In the corrected copy they still stay wrong,
+until a coordinator says that it waits for that reason, and only if that is true. The judge is unchanged. This is the patch to its `world.py`:
+
+```diff
+@@ class Node:
+-        self.seen = {}
++        self.seen, self.ahead_s = {}, 0
+@@
+     def set_clock(self, ahead_s):
++        self.ahead_s = ahead_s
+@@ def read_log(self, node):
++            if b"clock and the first store's agree" in text and abs(node.ahead_s - self.stores[0].ahead_s) >= 60:
++                self.recorder.note("clocks set", node=node.name)
++                node.set_clock(0)
++                self.stores[0].set_clock(0)
+             for line in filter(NOTABLE.search, text.decode(errors="replace").splitlines()):
+```

@@ -181,9 +181,16 @@ Earlier:
 - `test_values_past_limits.py` no longer covers our own tables. Two tests of tokens have a store confirm the clock's jump. In the check of the promises, a replacement lasts until the old coordinator stands by.
 - The judge has two narrow excuses that dbe78dcf lacked, which a checker found justified. The expected failure of ci1 would also hide a job that always starts over in two failovers.
 - Unchecked: the cases of st1 and st2 lost their controls, and `test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved` has another fault.
+- `a_long_task_ends_in_time_beside_endless_ones` asks for 900 s in 3 of 20 arrivals, and not in its former one, which took 722 s and now takes 1,644 (kn51).
+- Losing every worker late in a long stage costs at most ten minutes only if its output is small: that test's output shrank a hundredfold when the saves every five minutes went.
+- A heavy query's share in a storm of cancels may reach 0.65 of the slots, where it was 0.55 of all service. No test has a flood of short queries raise a heavy attempt's priority in the kernel.
+- The simulation of slow workers demands no verdict beside two throttled workers, where it took three, nor on a narrow link beside over eight late homes.
+- The judge allows 53300 after half of a time limit. It takes the error's word that the query had not started, and does not ask whether workers were being lost.
+- `no_node_exits_by_itself` gives false alarms when the watcher [takes over 5 s for one look](checking-the-promises.md#after-sharing-admission-slow-workers-overflow-and-narrow-shuffles-changed), as on S3 with starved cores.
 
 ## Untried leads
 
+- No test crosses time limits, roles' memory or teams' weights with workers' faults, and no cluster test reaches a forwarder.
 - t7d has no safe automatic fix, but a command could take the checksums again.
 - The commit simulation does not model a standby that remembers more than a restore gave up.
 - Without `trust_statistics`, the coordinator holds up to eight whole delete files for each manifest, and does not count them.
