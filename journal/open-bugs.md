@@ -167,6 +167,8 @@ Since 5ccb913b. The first three are open regressions of [one rule for sharing](o
 - `runaways_give_up_their_places` and `waiting_for_a_store_gives_up_the_place` check that the queued query is admitted, and no longer that it starts. `large_queries_queue` needs two more steps for its fifth query to start, or the first takes the slot.
 - `losing_every_worker_late_…_at_most_ten` and `work_at_risk_is_bounded` hold only for small outputs (a hundredth, in the first), since the save every five minutes was removed on purpose. A new test bounds the rest by starting over, plus 2%.
 - `test_handover.py` expects 57P03 for later logins, on purpose, and is as strict about that. But for the last session that is passed on, it only checks that the port for cancels is open, and sends none.
+- `test_a_copy_that_is_damaged_elsewhere_is_read_but_never_copied` scans until a read meets the damage, and is as strict. Later scans read no store, so it timed out in 3 of 9 runs. It now empties the caches
+  between scans, and passed 18 of 18. That last change is unchecked.
 - As strict as before: the exchange's tests of eviction, `an_append_is_freed_…` (the room is the same), and the scheduler's other edited scripts. In `enough_rows`, two more tasks start and are stopped.
 
 Earlier:

@@ -400,9 +400,12 @@ def test_a_copy_that_is_damaged_elsewhere_is_read_but_never_copied(start_cluster
     damaged = contents(cluster.stores)
 
     def has_met_the_damage():
-        """Each range goes to the quicker store, so one scan may happen to avoid both flaws."""
+        """Each range goes to the quicker store, so one scan may avoid both flaws. The next would read the worker's cache."""
         assert cluster.value("SELECT sum(length(digest)) FROM t") == 32 * 800000
-        return "was read from another copy" in cluster.workers[0].log()
+        is_met = "was read from another copy" in cluster.workers[0].log()
+        if not is_met:
+            without_caches(cluster)
+        return is_met
 
     wait_until(has_met_the_damage, "a read to meet the damage")
     wait_until(lambda: count_in_log(cluster, "no copy can be proved whole"), "the repair to be refused")
