@@ -116,6 +116,13 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 | tl5 | If only earlier versions have served a cluster and its copy, and snapshots hide the copy, a coordinator cannot tell a list that mixes them from an upgrade. `recover` demands a choice, and believes it | Open |
 | qu1 | An old table whose quotients were all short, or inside structs, refuses longer ones with 22003 until it is altered | Open |
 
+## Found as roles were tried
+
+| Id | What happens | State |
+|---|---|---|
+| sr1 | A member who sets one of their roles keeps their limits, but gets that role's part of `--client-memory`, and without a team its share of the cluster | Open, and only read in the code |
+| sr2 | After `RESET ROLE`, the login can read the role's temporary tables. It cannot see the queries and jobs that it began in that role | Open |
+
 ## No fix is asked for
 
 | Id | What happens | State |
@@ -164,7 +171,7 @@ Since 5ccb913b. The first three are open regressions of [one rule for sharing](o
 - `attempt_of_exactly_two_seconds`, now `worker_without_a_reserve_makes_room`: room was made for its short query within 0.35 s, and now after 1.05 s.
 - Two tests of the wide express lane went with it. Short scans that wait for the store had 12 attempts beside a job and 16 alone, on four cores. The new test has 4 and 12, and no store. The cost to cold scans is not measured here.
 - `heavy_attempts_yield_their_cores_to_a_burst_but_not_to_a_flood` is now a test of `cores.rs`, which does not check that the work yields again after a flood.
-- `runaways_give_up_their_places` and `waiting_for_a_store_gives_up_the_place` check that the queued query is admitted, and no longer that it starts. `large_queries_queue` needs two more steps for its fifth query to start, or the first takes the slot.
+- `runaways_give_up_their_places` and `waiting_for_a_store_gives_up_the_place` check that the queued query is admitted, and no longer that it starts. The second no longer shows that a query keeps its place just after its first miss. `large_queries_queue` needs two more steps for its fifth query to start, or the first takes the slot.
 - `losing_every_worker_late_…_at_most_ten` and `work_at_risk_is_bounded` hold only for small outputs (a hundredth, in the first), since the save every five minutes was removed on purpose. A new test bounds the rest by starting over, plus 2%.
 - `test_handover.py` expects 57P03 for later logins, on purpose, and is as strict about that. But for the last session that is passed on, it only checks that the port for cancels is open, and sends none.
 - `test_a_copy_that_is_damaged_elsewhere_is_read_but_never_copied` scans until a read meets the damage, and is as strict. Later scans read no store, so it timed out in 3 of 9 runs. It now empties the caches

@@ -19,6 +19,8 @@ pub struct Limits {
     /// Without one, its user shares the cluster as a team of one.
     pub team: Option<Team>,
     pub payer: Payer,
+    /// Who has logged in, if they act as the query's user.
+    pub acted_by: Option<UserId>,
     /// By role, for the attempts of all its members together.
     pub memory_bytes: Vec<(UserId, u64)>,
     pub budgets: Vec<Budget>,

@@ -415,6 +415,7 @@ impl Record {
             id: self.id,
             user: self.user.clone(),
             user_id: self.user_id,
+            acted_by: self.limits.get().and_then(|limits| limits.acted_by),
             sql: self.sql.clone(),
             payer: self.limits.get().map(|limits| limits.payer.clone()).unwrap_or_default(),
             state,

@@ -104,6 +104,9 @@ pub struct QueryStatus {
     pub id: QueryId,
     pub user: Arc<str>,
     pub user_id: UserId,
+    /// See [`crate::Limits::acted_by`].
+    #[serde(skip)]
+    pub acted_by: Option<UserId>,
     pub sql: Arc<str>,
     pub payer: Payer,
     pub state: QueryState,

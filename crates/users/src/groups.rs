@@ -214,6 +214,7 @@ impl Users {
         };
         Limits {
             refusable: Default::default(),
+            acted_by: None,
             time_left: least(Limit::MaxSeconds).map(Duration::from_secs),
             max_scanned_bytes: least(Limit::MaxScannedMib).map(|mib| mib << 20),
             team: standing.and_then(|standing| standing.team),

@@ -107,6 +107,12 @@ impl User {
         self.session_user.is_some()
     }
 
+    /// Whether a query or a job of `user` is their own. Many people may set one role that has no login, and each keeps theirs.
+    pub fn owns(&self, user: UserId, acted_by: Option<UserId>) -> bool {
+        let is_shared = self.is_acted_for() && self.verifier.is_none();
+        user == self.id && (!is_shared || acted_by == Some(self.session_user().id))
+    }
+
     /// The same login, working as `role`. [`Users::refresh`] checks whether it may.
     pub fn acting_as(&self, role: &Self) -> Self {
         let login = self.session_user().clone();

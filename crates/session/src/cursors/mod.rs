@@ -49,6 +49,10 @@ impl Cursors {
         self.0.keys().collect()
     }
 
+    pub fn is_any_held(&self) -> bool {
+        self.0.values().any(|cursor| cursor.outlasts_block)
+    }
+
     pub fn end_block(&mut self) {
         self.0.retain(|_, cursor| cursor.outlasts_block);
     }

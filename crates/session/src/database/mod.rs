@@ -293,6 +293,6 @@ fn as_seen_by(user: &User, mut query: QueryStatus, is_doubted: bool) -> Option<Q
             Some(QueryStatus { sql: HIDDEN.into(), error, ..query }.redacted())
         }
         Role::Administer => Some(query),
-        _ => (query.user_id == user.id).then(|| query.redacted()),
+        _ => user.owns(query.user_id, query.acted_by).then(|| query.redacted()),
     }
 }

@@ -150,7 +150,8 @@ impl Job {
             let earlier = Self::find(values, &self.id)?;
             let has_same_settings =
                 earlier.settings_digest.is_none_or(|digest| Some(digest) == self.settings_digest);
-            if earlier.user_id == self.user_id && earlier.digest == self.digest && has_same_settings {
+            let has_same_user = earlier.user_id == self.user_id && earlier.acted_by == self.acted_by;
+            if has_same_user && earlier.digest == self.digest && has_same_settings {
                 return Ok(());
             }
             return Err(ErrorKind::AlreadyExists.with(format!(

@@ -34,7 +34,7 @@ impl JobStatus {
 }
 
 fn is_visible(job: &Job, user: &User) -> bool {
-    job.user_id == user.id || user.role == Role::Administer
+    user.owns(job.user_id, job.acted_by.as_ref().map(|(_, id)| *id)) || user.role == Role::Administer
 }
 
 /// Another user's job gets the same error as one that does not exist.

@@ -246,7 +246,8 @@ impl Session {
         limits.payer.application =
             Some(self.settings.application_name()).filter(|name| !name.is_empty()).map(Arc::from);
         let time_left = self.time_left(limits.time_left);
-        handle.limit(Limits { time_left, refusable, ..limits });
+        let acted_by = self.user.is_acted_for().then(|| self.user.session_user().id);
+        handle.limit(Limits { time_left, refusable, acted_by, ..limits });
         let deadline = time_left.map(|time_left| {
             let control = handle.control();
             spawn(async move {

@@ -7,7 +7,7 @@ use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast;
 
 use crate::activity::canceller::unless;
-use crate::{Session, Statement};
+use crate::{Session, Statement, User};
 
 impl Session {
     /// With no `name`, or with `none`, it returns to the login.
@@ -24,15 +24,30 @@ impl Session {
             let message = "the role cannot be changed in a transaction that has changed something";
             return Err(ErrorKind::ActiveTransaction.with(message).with_hint("COMMIT first."));
         }
-        // A pool gives one connection to many people, and these hold the rows of whoever had it before.
-        let holds_rows = self.catalog.has_changes() || !self.cursors.names().is_empty();
-        if role.id != self.user.id && role.id != self.user.session_user().id && holds_rows {
+        if self.is_another(&role) && (self.catalog.has_changes() || !self.cursors.names().is_empty()) {
             let message = "another role cannot be set in a session that has temporary tables or cursors";
             return Err(ErrorKind::ActiveTransaction.with(message).with_hint("DISCARD ALL first."));
         }
         self.settings.set_role(role, for_block);
         self.follow_role();
         Ok(())
+    }
+
+    /// Fails if a commit would end `SET LOCAL ROLE`, and leave that role's rows to another.
+    pub(crate) fn check_role_may_end(&self) -> Result<()> {
+        let passes_on = self.settings.role_after_block().is_some_and(|role| self.is_another(role));
+        if passes_on && (self.catalog.has_temporaries() || self.cursors.is_any_held()) {
+            let message = "temporary tables and held cursors cannot pass from a local role to another";
+            return Err(ErrorKind::ActiveTransaction
+                .with(message)
+                .with_hint("Drop or close them before COMMIT."));
+        }
+        Ok(())
+    }
+
+    /// A pool gives one connection to many people, and none may get the rows that were kept for whoever had it before.
+    fn is_another(&self, role: &User) -> bool {
+        role.id != self.user.id && role.id != self.user.session_user().id
     }
 
     /// Call it whenever the settings have changed, or have been put back.
@@ -47,12 +62,20 @@ impl Session {
 
     /// Fails if the login or the role no longer holds. A pool can still clean up after a role that has gone.
     pub(crate) fn refresh_user(&mut self, statement: &Statement) -> Result<()> {
-        use ast::Statement::{Discard, Reset, Rollback, Set, StartTransaction};
+        use ast::Statement::{Close, Deallocate, Discard, Reset, Rollback, Set, StartTransaction};
         let users = self.database.users();
         match users.refresh(&self.user) {
             Ok(user) => self.user = user,
             Err(error) => match statement.syntax() {
-                Some(Set(_) | Reset(_) | Discard { .. } | StartTransaction { .. } | Rollback { .. }) => {
+                Some(
+                    Close { .. }
+                    | Deallocate { .. }
+                    | Discard { .. }
+                    | Set(_)
+                    | Reset(_)
+                    | StartTransaction { .. }
+                    | Rollback { .. },
+                ) => {
                     users.refresh(self.user.session_user())?;
                 }
                 _ => return Err(error),

@@ -131,7 +131,11 @@ impl Settings {
     }
 
     pub fn role(&self) -> Option<&User> {
-        self.role_for_block.as_ref().or(self.role_for_session.as_ref()).or(self.role_at_login())
+        self.role_for_block.as_ref().or(self.role_after_block())
+    }
+
+    pub fn role_after_block(&self) -> Option<&User> {
+        self.role_for_session.as_ref().or(self.role_at_login())
     }
 
     pub fn role_at_login(&self) -> Option<&User> {

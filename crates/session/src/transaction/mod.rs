@@ -322,6 +322,7 @@ impl Session {
     async fn commit_block(&mut self, mut block: Block) -> Result<()> {
         let account_changes: Vec<_> = block.account_changes.drain(..).map(|(_, change)| change).collect();
         let commit = async {
+            self.check_role_may_end()?;
             self.finish_ingestions().await?;
             self.add_account_changes(&account_changes)?;
             // As in PostgreSQL, an error of a held cursor undoes the changes of its transaction.
