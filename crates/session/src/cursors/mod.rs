@@ -16,7 +16,7 @@ use futures::stream::Fuse;
 use parking_lot::Mutex;
 
 use crate::rights::used::RightUsed;
-use crate::{Column, Moment, Outcome, Rows};
+use crate::{Column, Moment, Outcome, Rows, User};
 
 const MAX_CURSORS: usize = 64;
 
@@ -29,6 +29,8 @@ struct Cursor {
     outlasts_block: bool,
     /// Each `FETCH` is a statement, and so needs the rights for these anew.
     reads: Vec<RightUsed>,
+    /// Who declared it. After `RESET ROLE`, the login must still be allowed that role.
+    user: User,
     /// Whether it may hold what only administrators see.
     is_administrators: bool,
     /// Its statement's, which covers its name.

@@ -23,6 +23,7 @@ impl Session {
             if cursor.is_administrators {
                 self.user.require(Role::Administer)?;
             }
+            self.database.users().refresh(&self.user.acting_as(&cursor.user))?;
             self.require_reads_again(&cursor.reads)?;
         }
         self.cursors.fetch(name, direction)
@@ -63,6 +64,7 @@ impl Session {
                 declared: self.moment,
                 outlasts_block,
                 reads,
+                user: self.user.clone(),
                 is_administrators: self.is_administrator(),
                 _charge: statement.charge.clone(),
                 remainder,
