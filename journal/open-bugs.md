@@ -167,7 +167,7 @@ Since 5ccb913b. The first three are open regressions of [one rule for sharing](o
 - `a_long_task_ends_in_time_beside_endless_ones`: a task of 300 s that arrives after 60 s had to end within 900 s. It took 722 s, and takes 1,644. The test now allows 2,233 s, and wants 900 for any 3 of 20 arrivals,
   which is just what it gets (10, 20 and 30 s). So it does not notice that the mean rose from 1,272 to 1,542 s. The task's second try waits behind other queries' turns of 480 s. An order that suits this one arrival would be no fix (kn51).
 - `a_heavy_query_keeps_half_of_its_users_share_in_their_storm_of_cancels`: the query had to get 0.45 to 0.55 of its user's time in attempts, and gets 0.40 (643 s beside 963). The test now divides by the slots' time alone,
-  which leaves out what the storm borrows from the reserve. That gives 0.54, so its new bound of 0.65 is needless too. The floor is half of the bytes, and grants in the reserve are smaller.
+  which leaves out what the storm borrows from the reserve. That gives 0.54. The floor is half of the bytes, and grants in the reserve are smaller.
 - `attempt_of_exactly_two_seconds`, now `worker_without_a_reserve_makes_room`: room was made for its short query within 0.35 s, and now after 1.05 s.
 - Two tests of the wide express lane went with it. Short scans that wait for the store had 12 attempts beside a job and 16 alone, on four cores. The new test has 4 and 12, and no store. The cost to cold scans is not measured here.
 - `heavy_attempts_yield_their_cores_to_a_burst_but_not_to_a_flood` is now a test of `cores.rs`, which does not check that the work yields again after a flood.
@@ -192,7 +192,7 @@ Earlier:
 - Unchecked: the cases of st1 and st2 lost their controls, and `test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved` has another fault.
 - `a_long_task_ends_in_time_beside_endless_ones` asks for 900 s in 3 of 20 arrivals, and not in its former one, which took 722 s and now takes 1,644 (kn51).
 - Losing every worker late in a long stage costs at most ten minutes only if its output is small: that test's output shrank a hundredfold when the saves every five minutes went.
-- A heavy query's share in a storm of cancels may reach 0.65 of the slots, where it was 0.55 of all service. No test has a flood of short queries raise a heavy attempt's priority in the kernel.
+- No test has a flood of short queries raise a heavy attempt's priority in the kernel.
 - The simulation of slow workers demands no verdict beside two throttled workers, where it took three, nor on a narrow link beside over eight late homes.
 - The judge allows 53300 after half of a time limit. It takes the error's word that the query had not started, and does not ask whether workers were being lost.
 - `no_node_exits_by_itself` gives false alarms when the watcher [takes over 5 s for one look](checking-the-promises.md#after-sharing-admission-slow-workers-overflow-and-narrow-shuffles-changed), as on S3 with starved cores.

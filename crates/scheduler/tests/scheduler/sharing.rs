@@ -305,7 +305,7 @@ fn a_heavy_query_keeps_half_of_its_users_share_in_their_storm_of_cancels() {
     cluster.cancel_storm(|_| 1);
     // Of the time of the forty slots. The storm borrows from the reserve besides.
     let share = cluster.seconds(&[heavy]) / (40.0 * 30.0);
-    assert!((0.45..0.65).contains(&share), "{share}");
+    assert!((0.45..0.55).contains(&share), "{share}");
 }
 
 #[test]
