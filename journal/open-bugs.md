@@ -198,6 +198,7 @@ Earlier:
 ## Untried leads
 
 - On 600 workers, [healthy stores are found silent](where-the-time-goes.md#what-stands-in-the-way) hundreds of times, and tasks are run again for it.
+- A handover once cut off the end of a slow Flight client's result. The log shows that its query had finished, so we infer a reset of the closed socket, which now stays open until the client has left. No test stages that.
 - A store with a slow disk still stops all writes, since only one that is away is excluded.
 - A SQL function computes an argument that is not random wherever its body names it. A call in `FROM` says that the function does not exist. Revoking `EXECUTE` stops no running query.
 - No test crosses time limits, roles' memory or teams' weights with workers' faults, and no cluster test reaches a forwarder.

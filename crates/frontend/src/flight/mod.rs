@@ -20,6 +20,7 @@ mod results;
 mod service;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use axum::Router;
@@ -35,6 +36,7 @@ use hyper_util::service::TowerToHyperService;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::{Code, Status};
 
@@ -51,6 +53,8 @@ use crate::tunnel::{Accepted, Arrival};
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 const MAX_CALLS_A_CONNECTION: u32 = 64;
+/// How long a client that has been sent everything, and told to leave, may take to close its connection.
+const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 /// A key in a tunnel's header.
 const UNUSED_BINDINGS: &str = "unused_bindings";
 const HANDSHAKE_PATH: &str = "/arrow.flight.protocol.FlightService/Handshake";
@@ -111,18 +115,23 @@ async fn attend(socket: Socket, door: Arc<Door>) -> Result<()> {
         door.bindings.clone(),
     ))
     .max_decoding_message_size(MAX_REQUEST_BYTES);
-    let socket = Rationed::until(door.login.clone(), socket);
+    let mut socket = Rationed::until(door.login.clone(), socket);
     let router = Router::new().fallback_service(service).layer(from_fn_with_state(door.clone(), admit));
-    let connection = hyper::server::conn::http2::Builder::new(TokioExecutor::new())
-        .max_concurrent_streams(MAX_CALLS_A_CONNECTION)
-        .serve_connection(TokioIo::new(socket), TowerToHyperService::new(router));
-    let mut connection = std::pin::pin!(connection);
     let serving = async {
+        let mut connection = Box::pin(
+            hyper::server::conn::http2::Builder::new(TokioExecutor::new())
+                .max_concurrent_streams(MAX_CALLS_A_CONNECTION)
+                .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(router)),
+        );
         if let Some(ended) = door.closing.run_until_cancelled(connection.as_mut()).await {
             return ended;
         }
         connection.as_mut().graceful_shutdown();
-        connection.await
+        connection.await?;
+        // The end of a result may still be in the kernel's buffer. If we closed now, the client's next window update
+        // would reset the connection, and that end would be lost.
+        _ = timeout(CLOSING_PATIENCE, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await;
+        Ok(())
     };
     tokio::select! {
         ended = serving => Ok(ended.map_err(std::io::Error::other)?),
