@@ -7,6 +7,7 @@ use uuid::Uuid;
 
 use super::acl::{Acl, Object};
 use crate::root_driver::interruption::staying_interruptible;
+use crate::sources::source::AttachedSource;
 use crate::transactions::succession::Predecessor;
 use crate::transactions::transaction::Change;
 use crate::{Catalog, Transaction};

@@ -54,7 +54,7 @@ impl Transaction {
     async fn uuid_of_granted(&self, object: &Object) -> Result<Option<Uuid>> {
         let table = object.as_relation().filter(|name| object.is_attached() && !self.has_attached_view(name));
         let Some(name) = table else { return Ok(None) };
-        let catalog = self.catalog.catalog_of(&name)?;
+        let catalog = self.catalog.attached_source_of(&name)?;
         match self.uuid_of_attached(&name).await {
             Err(error) if catalog.is_unloadable(&error) => Ok(None),
             found => found,

@@ -7,6 +7,7 @@ use uuid::Uuid;
 
 use super::acl::{Acl, Object};
 use crate::sources::rest::pending::Replacement;
+use crate::sources::source::AttachedSource;
 use crate::{AttachedWrite, Transaction};
 
 impl Transaction {

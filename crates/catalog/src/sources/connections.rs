@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::folder::absolute_url;
 use super::rest::{AttachedCatalog, Client};
+use super::source::AttachedSource;
 use crate::{Catalog, Shared};
 
 /// The key of the root's value that holds them.
@@ -189,8 +190,8 @@ impl Catalog {
         change.await
     }
 
-    pub fn attached(&self, name: &str) -> Result<AttachedCatalog> {
-        Ok(self.shared.attached(name)?.on_behalf_of(self))
+    pub fn attached(&self, name: &str) -> Result<Box<dyn AttachedSource>> {
+        Ok(Box::new(self.shared.attached(name)?.on_behalf_of(self)))
     }
 
     pub(crate) fn connections(&self) -> Arc<Connections> {

@@ -1,8 +1,8 @@
 //! The places where tables are defined, behind one interface.
 //!
-//! The cluster's own catalog, another party's catalog (`rest`) and a set of files (`folder`) all give a
-//! [`crate::Table`]: columns, statistics, and the files that a scan must read. Nothing above this module knows
-//! which it came from. `connections` holds what an administrator has allowed the cluster to reach, and
+//! The cluster's own catalog, another party's catalog (`rest`) and a set of files (`folder`) are each a
+//! [`source::TableSource`]. Nothing above this module knows which a table came from.
+//! `connections` holds what an administrator has allowed the cluster to reach, and
 //! `export` writes a query's result to such a place. `pins` keeps what a transaction has read there the same,
 //! and `staging` cleans up after the writes that fail. `publication` tells it which exports those are after a restore.
 
@@ -14,6 +14,7 @@ pub(crate) mod job_traces;
 pub(crate) mod pins;
 mod publication;
 pub(crate) mod rest;
+pub(crate) mod source;
 pub(crate) mod staging;
 pub(crate) mod write_traces;
 

@@ -10,18 +10,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use arrow::datatypes::DataType;
+use async_trait::async_trait;
 use crossdock_plan::{AsOf, FileSet, Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, FileId, Result};
 use crossdock_table_format::manifest::{File, Manifest};
 use crossdock_table_format::names::{changed_meanwhile, quoted};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use serde_json::Value;
 
 use super::connections::Connections;
 use super::folder::{Folder, Listings, Survey};
+use super::source::{AttachedVersion, FirstSeen, Reading, TableSource};
 use crate::root::Root;
-use crate::transactions::read_set::{AttachedVersion, earlier_state_is_gone, is_listing};
+use crate::transactions::read_set::{earlier_state_is_gone, is_listing};
 use crate::{AttachedWrite, Table, Transaction};
 
 /// Each may hold the listing of a folder.
@@ -37,30 +38,39 @@ pub(crate) struct Pins {
     observations: Mutex<Option<Arc<Observations>>>,
 }
 
-/// What a snapshot first found in each place. It reads that, in however many ways it names the place.
 pub(crate) struct Observations {
     /// Says which exports are complete.
     pub root: Arc<Root>,
-    pub listings: Listings,
-    /// Of the attached tables that the first statement named, by their names without a version.
-    metadata: Mutex<HashMap<TableRef, LocatedMetadata>>,
-    /// Shared with [`Pins::is_reused`].
-    is_reused: Arc<AtomicBool>,
+    pub seen: FirstSeen,
 }
-
-/// A table's metadata, and the URL of its file if the catalog gave one.
-type LocatedMetadata = (Value, Option<String>);
 
 impl Observations {
     fn new(root: Arc<Root>, is_reused: Arc<AtomicBool>) -> Arc<Self> {
-        Arc::new(Self { root, listings: Listings::default(), metadata: Mutex::default(), is_reused })
+        Arc::new(Self { root, seen: FirstSeen::new(is_reused) })
     }
+}
 
-    pub(super) fn first_metadata(&self, name: &TableRef, found: LocatedMetadata) -> LocatedMetadata {
-        match self.metadata.lock().entry(TableRef { version: None, ..name.clone() }) {
-            Entry::Vacant(_) if self.is_reused.load(Ordering::Relaxed) => found,
-            entry => entry.or_insert(found).clone(),
-        }
+/// A folder as one snapshot reads it.
+struct FolderSource {
+    folder: Folder,
+    relisting: Option<Relisting>,
+    observations: Arc<Observations>,
+}
+
+#[async_trait]
+impl TableSource for FolderSource {
+    async fn pin(&self, _: &TableRef, _: Reading<'_>) -> Result<Option<Arc<Table>>> {
+        self.folder.pin(self.relisting.as_ref(), &self.observations).await.map(Some)
+    }
+}
+
+/// The cluster's own tables, with a transaction's changes to them.
+struct OwnTables<'a>(&'a Transaction);
+
+#[async_trait]
+impl TableSource for OwnTables<'_> {
+    async fn pin(&self, name: &TableRef, _: Reading<'_>) -> Result<Option<Arc<Table>>> {
+        self.0.pin(name).await
     }
 }
 
@@ -178,7 +188,7 @@ impl Transaction {
         }
         let folders: Vec<_> =
             sets.iter().map(|set| Folder::new(&self.catalog, set.clone(), is_administrator, None)).collect();
-        Folder::list_together(&folders, &self.observations().listings).await
+        Folder::list_together(&folders, &self.observations().seen.listings).await
     }
 
     /// Begins to list only some partitions of a folder. They are not pinned, so no later statement may use this snapshot.
@@ -207,7 +217,7 @@ impl Transaction {
         let Some(pins) = self.reused_pins().filter(|_| name.origin != Origin::Cluster) else { return false };
         let table = TableRef { version: None, ..name.clone() };
         let is_pinned = pins.tables.lock().contains_key(name);
-        !is_pinned && !self.observations().metadata.lock().contains_key(&table)
+        !is_pinned && !self.observations().seen.metadata.lock().contains_key(&table)
     }
 
     /// One version of a table, wherever it is defined. Some locations are for administrators only. `time_zone` is the
@@ -272,19 +282,13 @@ impl Transaction {
             Some(Pin::Read { .. } | Pin::Overtaken) => return Err(changed_meanwhile(name)),
         };
         let observations = self.observations();
-        let table = match &name.origin {
-            Origin::Cluster => return self.pin(name).await,
-            Origin::Catalog(catalog) => {
-                self.catalog
-                    .attached(catalog)?
-                    .pin(&TableRef { version, ..name.clone() }, earlier, &observations)
-                    .await?
-            }
-            Origin::Files(set) => {
-                let folder = Folder::new(&self.catalog, set.clone(), is_administrator, time_zone.clone());
-                Some(folder.pin(self.relisting_of(name), &observations).await?)
-            }
-        };
+        let source = self.table_source_of(name, is_administrator, time_zone.clone())?;
+        let reading = Reading { earlier, seen: &observations.seen };
+        let table = source.pin(&TableRef { version, ..name.clone() }, reading).await?;
+        // The root keeps our own tables the same.
+        if name.origin == Origin::Cluster {
+            return Ok(table);
+        }
         if earlier.is_some() && earlier != table.as_ref().map(|table| AttachedVersion::of(&table.version)) {
             return Err(earlier_state_is_gone());
         }
@@ -299,11 +303,28 @@ impl Transaction {
                 return Err(ErrorKind::TooComplex.with(message));
             }
             if let Origin::Files(_) = name.origin {
-                check_agreement(&table, pins.values(), &observations.listings)?;
+                check_agreement(&table, pins.values(), &observations.seen.listings)?;
             }
             pins.insert(name.clone(), Pin::Read { table, connections, is_administrator, time_zone });
         }
         Ok(table)
+    }
+
+    fn table_source_of(
+        &self,
+        name: &TableRef,
+        is_administrator: bool,
+        time_zone: Option<String>,
+    ) -> Result<Box<dyn TableSource + '_>> {
+        Ok(match &name.origin {
+            Origin::Cluster => Box::new(OwnTables(self)),
+            Origin::Catalog(catalog) => self.catalog.attached(catalog)?,
+            Origin::Files(set) => Box::new(FolderSource {
+                folder: Folder::new(&self.catalog, set.clone(), is_administrator, time_zone),
+                relisting: self.relisting_of(name),
+                observations: self.observations(),
+            }),
+        })
     }
 
     /// Makes this snapshot read an attached table as it was at `version`.
@@ -337,7 +358,7 @@ impl Transaction {
             return self.reads.lock().attached.entry(table).or_default().note_main(snapshot);
         };
         let observations = self.observations();
-        let observed = observations.metadata.lock();
+        let observed = observations.seen.metadata.lock();
         let mut reads = self.reads.lock();
         let Some((metadata, _)) = observed.get(&table) else {
             // The pin is from before one of the transaction's own writes. Its first read has been noted, if there was one.

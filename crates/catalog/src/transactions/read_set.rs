@@ -16,6 +16,7 @@ use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::root::{Entry, Pointer, Root};
+use crate::sources::source::AttachedVersion;
 use crate::{Milestone, StatementScope, Table, Transaction, View};
 
 /// The relations that a statement has read in one snapshot. It is stored, so later versions must go on reading this form.
@@ -36,16 +37,6 @@ pub struct ReadSet {
     /// Earlier versions stored only the snapshot's id of an attached table, which is too little to return to.
     #[serde(skip_serializing)]
     attached: Vec<(TableRef, i64)>,
-}
-
-/// Identifies the rows and the columns of a table in another catalog. A change of columns makes no snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct AttachedVersion {
-    uuid: Uuid,
-    pub snapshot_id: Option<i64>,
-    pub schema_id: i32,
-    /// A type's limits are in the table's properties, which have no history.
-    columns_digest: u64,
 }
 
 /// Where an `INSERT` puts its values. The table's rows are free to change, and its versions to expire.
@@ -72,25 +63,8 @@ impl ReadTracker {
     }
 }
 
-impl AttachedVersion {
-    pub fn of(version: &Version) -> Self {
-        let columns =
-            version.columns.iter().map(|column| json!([column.field_id, column.name, column.sql_type]));
-        Self {
-            uuid: version.uuid,
-            snapshot_id: version.snapshot_id,
-            schema_id: version.schema_id,
-            columns_digest: digest(&columns.collect()),
-        }
-    }
-}
-
-fn digest(value: &serde_json::Value) -> u64 {
-    xxh3_64(value.to_string().as_bytes())
-}
-
 fn digest_of_view(view: &View) -> u64 {
-    digest(&json!([view.query, view.environment]))
+    xxh3_64(json!([view.query, view.environment]).to_string().as_bytes())
 }
 
 /// Notes that the current statement cannot read what it read before, and returns the error that says so.

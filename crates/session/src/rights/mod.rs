@@ -180,12 +180,14 @@ impl Session {
                     .collect()
             }
             (ObjectKind::Schema | ObjectKind::AllRelationsInSchema, _) => return Err(missing("schema")),
-            (ObjectKind::Relation, _) if self.catalog.outside().catalog_of(&self.resolve(name)).is_ok() => {
+            (ObjectKind::Relation, _)
+                if self.catalog.outside().attached_source_of(&self.resolve(name)).is_ok() =>
+            {
                 let name = self.resolve(name);
                 if self.catalog.hides_attached(&name) && !self.catalog.contains(&name) {
                     return Err(ErrorKind::UndefinedTable.with(missing("relation").message));
                 }
-                self.catalog.outside().catalog_of(&name)?.settle_renames_to(&name).await?;
+                self.catalog.outside().attached_source_of(&name)?.settle_renames_to(&name).await?;
                 vec![Object::relation(&name)]
             }
             (ObjectKind::Relation, _) => match self.resolve_own(name)? {

@@ -65,7 +65,7 @@ impl Session {
                     if self.has_attached_table(name).await? {
                         return Err(wrong_kind(name, ObjectType::Table, ObjectType::View));
                     }
-                    let catalog = self.catalog.outside().catalog_of(name)?;
+                    let catalog = self.catalog.outside().attached_source_of(name)?;
                     unless(self.interruption(), catalog.refuse_foreign_view(name)).await?;
                 }
                 if new_name.is_none() && !matches!(syntax, Some(Drop { .. } | Comment { .. })) {
@@ -118,7 +118,7 @@ impl Session {
     async fn check_no_table_has(&self, name: &TableRef) -> Result<()> {
         let relation = Object::relation(name);
         self.catalog.require_creation(&relation)?;
-        if self.catalog.outside().catalog_of(name)?.uuid_of_namespace(&name.schema).await?.is_none() {
+        if self.catalog.outside().attached_source_of(name)?.uuid_of_namespace(&name.schema).await?.is_none() {
             return Err(
                 ErrorKind::UndefinedObject.with(format!("schema \"{}\" does not exist", relation.parent()))
             );
@@ -137,7 +137,7 @@ impl Session {
         {
             return Ok(());
         }
-        let catalog = self.catalog.outside().catalog_of(name)?;
+        let catalog = self.catalog.outside().attached_source_of(name)?;
         unless(self.interruption(), catalog.check_no_foreign_view_has(name)).await
     }
 }

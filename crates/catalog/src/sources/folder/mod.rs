@@ -83,12 +83,12 @@ impl Folder {
     /// With a `relisting`, the files are those that it has, and the transaction's own.
     pub(super) fn pin<'a>(
         &'a self,
-        relisting: Option<Relisting>,
+        relisting: Option<&'a Relisting>,
         observations: &'a Observations,
     ) -> BoxFuture<'a, Result<Arc<Table>>> {
         Box::pin(async move {
             let given = Given::check(&self.set.options, OPTIONS)?;
-            let (files, listed) = self.list(relisting.as_ref(), observations).await?;
+            let (files, listed) = self.list(relisting, observations).await?;
             // A file that is named in full is read as what it is.
             let roots = self.roots()?;
             let named: HashSet<_> = roots.iter().map(String::as_str).collect();
@@ -100,7 +100,7 @@ impl Folder {
                 found,
                 &given_roots,
                 &files.storage,
-                &observations.listings,
+                &observations.seen.listings,
                 is_plain,
             );
             let (check, table) = tokio::join!(check, self.table_of(files.clone(), listed.clone(), given));
@@ -256,7 +256,8 @@ impl Folder {
         let mut listed = Vec::new();
         let exports = Exports::as_of(&self.catalog, observations.root.clone());
         for (pattern, given) in patterns.iter().zip(&self.set.patterns) {
-            let mut found = listing::files_of_pattern(&files.storage, &observations.listings, given).await?;
+            let mut found =
+                listing::files_of_pattern(&files.storage, &observations.seen.listings, given).await?;
             exports.check_settled(&found)?;
             found.retain(|file| !exports.is_unfinished(file));
             if found.is_empty() {

@@ -76,7 +76,7 @@ impl Survey {
             return Ok(None);
         }
         let (pattern, storage) = (absolute_url(named)?, folder.files()?.storage);
-        let (base, listings) = (fixed_part(&pattern), &observations.listings);
+        let (base, listings) = (fixed_part(&pattern), &observations.seen.listings);
         let may_be_file = base == pattern && !named.ends_with('/');
         if !base.starts_with("s3://")
             || may_be_file && file_named(&storage, listings, base).await?.is_some()
@@ -186,7 +186,8 @@ impl Walker {
             return Ok(None);
         }
         let lists = level.folders.iter();
-        let lists = lists.map(|folder| self.observations.listings.list_level_or_leaf(&self.storage, folder));
+        let lists =
+            lists.map(|folder| self.observations.seen.listings.list_level_or_leaf(&self.storage, folder));
         let lists: Vec<_> =
             stream::iter(lists.collect::<Vec<_>>()).buffered(CONCURRENT_READS).try_collect().await?;
         let mut files = lists.iter().flat_map(|list| &list.files);
@@ -206,7 +207,7 @@ impl Walker {
     async fn part(&self, mut patterns: Vec<String>) -> Result<Option<Folder>> {
         patterns.sort_unstable();
         let lists = patterns.into_iter().map(|pattern| async move {
-            let files = files_at(&self.storage, &self.observations.listings, &pattern, true).await?;
+            let files = files_at(&self.storage, &self.observations.seen.listings, &pattern, true).await?;
             Result::<_>::Ok((!files.is_empty()).then_some(pattern))
         });
         let found: Vec<_> =

@@ -49,7 +49,7 @@ impl Transaction {
         let catalog = self.catalog.catalog_of(name)?;
         let mut loaded = catalog.load_for_change(name).await?;
         (loaded.metadata, loaded.metadata_location) =
-            self.observations().first_metadata(name, (loaded.metadata, loaded.metadata_location));
+            self.observations().seen.first_metadata(name, (loaded.metadata, loaded.metadata_location));
         let write = catalog.begin_write(name, loaded).await?;
         self.open = Arc::downgrade(&write.table);
         Ok(write)

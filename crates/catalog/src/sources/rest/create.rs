@@ -21,6 +21,7 @@ use serde_json::{Value, json};
 use super::client::RENAME_TABLE;
 use super::write::Creation;
 use super::{AttachedCatalog, AttachedWrite, BranchesRead, Loaded, in_doubt, is_missing};
+use crate::sources::source::AttachedSource;
 use crate::sources::staging::{Leftovers, Staging};
 use crate::{KEEP_SECONDS, KEEP_VERSIONS};
 

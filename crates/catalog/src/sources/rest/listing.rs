@@ -15,14 +15,12 @@ use serde_json::Value;
 use super::client::escaped;
 use super::create::TEMPORARY_PREFIX;
 use super::{AttachedCatalog, is_missing, with_structs_unmarked};
+use crate::sources::source::Namespace;
 use crate::{Table, TableStatistics};
 
 /// Of namespaces, and of tables, in one listing.
 const MAX_LISTED: usize = 100_000;
 const CONCURRENT_LISTINGS: usize = 16;
-
-/// The levels of a namespace's name.
-pub type Namespace = Vec<String>;
 
 impl AttachedCatalog {
     /// Those of every depth, in order.

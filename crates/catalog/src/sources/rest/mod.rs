@@ -16,6 +16,7 @@ mod pending_commit;
 pub(super) mod receipt;
 mod restrictions;
 mod settle;
+mod source;
 mod updates;
 mod vending;
 mod write;
@@ -48,9 +49,9 @@ pub use write::AttachedWrite;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::in_doubt;
-use super::pins::Observations;
+use super::source::{AttachedSource, AttachedVersion, Reading};
 use crate::root_driver::interruption;
-use crate::transactions::read_set::{AttachedVersion, earlier_state_is_gone};
+use crate::transactions::read_set::earlier_state_is_gone;
 use crate::{Catalog, Shared, Table};
 
 /// Iceberg gives a namespace no identity, so one that must be told from a later one of its name gets this property.
@@ -89,12 +90,21 @@ impl Loaded {
 }
 
 impl Catalog {
-    /// The attached catalog that `name` is in.
+    /// The attached catalog that `name` is in, for reading.
+    pub fn attached_source_of(&self, name: &TableRef) -> Result<Box<dyn AttachedSource>> {
+        self.attached(catalog_name_of(name)?)
+    }
+
+    /// The attached catalog that `name` is in, for changing it.
     pub fn catalog_of(&self, name: &TableRef) -> Result<AttachedCatalog> {
-        match &name.origin {
-            Origin::Catalog(catalog) => self.attached(catalog),
-            _ => Err(ErrorKind::Internal.with(format!("{} is in no attached catalog", quoted(name)))),
-        }
+        Ok(self.shared.attached(catalog_name_of(name)?)?.on_behalf_of(self))
+    }
+}
+
+fn catalog_name_of(name: &TableRef) -> Result<&str> {
+    match &name.origin {
+        Origin::Catalog(catalog) => Ok(catalog),
+        _ => Err(ErrorKind::Internal.with(format!("{} is in no attached catalog", quoted(name)))),
     }
 }
 
@@ -107,13 +117,11 @@ impl AttachedCatalog {
         Self { requester: Some(requester.clone()), ..self }
     }
 
-    /// One version of a table, or `None` if there is no such table.
-    /// With an `earlier` version, it has that one's rows and columns.
-    pub(crate) fn pin<'a>(
+    /// With an `earlier` version, the table has that one's rows and columns.
+    fn pin<'a>(
         &'a self,
         name: &'a TableRef,
-        earlier: Option<AttachedVersion>,
-        observations: &'a Observations,
+        Reading { earlier, seen }: Reading<'a>,
     ) -> BoxFuture<'a, Result<Option<Arc<Table>>>> {
         Box::pin(async move {
             let Some(mut loaded) = self.load_settled(name).await? else {
@@ -121,7 +129,7 @@ impl AttachedCatalog {
             };
             self.check_unrestricted(name, &loaded).await?;
             (loaded.metadata, loaded.metadata_location) =
-                observations.first_metadata(name, (loaded.metadata, loaded.metadata_location));
+                seen.first_metadata(name, (loaded.metadata, loaded.metadata_location));
             let (files, renewal) = self.files_of(name, &mut loaded, Purpose::Reading).await?;
             if let Some(earlier) = earlier {
                 let version = load_earlier(&files, &metadata::parse(&loaded.metadata)?, earlier).await?;

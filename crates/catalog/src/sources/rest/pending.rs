@@ -183,7 +183,7 @@ impl Transaction {
     /// `None` if `name` means no attached table.
     pub async fn uuid_of_attached(&self, name: &TableRef) -> Result<Option<Uuid>> {
         match self.committed_name(name) {
-            Some(committed) => self.catalog.catalog_of(name)?.uuid_of(&committed).await,
+            Some(committed) => self.catalog.attached_source_of(name)?.uuid_of(&committed).await,
             None => Ok(self.pending_table(name).map(|pending| pending.open.uuid())),
         }
     }
@@ -193,7 +193,7 @@ impl Transaction {
         match self.pending_table(name) {
             Some(pending) => Box::pin(pending.open.preview()).await.map(Some),
             None if self.hides_attached(name) => Ok(None),
-            None => self.catalog.catalog_of(name)?.describe(name).await,
+            None => self.catalog.attached_source_of(name)?.describe(name).await,
         }
     }
 

@@ -12,8 +12,8 @@ use crate::transactions::continuity::CommitReceipt;
 impl Catalog {
     /// Returns `None` if the table's history no longer tells.
     pub(crate) async fn has_commit_landed(&self, receipt: &CommitReceipt) -> Result<Option<bool>> {
-        let Origin::Catalog(catalog) = &receipt.table.origin else { return Ok(None) };
-        let Some(table) = self.attached(catalog)?.current_metadata(&receipt.table).await? else {
+        let Origin::Catalog(_) = &receipt.table.origin else { return Ok(None) };
+        let Some(table) = self.catalog_of(&receipt.table)?.current_metadata(&receipt.table).await? else {
             return Ok(receipt.uuid.is_none().then_some(false));
         };
         if table.snapshot_by_id(receipt.snapshot_id).is_some() {

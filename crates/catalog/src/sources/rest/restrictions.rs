@@ -1,7 +1,7 @@
 //! Refuses what another party's catalog has, and this engine cannot honour: restricted tables, and other engines' views.
 
 use crossdock_plan::TableRef;
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{ErrorKind, Result};
 use crossdock_table_format::names::quoted;
 use serde_json::Value;
 
@@ -30,25 +30,7 @@ impl AttachedCatalog {
             .then_some("scan-planning-mode = server"))
     }
 
-    /// Call it where no table has the `name`, so that another engine's view is not said to be missing.
-    pub async fn refuse_foreign_view(&self, name: &TableRef) -> Result<()> {
-        if !self.has_foreign_view(name).await? {
-            return Ok(());
-        }
-        Err(foreign_view(ErrorKind::Unsupported, name, "is not supported")
-            .with_hint("Use that engine, or create a view of the same query under another name."))
-    }
-
-    /// Comes before a table or a view of ours takes the `name`. It would mean something else in each engine.
-    pub async fn check_no_foreign_view_has(&self, name: &TableRef) -> Result<()> {
-        if !self.has_foreign_view(name).await? {
-            return Ok(());
-        }
-        Err(foreign_view(ErrorKind::AlreadyExists, name, "already exists")
-            .with_hint("Use another name, or drop it with that engine."))
-    }
-
-    async fn has_foreign_view(&self, name: &TableRef) -> Result<bool> {
+    pub(super) async fn has_foreign_view(&self, name: &TableRef) -> Result<bool> {
         use ErrorKind::{Forbidden, InvalidArgument, Unsupported};
         let load = async {
             self.client.require_route(LOAD_VIEW).await?;
@@ -65,10 +47,6 @@ impl AttachedCatalog {
             Err(error) => Err(error),
         }
     }
-}
-
-fn foreign_view(kind: ErrorKind, name: &TableRef, predicate: &str) -> Error {
-    kind.with(format!("another engine's view {} {predicate}", quoted(name)))
 }
 
 /// An empty object or list restricts nothing. Anything else does, whether we know it or not.
