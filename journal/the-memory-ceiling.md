@@ -125,3 +125,9 @@ column of lists whose few huge values lie together was at first refused by a res
 
 The coordinator and the stores have no such gate. They rely on their own bounds. A statement's text is the weak one: planning a
 `VALUES` list of 100,000 rows took the coordinator from 241 to 506 MiB.
+
+## The program's own pages
+
+The budget allows 44 MiB for code. In a test build whose file had just been written, a worker had 49 MiB of it resident when it had only started, and 60 after one scan: the kernel maps each page's neighbours too.
+A task of 1 MiB was then stopped for want of memory. The worker now gives those pages up once it has started, and again before it would stop a task. That leaves 16 and 29 MiB.
+Blaming only tasks that hold much was not tried, since it would have left the shortage in place.

@@ -21,17 +21,17 @@ IMPOSSIBLE = [
     "SELECT length(greatest({})) FROM (SELECT repeat(name, 900000) AS text FROM depots WHERE depot_id = 1) t".format(
         ", ".join(f"reverse(substr(text, {start}))" for start in range(1, 60))),
 ]
-# Stands for a library that holds 178 MiB which nobody has counted. Only workers are given it.
+# Stands for a library that holds 424 MiB which nobody has counted. Only workers are given it.
 HOARDING_LIBRARY = """
 #include <string.h>
 #include <sys/mman.h>
 __attribute__((constructor)) static void hoard(int count, char **arguments) {
     if (count > 1 && strcmp(arguments[1], "worker") == 0)
-        mmap(0, 178 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+        mmap(0, 424 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
 }
 """
-# Its task has a share for it, so one call allocates it all, and checks nothing meanwhile.
-UNSTOPPABLE = "SELECT length(repeat(left(name, 1), 32000000)) FROM depots WHERE depot_id = 1"
+# Its task has a share for it, so one call allocates it all, and checks nothing meanwhile. It passes the wait line however little code is resident.
+UNSTOPPABLE = "SELECT length(repeat(left(name, 1), 72000000)) FROM depots WHERE depot_id = 1"
 # Stands for a library's call that never returns.
 ENDLESS_COMPARISON = """
 #include <stddef.h>
@@ -124,7 +124,7 @@ def test_a_huge_result_waits_for_its_slow_client_outside_the_coordinator(small_w
 
 
 def test_memory_that_no_operator_counts_cannot_break_the_ceiling(start_cluster, harrowgate, tmp_path):
-    cluster = start_cluster(workers=1, memory_mib=256, environment=preloading(tmp_path, HOARDING_LIBRARY))
+    cluster = start_cluster(workers=1, memory_mib=512, environment=preloading(tmp_path, HOARDING_LIBRARY))
     cluster.load("depots", harrowgate / "depots")
     [worker] = cluster.workers
     refused = Running(cluster, UNSTOPPABLE)
@@ -132,7 +132,7 @@ def test_memory_that_no_operator_counts_cannot_break_the_ceiling(start_cluster, 
         worker.peak_memory()
     with pytest.raises(psycopg.errors.OutOfMemory, match=r"stage 1: out of memory in an expression: .* needs \d+ MiB"):
         refused.rows()
-    assert worker.peak_memory() > 200 << 20
+    assert worker.peak_memory() > 446 << 20
     assert "cannot be stopped" in worker.log(), "the query was refused before it reached the backstop"
     assert cluster.value("SELECT count(name) FROM depots") == 400
 

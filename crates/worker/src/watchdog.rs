@@ -47,6 +47,7 @@ pub(crate) fn start(worker: &Worker) -> Result<DropGuard> {
             watchdog.patrol();
         }
     })?;
+    memory::release_code();
     memory::enforce(&worker.budget, thread.thread().clone());
     Ok(guard)
 }
@@ -108,12 +109,15 @@ impl Watchdog {
         self.contention.sample(Instant::now(), threads::process_cpu_time(), waits)
     }
 
-    /// Whether memory is short even without the column cache and the copies.
+    /// Whether memory is short even without the column cache, the copies and the code that is not in use.
     fn stays_short(&mut self, wanted_bytes: u64) -> bool {
         while memory::is_short(wanted_bytes) {
             if !self.columns.shed() {
-                // The last copies may have been written since memory was measured.
-                return !self.copies.give_way() && memory::is_short(wanted_bytes);
+                if self.copies.give_way() {
+                    return false;
+                }
+                memory::release_code();
+                return memory::is_short(wanted_bytes);
             }
             tracing::info!("gave up cached columns to make room for tasks");
         }

@@ -8,7 +8,7 @@
 //! budget     ─────  never reached
 //! drop line  ─────  copies of exchange data that are still in memory are dropped
 //! wait line  ─────  an attempt's allocation waits until it fits
-//! stop line  ─────  free pages go back to the kernel, then cached columns and copies; failing that, an attempt is stopped
+//! stop line  ─────  free pages go back to the kernel, then cached columns, copies and code; failing that, an attempt is stopped
 //! grantable  ─────  what the coordinator may share among attempts
 //! ```
 //!
@@ -17,6 +17,7 @@
 mod account;
 mod allocator;
 mod ceiling;
+mod code;
 mod jemalloc;
 mod recycling;
 
@@ -24,6 +25,7 @@ pub(crate) use account::Account;
 pub use allocator::Allocator;
 pub(crate) use allocator::exempt_this_thread;
 pub(crate) use ceiling::{enforce, is_short, resident_bytes};
+pub(crate) use code::release_code;
 use crossdock_protocol::{ErrorKind, Result};
 pub(crate) use jemalloc::use_shared_arena;
 
