@@ -1,8 +1,10 @@
 """A client whose machine vanishes in the middle of a result is given up. One that only stops reading is not."""
 import copy
 import ctypes
+import fcntl
 import socket
 import struct
+import termios
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,6 +23,10 @@ def deafen(connection):
     connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(program)))
 
 
+def has_unacknowledged_bytes(connection):
+    return any(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)))
+
+
 def may_deafen():
     with socket.socket() as probe, suppress(PermissionError):
         deafen(probe)
@@ -35,6 +41,7 @@ class Route:
         self.listener, self.upstream = socket.create_server((host, 0)), socket.socket()
         self.upstream.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 10)
         self.has_stalled, self.may_go_on = threading.Event(), threading.Event()
+        self.sending, self.has_vanished = threading.Lock(), False
         self.port = self.listener.getsockname()[1]
         threading.Thread(target=self._serve, args=[(host, port)], daemon=True).start()
 
@@ -56,12 +63,18 @@ class Route:
             while data := client.recv(1 << 16):
                 if self.has_stalled.is_set():
                     self.may_go_on.wait()
-                self.upstream.sendall(data)
+                with self.sending:
+                    if not self.has_vanished:
+                        self.upstream.sendall(data)
 
     def on_stalling(self):
         pass
 
     def vanish(self):
+        """A deaf socket would repeat unacknowledged bytes for minutes, and so show that its machine is still there."""
+        with self.sending:
+            self.has_vanished = True
+        wait_until(lambda: not has_unacknowledged_bytes(self.upstream), "the last request to be acknowledged")
         deafen(self.upstream)
 
     def is_served(self):
