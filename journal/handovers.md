@@ -24,7 +24,11 @@ The gain has not been measured: the only run since was on a machine so busy that
 | Option | Verdict |
 |---|---|
 | Pass them on at once | Not built. A client that lists the old address first would keep that process alive, or be closed twice |
-| **Refuse them at once** | Chosen. Clients with a list move on. One that knows only the old address loses a service that lasted only while some passed-on session did |
+| Refuse them at once | Our first choice. Clients with a list move on. But a client whose long query had been passed on could no longer cancel it by a statement at the address that it knew |
+| **Refuse them, unless a passed-on session has outlasted its 10 s** | Chosen. Those later sessions keep the port open, but let no others in, so the process still ends |
+
+The check of promises found the second option's flaw, in 3 of 14 handovers: the old coordinator stayed for as long as the endless query did.
+Our first guess was a Flight connection that its driver had leaked. That was wrong, though such a connection could indeed keep the process for ever. It is now closed after 10 s too.
 
 A relay used to end only when both sides had closed, so an idle pooled client kept the old process alive even after the successor had closed its session. It now ends with the successor's side.
 

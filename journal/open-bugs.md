@@ -136,9 +136,6 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 
 ## Unexplained sightings
 
-- Two tests failed in one full run of e6c76973. Each passed in two earlier full runs, and in eight runs by itself.
-  `test_only_clients_that_vanish_are_given_up` still had a connection after 75 s; which one is not known.
-  `test_memory_that_no_operator_counts_cannot_break_the_ceiling` got "out of memory in a scan: the task needs 1 MiB". By reading, the watchdog blames the greediest running attempt however little it holds.
 - kn35, kn42 and kn43 above.
 - An hour of `benchmarks/soak.py` at 52534fdc, with 60 clients, 13,000 small writes and 723 kills, failed: the coordinator went from 452 MiB in the middle third to 520 in the last.
   Every answer was exact, and threads, descriptors, disk and the other nodes stayed level. 0acee8cb fixes one cause, and no full hour has been run since. A soak of 40 minutes at 92426364 failed only because the coordinator's µs grew from 7,573 to 9,665.

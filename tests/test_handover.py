@@ -160,6 +160,29 @@ def test_a_query_that_was_passed_on_can_be_cancelled_by_a_statement_where_the_ol
     assert cluster.coordinator.wait() == 0
 
 
+def test_a_long_query_that_was_passed_on_can_be_cancelled_by_a_statement_at_the_old_address(handover):
+    def log_in():
+        with suppress(psycopg.OperationalError):
+            return cluster.connect(channel_binding="require" if handover.tls else "disable")
+
+    cluster = handover.cluster
+    latecomer = cluster.connect()
+    with ThreadPoolExecutor() as threads, latecomer:
+        running = threads.submit(latecomer.execute, silent_query())
+        handover.job.cancel()
+        wait_until_it_lingers(handover)
+        [query] = wait_until(lambda: handover.http("/api/queries")[1]["in_flight"], "the query")
+        try:
+            other = wait_until(log_in, "a login to be passed on")
+            other.execute(f"CANCEL QUERY '{query['id']}'")
+        except BaseException:
+            latecomer.cancel_safe()
+            raise
+        assert isinstance(running.exception(), psycopg.errors.QueryCanceled)
+    with other:
+        assert cluster.coordinator.wait() == 0
+
+
 def test_a_login_after_a_handover_is_refused_so_that_its_client_tries_the_next_host(start_cluster):
     handover = Handover(start_cluster)
     cluster = handover.cluster
@@ -220,6 +243,20 @@ def test_sessions_that_were_passed_on_are_closed_between_transactions_so_that_th
     assert cluster.coordinator.wait() == 0
     handover.at_successor().add_worker().start()
     assert cluster.value("SELECT sum(n) FROM notes") == 3
+
+
+def test_flight_and_http_clients_that_were_passed_on_and_never_leave_do_not_keep_the_old_coordinator(start_cluster):
+    handover = Handover(start_cluster)
+    cluster = handover.cluster
+    login = {"Authorization": "Basic " + b64encode(f"admin:{cluster.password}".encode()).decode()}
+    with (pyarrow.flight.connect(f"grpc://{cluster.host}:{cluster.flight_port}") as pooled,
+          closing(HTTPConnection(cluster.host, cluster.http_port)) as polling):
+        pooled.authenticate_basic_token("admin", cluster.password)
+        polling.request("GET", "/api/tables", headers=login)
+        handover.job.cancel()
+        answer = polling.getresponse()
+        assert (answer.status, answer.will_close) == (200, True)
+        assert cluster.coordinator.wait() == 0
 
 
 @pytest.mark.parametrize("is_kept_open", [False, True], ids=["new connection", "open connection"])

@@ -7,10 +7,11 @@
 //!
 //! A client that was passed on knows only the old address, and comes back there to cancel or to send a load's next file.
 //! So a port lingers for as long as such a client may need it. The successor sees to it that that is not for ever, by
-//! closing those sessions between two transactions too.
+//! closing those sessions between two transactions too. Flight's and HTTP's connections end here, and so are closed here.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use crossdock_coordinator::ClientAddresses;
@@ -37,8 +38,10 @@ use crate::tunnel::{Accepted, Arrival, Tunnels};
 pub(crate) const GRACE: Duration = Duration::from_secs(2);
 /// A client may have been refused by the successor a moment before it served, and be on its way here.
 const LAST_CALL: Duration = Duration::from_secs(1);
-/// How long a session that was passed on stays open at least.
+/// How long a connection that was passed on stays open at least.
 pub(crate) const PASSED_ON_GRACE: Duration = Duration::from_secs(10);
+/// One that is still open after this is in a long statement or transaction.
+const OVERDUE: Duration = Duration::from_secs(12);
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(30);
 const AUDIT_PATIENCE: Duration = Duration::from_secs(2);
 const DISMISSAL_PATIENCE: Duration = Duration::from_secs(2);
@@ -82,6 +85,10 @@ pub(crate) struct Gate {
     forwarded: TaskTracker,
     /// Those of them for which the port lingers. If that were all, new clients could keep it open for ever.
     lingered_for: TaskTracker,
+    /// Whether one of those is [`OVERDUE`]. Its client may then need a second session, to cancel it.
+    has_overdue: Arc<AtomicBool>,
+    /// The sessions that began meanwhile. The port stays open for them too, but they let no others in.
+    second_sessions: TaskTracker,
     successor: Arc<SetOnce<String>>,
     pub tunnels: Tunnels,
 }
@@ -195,6 +202,8 @@ impl Gate {
             served_late: TaskTracker::new(),
             forwarded: TaskTracker::new(),
             lingered_for: TaskTracker::new(),
+            has_overdue: Arc::default(),
+            second_sessions: TaskTracker::new(),
             successor: Arc::default(),
             tunnels: Tunnels::new(secret, protocol),
         }
@@ -297,8 +306,25 @@ impl Gate {
         self.lingered_for.token()
     }
 
+    /// The same, for a session that begins now. `None` if it should go to the successor by itself.
+    pub fn linger_for_session(&self) -> Option<TaskTrackerToken> {
+        match self.is_lingering() {
+            false => Some(self.linger()),
+            true => Some(self.second_sessions.token()).filter(|_| self.has_overdue.load(SeqCst)),
+        }
+    }
+
     pub async fn until_drained(&self) {
         self.leaving.cancelled().await;
+    }
+
+    /// When a connection is to end, as soon as it is idle. A latecomer's does once it has had its time at the successor.
+    pub async fn until_closing(&self, is_late: bool) {
+        if !is_late {
+            return self.closing.cancelled().await;
+        }
+        self.lingering.cancelled().await;
+        sleep(PASSED_ON_GRACE).await;
     }
 
     pub async fn until_there_is_a_successor(&self) {
@@ -362,7 +388,11 @@ impl Gate {
 
     async fn close_when_unneeded(&self) {
         self.lingered_for.close();
+        self.has_overdue.store(timeout(OVERDUE, self.lingered_for.wait()).await.is_err(), SeqCst);
         self.lingered_for.wait().await;
+        self.has_overdue.store(false, SeqCst);
+        self.second_sessions.close();
+        self.second_sessions.wait().await;
         self.closed.cancel();
     }
 }

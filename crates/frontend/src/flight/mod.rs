@@ -76,8 +76,8 @@ struct Door {
     arrival: Arrival,
     /// The connection was opened during a handover, so its calls are for the successor.
     is_late: bool,
-    /// Ends the connection once it is idle.
-    closing: CancellationToken,
+    /// Cancelled if a call could not reach the successor. That ends the connection once it is idle.
+    stranded: CancellationToken,
     /// Cancelled by the first call that logs in.
     login: CancellationToken,
     guest: Guest,
@@ -99,7 +99,7 @@ pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, 
             gate: own_gate.clone(),
             arrival,
             is_late,
-            closing: if is_late { CancellationToken::new() } else { own_gate.closing.clone() },
+            stranded: CancellationToken::new(),
             login: CancellationToken::new(),
             guest,
         };
@@ -123,8 +123,9 @@ async fn attend(socket: Socket, door: Arc<Door>) -> Result<()> {
                 .max_concurrent_streams(MAX_CALLS_A_CONNECTION)
                 .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(router)),
         );
-        if let Some(ended) = door.closing.run_until_cancelled(connection.as_mut()).await {
-            return ended;
+        tokio::select! {
+            ended = connection.as_mut() => return ended,
+            _ = door.stranded.run_until_cancelled(door.gate.until_closing(door.is_late)) => {}
         }
         connection.as_mut().graceful_shutdown();
         connection.await?;
@@ -209,7 +210,7 @@ async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) 
     if let Some(None) = admission {
         return door.pass_on(request).await.unwrap_or_else(|error| {
             if error.kind == ErrorKind::Superseded {
-                door.closing.cancel();
+                door.stranded.cancel();
             }
             status(error).into_http()
         });

@@ -142,7 +142,7 @@ impl Server {
         let mut connection = std::pin::pin!(connection);
         let ended = tokio::select! {
             ended = connection.as_mut() => ended,
-            () = self.gate.closing.cancelled(), if !is_late => {
+            () = self.gate.until_closing(is_late) => {
                 connection.as_mut().graceful_shutdown();
                 connection.await
             }
@@ -160,7 +160,10 @@ impl Server {
             }
             return match self.pass_on(request, arrival).await {
                 Err(error) if matches!(error.kind, ErrorKind::Superseded | ErrorKind::Io) => Err(error),
-                answer => Ok(answer.map_err(HttpError).into_response()),
+                answer => {
+                    let response = answer.map_err(HttpError).into_response();
+                    Ok(close_if_draining(State(self.gate.clone()), response).await)
+                }
             };
         }
         request.extensions_mut().insert(Peer(arrival.client.ip()));

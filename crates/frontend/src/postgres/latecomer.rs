@@ -5,7 +5,7 @@
 //! A session that has watched or cancelled cannot be repeated like that, so it is closed like those that came earlier.
 //!
 //! While a session that was passed on lasts, the port stays open, so that its queries can be cancelled. New sessions
-//! would keep this process alive, so they are refused once the successor serves.
+//! would keep this process alive, so they are refused once the successor serves, unless they may have come to cancel.
 
 use std::collections::BTreeMap;
 use std::ffi::CStr;

@@ -86,7 +86,7 @@ pub async fn serve(
 impl Server {
     async fn attend(&self, socket: TcpStream, guest: &Guest, admission: Admission) -> Result<()> {
         // A latecomer that came in time is passed on, however long it takes to introduce itself.
-        let lingering = (admission.is_late && !self.gate.is_lingering()).then(|| self.gate.linger());
+        let lingering = self.gate.linger_for_session().filter(|_| admission.is_late);
         let greeting = async {
             let accepted = self.gate.tunnels.accept(socket).await?;
             let client = accepted.arrival.client;
