@@ -3,10 +3,12 @@
     crossdock generate data --orders 30000000
     python benchmarks/network.py data
     python benchmarks/network.py data --workers 96 --cores 1 --memory-mib 512 --worker-gbit 0.125
+    python benchmarks/network.py data --buckets 256
     python benchmarks/network.py data --fail 0.03 --reads-per-s 550 --writes-per-s 350
 
 Every run starts with empty caches, and every other run loses a worker and its disk. Every answer is compared with
-DuckDB's. The last line holds the figures as JSON. The default links give each core the bandwidth that we measured on real machines.
+DuckDB's. The last line holds the figures as JSON. `wire_s` is the time that the job's columns need to leave the store once.
+The default links give each core the bandwidth that we measured on real machines.
 
 Run it with the Python that has the tests' packages, after `cargo build --release`. It needs Go, iproute2, and root or
 leave to make namespaces.
@@ -15,6 +17,7 @@ import argparse
 import json
 import os
 import random
+import re
 import sys
 import tempfile
 import time
@@ -28,6 +31,7 @@ os.environ.setdefault("CROSSDOCK_PROFILE", "release")
 from harness import Bucket, Cluster, Reference, SeaweedFS, harrowgate_query  # noqa: E402
 from harness.network import Network, enter_namespaces  # noqa: E402
 from harness.s3 import tools  # noqa: E402
+from test_iceberg import catalog_of  # noqa: E402
 
 MAIN_JOB = harrowgate_query("reconciliation")
 
@@ -37,6 +41,7 @@ def parse_arguments():
     option = parser.add_argument
     option("data", type=Path, help="a folder of Harrowgate tables")
     option("--runs", type=int, default=5, help="of each kind")
+    option("--buckets", type=int, help="bucket both tables by the join's key, so that they are joined in place")
     option("--workers", type=int, default=8)
     option("--cores", type=int, default=4)
     option("--memory-mib", type=int, default=2048)
@@ -59,12 +64,21 @@ class Bench:
                                **self.bucket.cluster_options).restore()
         for table in ("orders", "events"):
             self.cluster.load(table, options.data / table)
+            if options.buckets:
+                self.cluster.query(f"CREATE OR REPLACE TABLE {table} PARTITION BY (bucket({options.buckets}, order_id)) AS SELECT * FROM {table}")
+        self.wire_s = (self.column_bytes("orders", "o") + self.column_bytes("events", "e")) * 8 / 1e9 / options.store_gbit
         self.network.cap("s3", options.store_gbit)
         for worker in self.cluster.workers:
             self.network.cap(worker.name, options.worker_gbit)
         self.bucket.set(fail=options.fail / 3, fail_after=options.fail / 3, cut=options.fail / 3,
                         reads_per_s=options.reads_per_s, writes_per_s=options.writes_per_s)
         self.reference = Reference(options.data)
+
+    def column_bytes(self, name: str, alias: str) -> int:
+        """What the job's columns take in the files of one table."""
+        table = catalog_of(self.cluster).load_table(f"public.{name}")
+        ids = {table.schema().find_field(column).field_id for column in re.findall(rf"\b{alias}\.(\w+)", MAIN_JOB)}
+        return sum(task.file.column_sizes[field] for task in table.scan().plan_files() for field in ids)
 
     def gigabytes(self):
         """Running totals."""
@@ -115,7 +129,8 @@ def main():
             killed.append(bench.run(kill_after_s=random.uniform(0.2, 0.8) * calm[-1]["seconds"]))
         bench.cluster.stop()
         bench.bucket.server.stop()
-    print(json.dumps({"no_faults": medians(calm), "killed": medians(killed), "worst_s": round(max(run["seconds"] for run in killed), 2)}))
+    print(json.dumps({"no_faults": medians(calm), "killed": medians(killed), "worst_s": round(max(run["seconds"] for run in killed), 2),
+                      "wire_s": round(bench.wire_s, 2), "killed_over_wire": round(medians(killed)["seconds"] / bench.wire_s, 2)}))
 
 
 if __name__ == "__main__":

@@ -103,6 +103,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Tasks without pieces](tasks-without-pieces.md): no caps, and partitions that fit their grant.
 - [Sorting by ranges](sorting-by-ranges.md): sampled keys, and each row read once.
 - [Hot keys](skew.md): a partition that turns out too large is split afterwards.
+- [Joining bucketed tables in place](joining-buckets-in-place.md): proved or dropped, and other programs' buckets are checked first.
 
 **Inside a task**
 

@@ -10,7 +10,8 @@ from harness.clients import flight
 from lake.catalogs import Warehouse
 from lake.histories import History
 from lake.metadata import check_kept, state_of
-from lake.spark import attach, attach_crossdock, java_table, start_spark
+from lake.spark import attach, attach_crossdock, delete_by_equality, java_table, start_spark
+from test_bucketed_joins import IN_PLACE, plan_of, small_tasks
 from test_clocks import with_a_table_dated_tomorrow
 from test_iceberg import catalog_of, rows_of
 
@@ -44,6 +45,24 @@ def test_random_histories_are_read_as_spark_reads_them_at_every_snapshot(spark, 
 
     with ThreadPoolExecutor(HISTORIES_AT_ONCE) as threads:
         assert set().union(*threads.map(try_history, SEEDS)) == {"positions", "vectors", "equality"}
+
+
+def test_sparks_bucketed_tables_are_joined_in_place(spark, start_cluster):
+    cluster = start_cluster(workers=2, cores=1)
+    schema = f"{attach_crossdock(spark, cluster)}.public"
+    events = "SELECT id AS n, CASE WHEN id % 4 = 0 THEN 7 WHEN id % 97 <> 0 THEN id % 5000 END AS k FROM range({}, {})"
+    spark.sql(f"CREATE TABLE {schema}.events USING iceberg TBLPROPERTIES ('write.delete.mode' = 'merge-on-read') AS {events.format(0, 3000)}")
+    spark.sql(f"ALTER TABLE {schema}.events ADD PARTITION FIELD bucket(16, k)")
+    spark.sql(f"INSERT INTO {schema}.events {events.format(3000, 40_000)}")
+    spark.sql(f"DELETE FROM {schema}.events WHERE n % 11 = 0")
+    spark.sql(f"CREATE TABLE {schema}.orders USING iceberg PARTITIONED BY (bucket(8, k)) AS SELECT int(id) AS k FROM range(3, 4000)")
+    beside = java_table(spark, f"{schema}.orders").newScan().planFiles().iterator().next().file()
+    delete_by_equality(spark, f"{schema}.orders", ["k"], [(key,) for key in range(100)], beside)
+    connection = small_tasks(cluster)
+    for kind in "INNER", "LEFT", "RIGHT":
+        sql = f"SELECT count(*), count(o.k), sum(e.n), sum(o.k) FROM {{0}}.events e {kind} JOIN {{0}}.orders o ON e.k = o.k"
+        assert connection.execute(sql.format("public")).fetchall() == [tuple(spark.sql(sql.format(schema)).first())]
+        assert IN_PLACE in plan_of(connection, "ANALYZE " + sql.format("public"))
 
 
 def test_spark_creates_expires_and_branches_in_our_catalog(spark, start_cluster):

@@ -29,8 +29,9 @@ pub(crate) async fn preview(handle: &QueryHandle, query: Query, tables: &Pinned)
     let files = scouting::files(&query, tables).await?;
     let id = handle.id();
     let shape = current_shape(&handle.coordinator, &handle.tuning);
+    let checked = handle.coordinator.0.checked_buckets.clone();
     let preview = planning(&handle.backlog.allowance, move || {
-        let mut graph = StageGraph::new(id, query, files, shape);
+        let mut graph = StageGraph::new(id, query, files, shape).with_checked_buckets(checked);
         let mut describer = Describer::default();
         let mut statuses = Vec::new();
         while !graph.is_planned() {

@@ -171,6 +171,7 @@ struct Parts {
     reuses_results: bool,
     redactor: Redactor,
     folder: PathBuf,
+    checked_buckets: Arc<crossdock_planner::CheckedBuckets>,
     shared_runs: reuse::shared_runs::SharedRuns<reuse::results::Outcome>,
     control: Arc<Control>,
     scratch: Arc<Scratch>,
@@ -286,6 +287,7 @@ impl Coordinator {
         let load = Arc::<Mutex<Load>>::default();
         let coordinator = Self(Arc::new(Parts {
             started: std::time::Instant::now(),
+            checked_buckets: Arc::default(),
             _checkpointing: crossdock_resources::spawn(essential(adoption::saving::run(
                 control.clone(),
                 catalog.clone(),

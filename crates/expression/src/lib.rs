@@ -41,7 +41,7 @@ pub use functions::{
     Example, FROM_STORED_NUMERIC, FROM_STORED_QUOTIENT, Function, Functions, NEAR_FRACTION, ORDER_BUCKET,
     PART_WITH_SECOND_DIGITS, PART_WITHIN_LENGTH, QUOTIENT_CAST, RANK_MARGIN, Resolved, SERIES_PART,
     SERIES_PART_VALUES, TEXT_FILE_CAST, TO_CHAR_IN_FIXED_ZONE, TRY_DATE_PARSE, WITH_PADDING,
-    WITH_SECOND_DIGITS, WITHIN_LIMIT, functions, within, within_part,
+    WITH_SECOND_DIGITS, WITHIN_LIMIT, functions, table_bucket_of, within, within_part,
 };
 pub use kernels::membership::pack_long_list;
 pub use kernels::places::places;

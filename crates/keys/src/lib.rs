@@ -6,6 +6,7 @@
 //! and `jsonb` by value and not by text, a `char` without its trailing spaces, arrays of several dimensions by
 //! their elements before their shapes, and what lies under a null means nothing.
 
+mod bucket;
 mod dimensions;
 mod encoder;
 mod hash;
@@ -13,6 +14,7 @@ mod jsonb;
 mod strings;
 mod variants;
 
+pub use bucket::{buckets, has_buckets, join_buckets};
 pub use crossdock_batch::prefetch;
 pub use encoder::KeyEncoder;
 pub use hash::{hash_columns, hash_encoded};

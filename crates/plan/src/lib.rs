@@ -53,8 +53,8 @@ pub use relation::{
 };
 pub use sql_type::{InnerLimit, SqlType, TypeModifier, innermost, with_innermost};
 pub use table::{
-    AsOf, DeleteFile, FileSet, FileSplit, KeyFilter, Measuring, Origin, PartitionKey, SampledValues, Scan,
-    ScanOptions, TableColumn, TableFiles, TableRef, Transform, WriteTarget,
+    AsOf, DeleteFile, FileBucket, FileSet, FileSplit, KeyFilter, Measuring, Origin, PartitionKey,
+    SampledValues, Scan, ScanOptions, TableColumn, TableFiles, TableRef, Transform, WriteTarget,
 };
 pub use task::{Partitioning, Portion, Source, StagePlan, Subdivision, Task};
 pub use time_tz::TimeTz;

@@ -309,6 +309,11 @@ impl TableColumn {
         Self { stored_names: Vec::new(), ..Self::new(Self::FILE_URL_ID, FILE_URL_NAME, DataType::Utf8View) }
     }
 
+    /// The number that a row's split was [tagged](FileSplit::tagged) with.
+    pub fn split_tag(name: &str) -> Self {
+        Self { stored_names: Vec::new(), ..Self::new(Self::SPLIT_TAG_ID, name, DataType::Int32) }
+    }
+
     /// A row's number in its file, from 0. Deleted rows count too.
     pub fn row_position() -> Self {
         Self {
@@ -485,6 +490,19 @@ pub struct FileSplit {
     #[serde(default)]
     pub is_of_earlier_load: bool,
     pub deletes: Arc<[DeleteFile]>,
+    /// For those of its scan's columns that the file is bucketed by.
+    #[serde(default)]
+    pub buckets: Arc<[FileBucket]>,
+}
+
+/// What a manifest says: that a file's values of one column are all in bucket `number` of `count`. Nulls count as bucket 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileBucket {
+    pub field_id: i32,
+    pub count: u32,
+    pub number: u32,
+    /// Whether a join may rely on it. Otherwise the file's values must be checked first.
+    pub is_proven: bool,
 }
 
 impl FileSplit {
@@ -498,7 +516,14 @@ impl FileSplit {
             namings: Vec::new(),
             is_of_earlier_load: false,
             deletes: Arc::default(),
+            buckets: Arc::default(),
         }
+    }
+
+    /// The same split, with `number` as the [tag](TableColumn::split_tag) of all its rows.
+    pub fn tagged(&self, number: usize) -> Self {
+        let tag = (TableColumn::SPLIT_TAG_ID, Literal((number as i32).into()));
+        Self { constants: self.constants.iter().cloned().chain([tag]).collect(), ..self.clone() }
     }
 
     /// Whether the file gives `column` just as its table describes it, whichever of the namings is the true one.

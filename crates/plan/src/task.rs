@@ -59,6 +59,8 @@ pub enum Partitioning {
     Sampled { keys: Vec<SortKey>, size: u32 },
     /// A row's partition is the number of `bounds` that are not greater than its encoded sort key. They ascend.
     Range { keys: Vec<SortKey>, bounds: Vec<Bytes> },
+    /// A row's partition is its Iceberg bucket, so that it meets the files of a bucketed table. Nulls go to bucket 0.
+    Bucket { column: usize, count: u32 },
 }
 
 impl Partitioning {
@@ -66,7 +68,7 @@ impl Partitioning {
     pub fn partitions(&self) -> Option<u32> {
         match self {
             Self::Whole | Self::Sampled { .. } => None,
-            Self::Hash { count, .. } => Some(*count),
+            Self::Hash { count, .. } | Self::Bucket { count, .. } => Some(*count),
             Self::Range { bounds, .. } => Some(bounds.len() as u32 + 1),
         }
     }

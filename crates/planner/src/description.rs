@@ -35,6 +35,9 @@ impl Describer {
             Partitioning::Hash { columns, count } => {
                 (format!("hashed into {count} partitions"), format!(" by {}", names.columns(columns)))
             }
+            Partitioning::Bucket { column, count } => {
+                (format!("moved into {count} buckets"), format!(" by {}", names.columns(&[*column])))
+            }
             Partitioning::Sampled { .. } => ("sampled for a sort".to_owned(), String::new()),
             Partitioning::Range { bounds, .. } => {
                 (format!("divided into {} ranges", bounds.len() + 1), String::new())

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crossdock_plan::{Partitioning, SourceId};
 
+use crate::buckets::BucketedInput;
 use crate::estimate::held_bytes;
 use crate::leaf::Leaf;
 use crate::output::StageOutput;
@@ -45,7 +46,14 @@ pub(crate) enum Spread {
 pub(crate) struct Hashed {
     /// For each hashed key, the columns that still hold it.
     pub keys: Vec<Vec<usize>>,
-    pub inputs: Vec<HashedInput>,
+    pub inputs: Partitioned,
+}
+
+/// The two hash functions put a key into different partitions, so their inputs never mix.
+#[derive(Clone)]
+pub(crate) enum Partitioned {
+    Exchanges(Vec<HashedInput>),
+    Buckets(Vec<BucketedInput>),
 }
 
 #[derive(Clone)]
@@ -71,7 +79,7 @@ impl Flow {
             if let Partitioning::Hash { columns, .. } = &output.partitioning {
                 let keys = columns.iter().map(|&column| vec![column]).collect();
                 let inputs = vec![HashedInput { source, output: output.clone(), splittable: true }];
-                flow.spread = Spread::Hashed(Hashed { keys, inputs });
+                flow.spread = Spread::Hashed(Hashed { keys, inputs: Partitioned::Exchanges(inputs) });
             }
         }
         flow
@@ -125,6 +133,26 @@ impl Flow {
         }
     }
 
+    /// Empty unless the flow is scattered.
+    pub fn scattered(&self) -> &[(SourceId, Leaf)] {
+        if let Spread::Scattered(leaves) = &self.spread { leaves } else { &[] }
+    }
+
+    /// Empty unless tasks take buckets.
+    pub fn buckets(&self) -> &[BucketedInput] {
+        self.hashed().map_or(&[], Hashed::buckets)
+    }
+
+    /// The work in the files that are in none of its buckets.
+    pub fn stray_bytes(&self) -> u64 {
+        self.buckets().iter().map(BucketedInput::stray_bytes).fold(0, u64::saturating_add)
+    }
+
+    /// Keeps later operators from relying on this flow's buckets, which leaves them free to be split.
+    pub fn forgetting_buckets(self) -> Self {
+        if self.buckets().is_empty() { self } else { self.with_columns([]) }
+    }
+
     /// This flow, bound to keep rows that agree on `columns` in one task; or `None` if it does not.
     pub fn clustered_by(&self, columns: &[usize], shape: &ClusterShape) -> Option<Self> {
         let mut flow = self.clone();
@@ -140,7 +168,32 @@ impl Flow {
 
 impl Hashed {
     pub fn partitions(&self) -> u32 {
-        self.inputs[0].output.partition_bytes.len() as u32
+        match &self.inputs {
+            Partitioned::Exchanges(inputs) => inputs[0].output.partition_bytes.len() as u32,
+            Partitioned::Buckets(inputs) => inputs[0].count(),
+        }
+    }
+
+    pub fn is_bucketed(&self) -> bool {
+        matches!(self.inputs, Partitioned::Buckets(_))
+    }
+
+    /// Empty if it is bucketed.
+    pub fn exchanges(&self) -> &[HashedInput] {
+        if let Partitioned::Exchanges(inputs) = &self.inputs { inputs } else { &[] }
+    }
+
+    pub fn buckets(&self) -> &[BucketedInput] {
+        if let Partitioned::Buckets(inputs) = &self.inputs { inputs } else { &[] }
+    }
+
+    /// Adds the inputs of the other side of a join, which is partitioned alike.
+    pub fn add_inputs(&mut self, more: Partitioned) {
+        match (&mut self.inputs, more) {
+            (Partitioned::Exchanges(inputs), Partitioned::Exchanges(more)) => inputs.extend(more),
+            (Partitioned::Buckets(inputs), Partitioned::Buckets(more)) => inputs.extend(more),
+            _ => unreachable!("buckets never meet hash partitions"),
+        }
     }
 
     /// Where each hashed key stands in `columns`, if all of them do.
@@ -149,12 +202,16 @@ impl Hashed {
     }
 
     pub fn forbid_splitting(&mut self) {
-        self.inputs.iter_mut().for_each(|input| input.splittable = false);
+        match &mut self.inputs {
+            Partitioned::Exchanges(inputs) => inputs.iter_mut().for_each(|input| input.splittable = false),
+            Partitioned::Buckets(inputs) => inputs.iter_mut().for_each(|input| input.splittable = false),
+        }
     }
 
-    /// The work in each partition, over all inputs.
+    /// The work in each partition, over all exchanges.
     pub fn partition_bytes(&self) -> Vec<u64> {
-        let total = |partition| self.inputs.iter().map(|input| input.output.partition_bytes[partition]).sum();
+        let total =
+            |partition| self.exchanges().iter().map(|input| input.output.partition_bytes[partition]).sum();
         (0..self.partitions() as usize).map(total).collect()
     }
 
@@ -162,10 +219,10 @@ impl Hashed {
     /// is a guess that can be too high by any factor.
     pub fn most_held_bytes(&self) -> u64 {
         let held = |input: &HashedInput| held_bytes(input.output.decoded_bytes, input.output.size.rows);
-        self.inputs.iter().map(held).fold(0, u64::saturating_add)
+        self.exchanges().iter().map(held).fold(0, u64::saturating_add)
     }
 
-    /// Whether the largest partition would keep the cluster waiting for it.
+    /// Whether the largest partition would keep the cluster waiting for it. Buckets are judged by their span instead.
     pub fn is_skewed(&self, shape: &ClusterShape) -> bool {
         let sizes = self.partition_bytes();
         let (largest, total) = (sizes.iter().copied().max().unwrap_or(0), sizes.iter().sum::<u64>());

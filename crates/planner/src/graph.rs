@@ -8,8 +8,9 @@ use crossdock_plan::cardinality::TableEstimate;
 use crossdock_plan::{FileSplit, Partitioning, Query, Relation, SharedId, SourceId, TableRef};
 use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId, WorkerId};
 
+use crate::bucket_checks::{BucketCheck, CheckedBuckets};
 use crate::division::divide;
-use crate::estimate::{Estimate, row_bytes};
+use crate::estimate::Estimate;
 use crate::flow::Flow;
 use crate::leaf::Leaf;
 use crate::narrowing::narrow;
@@ -42,6 +43,12 @@ pub struct StageGraph {
     pub(crate) reducers: BTreeSet<SourceId>,
     /// By the leaf that a sort reads: the exchange with a sample of its keys, until the ranges are chosen.
     pub(crate) presamples: BTreeMap<SourceId, Relation>,
+    /// Scans that are not to be read by their buckets: a check has failed, or rows were moved to them in vain.
+    pub(crate) unbucketed: BTreeSet<SourceId>,
+    pub(crate) running_checks: BTreeMap<StageId, BucketCheck>,
+    /// Each is a scan, the field id of its key, and a number of buckets.
+    pub(crate) passed_checks: BTreeSet<(SourceId, i32, u32)>,
+    pub(crate) checked_buckets: Arc<CheckedBuckets>,
     pub(crate) table_estimates: Arc<HashMap<TableRef, TableEstimate>>,
     pub(crate) shared_sizes: Vec<Estimate>,
     newly_started: Vec<Arc<Stage>>,
@@ -64,9 +71,7 @@ impl StageGraph {
         });
         let leaves = query.scans().filter_map(|scan| {
             let types: Vec<_> = scan.columns.iter().map(|column| column.data_type.clone()).collect();
-            let splits: Arc<[_]> = files.remove(&scan.source)?.into();
-            let rows = splits.iter().map(|split| split.rows).sum();
-            Some((scan.source, Leaf::Files { splits, rows, row_bytes: row_bytes(&types) }))
+            Some((scan.source, Leaf::files(files.remove(&scan.source)?, &types)))
         });
         let mut graph = Self {
             id,
@@ -82,6 +87,10 @@ impl StageGraph {
             newly_started: Vec::new(),
             reducers: BTreeSet::new(),
             presamples: BTreeMap::new(),
+            unbucketed: BTreeSet::new(),
+            running_checks: BTreeMap::new(),
+            passed_checks: BTreeSet::new(),
+            checked_buckets: Arc::default(),
             table_estimates: query.estimates,
             shared_sizes: Vec::new(),
             has_client: true,
@@ -101,6 +110,11 @@ impl StageGraph {
             }
         }
         self
+    }
+
+    /// Shares with other queries which files' buckets have been checked.
+    pub fn with_checked_buckets(self, checked_buckets: Arc<CheckedBuckets>) -> Self {
+        Self { checked_buckets, ..self }
     }
 
     /// For a query that has run `count` stages before this plan.
@@ -305,6 +319,10 @@ impl StageGraph {
         }
     }
 
+    pub(crate) fn last_started(&self) -> StageId {
+        self.id.stage(self.stage_count)
+    }
+
     fn new_source(&mut self) -> SourceId {
         self.source_count += 1;
         SourceId(self.source_count - 1)
@@ -316,7 +334,16 @@ impl StageGraph {
             Relation::Exchange { source, .. } => Some(*source),
             _ => None,
         });
-        let leaves: BTreeMap<_, _> = sources.map(|source| (source, self.leaves[&source].clone())).collect();
+        let mut leaves: BTreeMap<_, _> =
+            sources.map(|source| (source, self.leaves[&source].clone())).collect();
+        for (source, by_bucket) in flow.buckets().iter().flat_map(|input| input.scans()) {
+            let leaf = &self.leaves[&source];
+            assert_eq!(by_bucket.order.len(), leaf.splits().len(), "a split is in no bucket");
+            leaves.insert(
+                source,
+                leaf.with_splits(by_bucket.order.iter().map(|&it| leaf.splits()[it].clone()).collect()),
+            );
+        }
         let inputs: BTreeSet<_> =
             leaves.keys().filter_map(|source| self.producers.get(source).copied()).collect();
         let size = self.estimate(&fragment);
@@ -348,6 +375,17 @@ impl StageGraph {
     }
 
     fn publish(&mut self, output: StageOutput) {
+        if let Some(check) = self.running_checks.remove(&output.stage) {
+            let has_passed = !output.is_estimated && output.size.rows == 0.0;
+            if has_passed {
+                self.checked_buckets.add(&check);
+            }
+            if has_passed || output.is_estimated {
+                self.passed_checks.insert((check.scan, check.field_id, check.count));
+            } else {
+                self.unbucketed.insert(check.scan);
+            }
+        }
         let output = Arc::new(output);
         let readers = self.producers.iter().filter(|&(_, &stage)| stage == output.stage);
         self.leaves.extend(readers.map(|(&source, _)| (source, Leaf::Output(output.clone()))));

@@ -2,8 +2,10 @@
 
 use std::{ops::Range, sync::Arc};
 
+use arrow::datatypes::DataType;
 use crossdock_plan::{FileSplit, Relation};
 
+use crate::estimate::row_bytes;
 use crate::output::StageOutput;
 
 #[derive(Clone)]
@@ -36,6 +38,22 @@ pub(crate) struct Share {
 }
 
 impl Leaf {
+    /// The leaf of a scan whose columns have these `types`.
+    pub fn files(splits: Vec<FileSplit>, types: &[DataType]) -> Self {
+        Self::Files { splits: Arc::default(), rows: 0, row_bytes: row_bytes(types) }.with_splits(splits)
+    }
+
+    /// Empty unless it is a scan's.
+    pub fn splits(&self) -> &[FileSplit] {
+        if let Self::Files { splits, .. } = self { splits } else { &[] }
+    }
+
+    /// The same scan of other splits.
+    pub fn with_splits(&self, splits: Vec<FileSplit>) -> Self {
+        let &Self::Files { row_bytes, .. } = self else { return self.clone() };
+        Self::Files { rows: splits.iter().map(|split| split.rows).sum(), splits: splits.into(), row_bytes }
+    }
+
     /// The work in each of the smallest parts that this leaf can be dealt out in, in order.
     pub fn units(&self) -> Vec<u64> {
         match self {
@@ -59,9 +77,8 @@ impl Leaf {
 
     /// Returns at least `count` evenly spaced splits, if there are that many.
     pub fn thinned(&self, count: usize) -> Self {
-        let Self::Files { splits, row_bytes, .. } = self else { return self.clone() };
-        let splits: Arc<[_]> = splits.iter().step_by((splits.len() / count).max(1)).cloned().collect();
-        Self::Files { rows: splits.iter().map(|split| split.rows).sum(), splits, row_bytes: *row_bytes }
+        let splits = self.splits();
+        self.with_splits(splits.iter().step_by((splits.len() / count).max(1)).cloned().collect())
     }
 
     pub fn work_bytes(&self) -> u64 {

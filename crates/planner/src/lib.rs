@@ -15,6 +15,8 @@
 //! stage never changes once it has been handed out. Its division into tasks stays right even if an
 //! input is computed again and comes out differently: only the tasks' sizes would be less even.
 
+mod bucket_checks;
+mod buckets;
 mod cost;
 mod description;
 mod division;
@@ -28,8 +30,10 @@ mod placement;
 mod portion;
 mod shape;
 mod shortlisting;
+mod sizing;
 mod stage;
 
+pub use bucket_checks::CheckedBuckets;
 pub use description::{Describer, OperatorDescription, StageDescription};
 pub use graph::StageGraph;
 pub use placement::is_repeatable;

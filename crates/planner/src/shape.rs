@@ -6,7 +6,7 @@ const MIB: u64 = 1 << 20;
 
 /// A writer numbers its partitions with 16 bits. This does not limit a query, since a partition that is too
 /// large for one task is subdivided among several.
-const WIDEST_EXCHANGE: u64 = u16::MAX as u64;
+pub(crate) const WIDEST_EXCHANGE: u64 = u16::MAX as u64;
 
 /// An estimate can be too high by any factor, so it is believed only up to this many partitions, or up to
 /// [`BELIEVABLE_GROWTH`] times the input that is known to go into the rows.

@@ -10,6 +10,7 @@
 pub mod alter;
 pub mod archive;
 mod avro;
+mod buckets;
 pub mod builder;
 pub mod cache_sizes;
 pub mod checksum;

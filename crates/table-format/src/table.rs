@@ -12,6 +12,7 @@ use crossdock_protocol::{ErrorKind, FileId, Result};
 use datafusion_common::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::buckets::buckets_of;
 use crate::deletes::DeleteIndex;
 use crate::files::Files;
 use crate::limits::CONCURRENT_READS;
@@ -412,6 +413,7 @@ impl Table {
             namings,
             is_of_earlier_load: entry.file().provenance == Provenance::EarlierLoad,
             deletes,
+            buckets: buckets_of(entry.manifest, entry.position, &scan.columns, self.trusts_statistics()),
             ..FileSplit::whole(self.file_id(entry)?, entry.file().rows)
         })
     }

@@ -10,11 +10,11 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::interleave_record_batch;
-use arrow::datatypes::{DataType, Int32Type};
+use arrow::datatypes::Int32Type;
 use crossdock_expression::aggregate::state_types;
 use crossdock_plan::{
-    Aggregate, AggregatePhase, Expression, FileSplit, Literal, Relation, Rows, Scan, Side, SourceId,
-    TableColumn, batch_of, schema_of,
+    Aggregate, AggregatePhase, Expression, Relation, Rows, Scan, Side, SourceId, TableColumn, batch_of,
+    schema_of,
 };
 use crossdock_planner::is_repeatable;
 use crossdock_protocol::Result;
@@ -26,7 +26,7 @@ pub(crate) const TAG_NAME: &str = "row group";
 
 /// An aggregate, cut into a phase that keeps the splits of one scan apart, and a phase that merges them.
 pub(crate) struct Decomposition {
-    /// Its first key is the number with which a split is [`tagged`].
+    /// Its first key is the number with which a split is [tagged](crossdock_plan::FileSplit::tagged).
     partial: Aggregate,
     source: SourceId,
 }
@@ -46,8 +46,7 @@ impl Decomposition {
         let mut partial =
             Aggregate { phase: AggregatePhase::Partial { state_types }, ..Aggregate::clone(aggregate) };
         let tag = expose(&mut partial.input, source, |scan| {
-            let tag = TableColumn::new(TableColumn::SPLIT_TAG_ID, TAG_NAME, DataType::Int32);
-            scan.columns.push(TableColumn { stored_names: Vec::new(), ..tag });
+            scan.columns.push(TableColumn::split_tag(TAG_NAME));
             scan.columns.len() - 1
         })?;
         partial.keys.insert(0, tag);
@@ -85,12 +84,6 @@ impl Decomposition {
             phase: AggregatePhase::Final,
         }))
     }
-}
-
-/// Returns `split`, with `number` as the tag of all its rows.
-pub(crate) fn tagged(split: &FileSplit, number: usize) -> FileSplit {
-    let tag = (TableColumn::SPLIT_TAG_ID, Literal((number as i32).into()));
-    FileSplit { constants: split.constants.iter().cloned().chain([tag]).collect(), ..split.clone() }
 }
 
 /// Makes the column that `choose` picks of the scan `source` the last column of `relation`, and returns its place.

@@ -94,13 +94,8 @@ pub(crate) async fn plan(
     // The scouts above may list a scan's files anew, which would count these rows twice.
     let counted = totals::count_known_rows(&mut query, &mut scouts.files, tables).await;
     scouts.reuse_partial_aggregates(&mut query, &counted).await?;
-    let lookups = lookups::find_lookups(&query, &scouts.files, tables);
-    let (id, files, stages) = (driver.query(), scouts.files, scouts.stages);
-    driver
-        .plan(move || {
-            Ok(StageGraph::new(id, query, files, shape).with_lookups(&lookups).after_stages(stages))
-        })
-        .await
+    let files = std::mem::take(&mut scouts.files);
+    scouts.graph_of(query, files).await
 }
 
 struct Scouts<'a> {
@@ -122,10 +117,17 @@ impl Scouts<'_> {
         for scan in query.scans() {
             files.entry(scan.source).or_insert_with(|| self.files[&scan.source].clone());
         }
+        self.graph_of(query, files).await
+    }
+
+    async fn graph_of(&self, query: Query, files: Files) -> Result<StageGraph> {
         let lookups = lookups::find_lookups(&query, &files, self.tables);
         let (id, shape, stages) = (self.driver.query(), self.shape, self.stages);
-        let plan =
-            move || Ok(StageGraph::new(id, query, files, shape).with_lookups(&lookups).after_stages(stages));
+        let checked = self.driver.coordinator.0.checked_buckets.clone();
+        let plan = move || {
+            let graph = StageGraph::new(id, query, files, shape).with_checked_buckets(checked);
+            Ok(graph.with_lookups(&lookups).after_stages(stages))
+        };
         self.driver.plan(plan).await
     }
 

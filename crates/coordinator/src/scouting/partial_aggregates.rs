@@ -15,7 +15,7 @@ use super::values::replace;
 use super::{Files, Scouts, table_of};
 use crate::Charge;
 use crate::reuse::Key;
-use crate::reuse::partials::{Decomposition, States, TAG_NAME, tagged};
+use crate::reuse::partials::{Decomposition, States, TAG_NAME};
 
 /// With fewer splits there is too little to save, and with more their keys would take the coordinator too long.
 const SPLITS: std::ops::RangeInclusive<usize> = 4..=20_000;
@@ -102,7 +102,7 @@ impl Scouts<'_> {
             }
         };
         let missing = splits.iter().positions(|split| !states.has(split));
-        let missing: Vec<_> = missing.map(|place| tagged(&self.files[&scan.source][place], place)).collect();
+        let missing: Vec<_> = missing.map(|place| self.files[&scan.source][place].tagged(place)).collect();
         let reused = splits.len() - missing.len();
         if !missing.is_empty() {
             // The states may turn out too many, and then the query scans these splits again.
@@ -130,7 +130,7 @@ impl Scouts<'_> {
         Ok(self.use_states(rows, reused, splits.len()).map(|rows| decomposition.final_phase(rows)))
     }
 
-    /// Runs a partial phase over some [`tagged`] splits of `scan`, and charges the user for the states.
+    /// Runs a partial phase over some tagged splits of `scan`, and charges the user for the states.
     ///
     /// Returns `None` if the user has no room for them now, or if they exceed `most_bytes`. Only the latter is
     /// remembered, under `key`.

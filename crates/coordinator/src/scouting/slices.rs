@@ -17,7 +17,7 @@ use crossdock_protocol::Result;
 use super::partial_aggregates::{MAX_STATE_BYTES, MAX_STATE_ROWS, TooManyStates};
 use super::{Scouts, table_of};
 use crate::reuse::Key;
-use crate::reuse::partials::{Decomposition, by_tag, tagged};
+use crate::reuse::partials::{Decomposition, by_tag};
 use crate::reuse::results::detached;
 use crate::{CannotFail, Charge};
 
@@ -159,7 +159,7 @@ impl Scouts<'_> {
             }
             let Some(places) = scouts.next() else { break };
             let splits =
-                places.iter().enumerate().map(|(tag, &place)| tagged(&self.files[&scan.source][place], tag));
+                places.iter().enumerate().map(|(tag, &place)| self.files[&scan.source][place].tagged(tag));
             let most_bytes = MAX_STATE_BYTES.max(places.len() as u64 * MAX_SCOUTED_BYTES_PER_SPLIT);
             let most_bytes = most_bytes.min((cache.most_bytes() - state_bytes) as u64);
             let root = slicing.decomposition.partial_phase();

@@ -14,7 +14,7 @@ use arrow::datatypes::{DataType, Int32Type};
 use arrow::row::Rows;
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::{
-    BinaryOperator, DeleteFile, EqualityFiles, Expression, ExpressionKind, FileSplit, Literal, TableColumn,
+    BinaryOperator, DeleteFile, EqualityFiles, Expression, ExpressionKind, FileSplit, TableColumn,
     UnaryOperator,
 };
 use crossdock_protocol::Result;
@@ -120,12 +120,8 @@ fn read_keys(
     filter: Option<Expression>,
     mut take: impl FnMut(DeletedKeys, bool) -> Result<bool>,
 ) -> Result<()> {
-    let number = TableColumn::new(TableColumn::SPLIT_TAG_ID, "delete file", DataType::Int32);
-    let columns = [&list.columns[..], &[TableColumn { stored_names: Vec::new(), ..number }]].concat();
-    let splits = files.map(|number| FileSplit {
-        constants: [(TableColumn::SPLIT_TAG_ID, Literal((number as i32).into()))].into(),
-        ..FileSplit::whole(list.files[number].clone(), 0)
-    });
+    let columns = [&list.columns[..], &[TableColumn::split_tag("delete file")]].concat();
+    let splits = files.map(|number| FileSplit::whole(list.files[number].clone(), 0).tagged(number));
     let encoder = encoder_of(&list.columns)?;
     let mut keys = DeletedKeys::default();
     let mut held = source.memory.hold(0)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryViewArray, Int32Array, RecordBatch, StringViewArray, UInt32Array,
 };
-use arrow::compute::{DatePart, cast, date_part};
+use arrow::compute::{DatePart, date_part};
 use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Int32Type, Int64Type, TimestampMicrosecondType,
 };
@@ -74,9 +74,9 @@ pub fn transform(values: &ArrayRef, transform: Transform) -> Result<ArrayRef> {
         Transform::Hour => timestamps.map(|values| {
             integers(values.unary_opt(|time| time.div_euclid(HOUR_MICROSECONDS).try_into().ok()))
         }),
-        Transform::Bucket(count @ 1..) => buckets(values, count).map(integers),
+        Transform::Bucket(count) => crossdock_keys::buckets(values, count).map(integers),
         Transform::Truncate(width @ 1..) => truncated(values, width),
-        Transform::Bucket(0) | Transform::Truncate(0) => None,
+        Transform::Truncate(0) => None,
     };
     let refusal = || {
         ErrorKind::InvalidArgument
@@ -90,34 +90,6 @@ pub fn transform(values: &ArrayRef, transform: Transform) -> Result<ArrayRef> {
         );
     }
     Ok(result)
-}
-
-fn buckets(values: &ArrayRef, count: u32) -> Option<Int32Array> {
-    let bucket = |mut bytes: &[u8]| {
-        Some(((murmur3::murmur3_32(&mut bytes, 0).ok()? & i32::MAX as u32) % count) as i32)
-    };
-    Some(match values.data_type() {
-        DataType::Int32
-        | DataType::Int64
-        | DataType::Date32
-        | DataType::Time64(_)
-        | DataType::Timestamp(..) => {
-            let longs = cast(values, &DataType::Int64).ok()?;
-            longs.as_primitive::<Int64Type>().iter().map(|value| bucket(&value?.to_le_bytes())).collect()
-        }
-        DataType::Decimal128(..) => {
-            // The fewest big-endian bytes that keep the sign.
-            let spare_bytes = |value: i128| ((value ^ (value >> 127)).leading_zeros() as usize - 1) / 8;
-            values
-                .as_primitive::<Decimal128Type>()
-                .iter()
-                .map(|value| bucket(&value?.to_be_bytes()[spare_bytes(value?)..]))
-                .collect()
-        }
-        DataType::Utf8View => values.as_string_view().iter().map(|text| bucket(text?.as_bytes())).collect(),
-        DataType::BinaryView => values.as_binary_view().iter().map(|bytes| bucket(bytes?)).collect(),
-        _ => return None,
-    })
 }
 
 fn truncated(values: &ArrayRef, width: u32) -> Option<ArrayRef> {

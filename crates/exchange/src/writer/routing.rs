@@ -5,6 +5,7 @@ use std::ops::Range;
 use arrow::datatypes::DataType;
 use bytes::Bytes;
 use crossdock_batch::Batch;
+use crossdock_keys::join_buckets;
 use crossdock_plan::{BATCH_ROWS, Partitioning};
 use crossdock_protocol::{ErrorKind, Result};
 
@@ -55,6 +56,7 @@ enum Rule {
     Hash(Hashing),
     Sampled(Sampler),
     Range(Ranges),
+    Bucket { column: usize },
 }
 
 impl Router {
@@ -74,6 +76,7 @@ impl Router {
             Partitioning::Hash { columns, .. } => Rule::Hash(Hashing::new(columns, extents as u32, types)),
             Partitioning::Sampled { keys, size } => Rule::Sampled(Sampler::new(keys, *size, types, seed)?),
             Partitioning::Range { keys, bounds } => Rule::Range(Ranges::new(keys, bounds, types)?),
+            &Partitioning::Bucket { column, .. } => Rule::Bucket { column },
         };
         // Gathering and encoding a chunk can take about three times its size.
         let chunk_limit_bytes = (extents * CHUNK_BYTES_FOR_EACH_PARTITION)
@@ -113,7 +116,7 @@ impl Router {
     /// A chunk ends at the batch that takes it to this many rows, unless memory ends it sooner.
     pub fn full_chunk_rows(&self) -> usize {
         match &self.rule {
-            Rule::Hash(_) | Rule::Range(_) => chunk_rows_for(self.extents),
+            Rule::Hash(_) | Rule::Range(_) | Rule::Bucket { .. } => chunk_rows_for(self.extents),
             Rule::Whole | Rule::Sampled(_) => BATCH_ROWS / 2,
         }
     }
@@ -131,6 +134,9 @@ impl Router {
             Rule::Hash(hashing) => hashes = hashing.route(batch.stored_columns(), &mut partitions)?,
             Rule::Sampled(sampler) => sampler.add(&batch.flatten()?)?,
             Rule::Range(ranges) => partitions = ranges.route(&batch.flatten()?)?,
+            Rule::Bucket { column } => {
+                partitions = join_buckets(&batch.stored_columns()[*column].flatten()?, self.extents as u32)?
+            }
         }
         self.rows += batch.rows();
         chunk.place(batch.stored_columns(), hashes, &self.pages.assign(&partitions))

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, Int64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, Int32Array, Int64Array};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use arrow::row::{RowConverter, SortField};
-use crossdock_keys::hash_columns;
+use crossdock_keys::{has_buckets, hash_columns, join_buckets};
+use crossdock_plan::{Expression, ExpressionKind};
 use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::Arguments;
@@ -28,6 +29,9 @@ pub const BLOOM_WORD: &str = "_bloom_word";
 /// `(place)`: its three bits within that word.
 pub const BLOOM_BITS: &str = "_bloom_bits";
 
+/// `(value, count)`: the value's bucket, by Iceberg's transform. It is 0 for a null.
+const TABLE_BUCKET: &str = "_table_bucket";
+
 const BLOOM_SEED: u64 = 0x3c6e_f372_fe94_f82b;
 
 /// The low bits of a place, six for each of its three bits. The word's number lies above them.
@@ -38,6 +42,7 @@ pub(super) fn all() -> Vec<Function> {
     vec![
         builtin(ORDER_BUCKET, [overload(&[Any, Float, Integer], BIGINT, order_bucket)]),
         builtin(EXACT_FORM, [overload(&[Any], Returns::Always(DataType::BinaryView), exact_form)]),
+        builtin(TABLE_BUCKET, [overload(&[Any, Integer], Returns::Always(DataType::Int32), table_bucket)]),
         builtin(BLOOM_PLACE, [overload(&[Integer, Any, Rest], BIGINT, bloom_place)]),
         builtin(
             BLOOM_WORD,
@@ -52,6 +57,21 @@ fn exact_form(arguments: &Arguments) -> Result<ArrayRef> {
     let forms =
         RowConverter::new(vec![SortField::new(values.data_type().clone())])?.convert_columns(&[values])?;
     arguments.collect::<_, BinaryViewArray>(|row| Ok(Some(forms.row(row).data())))
+}
+
+/// A call of [`TABLE_BUCKET`]. `None` if values of this type have no buckets.
+pub fn table_bucket_of(value: Expression, count: u32) -> Option<Expression> {
+    has_buckets(&value.data_type).then(|| Expression {
+        kind: ExpressionKind::Call { function: TABLE_BUCKET.to_owned(), volatile: false },
+        operands: vec![value, Expression::literal(i64::from(count).into())],
+        data_type: DataType::Int32,
+    })
+}
+
+fn table_bucket(arguments: &Arguments) -> Result<ArrayRef> {
+    let count = u32::try_from(arguments.read::<Int64Type>(1)(0)).unwrap_or(0);
+    let buckets = join_buckets(&arguments.first()?, count)?;
+    Ok(Arc::new(Int32Array::from_iter_values(buckets.into_iter().map(|bucket| bucket as i32))))
 }
 
 fn bloom_place(arguments: &Arguments) -> Result<ArrayRef> {

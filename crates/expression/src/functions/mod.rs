@@ -60,7 +60,7 @@ pub use date_format::TO_CHAR_IN_FIXED_ZONE;
 pub use draws::seed_draws;
 pub use fractions::{NEAR_FRACTION, RANK_MARGIN};
 pub(crate) use growth::measured_bytes;
-pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET};
+pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET, table_bucket_of};
 pub(crate) use json_members::{JSON_MEMBERS, JSON_MEMBERS_OF_TEXT, JSONB_MEMBERS_OF_TEXT, members_type};
 pub use moment_formats::TRY_DATE_PARSE;
 pub(crate) use pattern::Pattern;

@@ -1,11 +1,13 @@
 //! Deals a stage's driving leaves out to its tasks, by their real sizes.
 
+mod buckets;
 mod partitions;
 mod ranges;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+pub(crate) use buckets::BucketTasks;
 use crossdock_plan::{Partitioning, SourceId};
 use itertools::Itertools;
 pub(crate) use ranges::choose_bounds;
@@ -38,8 +40,12 @@ pub(crate) fn divide(
                 output.partitions().map_or(tasks, |count| shape.producers_for(tasks, paid_bytes, count));
             scatter(leaves, tasks, flow.broadcast_bytes > 0, shape)
         }
+        Spread::Hashed(hashed) if hashed.is_bucketed() => {
+            BucketTasks::new(hashed.buckets(), 0, tasks, shape.cores.into())
+                .into_portions(hashed.partitions(), &mut flow.notes)
+        }
         Spread::Hashed(hashed) => {
-            let collectors = hashed.inputs.iter().map(|input| input.output.collectors).sum();
+            let collectors = hashed.exchanges().iter().map(|input| input.output.collectors).sum();
             let all_bytes = flow.work_bytes.saturating_add(flow.compute_cost);
             let paid_for = all_bytes.checked_div(work_to_pay_for_requests(collectors)).unwrap_or(tasks);
             let tasks = tasks.min(paid_for.max(shape.tasks_to_hold(flow.held_bytes)).max(1));

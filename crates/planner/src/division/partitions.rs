@@ -85,18 +85,18 @@ pub(super) fn subdivide(portions: Vec<Slices>, count: u32, notes: &mut Vec<Strin
 fn target_bytes(hashed: &Hashed, sizes: &[u64], tasks: u64, shape: &ClusterShape) -> u64 {
     let even = (sizes.iter().sum::<u64>() / tasks).max(1);
     let median = sizes.iter().copied().sorted_unstable().nth(sizes.len() / 2).unwrap_or(0);
-    let splits_freely = matches!(&hashed.inputs[..], [only] if only.splittable);
+    let splits_freely = matches!(hashed.exchanges(), [only] if only.splittable);
     even.max(if splits_freely { median.min(shape.least_task_bytes()) } else { median })
 }
 
 fn whole_partitions(hashed: &Hashed, partitions: Range<usize>) -> Slices {
     let slice = Slice::Partitions { partitions, share: None, subdivision: None };
-    hashed.inputs.iter().map(|input| (input.source, slice.clone())).collect()
+    hashed.exchanges().iter().map(|input| (input.source, slice.clone())).collect()
 }
 
 /// The homes of the largest input's partitions. Empty if each has too little to be worth a task of its own.
 fn homes_worth_following(hashed: &Hashed, total_bytes: u64, shape: &ClusterShape) -> Arc<[WorkerId]> {
-    let largest = hashed.inputs.iter().max_by_key(|input| input.output.decoded_bytes);
+    let largest = hashed.exchanges().iter().max_by_key(|input| input.output.decoded_bytes);
     let homes = largest.expect("a hashed flow has an input").output.homes.clone();
     let home_count = homes.chunk_by(PartialEq::eq).count() as u64;
     if total_bytes >= home_count * shape.least_local_bytes() { homes } else { Arc::new([]) }
@@ -109,8 +109,8 @@ fn homes_worth_following(hashed: &Hashed, total_bytes: u64, shape: &ClusterShape
 fn split(hashed: &Hashed, partition: usize, target: u64, most_parts: u64) -> Vec<Slices> {
     let bytes = |input: &HashedInput| input.output.partition_bytes[partition];
     let mut parts_left = most_parts;
-    let slices = hashed.inputs.iter().sorted_by_key(|input| Reverse(bytes(input))).map(|input| {
-        let others = || hashed.inputs.iter().filter(|other| other.source != input.source);
+    let slices = hashed.exchanges().iter().sorted_by_key(|input| Reverse(bytes(input))).map(|input| {
+        let others = || hashed.exchanges().iter().filter(|other| other.source != input.source);
         let least_bytes = work_to_pay_for_requests(others().map(|other| other.output.producer_count()).sum());
         let paid_for = bytes(input).checked_div(least_bytes).unwrap_or(u64::MAX).max(FORWARDED_PARTS);
         let parts = (bytes(input) / target).min(paid_for).clamp(1, parts_left);

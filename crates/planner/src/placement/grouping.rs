@@ -3,6 +3,7 @@
 use crossdock_expression::aggregate::state_types;
 use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Relation, SortKey, Window};
 
+use super::in_place::Shuffle;
 use super::take;
 use crate::StageGraph;
 use crate::estimate::Estimate;
@@ -22,11 +23,16 @@ impl StageGraph {
         let states = aggregate.calls.iter().map(state_types).collect::<Option<Vec<_>>>();
         let states = states.filter(|_| aggregate.phase == AggregatePhase::Complete);
 
+        let groups = self.estimate(&aggregate.input).grouped(&aggregate.keys);
+        let held_bytes = groups.bytes_to_hold(&aggregate.types());
+        let moved_bytes =
+            if states.is_some() { groups.bytes(&aggregate.types()) } else { self.bytes(&aggregate.input) };
+        let shuffle = Shuffle { moved_bytes, held_bytes };
+        let flow = self.group_in_buckets(&aggregate.input, flow, &aggregate.keys, &shuffle)?;
+
         // Rows that are already together can be aggregated in place, but then a hot partition
         // cannot be split. Two phases cost less than waiting for it.
         let skewed = flow.hashed().is_some_and(|hashed| hashed.is_skewed(&self.shape));
-        let held_bytes =
-            self.estimate(&aggregate.input).grouped(&aggregate.keys).bytes_to_hold(&aggregate.types());
         let in_place = flow.clustered_by(&aggregate.keys, &self.shape).is_some() && !skewed;
         if let Some(states) = states.filter(|_| !in_place) {
             self.start_partial_phase(aggregate, flow, states.concat());
@@ -63,6 +69,8 @@ impl StageGraph {
         if let Relation::Sort { input, limit: None, .. } = &mut window.input {
             let flow = self.place(input)?.with_cost(self.sorting_cost(input));
             let held_bytes = self.bytes_to_hold(input);
+            let shuffle = Shuffle { moved_bytes: self.bytes(input), held_bytes };
+            let flow = self.group_in_buckets(input, flow, &window.partition, &shuffle)?;
             let flow = self.cluster(input, flow, &window.partition, held_bytes)?;
             let held_bytes = flow.held_bytes.saturating_add(held_bytes);
             return Some(Flow { held_bytes, ordered: false, ..flow });

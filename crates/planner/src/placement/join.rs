@@ -1,11 +1,12 @@
-//! Joins: in one task, by broadcast, or partition by partition.
+//! Joins: in one task, by broadcast, bucket by bucket, or partition by partition.
 //!
 //! The side that looks smaller runs first, hash-partitioned so that it can serve either way. Its
 //! real size then decides whether the larger side is partitioned too, or never moves at all.
 
-use crossdock_plan::{Join, JoinKind, Partitioning, Relation, Scan, Side};
+use crossdock_plan::{Join, JoinKey, JoinKind, Partitioning, Relation, Scan, Side};
 use crossdock_protocol::describe_bytes;
 
+use super::in_place::{Shuffle, Unmoved, has_moved_into_buckets, usable_counts};
 use super::{is_repeatable, side_by_side};
 use crate::StageGraph;
 use crate::estimate::held_bytes;
@@ -15,6 +16,7 @@ use crate::flow::{Flow, Hashed, Spread};
 const MAX_COUNTED_WAVES: u64 = 3;
 
 /// One input of a join.
+#[derive(Clone)]
 struct Input {
     side: Side,
     flow: Flow,
@@ -30,6 +32,15 @@ struct Scheme {
     /// Indexes into the join's keys.
     keys: Vec<usize>,
     count: u32,
+}
+
+/// A way to run a join bucket by bucket.
+struct InPlace {
+    key: JoinKey,
+    count: u32,
+    /// Of the joined columns. It lacks the smaller side if that is still to be moved.
+    flow: Flow,
+    moves_small_side: bool,
 }
 
 impl Scheme {
@@ -155,6 +166,16 @@ impl StageGraph {
             return Some(broadcast(join, small, large));
         }
 
+        let has_moved = [&small, &large].iter().any(|input| has_moved_into_buckets(&input.flow));
+        if let Some(way) = self.quickest_in_place(join, &small, &large, !has_moved) {
+            return self.join_in_place(join, small, large, way);
+        }
+        if has_moved {
+            // The real sizes spoke against the buckets. The next guess must not move the rows back to them.
+            let leaves = small.flow.scattered().iter().chain(large.flow.scattered());
+            self.unbucketed.extend(leaves.map(|(source, _)| *source));
+        }
+
         let count = self.shape.partitions_for(work_bytes, small.held_bytes, input_bytes);
         let fine_enough = |scheme: &Scheme| scheme.count >= count / 4;
         if let Some(scheme) = large_scheme.filter(fine_enough) {
@@ -188,6 +209,76 @@ impl StageGraph {
         None
     }
 
+    /// `None` unless the larger side is bucketed by a key, and joining it in place is quicker than the other ways.
+    fn quickest_in_place(
+        &self,
+        join: &Join,
+        small: &Input,
+        large: &Input,
+        may_move: bool,
+    ) -> Option<InPlace> {
+        let mut ways = Vec::new();
+        for &key in &join.keys {
+            let counts = |it: &Input| self.bucket_counts(join.side(it.side), &it.flow, key.column(it.side));
+            for count in usable_counts([counts(small), counts(large)].concat()) {
+                let bucketed = |it: &Input| {
+                    let flow = self.in_buckets(join.side(it.side), &it.flow, key.column(it.side), count)?;
+                    Some(Input { flow, ..it.clone() })
+                };
+                let Some(bucketed_large) = bucketed(large) else { continue };
+                let (flow, unmoved) = match bucketed(small) {
+                    Some(small) => (partitioned(join, small, bucketed_large), None),
+                    None if self.looks_like_broadcast(join, small, large) => continue,
+                    None => {
+                        let unmoved = Unmoved { work_bytes: small.flow.work_bytes, bytes: small.bytes };
+                        let absent = Input { flow: Flow::single(0), ..small.clone() };
+                        (partitioned(join, absent, bucketed_large), Some(unmoved))
+                    }
+                };
+                if may_move || (unmoved.is_none() && flow.stray_bytes() == 0) {
+                    let shuffle = self.shuffle_of(join, small, large);
+                    let time = self.time_in_place(&flow, unmoved.unwrap_or_default(), &shuffle);
+                    let way = InPlace { key, count, flow, moves_small_side: unmoved.is_some() };
+                    ways.extend(time.map(|time| (time, way)));
+                }
+            }
+        }
+        ways.into_iter().min_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, way)| way)
+    }
+
+    fn looks_like_broadcast(&self, join: &Join, small: &Input, large: &Input) -> bool {
+        join.kind.may_replicate(small.side) && self.broadcast_pays(small.bytes, large)
+    }
+
+    /// What the join would move if its tables had no buckets.
+    fn shuffle_of(&self, join: &Join, small: &Input, large: &Input) -> Shuffle {
+        let kept = self.reduction_target(join, small.side).map(|_| self.estimate(join.side(small.side)).kept);
+        let of_large = match self.looks_like_broadcast(join, small, large) {
+            // The tasks on a worker share a broadcast.
+            true => small.bytes.saturating_mul(self.shape.workers.into()),
+            false => (large.bytes as f64 * kept.unwrap_or(1.0)) as u64,
+        };
+        Shuffle { moved_bytes: small.bytes.saturating_add(of_large), held_bytes: small.held_bytes }
+    }
+
+    /// Waits first for what must be moved into the buckets, and then for the checks of other programs' files.
+    fn join_in_place(&mut self, join: &mut Join, small: Input, large: Input, way: InPlace) -> Option<Flow> {
+        let InPlace { key, count, flow, moves_small_side } = way;
+        if !moves_small_side && flow.stray_bytes() == 0 {
+            let checks = [small, large]
+                .map(|it| self.check_buckets(join.side(it.side), &it.flow, key.column(it.side), count));
+            return checks.iter().all(Option::is_some).then_some(flow);
+        }
+        self.move_strays(join.side_mut(large.side), &large.flow, key.column(large.side), count);
+        let (relation, column) = (join.side_mut(small.side), key.column(small.side));
+        if moves_small_side {
+            self.cut(relation, small.flow, Partitioning::Bucket { column, count });
+        } else {
+            self.move_strays(relation, &small.flow, column, count);
+        }
+        None
+    }
+
     /// Whether every task of `driving` may simply read, or compute, this input for itself. Otherwise it becomes a
     /// stage, whose hash table the tasks on a worker share.
     fn is_cheap_to_repeat(&self, join: &Join, input: &Input, driving: &Input) -> bool {
@@ -212,9 +303,9 @@ impl StageGraph {
     }
 
     fn scheme(&self, join: &Join, input: &Input) -> Option<Scheme> {
-        let hashed = input.flow.hashed()?;
+        let hashed = input.flow.hashed().filter(|hashed| !hashed.is_bucketed())?;
         let keys = hashed.positions_in(&join.key_columns(input.side))?;
-        let splittable = hashed.inputs.iter().all(|input| input.splittable);
+        let splittable = hashed.exchanges().iter().all(|input| input.splittable);
         let usable = input.measured || splittable || !hashed.is_skewed(&self.shape);
         usable.then(|| Scheme { keys, count: hashed.partitions() })
     }
@@ -263,7 +354,7 @@ fn broadcast(join: &Join, whole: Input, driving: Input) -> Flow {
 }
 
 fn partitioned(join: &Join, small: Input, large: Input) -> Flow {
-    let mut both = Hashed { keys: Vec::new(), inputs: Vec::new() };
+    let mut both: Option<Hashed> = None;
     for input in [&small, &large] {
         let Some(mut hashed) = input.flow.hashed().cloned() else { continue };
         // Splitting this side means computing the other in several tasks.
@@ -271,16 +362,17 @@ fn partitioned(join: &Join, small: Input, large: Input) -> Flow {
         if !join.kind.may_replicate(other) || !is_repeatable(join.side(other)) {
             hashed.forbid_splitting();
         }
-        both.keys.resize(hashed.keys.len(), Vec::new());
-        both.keys
-            .iter_mut()
-            .zip(joined_keys(join, input.side, &hashed))
-            .for_each(|(all, more)| all.extend(more));
-        both.inputs.extend(hashed.inputs);
+        hashed.keys = joined_keys(join, input.side, &hashed);
+        let Some(both) = &mut both else {
+            both = Some(hashed);
+            continue;
+        };
+        both.keys.iter_mut().zip(hashed.keys).for_each(|(all, more)| all.extend(more));
+        both.add_inputs(hashed.inputs);
     }
     let mut flow = side_by_side(&[small.flow, large.flow]);
     flow.held_bytes = flow.held_bytes.saturating_add(small.held_bytes);
-    Flow { spread: Spread::Hashed(both), ..flow }
+    Flow { spread: both.map_or(Spread::Single, Spread::Hashed), ..flow }
 }
 
 /// Where one side's hashed keys stand among the joined columns.

@@ -6,6 +6,7 @@
 
 mod bloom;
 mod grouping;
+mod in_place;
 mod join;
 mod order;
 mod presampling;
@@ -30,6 +31,9 @@ impl StageGraph {
 
     fn place_operator(&mut self, relation: &mut Relation) -> Option<Flow> {
         match relation {
+            Relation::Scan(scan) if self.running_checks.values().any(|check| check.scan == scan.source) => {
+                None
+            }
             Relation::Scan(Scan { source, .. }) | Relation::Exchange { source, .. } => {
                 self.leaves.get(source).map(|leaf| Flow::reading(*source, leaf))
             }

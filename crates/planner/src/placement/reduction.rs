@@ -164,7 +164,7 @@ fn is_changed_table(relation: &Relation) -> bool {
 
 /// The input that `columns` come from unchanged, and their numbers there; provided that dropping
 /// its rows by those columns drops only output rows with the same values.
-fn follow(relation: &Relation, columns: &[usize]) -> Option<(usize, Vec<usize>)> {
+pub(super) fn follow(relation: &Relation, columns: &[usize]) -> Option<(usize, Vec<usize>)> {
     let each = |origin: &dyn Fn(usize) -> Option<usize>| {
         columns.iter().map(|&column| origin(column)).collect::<Option<Vec<_>>>()
     };

@@ -10,12 +10,13 @@ use crossdock_batch::{BatchStream, flattened, from_flat};
 use crossdock_exchange::{Destination, Exchange, Log};
 use crossdock_operators::{KeyFilters, Leaves, execute};
 use crossdock_plan::*;
-use crossdock_planner::{ClusterShape, Describer, Stage, StageGraph};
+use crossdock_planner::{CheckedBuckets, ClusterShape, Describer, Stage, StageGraph};
 use crossdock_protocol::{
-    Epoch, Input, Manifest, Producers, QueryId, Result, Selection, StageId, Winner, WorkerId,
+    Epoch, FileId, Input, Manifest, Producers, QueryId, Result, Selection, StageId, Winner, WorkerId,
 };
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
+use itertools::Itertools;
 
 pub type Row = Vec<Option<i64>>;
 
@@ -27,7 +28,30 @@ pub fn tiny_shape(cores: u32, broadcast_bytes: u64) -> ClusterShape {
 }
 
 #[derive(Clone, Default)]
-pub struct Tables(BTreeMap<SourceId, RecordBatch>);
+pub struct Tables {
+    rows: BTreeMap<SourceId, RecordBatch>,
+    bucketed_splits: BTreeMap<SourceId, Vec<FileSplit>>,
+    checked_buckets: Arc<CheckedBuckets>,
+}
+
+/// Some rows of a bucketed table, as one write left them.
+pub struct Write {
+    pub rows: Vec<Row>,
+    /// By the first column. `None` if the table was not bucketed then.
+    pub buckets: Option<u32>,
+    pub writer: Writer,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Writer {
+    Ours,
+    Foreign,
+    /// It is foreign, and puts its first row into the wrong bucket.
+    Faulty,
+}
+
+/// A bucketed table's splits claim this many times their rows, so that their work exceeds the least that any split has.
+pub const CLAIMED_PER_ROW: u64 = 4000;
 
 pub struct Run {
     pub rows: Vec<Row>,
@@ -61,8 +85,8 @@ impl Tables {
             Arc::new((0..rows).map(|row| value(row, column)).collect::<Int64Array>()) as ArrayRef
         });
         let batch = batch_of(&schema_of(vec![DataType::Int64; width]), arrays.collect(), rows).unwrap();
-        let source = SourceId(self.0.len() as u32);
-        self.0.insert(source, batch);
+        let source = SourceId(self.rows.len() as u32);
+        self.rows.insert(source, batch);
         Relation::Scan(Scan {
             source,
             table: TableRef::current("public", format!("t{}", source.0)),
@@ -73,6 +97,33 @@ impl Tables {
             filter: None,
             output: (0..width).collect(),
         })
+    }
+
+    pub fn bucketed_scan(&mut self, width: usize, writes: Vec<Write>) -> Relation {
+        let (mut all, mut splits) = (Vec::new(), Vec::new());
+        for Write { rows, buckets, writer } in writes {
+            let count = buckets.unwrap_or(1);
+            let keys: ArrayRef = Arc::new(rows.iter().map(|row| row[0]).collect::<Int64Array>());
+            let mut numbers = crossdock_keys::join_buckets(&keys, count).unwrap();
+            if let (Writer::Faulty, Some(first)) = (writer, numbers.first_mut()) {
+                *first = (*first + 1) % count;
+            }
+            let files: BTreeMap<_, _> = numbers.into_iter().zip(rows).into_group_map().into_iter().collect();
+            for (number, rows) in files.into_iter().rev() {
+                let bucket = FileBucket { field_id: 0, count, number, is_proven: writer == Writer::Ours };
+                let file = FileId::unique(format!("{}/{}", self.rows.len(), all.len()), 0);
+                for group in rows.chunks(SPLIT_ROWS / 4) {
+                    splits.push(FileSplit {
+                        range: all.len() as u64..(all.len() + group.len()) as u64,
+                        buckets: buckets.map(|_| bucket).into_iter().collect(),
+                        ..FileSplit::whole(file.clone(), group.len() as u64 * CLAIMED_PER_ROW)
+                    });
+                    all.extend_from_slice(group);
+                }
+            }
+        }
+        self.bucketed_splits.insert(SourceId(self.rows.len() as u32), splits);
+        self.scan(all.len(), width, |row, column| all[row][column])
     }
 
     /// The specification: no planner, no exchange.
@@ -91,6 +142,7 @@ impl Tables {
 
     pub fn graph(&self, query: &Query, shape: ClusterShape) -> StageGraph {
         StageGraph::new(QueryId { epoch: Epoch(1), number: 1 }, query.clone(), self.files(), shape)
+            .with_checked_buckets(self.checked_buckets.clone())
     }
 
     /// Also checks that no stage reads a released one, and that every stage is released in the end.
@@ -191,11 +243,12 @@ impl Tables {
                 .map(|range| FileSplit {
                     rows: range.end - range.start,
                     range,
-                    ..FileSplit::whole(crossdock_protocol::FileId::unique("file", rows as u64), 0)
+                    ..FileSplit::whole(FileId::unique("file", rows as u64), 0)
                 })
                 .collect()
         };
-        self.0.iter().map(|(&source, batch)| (source, splits(batch.num_rows()))).collect()
+        let plain = self.rows.iter().map(|(&source, batch)| (source, splits(batch.num_rows())));
+        plain.chain(self.bucketed_splits.clone()).collect()
     }
 }
 
@@ -209,13 +262,18 @@ impl Leaves for TaskLeaves {
     fn scan(&self, scan: &Scan, _: KeyFilters) -> Result<BatchStream> {
         let Source::Files(splits) = self.sources[&scan.source].clone() else { panic!("a scan needs files") };
         let number = scan.table.name[1..].parse().unwrap();
-        let columns: Vec<_> = scan.columns.iter().map(|column| column.field_id as usize).collect();
-        let table = self.tables.0[&SourceId(number)].project(&columns).unwrap();
-        Ok(Box::new(
-            splits
-                .into_iter()
-                .map(move |split| Ok(table.slice(split.range.start as usize, split.rows as usize).into())),
-        ))
+        let (table, columns) = (self.tables.rows[&SourceId(number)].clone(), scan.columns.clone());
+        let read = move |split: FileSplit| {
+            let rows =
+                table.slice(split.range.start as usize, (split.range.end - split.range.start) as usize);
+            let values = |column: &TableColumn| match &split.in_file(column).initial_default {
+                Some(tag) => tag.0.to_array_of_size(rows.num_rows()).unwrap(),
+                None => rows.column(column.field_id as usize).clone(),
+            };
+            let schema = schema_of(columns.iter().map(|column| column.data_type.clone()));
+            Ok(batch_of(&schema, columns.iter().map(values).collect(), rows.num_rows())?.into())
+        };
+        Ok(Box::new(splits.into_iter().map(read)))
     }
 
     fn exchange(&self, source: SourceId, types: &[DataType]) -> Result<BatchStream> {

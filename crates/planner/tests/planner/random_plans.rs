@@ -8,7 +8,7 @@ use crossdock_planner::ClusterShape;
 use itertools::Itertools;
 use rand::prelude::*;
 
-use crate::cluster::{Tables, tiny_shape};
+use crate::cluster::{CLAIMED_PER_ROW, Tables, Write, Writer, describe, tiny_shape};
 use crate::relations::*;
 
 /// Every generated relation has this many `Int64` columns, so any two can be combined.
@@ -41,13 +41,39 @@ fn any_plan_means_the_same_when_its_exchanges_are_narrower_than_the_cluster() {
     assert!(used.contains("split hot") && used.contains("merged"), "{used:?}");
 }
 
+#[test]
+fn any_plan_means_the_same_over_bucketed_tables() {
+    const BUCKET_STRATEGIES: [&str; 4] =
+        ["in place", "of the buckets among", "checks the buckets", "moved into"];
+    let check = |seed: u64| {
+        let mut generator = Generator::new(seed, Generator::bucketed_leaf);
+        let root = generator.relation(1 + seed as u32 % 3);
+        let Generator { mut rng, tables, shared, .. } = generator;
+        let query = Query { shared, ..Query::of(root) };
+        let mut shape = || ClusterShape {
+            task_bytes: *[50, 1200 * CLAIMED_PER_ROW].choose(&mut rng).unwrap(),
+            broadcast_bytes: *[0, 0, 1 << 30].choose(&mut rng).unwrap(),
+            ..ClusterShape::new(*[1, 2, 3, 16].choose(&mut rng).unwrap(), 1 << 30)
+        };
+        let shapes = [shape(), shape()];
+        let run = tables.on_changing_cluster(&query, shapes[0], shapes[usize::from(seed % 4 == 3)]);
+        let expected = tables.in_one_task(&query).into_iter().sorted().collect_vec();
+        let plan = describe(&run.stages);
+        assert!(run.rows.into_iter().sorted().eq(expected), "seed {seed} differs:\n{plan}");
+        BUCKET_STRATEGIES.into_iter().filter(|strategy| plan.contains(strategy)).collect_vec()
+    };
+    let seeds = move |thread: u64| (0..150).flat_map(move |seed| check(seed * 8 + thread)).collect_vec();
+    let threads = (0..8).map(|thread| std::thread::spawn(move || seeds(thread))).collect_vec();
+    let used = threads.into_iter().flat_map(|thread| thread.join().unwrap()).counts();
+    assert!(BUCKET_STRATEGIES.iter().all(|strategy| used.get(strategy) >= Some(&20)), "{used:?}");
+}
+
 /// Takes the workers and cores of each cluster that it may choose. Returns the strategies that the planner used.
 fn check(seed: u64, clusters: &[(u32, u32)]) -> Vec<&'static str> {
-    let mut generator =
-        Generator { rng: StdRng::seed_from_u64(seed), tables: Tables::default(), shared: Vec::new() };
+    let mut generator = Generator::new(seed, Generator::leaf);
     let (root, ordered) = (generator.relation(4), generator.rng.random());
     let root = if ordered { sort(root, generator.total_order(), None) } else { root };
-    let Generator { mut rng, tables, shared } = generator;
+    let Generator { mut rng, tables, shared, .. } = generator;
     let query = Query { shared, ..Query::of(root) };
     let &(workers, cores) = clusters.choose(&mut rng).unwrap();
     let shape = ClusterShape { workers, ..tiny_shape(cores, *[0, 2000, 1 << 30].choose(&mut rng).unwrap()) };
@@ -65,7 +91,7 @@ fn check(seed: u64, clusters: &[(u32, u32)]) -> Vec<&'static str> {
         expected.sort();
         run.rows.sort();
     }
-    assert!(run.rows == expected, "seed {seed} differs:\n{}", crate::cluster::describe(&run.stages));
+    assert!(run.rows == expected, "seed {seed} differs:\n{}", describe(&run.stages));
     let mut graph = tables.graph(&query, shape);
     let previewed = std::iter::from_fn(|| (!graph.is_planned()).then(|| graph.preview().unwrap()));
     assert!(previewed.flatten().last().unwrap().is_result);
@@ -78,12 +104,17 @@ struct Generator {
     rng: StdRng,
     tables: Tables,
     shared: Vec<Relation>,
+    leaf: fn(&mut Self) -> Relation,
 }
 
 impl Generator {
+    fn new(seed: u64, leaf: fn(&mut Self) -> Relation) -> Self {
+        Self { rng: StdRng::seed_from_u64(seed), tables: Tables::default(), shared: Vec::new(), leaf }
+    }
+
     fn relation(&mut self, depth: u32) -> Relation {
         if depth == 0 {
-            return self.leaf();
+            return (self.leaf)(self);
         }
         let input = self.relation(depth - 1);
         let relation = match self.rng.random_range(0..14) {
@@ -124,6 +155,26 @@ impl Generator {
                 })
             }
         }
+    }
+
+    /// Its later writes may have another partitioning than the first.
+    fn bucketed_leaf(&mut self) -> Relation {
+        let rng = &mut self.rng;
+        let (hot_share, distinct) = (*[0.0, 0.0, 0.3].choose(rng).unwrap(), rng.random_range(5..200));
+        let sizes = [*[0, 3, 60, 120, 200].choose(rng).unwrap(), *[0, 0, 20].choose(rng).unwrap()];
+        let writes = sizes.map(|size| {
+            let mut value = |column| match rng.random::<f64>() {
+                draw if draw > 0.95 => None,
+                draw if draw < hot_share && column == 0 => Some(7),
+                _ => Some(rng.random_range(0..distinct)),
+            };
+            Write {
+                rows: (0..size).map(|_| (0..WIDTH).map(&mut value).collect()).collect(),
+                buckets: *[None, Some(4), Some(12), Some(8), Some(8), Some(8), Some(16)].choose(rng).unwrap(),
+                writer: *[Writer::Ours, Writer::Ours, Writer::Foreign, Writer::Faulty].choose(rng).unwrap(),
+            }
+        });
+        self.tables.bucketed_scan(WIDTH, writes.into())
     }
 
     fn shared_reader(&self, index: usize) -> Relation {

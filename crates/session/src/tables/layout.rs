@@ -4,6 +4,7 @@ use arrow::array::{Array, RecordBatch};
 use arrow::compute::{SortColumn, SortOptions, concat, interleave_record_batch, lexsort_to_indices};
 use arrow::datatypes::{DataType, TimeUnit};
 use crossdock_catalog::{Table, TableChange};
+use crossdock_expression::table_bucket_of;
 use crossdock_plan::{
     Batches, Expression, ExpressionKind, PartitionKey, Relation, SortKey, TableColumn, Transform, quoted,
 };
@@ -95,12 +96,18 @@ pub(super) fn sorted(rows: Relation, partitioning: &[PartitionKey], order: Vec<S
         .collect();
     let mut columns = own.clone();
     let mut partitioning = partitioning.to_vec();
-    partitioning.sort_by_key(|key| key.transform != Transform::Identity);
+    partitioning.sort_by_key(|key| {
+        (key.transform != Transform::Identity, !matches!(key.transform, Transform::Bucket(_)))
+    });
     let mut keys = Vec::new();
     for PartitionKey { column, transform } in partitioning {
         let column = match transform {
-            // No order of values gathers a bucket.
-            Transform::Bucket(_) | Transform::Void => continue,
+            Transform::Void => continue,
+            Transform::Bucket(count) => {
+                let Some(bucket) = table_bucket_of(own[column].clone(), count) else { continue };
+                columns.push(bucket);
+                columns.len() - 1
+            }
             // The source of a transform gathers its partitions too, but leaves no room for another order.
             _ if transform == Transform::Identity || order.is_empty() => column,
             _ => {
