@@ -20,7 +20,8 @@ use crate::task::Task;
 use crate::worker::{Claim, Worker};
 use crate::{AttemptCause, Scheduler, TICK};
 
-/// An attempt yields to a long task once it has run this many times as long as either task has before.
+/// An attempt yields to a long task once it has run this many times as long as its own task has before, and up to this
+/// many times as long as the other.
 const TURN_GROWTH: u32 = 4;
 
 /// A query looks for room at most this often.
@@ -183,7 +184,7 @@ impl Scheduler {
     pub(crate) fn room_for(&self, id: TaskId, hosts: &[&Worker]) -> Option<Room> {
         let task = self.queries[&id.stage.query].unsettled(id)?;
         let mut exposed = self.exposed_to(id, task, hosts);
-        exposed.retain(|victim| self.must_yield(victim, task));
+        exposed.retain(|victim| self.must_yield(victim, id.stage.query, task));
         let age = |victim: &Victim| self.now - victim.started;
         let open = hosts.iter().filter(|host| host.claim.is_none_or(|claim| !claim.has_preempted));
         let rooms = open.filter_map(|host| self.room_on(host, task, &exposed));
@@ -237,12 +238,15 @@ impl Scheduler {
         })
     }
 
-    /// Whether the attempt has run for long enough to make way for `task`.
-    fn must_yield(&self, victim: &Victim, task: &Task) -> bool {
+    /// Whether the attempt has run for long enough to make way for a task of `query`.
+    fn must_yield(&self, victim: &Victim, query: QueryId, task: &Task) -> bool {
         let Some(other) = self.task_of(victim) else { return true };
         let age = self.now - victim.started;
         if task.is_long_on(victim.worker) {
-            return age >= TURN_GROWTH * task.longest_preempted.max(other.longest_preempted);
+            // A query that has fewer tasks left is likely to end sooner, and so waits less.
+            let [own, others] = [query, victim.attempt.query()].map(|id| self.queries[&id].tasks_left());
+            let growth = (TURN_GROWTH.saturating_mul(own) / others).clamp(1, TURN_GROWTH);
+            return age >= (growth * task.longest_preempted).max(TURN_GROWTH * other.longest_preempted);
         }
         // A task that keeps being stopped early gets longer tries, until it has ended or proved long.
         let trial = (2 * other.longest_preempted).clamp(task.patience(), LONG_WAIT);

@@ -18,8 +18,8 @@ use crate::{MakingRoom, Scheduler, WorkerState};
 /// An attempt that has run for this long counts as a slot's, wherever it began. Its time counts as its query's service.
 pub(crate) const LONG_ATTEMPT: Duration = Duration::from_secs(2);
 
-/// With no room for a weight coming free for this long, some is taken back.
-const STANDSTILL: Duration = Duration::from_secs(3);
+/// With no room for a weight coming free for this long, some is taken back. A short query waits for the second time.
+const STANDSTILL: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(250));
 
 /// After this long, a query that has no slot is overdue. And a query that is this old gets its share from attempts
 /// that are this old, even if a few other slots do come free.
@@ -85,9 +85,10 @@ impl Scheduler {
     /// Takes the mildest measure that the length of the wait allows. Returns whether it stopped any attempt.
     fn take_surplus(&mut self, starved: QueryId, weight: Weight) -> bool {
         let since = |time: Instant| self.now - time;
+        let standstill = if weight.is_short() { STANDSTILL.1 } else { STANDSTILL.0 };
         let least_age = match self.last_room[weight.index()] {
-            _ if since(self.last_preemption[weight.index()]) < STANDSTILL => None,
-            last_room if since(last_room) >= STANDSTILL => Some(STANDSTILL),
+            _ if since(self.last_preemption[weight.index()]) < standstill => None,
+            last_room if since(last_room) >= standstill => Some(LONG_ATTEMPT),
             _ => (since(self.queries[&starved].started) >= LONG_WAIT).then_some(LONG_WAIT),
         };
         let stops_at_once = self.making_room == MakingRoom::Stop && weight > Weight::LEAST;
@@ -100,7 +101,7 @@ impl Scheduler {
         let (mut taken, mut taken_bytes) = (0, 0);
         for victim in self.active_workers().flat_map(candidates_on).sorted().rev() {
             let (holder, bytes) = (victim.attempt.query(), victim.counted_bytes);
-            let is_exposed = least_age.is_some_and(|age| self.now - victim.started >= age)
+            let is_exposed = least_age.is_some_and(|age| self.now - victim.started > age)
                 || (stops_at_once && self.queries[&holder].weight < weight);
             if taken < wanted
                 && is_exposed

@@ -183,6 +183,11 @@ impl Query {
         self.retries.len() as u32 + runnable.map(Stage::waiting_tasks).sum::<u32>()
     }
 
+    /// Those that have begun or may begin, and have no winner.
+    pub(crate) fn tasks_left(&self) -> u32 {
+        self.stages.values().map(|stage| stage.unsettled.len() as u32 + stage.waiting_tasks()).sum()
+    }
+
     pub(crate) fn next_retry(&self) -> Option<&Task> {
         self.unsettled(*self.retries.front()?)
     }

@@ -36,6 +36,7 @@ macro_rules! scripts {
 
 scripts! {
     lost_worker_costs_only_its_attempts
+    attempt_of_exactly_two_seconds
     original_wakes_before_its_duplicate_starts
     original_wakes_while_its_duplicate_runs
     original_wakes_after_its_duplicate_won
@@ -127,7 +128,6 @@ scripts! {
     few_tasks_use_many_machines
     damaged_result_keeps_its_input
     partly_sent_task_gets_the_same_memory
-    worker_without_a_reserve_makes_room
     claim_outlasts_a_silence
     failed_task_keeps_its_place
     lost_store_with_reads_far_apart

@@ -302,9 +302,8 @@ fn a_flood_of_short_queries_never_starves_a_heavy_one() {
 fn a_heavy_query_keeps_half_of_its_users_share_in_their_storm_of_cancels() {
     let mut cluster = Cluster::new(8, 4, 1600);
     let heavy = cluster.submit(1, 10_000, 300, Vec::new());
-    cluster.cancel_storm(|_| 1);
-    // Of the time of the forty slots. The storm borrows from the reserve besides.
-    let share = cluster.seconds(&[heavy]) / (40.0 * 30.0);
+    let storm = cluster.cancel_storm(|_| 1);
+    let share = cluster.share(heavy, &storm);
     assert!((0.45..0.55).contains(&share), "{share}");
 }
 
@@ -555,23 +554,17 @@ fn a_query_that_once_had_a_turn_shares_its_slots_again() {
     assert!(cluster.finished.contains(&other));
 }
 
-/// Whether it ends within ten minutes besides its own time depends on when it arrives, and no rule could keep that limit
-/// for every arrival. The figures are those of the two lanes, which this rule replaced. See journal/taking-turns.md.
+/// The limit is the simulation's: ten minutes besides the task's own time.
 #[test]
 fn a_long_task_ends_in_time_beside_endless_ones() {
-    let seconds_for = |arrival_s: u64| {
+    for arrival_s in (10..=200).step_by(10) {
         let mut cluster = cluster_for_long_tasks();
         (0..12).for_each(|_| _ = cluster.submit(1, 2, u32::MAX.into(), Vec::new()));
         cluster.tick_for(arrival_s * 1000);
         let long = cluster.submit(1, 1, 300_000, Vec::new());
-        let has_ended = |_: &u32| {
-            cluster.tick_for(1000);
-            cluster.finished.contains(&long)
-        };
-        (1..=2233).find(has_ended).expect("the long task has not ended")
-    };
-    let seconds: Vec<_> = (10..=200).step_by(10).map(seconds_for).collect();
-    assert!(seconds.iter().filter(|&&seconds| seconds <= 900).count() >= 3, "{seconds:?}");
+        cluster.tick_for(900_000);
+        assert!(cluster.finished.contains(&long), "the long task that came after {arrival_s} s has not ended");
+    }
 }
 
 /// Any scheduler may have to try all 25 tasks for 300 s each before it finds the one that ends. Ours may take four times
