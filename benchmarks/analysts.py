@@ -5,6 +5,8 @@ Queries are classed by the CPU that they use alone, in tenfold steps from 10 ms 
 or not earlier ones have ended, and each class uses the same part of the cores. A query's `slowdown` is its time, less
 50 ms, over its time alone. `cpu_over_alone` is the part of that which no scheduler can help, as from caches that the job
 or a lost worker has emptied. It covers the queries that system.queries still lists. Every answer is compared with DuckDB's.
+
+`slow_percent` says where the time of the queries with a slowdown of over 2.5 went, along their critical paths.
 """
 import argparse
 import datetime
@@ -17,17 +19,20 @@ import sys
 import tempfile
 import threading
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from statistics import mean, median
 from typing import Any
 
+from psycopg.rows import dict_row
+
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 os.environ.setdefault("CROSSDOCK_PROFILE", "release")
 from harness import Cluster, Reference, harrowgate_query  # noqa: E402
 
-ALLOWANCE_S, ANALYSTS, CONNECTIONS_EACH = 0.05, 25, 4
+ALLOWANCE_S, ANALYSTS, CONNECTIONS_EACH, SLOW = 0.05, 25, 4, 2.5
 YEAR_BEGINS, YEAR = datetime.datetime(2026, 1, 1), datetime.timedelta(365)
 PERIOD = "occurred_at >= TIMESTAMP '{first}' AND occurred_at < TIMESTAMP '{end}'"
 SHAPES = [
@@ -49,6 +54,58 @@ class Query:
     cpu_s: float
     alone_s: float
     beside_s: list[float] = field(default_factory=list)
+    slow_runs: list["SlowRun"] = field(default_factory=list)
+
+
+@dataclass
+class SlowRun:
+    seconds: float
+    # In the client, before it was sent.
+    unsent_s: float
+    # Its rows of system.queries, system.stages and system.tasks.
+    status: dict[str, Any]
+    stages: list[dict[str, Any]]
+    attempts: list[dict[str, Any]]
+
+    def critical_path(self) -> dict[str, float]:
+        """Goes back from the end, through the stage that ended last and the attempt that ended it."""
+        spent = defaultdict(float, client=self.unsent_s, frontend=self.seconds - self.unsent_s - self.status["elapsed_seconds"])
+        now, step = self.status["elapsed_seconds"], "result"
+        for stage in sorted((stage for stage in self.stages if stage["ended_seconds"]), key=lambda stage: -stage["ended_seconds"]):
+            attempts = [attempt for attempt in self.attempts if attempt["stage"] == stage["stage"]]
+            winners = [attempt for attempt in attempts if attempt["state"] == "committed"]
+            if stage["ended_seconds"] > now or not winners:
+                continue
+            last = max(winners, key=lambda attempt: attempt["ended_seconds"])
+            began = min(attempt["started_seconds"] for attempt in attempts if attempt["task"] == last["task"])
+            spent[step] += now - last["ended_seconds"]
+            spent["cpu"] += last["cpu_seconds"]
+            spent["io"] += last["network_wait_seconds"]
+            spent["core"] += last["ended_seconds"] - last["started_seconds"] - last["cpu_seconds"] - last["network_wait_seconds"]
+            spent["retry"] += last["started_seconds"] - began
+            spent["slot"] += began - stage["started_seconds"]
+            now, step = stage["started_seconds"], "planning"
+        spent["planning"] += now
+        return spent
+
+
+def percent_by_step(runs: list[SlowRun]) -> dict[str, int]:
+    spent = defaultdict[str, float](float)
+    for run in runs:
+        for step, seconds in run.critical_path().items():
+            spent[step] += seconds
+    return {step: round(100 * spent[step] / sum(spent.values())) for step in sorted(spent, key=lambda step: -spent[step])[:5]}
+
+
+def inspect(connection: Any, name: str, seconds: float, unsent_s: float) -> SlowRun:
+    """The connection's latest query, which had that application's name."""
+    def rows(sql: str, *parameters: Any) -> list[dict[str, Any]]:
+        return list(connection.cursor(row_factory=dict_row).execute(sql, parameters, prepare=False))
+
+    status = rows("SELECT * FROM system.queries WHERE application_name = %s AND sql LIKE '%%FROM events%%' AND sql NOT LIKE '%%system.%%' "
+                  "ORDER BY submitted_at DESC LIMIT 1", name)[0]
+    stages, attempts = (rows(f"SELECT * FROM system.{table} WHERE query_id = %s", status["query_id"]) for table in ("stages", "tasks"))
+    return SlowRun(seconds, unsent_s, status, stages, attempts)
 
 
 def time_alone(cluster: Cluster, reference: Reference, sql: str) -> Query:
@@ -109,14 +166,19 @@ def serve(cluster: Cluster, arrivals: list[tuple[float, Query]]) -> None:
     """A query's time runs from when it was due."""
     arrived: queue.SimpleQueue[tuple[float, Query] | None] = queue.SimpleQueue()
 
-    def analyst(connection: Any) -> None:
+    def analyst(name: str, connection: Any) -> None:
         for due, query in iter(arrived.get, None):
+            unsent_s = time.monotonic() - due
             assert connection.execute(query.sql, prepare=False).fetchall() == query.rows, f"a wrong answer: {query.sql}"
-            query.beside_s.append(time.monotonic() - due)
+            seconds = time.monotonic() - due
+            query.beside_s.append(seconds)
+            if seconds > SLOW * query.alone_s + ALLOWANCE_S:
+                query.slow_runs.append(inspect(connection, name, seconds, unsent_s))
 
-    connections = [cluster.connect(f"analyst{number}", cluster.password) for number in list(range(ANALYSTS)) * CONNECTIONS_EACH]
+    users = {f"client{number}": f"analyst{number % ANALYSTS}" for number in range(ANALYSTS * CONNECTIONS_EACH)}
+    connections = {name: cluster.connect(user, cluster.password, application_name=name) for name, user in users.items()}
     with ThreadPoolExecutor(len(connections)) as pool:
-        analysts, began = [pool.submit(analyst, connection) for connection in connections], time.monotonic()
+        analysts, began = [pool.submit(analyst, *named) for named in connections.items()], time.monotonic()
         for offset, query in arrivals:
             time.sleep(max(0, began + offset - time.monotonic()))
             arrived.put((began + offset, query))
@@ -156,7 +218,12 @@ def measure(cluster: Cluster, reference: Reference, args: argparse.Namespace) ->
         cpu_ratios = [cpu_s / query.cpu_s for query in queries for sql, cpu_s in costs if sql == query.sql]
         figures[f"to {limit:g} CPU s"] = {"queries": len(slowdowns), "p50_slowdown": round(median(slowdowns), 2),
                                           "p99_slowdown": round(slowdowns[len(slowdowns) * 99 // 100], 2),
-                                          "cpu_over_alone": round(mean(cpu_ratios), 2) if cpu_ratios else None}
+                                          "cpu_over_alone": round(mean(cpu_ratios), 2) if cpu_ratios else None,
+                                          "slow_percent": percent_by_step([run for query in queries for run in query.slow_runs])}
+    if args.slow_runs:
+        runs = [{"alone_s": query.alone_s, "cpu_alone_s": query.cpu_s, "path": run.critical_path(), **vars(run)}
+                for queries in classes.values() for query in queries for run in query.slow_runs]
+        args.slow_runs.write_text(json.dumps(runs, default=str))
     job_s = jobs.result()
     return figures | {"job_alone_s": round(job_alone_s, 2), "job_runs": len(job_s),
                       "job_over_alone": round(median(job_s) / job_alone_s, 2), "worst_job_over_alone": round(max(job_s) / job_alone_s, 2)}
@@ -172,6 +239,7 @@ def main() -> None:
     parser.add_argument("--most-cpu-s", type=float, default=100, help="of one query")
     parser.add_argument("--duration-s", type=float, default=300)
     parser.add_argument("--stop-to-make-room", action="store_true", help="as the coordinator's option")
+    parser.add_argument("--slow-runs", type=Path, help="write the slow queries' stages and attempts to this file, as JSON")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:

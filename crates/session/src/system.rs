@@ -256,6 +256,7 @@ pub(crate) fn tasks(queries: &[QueryDetail]) -> Result<RecordBatch> {
         .integer("granted_bytes", |attempt| attempt.memory_bytes)
         .integer("peak_memory_bytes", |attempt| attempt.usage.peak_memory_bytes)
         .optional_text("error", |attempt| attempt.error.as_ref())
+        .seconds("network_wait_seconds", |attempt| attempt.usage.network_wait)
         .finish()
 }
 
