@@ -13,7 +13,7 @@ Passing, seniority, widening and the detection of floods each mended one thing t
 
 | What | Who gets it | The floor |
 |---|---|---|
-| Slots and memory | Whoever holds the fewest bytes for their weight. Nothing is billed, so nothing is refunded | A user's least weight is owed half of what that user holds. Small grants leave one slot |
+| Slots and memory | Whoever holds the fewest bytes for their weight. Nothing is billed, so nothing is refunded | A user's least weight is owed half of that user's attempts. Small grants leave one slot |
 | The reserve, a fifth of the memory | Short queries, and a quarter of it for each step of weight above the least | |
 | Cores | The greatest weight. Others pause between batches, and are nicer | A quarter of the cores, after a second without |
 | Downloads and pushes | A request counts those of a lower weight only in proportion | A quarter of the window |
@@ -73,5 +73,5 @@ So stopping was no worse there, and the default rests on the model. Beside 15, 1
 - **Tasks that used no CPU took turns for nothing,** and the clock stood still. A turn costs at least 5 ms.
 - **A floor of 100% was never unmet,** since it was taken of what is held.
 - We had meant to drop niceness. But a pause does nothing for the threads that move bytes, or between workers that share cores. We did not measure either alone.
-- **A test of [taking turns](taking-turns.md) held by luck.** A task of 300 s had to end within 900 s beside twelve endless queries. Over 20 times of arrival, the lanes kept that limit for 3, and so does this rule,
-  for 3 others. The worst fell from 2,233 to 1,908 s, and the mean rose from 1,272 to 1,542 s. A long task still starts over at each turn (kn51), since a paused attempt keeps its memory.
+- **Three tests were loosened to fit, and are strict again.** A long task beside endless ones [lost its luck](taking-turns.md#fewer-tasks-sooner). A heavy query got 0.40 of its user's
+  time in a storm of cancels, since its floor counted bytes and the storm's grants were small. And a worker without a reserve made a short query wait for 3 s of standstill, which is now 250 ms.

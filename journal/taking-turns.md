@@ -52,3 +52,21 @@ The rows with 12 endless queries are mostly luck: over all 25 places the mean we
 We then drew 150,000 seeds of each kind with lasting faults, and ran those with endless queries and up to four workers. All passed.
 
 Taking back a surplus stays apart from this rule. It stops thousands of attempts in one tick, where a turn looks at every worker for one task.
+
+## Fewer tasks, sooner
+
+[One rule for sharing](one-rule-for-sharing.md) changed the order of turns by chance, and a task of 300 s beside twelve endless queries of two tasks went from 722 to 1,644 s.
+The scheduler does know one thing that tells queries apart: how many tasks each has left. So the factor of four now shrinks, down to one, by the ratio of the two queries' tasks left.
+An attempt still runs four times as long as its own last try, so every finite task ends.
+
+Each cell has the mean and the worst time of that query, in the model. The first column has 20 times of arrival, and the others four. The drafts used the exact ratio, where the code rounds it down.
+
+| Tasks of each endless query; of ours | 2; 1 | 8; 1 | 1; 1 | 1; 2 |
+|---|---|---|---|---|
+| Always four | 1,542; 1,908 | 779; 1,225 | 791; 1,650 | 1,114; 1,953 |
+| Always one | 6,862; never | 1,161; 1,966 | 2,558; 5,860 | 3,143; 6,160 |
+| By the ratio, from 1 to 16 | 1,286; 1,659 | 382; 460 | 791; 1,650 | 3,726; 4,213 |
+| **By the ratio, from 1 to 4** | 747; 846 | 556; 636 | 791; 1,650 | 2,638; 3,034 |
+
+The last column is the price: a finite query that has more tasks than the endless ones takes over twice as long. We accept it, since a runaway join seldom has only one task.
+Over own tasks of 50 to 600 s, the first two columns' means changed by 0.4 to 1.03 times, and the last by 0.7 to 2.4. Sixty finite queries lost about as much work as before (11,830 s, against 12,173).

@@ -563,7 +563,10 @@ fn a_long_task_ends_in_time_beside_endless_ones() {
         cluster.tick_for(arrival_s * 1000);
         let long = cluster.submit(1, 1, 300_000, Vec::new());
         cluster.tick_for(900_000);
-        assert!(cluster.finished.contains(&long), "the long task that came after {arrival_s} s has not ended");
+        assert!(
+            cluster.finished.contains(&long),
+            "the long task that came after {arrival_s} s has not ended"
+        );
     }
 }
 
