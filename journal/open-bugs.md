@@ -121,7 +121,6 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 | Id | What happens | State |
 |---|---|---|
 | sr1 | A member who sets one of their roles keeps their limits, but gets that role's part of `--client-memory`, and without a team its share of the cluster | Open, and only read in the code |
-| sr2 | After `RESET ROLE`, the login can read the role's temporary tables. It cannot see the queries and jobs that it began in that role | Open |
 
 ## No fix is asked for
 

@@ -24,5 +24,9 @@ def test_members_who_set_one_role_see_and_cancel_only_their_own_queries_and_jobs
         with pytest.raises(errors.Error, match="already exists"):
             bob.execute(submit)
         ana.execute(submit)
+        ana.execute("RESET ROLE")
+        bob.execute("RESET ROLE")
+        assert ana.execute(running).fetchall() == [(query,)] and not bob.execute("TABLE system.jobs").fetchall()
+        ana.execute("SET ROLE staff")
         ana.execute("CANCEL JOB 'private'")
         assert ana.execute("SELECT state FROM system.jobs").fetchall() == [("cancelled",)]

@@ -363,7 +363,8 @@ def test_a_token_can_prove_only_the_name(company, ldap, realm):
 
 def test_the_manuals_page_and_a_bi_server_that_acts_for_people(company, ldap):
     cluster = company(*ldap.options(), *QUICK, start=False).restore()
-    cluster.query("CREATE SCHEMA sales; CREATE TABLE sales.orders AS SELECT 7 AS n")
+    cluster.query("""CREATE SCHEMA sales; CREATE TABLE sales.orders AS SELECT 7 AS n;
+                     CREATE TABLE sales.customers AS SELECT n AS depot_id, 'at' || n || '@example.com' AS email FROM generate_series(6, 8) s(n)""")
     ldap.join("ana", "Data Analysts")
     *for_administrator, for_server = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/single-sign-on.md").read_text(), re.S)
     cluster.query("".join(for_administrator))
@@ -372,6 +373,13 @@ def test_the_manuals_page_and_a_bi_server_that_acts_for_people(company, ldap):
     server = connect(cluster, *login)
     server.execute(for_server)
     check_admitted(cluster, "ana", "ana-pw")
+
+    def customers(name):
+        return connect(cluster, name, f"{name}-pw").execute("TABLE sales.customers").fetchall()
+
+    assert (customers("ana"), customers("bob")) == ([(7, "...@example.com")], [])
+    ldap.join("ana", "Customer Support")
+    wait_until(lambda: customers("ana") == [(7, "at7@example.com")], "her new group")
     assert (error_of(server, WHO), error_of(server, "SET ROLE eve"), error_of(server, "SET ROLE admin")) == ("42501",) * 3
     server.execute("SET ROLE bob")
     assert server.execute("SELECT current_user, session_user, sum(n)::int FROM sales.orders").fetchall() == [("bob", "tableau", 7)]

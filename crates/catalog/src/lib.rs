@@ -16,6 +16,7 @@ mod garbage;
 mod migrations;
 mod other_clients;
 mod paths;
+mod policy;
 mod replication;
 mod rights;
 mod root;
@@ -67,6 +68,9 @@ pub use migrations::upgrade::CsvBuild;
 pub use other_clients::foreign::{ForeignCommit, ForeignCreation, ForeignTable};
 use other_clients::foreign_files::FileSet;
 pub use other_clients::foreign_files::PARTS_FOLDER;
+pub use policy::{
+    Census, Closure, ColumnKey, Mask, Policies, RowCommand, RowPolicy, RowSecurity, StoredExpression,
+};
 pub use replication::store_list::find_fault_in_store_list;
 use replication::{anti_entropy, catch_up, readmission, repair};
 pub use rights::{Acl, Actor, Object, PUBLIC, Principal, Privilege, READERS, WRITERS};

@@ -234,6 +234,15 @@ impl QueryHandle {
         Ok(format.render(&stages, None))
     }
 
+    /// Returns the rows of an `EXPLAIN` that looks at no file, and so shows no stages and no sizes.
+    pub fn outline(self, query: &Query, note: &str, format: ExplainFormat) -> Result<Vec<String>> {
+        let mut parts = explain::on_the_coordinator(query);
+        if let Some(root) = parts.last_mut() {
+            (root.heading, root.notes) = ("Outline".into(), vec![note.to_owned()]);
+        }
+        self.end(Ok(())).map(|()| format.render(&parts, None))
+    }
+
     /// Runs the query, drops its rows, and returns those of `EXPLAIN ANALYZE`.
     pub async fn explain_analyze(
         self,

@@ -9,7 +9,7 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, QueryId, Result};
 use crossdock_table_builder::TableBuilder;
 
-use crate::rights::listing::grants_table;
+use crate::rights::listing::{grants_table, policies_table};
 use crate::{Database, Role, User, Users};
 
 pub(crate) fn table(
@@ -58,7 +58,7 @@ pub(crate) async fn catalog_table(
             tables.extend(found.into_iter().map(|(schema, table)| [attached.name.clone(), schema, table]));
         }
         tables.retain(|[catalog, schema, table]| {
-            rights.may(Privilege::Select, &Object::catalog(catalog).child(schema).child(table))
+            rights.may_partly(Privilege::Select, &Object::catalog(catalog).child(schema).child(table))
         });
         return attached_tables(&tables).map(Some);
     }
@@ -84,7 +84,7 @@ pub(crate) async fn catalog_table(
 }
 
 /// Every table, with no rows.
-pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 14]> {
+pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 15]> {
     Ok([
         ("attached_tables", attached_tables(&[])?),
         ("audit", crossdock_audit::empty_table()?),
@@ -93,6 +93,7 @@ pub(crate) fn layouts() -> Result<[(&'static str, RecordBatch); 14]> {
         ("history", crossdock_audit::empty_history()?),
         ("jobs", crate::jobs::jobs_table(&[])?),
         ("operators", operators(&[])?),
+        ("policies", policies_table(&[])?),
         ("queries", queries(&[])?),
         ("roles", crossdock_users::roles_table(&[], |_| Default::default())?),
         ("stages", stages(&[])?),

@@ -183,8 +183,60 @@ pub struct ReadRights {
     pub fully_entitled_views: HashSet<TableRef>,
     /// The views that may not call `current_user` or its kin in this statement, each with the error to give.
     pub refusals_to_name_the_user: HashMap<TableRef, Error>,
+    /// What a table's policies leave to the owner of a view, or with `None` to the statement's user. It holds through
+    /// any views between the two. An error is raised only if the statement comes to read the table.
+    pub restrictions: HashMap<(Option<TableRef>, TableRef), Result<Restriction>>,
+    /// For those pairs of `may_read` that have a right on some columns only.
+    pub readable_columns: HashMap<(Option<TableRef>, TableRef), HashSet<String>>,
     /// Whether some view reads what the user themselves may not.
     pub is_confidential: bool,
+    /// Whether the statement meets rows or columns that policies or column grants hide.
+    pub is_restricted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Restriction {
+    pub table: TableRef,
+    /// A row passes if each group has an expression that is true of it.
+    pub conditions: Vec<Vec<Arc<PolicyExpression>>>,
+    /// Each comes with its column's name.
+    pub masks: Vec<(String, Arc<PolicyExpression>)>,
+    /// The columns whose bounds among the hidden rows are no secret. `None` stands for those of dates and times.
+    pub skipping_columns: Option<HashSet<String>>,
+    pub usage: PolicyUse,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PolicyUse {
+    /// The statement sees the rows that pass.
+    Reading,
+    /// It sees those that do not, and so can refuse new rows.
+    Violations,
+    /// The table's owner is trying a new expression, and is told what is wrong with it.
+    Validation,
+}
+
+#[derive(Debug)]
+pub struct PolicyExpression {
+    /// `SELECT` and the expression.
+    pub query: String,
+    /// The name by which it knows its table.
+    pub table: String,
+    /// The name by which it knows each column, and the name that the column has now.
+    pub columns: Vec<(String, String)>,
+    /// The roles of the statement's user.
+    pub roles: Vec<String>,
+    /// Has what its subqueries read and what it calls, and its author's time zone.
+    pub context: Context,
+}
+
+impl PartialEq for PolicyExpression {
+    fn eq(&self, other: &Self) -> bool {
+        let Self { query, table, columns, roles, context } = other;
+        std::ptr::eq(self, other)
+            || (&self.query, &self.table, &self.columns, &self.roles) == (query, table, columns, roles)
+                && self.context.plans_like(context)
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -13,6 +13,7 @@ mod function;
 mod limits;
 mod lower;
 mod optimize;
+mod policy;
 
 mod references;
 mod sugar;
@@ -26,11 +27,12 @@ use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
 pub use context::{
-    ColumnStatistics, Context, Destination, Function, ReadRights, ResolvedColumn, Table, TableStatistics,
-    View,
+    ColumnStatistics, Context, Destination, Function, PolicyExpression, PolicyUse, ReadRights,
+    ResolvedColumn, Restriction, Table, TableStatistics, View,
 };
 pub use files::{READ_FILES, arguments_of_stored_call, calls_of_files};
 pub use function::{FunctionDefinition, FunctionName, FunctionStatement};
+pub use policy::{PolicyChange, PolicyClauses, PolicyCommand, PolicyStatement};
 pub use references::{
     DATABASE_NAME, any_table_name, copied_table, identifier, in_own_catalog, table_name, table_references,
 };
@@ -85,6 +87,7 @@ pub fn bind(statement: &Statement, context: &Context) -> Result<Bound> {
         let column_types = tree.columns.types_of(&tree.root.columns);
         limits::check_height(&tree)?;
         optimize::drop_unused_work(&mut tree)?;
+        tree.refuse_forbidden_columns()?;
         bind::refuse_lost_columns(&mut tree)?;
         // Later a part of a view may have been moved out from behind its barrier.
         let may_quote_hidden_rows = tree.may_fail_behind_a_barrier();

@@ -14,7 +14,9 @@ use crossdock_plan::{
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
-use crate::tree::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, safety, scalar};
+use crate::tree::{
+    Column, ColumnSet, Columns, Node, Operator, Output, Passage, Scalar, Source, Tree, safety, scalar,
+};
 use crate::typing::arrays::series_arguments;
 use crate::typing::list_of;
 
@@ -194,8 +196,10 @@ impl Lowering {
             Operator::Sort(keys) => {
                 Relation::Sort { input: Box::new(relation), keys: layout.sort_keys(&keys)?, limit: None }
             }
-            Operator::Barrier { is_opaque: true } => Relation::Barrier { input: Box::new(relation) },
-            Operator::Barrier { is_opaque: false } => relation,
+            Operator::Barrier(Passage::Opaque | Passage::OfRowPolicy | Passage::OpenColumns) => {
+                Relation::Barrier { input: Box::new(relation) }
+            }
+            Operator::Barrier(Passage::Free | Passage::OfMasks) => relation,
             Operator::Limit { skip, fetch } => limit(relation, skip, fetch),
             Operator::Map(added) => return self.map(Lowered { relation, layout }, added, needed),
             Operator::Unnest(lists) => return self.unnest(Lowered { relation, layout }, lists, needed),

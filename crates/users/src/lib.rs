@@ -108,9 +108,11 @@ impl User {
     }
 
     /// Whether a query or a job of `user` is their own. Many people may set one role that has no login, and each keeps theirs.
+    /// A login also keeps what it has begun in any role.
     pub fn owns(&self, user: UserId, acted_by: Option<UserId>) -> bool {
         let is_shared = self.is_acted_for() && self.verifier.is_none();
-        user == self.id && (!is_shared || acted_by == Some(self.session_user().id))
+        acted_by == Some(self.id) && !self.is_acted_for()
+            || user == self.id && (!is_shared || acted_by == Some(self.session_user().id))
     }
 
     /// The same login, working as `role`. [`Users::refresh`] checks whether it may.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::TEMPORARY_SCHEMA;
+use crate::policy::{Closure, ColumnKey, Policies, RowSecurity};
 use crate::transactions::succession::{Placement, Placer};
 
 /// The roles that every cluster has. Users' own ids are far larger.
@@ -40,6 +41,11 @@ impl Privilege {
     /// Those that a catalog has.
     pub const ALL: [Self; 7] =
         [Self::Select, Self::Insert, Self::Update, Self::Delete, Self::Create, Self::Alter, Self::Temporary];
+
+    /// For `policies` that restrict its holder. Whoever may alter a table could rename or copy it out from under them.
+    pub(crate) fn is_withheld_by(self, policies: &Policies) -> bool {
+        self != Self::Insert || policies.hides_rows()
+    }
 }
 
 impl fmt::Display for Privilege {
@@ -72,6 +78,15 @@ impl Object {
         }
     }
 
+    /// Holds the policies of the attached table that has this UUID. No catalog's name is empty.
+    pub(crate) fn identity(table: Uuid) -> Self {
+        Self(vec![String::new(), table.to_string()])
+    }
+
+    pub(crate) fn is_relation(&self) -> bool {
+        self.0.len() == 3
+    }
+
     pub fn child(&self, name: &str) -> Self {
         Self([&self.0[..], &[name.to_owned()]].concat())
     }
@@ -90,7 +105,7 @@ impl Object {
         (1..=self.0.len()).rev().map(|length| Self(self.0[..length].to_vec()))
     }
 
-    pub(crate) fn as_relation(&self) -> Option<TableRef> {
+    pub fn as_relation(&self) -> Option<TableRef> {
         let [catalog, schema, name] = &self.0[..] else { return None };
         let origin = if self.is_attached() { Origin::Catalog(catalog.clone()) } else { Origin::Cluster };
         Some(TableRef { origin, ..TableRef::current(schema, name) })
@@ -134,9 +149,51 @@ pub struct Acl {
     /// Our own schemas and attached views get a random one, so that a pending grant conflicts with a successor's list.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uuid: Option<Uuid>,
+    /// A build that does not know this member or the next two refuses the catalog, and so cannot ignore them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub column_grants: BTreeSet<ColumnGrant>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub policies: Option<Arc<Policies>>,
+    /// The attached table with policies that has this name, or last had it. Any other table of the name is closed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protected_table: Option<Uuid>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ColumnGrant {
+    pub role: UserId,
+    pub privilege: Privilege,
+    pub column: ColumnKey,
 }
 
 impl Acl {
+    pub(crate) fn is_protected(&self) -> bool {
+        self.protected_table.is_some() || self.policies.as_ref().is_some_and(|found| found.hides_anything())
+    }
+
+    pub(crate) fn close(&mut self, closure: Closure) {
+        Arc::make_mut(self.policies.get_or_insert_default()).row_security = RowSecurity::Undecided(closure);
+    }
+
+    pub(crate) fn columns_granted_to(
+        &self,
+        principal: &Principal,
+        privilege: Privilege,
+    ) -> impl Iterator<Item = &ColumnKey> {
+        let grants = self.column_grants.iter().filter(move |grant| grant.privilege == privilege);
+        grants.filter(|grant| principal.roles.contains(&grant.role)).map(|grant| &grant.column)
+    }
+
+    pub(crate) fn digest_with(&self, policies: Option<Arc<Policies>>, principal: &Principal) -> u64 {
+        let is_whole =
+            Privilege::ALL.map(|right| principal.roles.iter().any(|&role| self.gives(role, right)));
+        let own: Vec<_> =
+            self.column_grants.iter().filter(|grant| principal.roles.contains(&grant.role)).collect();
+        let facts = serde_json::json!([policies, is_whole, own, principal.roles]);
+        xxhash_rust::xxh3::xxh3_64(facts.to_string().as_bytes())
+    }
+
     pub(crate) fn is_owned_by(&self, principal: &Principal) -> bool {
         self.owner.is_some_and(|owner| principal.roles.contains(&owner))
     }
@@ -157,7 +214,7 @@ impl Acl {
     }
 
     pub(super) fn without_rights(self) -> Self {
-        Self { placed_by: self.placed_by, ..Self::default() }
+        Self { placed_by: self.placed_by, protected_table: self.protected_table, ..Self::default() }
     }
 
     /// What an object has until someone changes it.

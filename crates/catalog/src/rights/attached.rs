@@ -53,7 +53,14 @@ impl Transaction {
         let table = Object::relation(name);
         self.unpin(name);
         self.forget_reliances_on(&table);
-        self.commit_consequence(|apart| apart.end_rights_on(&table, dropped)).await
+        let forget = |apart: &mut Self| {
+            if let Some(uuid) = dropped.filter(|&uuid| apart.policies_of(uuid).is_some()) {
+                apart.set_acl(&Object::identity(uuid), Acl::default())?;
+                apart.set_acl(&table, Acl { protected_table: Some(uuid), ..apart.acl(&table) })?;
+            }
+            apart.end_rights_on(&table, dropped)
+        };
+        self.commit_consequence(forget).await
     }
 
     fn end_rights_on(&mut self, table: &Object, gone: Option<Uuid>) -> Result<()> {
@@ -149,7 +156,8 @@ impl Transaction {
         self.set_vacancy(new, None)?;
         // Nobody granted these rights on the new name, so they must not hold for a later table that has it.
         let rights = if uuid.is_nil() { Acl::default() } else { Acl { uuid: Some(uuid), ..self.acl(old) } };
-        self.set_acl(new, Acl { placed_by: self.acl(new).placed_by, ..rights })?;
+        let protected_table = self.policies_of(uuid).map(|_| uuid);
+        self.set_acl(new, Acl { placed_by: self.acl(new).placed_by, protected_table, ..rights })?;
         self.end_rights_on(old, Some(uuid))
     }
 
@@ -170,6 +178,7 @@ impl Transaction {
     /// `seen` is the UUID of a table that had the name lately.
     pub async fn forget_rights_if_replaced(&self, name: &TableRef, seen: Uuid) -> Result<()> {
         let Origin::Catalog(catalog) = &name.origin else { return Ok(()) };
+        self.note_seen(name, seen);
         let table = Object::relation(name);
         let Some(known) = self.known_uuid(&table).filter(|&known| known != seen) else { return Ok(()) };
         // What was seen may be an earlier table than the known one, and not a later.

@@ -24,6 +24,9 @@ impl Transaction {
         self.require_ownership(object)?;
         let mut acl = self.acl(object);
         acl.grants.retain(|(holder, privilege)| *holder != grantee || !privileges.contains(privilege));
+        // As in PostgreSQL, to revoke a right on a table is to revoke it on each column too.
+        acl.column_grants
+            .retain(|grant| are_granted || grant.role != grantee || !privileges.contains(&grant.privilege));
         acl.grants.extend(privileges.iter().filter(|_| are_granted).map(|&privilege| (grantee, privilege)));
         if !are_granted && object.is_attached() {
             self.changes_mut()?.revoked_on.insert(object.clone());
@@ -49,7 +52,7 @@ impl Transaction {
     }
 
     /// For an object that stays as it is. The new list is meant for that one, and not for whichever has its name at the commit.
-    fn change_acl(&mut self, object: &Object, acl: Acl) -> Result<()> {
+    pub(super) fn change_acl(&mut self, object: &Object, acl: Acl) -> Result<()> {
         if let Some(name) = object.as_own_relation() {
             self.bind(&name, self.entry(&name))?;
         }
@@ -105,7 +108,13 @@ impl Transaction {
         self.set_acl(from, Acl::default())
     }
 
+    /// A name in an attached catalog stays protected, whatever becomes of its rights.
     pub(crate) fn set_acl(&mut self, object: &Object, after: Acl) -> Result<()> {
+        let protected_table = after.protected_table.or(self.acl(object).protected_table);
+        self.store_acl(object, Acl { protected_table, ..after })
+    }
+
+    pub(super) fn store_acl(&mut self, object: &Object, after: Acl) -> Result<()> {
         if object.is_temporary() {
             return Ok(());
         }

@@ -5,12 +5,14 @@
 //! A right on a catalog or a schema holds for all that is in it, now or later.
 //!
 //! This file has the checks. `acl` defines the lists, and `grants`, `attached` and `pending` change them.
+//! `protection` adds row policies, masks and column grants.
 
 mod acl;
 mod attached;
 mod granted_tables;
 mod grants;
 mod pending;
+mod protection;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,19 +38,22 @@ pub struct Actor {
     pub principal: Principal,
     /// Every object on which a right has been required, for the audit trail.
     pub touched: Arc<Mutex<BTreeSet<Object>>>,
+    /// See [`Transaction::require_under_policies`].
+    enforced: Arc<Mutex<BTreeSet<(Object, Privilege)>>>,
 }
 
 impl Transaction {
     /// Until this is called, everything is allowed and nothing gets an owner.
     pub fn act_as(&mut self, requester: Requester) {
-        self.actor = Some(Actor { principal: requester.principal.clone(), touched: Arc::default() });
+        let principal = requester.principal.clone();
+        self.actor = Some(Actor { principal, touched: Arc::default(), enforced: Arc::default() });
         self.catalog.requester = Some(requester);
     }
 
     /// Judges rights as `principal`, while the audit trail goes on noting them for the same request.
     pub fn read_as(&mut self, principal: Principal) {
         let touched = self.actor.take().map(|actor| actor.touched).unwrap_or_default();
-        self.actor = Some(Actor { principal, touched });
+        self.actor = Some(Actor { principal, touched, enforced: Arc::default() });
     }
 
     pub fn actor(&self) -> Option<&Actor> {
@@ -68,21 +73,30 @@ impl Transaction {
         objects.map(|object| (object.clone(), self.acl_in(&root, object))).collect()
     }
 
-    /// A snapshot may be old, so the right must hold both there and in the latest root.
+    /// Whether `principal` has `privilege` on all of `object`: on every row, and on every column as it is stored.
     pub fn allows(&self, principal: &Principal, privilege: Privilege, object: &Object) -> bool {
+        principal.is_administrator
+            || self.is_granted(principal, privilege, object)
+                && !self.is_withheld(principal, privilege, object)
+    }
+
+    /// The same, but blind to policies. It is for those who apply them, and for listings of names.
+    pub fn is_granted(&self, principal: &Principal, privilege: Privilege, object: &Object) -> bool {
+        self.holds(principal, &Right::OneOf(vec![privilege]), object)
+    }
+
+    /// A snapshot may be old, so the right must hold both there and in the latest root.
+    fn holds(&self, principal: &Principal, right: &Right, object: &Object) -> bool {
         if principal.is_administrator || object.is_temporary() {
             return true;
         }
         let holds_in = |root: &Root| {
-            object
-                .lineage()
-                .map(|object| self.acl_in(root, &object))
-                .any(|acl| principal.roles.iter().any(|&role| acl.gives(role, privilege)))
+            object.lineage().any(|object| right.role_in(&self.acl_in(root, &object), principal).is_some())
         };
         let snapshot = self.root();
         let latest = self.catalog.shared.ledger.root();
         let holds_now = || match self.name_given_since(object, &snapshot, &latest) {
-            Some(renamed) => Right::OneOf(vec![privilege]).is_held(principal, &renamed, &latest),
+            Some(renamed) => right.is_granted(principal, &renamed, &latest),
             None => holds_in(&latest),
         };
         holds_in(&snapshot) && (snapshot.revision == latest.revision || holds_now())
@@ -100,6 +114,11 @@ impl Transaction {
         self.actor.as_ref().is_none_or(|actor| self.allows(&actor.principal, privilege, object))
     }
 
+    /// Whether the actor may, at least with some rows and columns.
+    pub fn may_partly(&self, privilege: Privilege, object: &Object) -> bool {
+        self.actor.as_ref().is_none_or(|actor| self.is_partly_granted(&actor.principal, privilege, object))
+    }
+
     /// Whether the actor has a right to change or create any lasting object.
     pub fn may_write_something(&self) -> bool {
         use Privilege::*;
@@ -107,6 +126,9 @@ impl Transaction {
         let lets_write = |acl: &Acl| {
             let is_given = |privilege| principal.roles.iter().any(|&role| acl.gives(role, privilege));
             [Insert, Update, Delete, Create, Alter].into_iter().any(is_given)
+                || [Insert, Update]
+                    .iter()
+                    .any(|&right| acl.columns_granted_to(principal, right).next().is_some())
         };
         // An attached catalog's initial grants to writers are not stored.
         principal.is_administrator
@@ -117,11 +139,16 @@ impl Transaction {
     /// Whether the actor may do anything at all with a relation, and so may know of it.
     pub fn may_see(&self, name: &TableRef) -> bool {
         let object = Object::relation(name);
-        RELATION_PRIVILEGES.into_iter().any(|privilege| self.may(privilege, &object))
+        RELATION_PRIVILEGES.into_iter().any(|privilege| self.may_partly(privilege, &object))
     }
 
     pub fn require_sight(&self, name: &TableRef) -> Result<()> {
-        self.require_one_of(&RELATION_PRIVILEGES, &Object::relation(name))
+        let object = Object::relation(name);
+        if self.may_see(name) && !RELATION_PRIVILEGES.into_iter().any(|right| self.may(right, &object)) {
+            self.actor.iter().for_each(|actor| _ = actor.touched.lock().insert(object.clone()));
+            return Ok(());
+        }
+        self.require_one_of(&RELATION_PRIVILEGES, &object)
     }
 
     pub fn require(&self, privilege: Privilege, object: &Object) -> Result<()> {
@@ -129,11 +156,17 @@ impl Transaction {
     }
 
     pub fn require_one_of(&self, privileges: &[Privilege], object: &Object) -> Result<()> {
-        let Some(Actor { principal, touched }) = &self.actor else { return Ok(()) };
+        let Some(Actor { principal, touched, enforced }) = &self.actor else { return Ok(()) };
         touched.lock().insert(object.clone());
         if privileges.iter().any(|&privilege| self.allows(principal, privilege, object)) {
             self.rely_on(Right::OneOf(privileges.to_vec()), object);
             return Ok(());
+        }
+        if privileges.iter().any(|&privilege| enforced.lock().contains(&(object.clone(), privilege))) {
+            return Ok(());
+        }
+        if privileges.iter().any(|&privilege| self.is_granted(principal, privilege, object)) {
+            return Err(self.withheld(object, principal));
         }
         let message = format!("permission denied for {} {object}", self.kind_of(object));
         Err(ErrorKind::Forbidden
@@ -143,8 +176,8 @@ impl Transaction {
 
     /// Those who write a table's manifests themselves can make them name any file, and so read it or have it deleted.
     pub fn require_trust_with_files(&self) -> Result<()> {
-        use Privilege::*;
-        [Select, Create, Alter]
+        self.require_every_table()?;
+        [Privilege::Create, Privilege::Alter]
             .into_iter()
             .try_for_each(|privilege| self.require(privilege, &Object::own_catalog()))
     }
@@ -173,8 +206,8 @@ impl Transaction {
         self.actor.as_ref().is_none_or(|actor| actor.principal.acts_for(role))
     }
 
-    fn require_ownership(&self, object: &Object) -> Result<()> {
-        let Some(Actor { principal, touched }) = &self.actor else { return Ok(()) };
+    pub fn require_ownership(&self, object: &Object) -> Result<()> {
+        let Some(Actor { principal, touched, .. }) = &self.actor else { return Ok(()) };
         touched.lock().insert(object.clone());
         if principal.is_administrator
             || object.lineage().any(|object| self.acl(&object).is_owned_by(principal))

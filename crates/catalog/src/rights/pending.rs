@@ -96,7 +96,13 @@ impl Transaction {
             let acl = apart.acl(&table);
             let owner = if last.owner == first.owner { acl.owner } else { last.owner };
             let grants = &(&acl.grants - &(&first.grants - &last.grants)) | &(&last.grants - &first.grants);
-            apart.set_acl(&table, Acl { owner, grants, ..acl })
+            let (before, after) = (&first.column_grants, &last.column_grants);
+            let column_grants = &(&acl.column_grants - &(before - after)) | &(after - before);
+            let acl = Acl { owner, grants, column_grants, ..acl };
+            match last.protected_table == first.protected_table {
+                true => apart.set_acl(&table, acl),
+                false => apart.store_acl(&table, Acl { protected_table: last.protected_table, ..acl }),
+            }
         });
         commit.await
     }

@@ -197,6 +197,7 @@ impl Catalog {
             changes.apply_to(root, &tables)?;
             changes.check_revocations(root)?;
             changes.check_granted_names(root)?;
+            changes.check_censuses(root)?;
             root.apply_acls(&changes.acls)?;
             root.apply_vacancies(&changes.vacancies);
             permission.map(|()| fixed)

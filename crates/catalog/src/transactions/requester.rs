@@ -38,6 +38,10 @@ struct Reliance {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Right {
     OneOf(Vec<Privilege>),
+    /// On a table or some of its columns, as far as the policies allow that had this [`Transaction::restriction_digest`].
+    UnderPolicies(Privilege, u64),
+    /// To read the whole catalog, with no policy in the way anywhere.
+    EveryTable,
     Ownership,
     /// Of a role that has a right on the object, owns it, or is to.
     Membership(UserId),
@@ -57,8 +61,9 @@ impl Transaction {
 
     /// For an attached table that has lost its name, and the rights that went with it, by a change of our own.
     pub(crate) fn forget_reliances_on(&self, object: &Object) {
-        let is_spent =
-            |reliance: &Reliance| reliance.object == *object && matches!(reliance.right, Right::OneOf(_));
+        let is_spent = |reliance: &Reliance| {
+            reliance.object == *object && matches!(reliance.right, Right::OneOf(_) | Right::UnderPolicies(..))
+        };
         self.catalog.reliances.0.lock().retain(|reliance| !is_spent(reliance));
     }
 
@@ -81,7 +86,7 @@ impl Transaction {
             && (root.has(object) || object.is_attached())
             && right.is_held(&actor.principal, object, &root);
         let (right, object) = match right {
-            Right::Membership(_) => (right, object.clone()),
+            Right::Membership(_) | Right::UnderPolicies(..) | Right::EveryTable => (right, object.clone()),
             _ if is_committed => (right, object.clone()),
             _ => self.source_of(right, object, &actor.principal),
         };
@@ -149,14 +154,32 @@ impl Reliance {
 
 impl Right {
     pub(crate) fn is_held(&self, principal: &Principal, object: &Object, root: &Root) -> bool {
+        match self {
+            _ if principal.is_administrator => true,
+            Self::OneOf(privileges) if let Some(policies) = root.policies_for(principal, object) => {
+                let left = privileges.iter().copied().filter(|right| !right.is_withheld_by(&policies));
+                Self::OneOf(left.collect()).is_granted(principal, object, root)
+            }
+            Self::UnderPolicies(_, digest) if *digest != root.restriction_digest(principal, object) => false,
+            Self::EveryTable if root.restricted_tables(principal).next().is_some() => false,
+            _ => self.is_granted(principal, object, root),
+        }
+    }
+
+    /// The same, but blind to policies.
+    pub(crate) fn is_granted(&self, principal: &Principal, object: &Object, root: &Root) -> bool {
         principal.is_administrator
             || object.lineage().any(|holder| self.role_in(&root.acls.get(&holder), principal).is_some())
     }
 
     /// One of the principal's roles that has this right, going by `acl`.
-    fn role_in(&self, acl: &Acl, principal: &Principal) -> Option<UserId> {
+    pub(crate) fn role_in(&self, acl: &Acl, principal: &Principal) -> Option<UserId> {
         let has_it = |role: &UserId| match self {
             Self::OneOf(privileges) => privileges.iter().any(|&privilege| acl.gives(*role, privilege)),
+            Self::UnderPolicies(privilege, _) => {
+                acl.gives(*role, *privilege) || acl.columns_granted_to(principal, *privilege).next().is_some()
+            }
+            Self::EveryTable => acl.gives(*role, Privilege::Select),
             Self::Ownership => acl.owner == Some(*role),
             Self::Membership(wanted) => role == wanted,
             Self::Administration => false,

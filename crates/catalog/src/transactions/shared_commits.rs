@@ -77,6 +77,7 @@ impl Changes {
             is_repair: _,
             granted_on: _,
             revoked_on: _,
+            censuses: _,
             drop_grace: _,
         } = self;
         let others =

@@ -17,6 +17,7 @@ use crossdock_protocol::{Result, UserId};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::policy::Closure;
 use crate::root::{Entry, Root};
 use crate::transactions::requester::Right;
 use crate::{Acl, Object, Principal, Privilege, Transaction};
@@ -80,6 +81,9 @@ pub(crate) struct Predecessor {
     /// See [`Acl::uuid`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub uuid: Option<Uuid>,
+    /// Whether policies hid a part of it. Its successor is then closed, and its name is never forgotten.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub was_protected: bool,
 }
 
 impl Predecessor {
@@ -89,7 +93,10 @@ impl Predecessor {
     }
 
     /// The list of a relation that takes this one's name. An administrator, who is no placer, vouches for it.
-    pub fn succeeded_by(mut self, acl: Acl, placer: Option<(&Principal, Placer)>) -> Acl {
+    pub fn succeeded_by(mut self, mut acl: Acl, placer: Option<(&Principal, Placer)>) -> Acl {
+        if self.was_protected && !acl.is_protected() {
+            acl.close(Closure::Replacement);
+        }
         let Some((user, placer)) = placer else { return Acl { placed_by: Vec::new(), ..acl } };
         let placement = self.placement_by(user, placer);
         match placement.owning_role {
@@ -153,7 +160,7 @@ impl Root {
                 });
             let read: HashSet<_> = views.flat_map(|view| view.environment.placements.keys()).collect();
             let recent = vacancies.split_off(older);
-            vacancies.retain(|(name, _)| read.contains(&name.to_string()));
+            vacancies.retain(|(name, last)| last.was_protected || read.contains(&name.to_string()));
             vacancies.extend(recent);
         }
     }
@@ -188,11 +195,12 @@ impl Transaction {
 
     /// What has the name `object` now.
     pub(crate) fn holder_of(&self, object: &Object) -> Predecessor {
+        let was_protected = !object.is_attached() && self.acl(object).is_protected();
         let Acl { owner, placed_by, uuid, is_materialized_view, .. } = self.acl(object);
         let is_view =
             is_materialized_view || object.as_relation().is_some_and(|name| self.view(&name).is_some());
         let table_in = (!is_view).then(|| self.acl(&object.parent()).latest_placement());
-        Predecessor { owner, placed_by, table_in, uuid: uuid.filter(|_| !is_view) }
+        Predecessor { owner, placed_by, table_in, uuid: uuid.filter(|_| !is_view), was_protected }
     }
 
     /// What last had the name `object`. A snapshot may be old, so this goes by the latest root.
@@ -211,8 +219,9 @@ impl Transaction {
     /// For a relation that is about to lose its name. An administrator needs no record of their own.
     pub(crate) fn vacate(&mut self, object: &Object) -> Result<()> {
         let holder = self.holder_of(object);
-        let is_needed =
-            self.placer().is_some() || holder.owner.is_some_and(|owner| Some(owner) != self.actor_id());
+        let is_needed = holder.was_protected
+            || self.placer().is_some()
+            || holder.owner.is_some_and(|owner| Some(owner) != self.actor_id());
         self.set_vacancy(object, is_needed.then_some(holder))
     }
 

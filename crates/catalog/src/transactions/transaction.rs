@@ -18,6 +18,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
 use crate::other_clients::foreign::FOREIGN_GRACE;
+use crate::policy::Census;
 use crate::root::{Entry, Pointer, Root};
 use crate::sources::pins::Pins;
 use crate::sources::rest::pending::PendingAttached;
@@ -49,6 +50,8 @@ pub struct Transaction {
     pub(crate) reads: Arc<Mutex<Reads>>,
     pub(crate) version_reads: VersionReads,
     pub(crate) actor: Option<Actor>,
+    /// The UUID of the attached table that each name was last found to have, if either has policies.
+    pub(crate) seen_tables: Arc<Mutex<BTreeMap<Object, uuid::Uuid>>>,
     /// The attached table that the current statement is changing. It goes with that statement, however it ends.
     pub(crate) open: Weak<OpenTable>,
 }
@@ -83,6 +86,7 @@ pub(crate) struct Changes {
     /// Those of `acls` that are in an attached catalog, and on which a right was revoked.
     pub revoked_on: BTreeSet<Object>,
     pub vacancies: BTreeMap<Object, VacancyChange>,
+    pub censuses: BTreeMap<Census, BTreeSet<Object>>,
     /// By their folders, tables that must still be as they were read.
     pub watched: BTreeMap<String, Watch>,
     /// Each committed name under which a table was written to or altered, with the folder of the table that had it.
@@ -125,6 +129,7 @@ impl Catalog {
             reads: Arc::default(),
             version_reads: VersionReads::default(),
             actor: None,
+            seen_tables: Arc::default(),
             open: Weak::new(),
         }
     }
@@ -218,13 +223,17 @@ impl Transaction {
 
     /// Every view, materialized or not, even if the actor may not see it.
     pub async fn views_of_all_users(&self) -> Result<Vec<Arc<View>>> {
+        Ok(self.named_views_of_all_users().await?.into_iter().map(|(_, view)| view).collect())
+    }
+
+    pub async fn named_views_of_all_users(&self) -> Result<Vec<(TableRef, Arc<View>)>> {
         let mut views = Vec::new();
         for name in self.names(|_| true) {
-            views.extend(self.view(&name));
+            views.extend(self.view(&name).map(|view| (name.clone(), view)));
             if self.acl(&Object::relation(&name)).is_materialized_view
                 && let Some(table) = crate::outside_read_set(self.pin(&name)).await?
             {
-                views.extend(View::materialized(table.properties())?.map(Arc::new));
+                views.extend(View::materialized(table.properties())?.map(|view| (name, Arc::new(view))));
             }
         }
         Ok(views)

@@ -100,7 +100,7 @@ impl Session {
     /// The cluster's own catalog, and then the attached ones on which, or in which, the user has a right.
     pub fn databases(&self) -> Vec<String> {
         let has_a_right =
-            |object: &Object| Privilege::ALL.into_iter().any(|right| self.catalog.may(right, object));
+            |object: &Object| Privilege::ALL.into_iter().any(|right| self.catalog.may_partly(right, object));
         let is_shown = |name: &String| {
             let catalog = Object::catalog(name);
             name == self.database_name()

@@ -70,7 +70,10 @@ pub(super) fn privileges_on_relation(relation: &Relation, session: &Session) -> 
         ("DELETE", Delete),
         ("TRUNCATE", Delete),
     ];
-    let held = all.into_iter().filter(|(_, right)| session.catalog.may(*right, &object));
+    let user = session.catalog.actor().map(|actor| &actor.principal);
+    let held = all
+        .into_iter()
+        .filter(|(_, right)| user.is_none_or(|it| session.catalog.is_granted(it, *right, &object)));
     let words = held
         .map(|(word, _)| if is_owner { format!("{word},{word}WITHGRANTOPTION") } else { word.to_owned() });
     words.collect::<Vec<_>>().join(",")

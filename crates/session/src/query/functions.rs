@@ -35,7 +35,7 @@ impl Session {
     }
 
     /// Call it once `context` has the statement's views.
-    pub(super) fn gather_functions(
+    pub(crate) fn gather_functions(
         &self,
         statement: &Statement,
         context: &mut Context,

@@ -30,6 +30,8 @@ use crate::activity::canceller::OUTAGE_PATIENCE;
 use crate::activity::canceller::{Deadline, timed_out, unless};
 use crate::outcome::Description;
 use crate::pg_catalog::{self, Facts};
+use crate::rights::listing::policies_table;
+use crate::rights::restrictions::hide_restrictions;
 use crate::rights::views::reads_of;
 use crate::statement::PrivateTable;
 use crate::tables::Insertion;
@@ -167,23 +169,44 @@ impl Session {
         format: ExplainFormat,
     ) -> Result<Rows> {
         let (handle, _deadline) = self.begin_query(statement)?;
-        let plan = handle.attend(async {
-            let plan = self.plan(&handle, statement, parameters).await?;
-            if handle.is_confidential() && !self.is_administrator() {
-                let message = "permission denied: the plan would show what a view hides";
-                return Err(ErrorKind::Forbidden
-                    .with(message)
-                    .with_hint("EXPLAIN needs SELECT on all that the views read."));
-            }
-            Ok(plan)
-        });
-        let (plan, pinned) = plan.await?;
+        let (plan, pinned) = handle.attend(self.plan(&handle, statement, parameters.clone())).await?;
         let query = Query::clone(&plan.query);
         let lines = match analyze {
+            _ if handle.is_confidential() && !self.is_administrator() => {
+                let outline =
+                    handle.attend(Box::pin(self.outline(&handle, statement, parameters, analyze))).await?;
+                handle.outline(
+                    &outline,
+                    "the plan that runs also applies policies, and goes by sizes",
+                    format,
+                )?
+            }
             true => handle.explain_analyze(query, pinned, format).await?,
             false => handle.explain(query, pinned, format).await?,
         };
         Ok(Rows::of_batch("EXPLAIN", TableBuilder::new(&lines).text(PLAN_COLUMN, String::clone).finish()?))
+    }
+
+    /// What a user from whom something is hidden is shown in place of a query's plan.
+    async fn outline(
+        &self,
+        handle: &QueryHandle,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+        analyze: bool,
+    ) -> Result<Query> {
+        let (mut context, _, rows_charge) = self.context_for(handle, statement, parameters).await?;
+        if context.rights.as_ref().is_some_and(|rights| rights.is_confidential) {
+            let error = ErrorKind::Forbidden.with("permission denied: the plan would show what a view hides");
+            return Err(error.with_hint("EXPLAIN needs SELECT on all that the views read."));
+        }
+        if analyze {
+            let error =
+                ErrorKind::Forbidden.with("permission denied: the counts would show what a policy hides");
+            return Err(error.with_hint("EXPLAIN without ANALYZE gives an outline."));
+        }
+        hide_restrictions(&mut context);
+        Ok(self.bind_in(statement, context, rows_charge, |_| ()).await?.0.query)
     }
 
     /// From here on the statement shows in `system.queries`, and every kind of cancel reaches it.
@@ -340,9 +363,14 @@ impl Session {
         if self.stores_rows {
             self.check_reads_of_others_views(statement, &mut context).await?;
         }
-        let is_confidential = context.rights.as_ref().is_some_and(|rights| rights.is_confidential);
+        let is_confidential =
+            context.rights.as_ref().is_some_and(|rights| rights.is_confidential || rights.is_restricted);
         if is_confidential {
             handle.make_confidential();
+        }
+        // Such a query moves rows as they are stored, the hidden ones too.
+        if is_confidential && statement.private_tables.iter().any(|table| table.known_as.is_none()) {
+            handle.withhold_quoted_rows();
         }
         // A notice quotes a file, which a view may hide from its reader.
         let told = pinned.values().flat_map(|table| table.notices()).filter(|_| !is_confidential);
@@ -475,6 +503,7 @@ impl Session {
         self.gather_functions(statement, &mut context, &mut rights);
         context.rights = Some(rights);
         self.guard_views_from_owners(&mut context);
+        Box::pin(self.restrict_reads(statement, &mut context, &mut pinned)).await?;
         Ok((context, pinned, rows_charge))
     }
 
@@ -554,6 +583,9 @@ impl Session {
                     return Ok(facts.parts_of_trail.remove(part));
                 }
                 "history" => return Ok(Some(Table::View(View::new(crossdock_audit::history_query())))),
+                "policies" => {
+                    return Ok(Some(Table::Rows(policies_table(&Box::pin(self.policy_rows()).await?)?)));
+                }
                 "grants" => return Ok(Some(Table::Rows(self.grants()?))),
                 _ => {}
             }
@@ -590,7 +622,12 @@ impl Session {
     }
 
     /// Adds `table` to those that are pinned, and gives it as the binder sees it.
-    fn hold(&self, name: &TableRef, table: Arc<crossdock_catalog::Table>, pinned: &mut Pinned) -> Table {
+    pub(crate) fn hold(
+        &self,
+        name: &TableRef,
+        table: Arc<crossdock_catalog::Table>,
+        pinned: &mut Pinned,
+    ) -> Table {
         let mut found = stored(&table, table.columns());
         // Files in place may give a `timestamptz` as a local time.
         if let (Origin::Files(_), Table::Stored { columns, files, .. }) = (&name.origin, &mut found) {

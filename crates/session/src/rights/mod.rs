@@ -3,7 +3,12 @@
 //! The catalog keeps the rights, and checks every change to itself. This adds what only a statement can
 //! tell, such as an `UPDATE` from a `DELETE`, and decides with whose rights a view reads.
 
+mod column_keys;
 pub(crate) mod listing;
+mod policy_changes;
+mod policy_listing;
+mod restricted_writes;
+pub(crate) mod restrictions;
 mod set_role;
 pub(crate) mod used;
 mod user_changes;
@@ -12,10 +17,12 @@ pub(crate) mod views;
 use std::collections::HashSet;
 
 use arrow::array::RecordBatch;
-use crossdock_catalog::{Object, PUBLIC, Principal, Privilege, READERS, TEMPORARY_SCHEMA, WRITERS};
+use crossdock_catalog::{
+    Object, PUBLIC, Principal, Privilege, READERS, TEMPORARY_SCHEMA, Transaction, WRITERS,
+};
 use crossdock_coordinator::Pinned;
 use crossdock_plan::{Origin, TableRef};
-use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result, UserId};
 use crossdock_sql::{
     Context, DATABASE_NAME, FunctionName, ObjectKind, ReadRights, RightsChange, StatementKind, ast,
     identifier,
@@ -31,7 +38,9 @@ impl Session {
     /// Returns the command tag.
     pub(crate) async fn change_rights(&mut self, change: &RightsChange) -> Result<String> {
         match change {
-            RightsChange::Privileges { is_grant, privileges, kind, objects, roles } => {
+            RightsChange::Policy(statement) => Box::pin(self.change_policies(statement)).await,
+            RightsChange::Privileges { is_grant, privileges, on_columns, kind, objects, roles } => {
+                let on_columns = column_privileges(on_columns, *kind)?;
                 let privileges = self.privileges_named(privileges, *kind, *is_grant)?;
                 let users = self.users();
                 let grantees = roles.iter().map(|name| users.role_id(name)).collect::<Result<Vec<_>>>()?;
@@ -42,6 +51,9 @@ impl Session {
                             self.catalog.set_grants(object, grantee, &privileges, *is_grant)?;
                         }
                     }
+                    if !on_columns.is_empty() {
+                        Box::pin(self.change_column_grants(name, &on_columns, &grantees, *is_grant)).await?;
+                    }
                     if *is_grant {
                         self.tie_grants(&objects).await?;
                     }
@@ -49,11 +61,7 @@ impl Session {
                 Ok(if *is_grant { "GRANT" } else { "REVOKE" }.into())
             }
             RightsChange::Owner { kind, kind_of_view, object, if_exists, owner } => {
-                let owner = match owner.as_str() {
-                    "current_user" | "current_role" => self.user.id,
-                    "session_user" => self.user.session_user().id,
-                    name => self.users().role_id(name)?,
-                };
+                let owner = self.role_named(owner)?;
                 if [PUBLIC, READERS, WRITERS].contains(&owner) {
                     return Err(ErrorKind::InvalidArgument.with("a built-in role cannot own anything"));
                 }
@@ -76,6 +84,14 @@ impl Session {
                 };
                 Ok(format!("ALTER {}", kind_of_view.unwrap_or(otherwise)))
             }
+        }
+    }
+
+    fn role_named(&self, name: &str) -> Result<UserId> {
+        match name {
+            "current_user" | "current_role" => Ok(self.user.id),
+            "session_user" => Ok(self.user.session_user().id),
+            name => self.users().role_id(name),
         }
     }
 
@@ -204,6 +220,15 @@ impl Session {
     }
 
     pub(crate) fn require_on(&self, name: &ast::ObjectName, privileges: &[Privilege]) -> Result<()> {
+        self.require_by(Transaction::require, name, privileges)
+    }
+
+    fn require_by(
+        &self,
+        check: fn(&Transaction, Privilege, &Object) -> Result<()>,
+        name: &ast::ObjectName,
+        privileges: &[Privilege],
+    ) -> Result<()> {
         let name = self.resolve(name);
         let object = Object::relation(&name);
         // To those who could make it, the statement itself will say that a table does not exist.
@@ -213,19 +238,24 @@ impl Session {
         {
             return Ok(());
         }
-        privileges.iter().try_for_each(|&privilege| self.catalog.require(privilege, &object))
+        privileges.iter().try_for_each(|&privilege| check(&self.catalog, privilege, &object))
     }
 
-    /// Checks the table that a statement changes, before any work is done.
+    /// Checks the table that a statement changes, before any work is done. Only the statements that apply a table's
+    /// policies are open to those whom the policies restrict.
     pub(crate) fn require_on_target(&self, statement: &Statement) -> Result<()> {
         use Privilege::*;
         let require = |name, privileges: &[Privilege]| self.require_on(name, privileges);
+        let under_policies = |name, privileges: &[Privilege]| {
+            self.require_by(Transaction::require_under_policies, name, privileges)
+        };
         let syntax = match (&statement.parsed.kind, statement.syntax()) {
             (StatementKind::Optimize(optimize), _) if optimize.is_for_erasure => {
                 return require(&optimize.table, &[Alter]);
             }
             (StatementKind::Optimize(optimize), _) => return require(&optimize.table, &[Alter, Select]),
-            (StatementKind::Refresh(name), _) => return require(name, &[Alter]),
+            // It runs as the view's owner.
+            (StatementKind::Refresh(name), _) => return under_policies(name, &[Alter]),
             (StatementKind::RenameView(rename), _) => return require(&rename.name, &[Alter]),
             (_, None) => return Ok(()),
             (_, Some(syntax)) => syntax,
@@ -236,10 +266,14 @@ impl Session {
                 ast::Statement::Insert(ast::Insert {
                     table: ast::TableObject::TableName(name),
                     overwrite,
+                    on,
                     ..
                 }),
                 _,
-            ) => require(name, if *overwrite { &[Insert, Delete] } else { &[Insert] }),
+            ) => match (overwrite, on) {
+                (false, None) => under_policies(name, &[Insert]),
+                _ => require(name, &[Insert, Delete]),
+            },
             (ast::Statement::AlterTable(alter), _) => require(&alter.name, &[Alter]),
             (
                 ast::Statement::Drop { object_type: ast::ObjectType::Table, if_exists: false, names, .. },
@@ -250,8 +284,8 @@ impl Session {
                 truncate.table_names.iter().try_for_each(|table| require(&table.name, &[Delete]))
             }
             // Conditions and counts of rows tell what a table holds, so these need SELECT too.
-            (ast::Statement::Update(_), Some(name)) => require(name, &[Update, Select]),
-            (ast::Statement::Delete(_), Some(name)) => require(name, &[Delete, Select]),
+            (ast::Statement::Update(_), Some(name)) => under_policies(name, &[Update, Select]),
+            (ast::Statement::Delete(_), Some(name)) => under_policies(name, &[Delete, Select]),
             (ast::Statement::Merge(merge), Some(name)) => {
                 let privileges = merge.clauses.iter().map(|clause| match clause.action {
                     ast::MergeAction::Insert(_) => Insert,
@@ -259,7 +293,7 @@ impl Session {
                     ast::MergeAction::Delete { .. } => Delete,
                     ast::MergeAction::DoNothing { .. } => Select,
                 });
-                require(name, &privileges.chain([Select]).collect::<Vec<_>>())
+                under_policies(name, &privileges.chain([Select]).collect::<Vec<_>>())
             }
             _ => Ok(()),
         }
@@ -276,12 +310,12 @@ impl Session {
         if rights.may_read.contains_key(&pair) {
             return false;
         }
-        let allowed_through = |view: Option<&TableRef>| {
-            self.reader_for(view).is_some_and(|reader| self.may_read(&reader, name))
-        };
+        let may_query = |reader| self.may_query(&self.catalog, &reader, name);
         // The system's own views have no owner. Whoever may read one may read what is behind it.
-        let is_allowed = is_of_system(&view) || allowed_through(view.as_ref());
-        if let Some(view) = view.filter(|_| !allowed_through(None)) {
+        let is_allowed = is_of_system(&view) || self.reader_for(view.as_ref()).is_some_and(may_query);
+        let is_granted_to_user =
+            || self.reader_for(None).is_some_and(|user| self.is_granted_read(&user, name));
+        if let Some(view) = view.filter(|_| !is_granted_to_user()) {
             rights.guarded_views.insert(view);
             rights.is_confidential = true;
         }
@@ -295,25 +329,41 @@ impl Session {
     pub(crate) fn rights_used(&self, reads: Vec<Read>) -> Vec<RightUsed> {
         let right = |(view, name): Read| {
             let owner = view.and_then(|view| self.catalog.acl(&Object::relation(&view)).owner);
-            RightUsed { reader: owner.unwrap_or(self.user.id), folder: self.catalog.folder_of(&name), name }
+            let reader = owner.unwrap_or(self.user.id);
+            let digests = self.restriction_digests(&self.catalog, reader, &name);
+            RightUsed { reader, folder: self.catalog.folder_of(&name), digests, name }
         };
         reads.into_iter().filter(|(view, _)| !is_of_system(view)).map(right).collect()
+    }
+
+    /// Of the session's user and of `reader`. It is `None` for one from whom nothing in the table is hidden.
+    fn restriction_digests(&self, rights: &Transaction, reader: UserId, name: &TableRef) -> [Option<u64>; 2] {
+        let table = Object::relation(name);
+        [self.user.id, reader].map(|user| {
+            let user = self.database.users().principal(user)?;
+            let is_restricted = rights.policies_for(&user, &table).is_some()
+                || !rights.is_granted(&user, Privilege::Select, &table)
+                    && rights.is_partly_granted(&user, Privilege::Select, &table);
+            is_restricted.then(|| rights.restriction_digest(&user, &table))
+        })
     }
 
     /// For a query that is still running. It keeps its snapshot, so a relation that has gone since is no obstacle.
     pub(crate) fn require_reads_again(&self, rights: &[RightUsed]) -> Result<()> {
         let committed = self.catalog.outside().transaction();
-        for RightUsed { reader, name, folder } in rights {
+        for RightUsed { reader, name, folder, digests } in rights {
             // Someone has renamed the table, or this transaction has dropped it.
             let moved = folder.as_ref().filter(|_| self.catalog.folder_of(name) != *folder);
             let moved = moved.and_then(|folder| committed.table_in(folder));
-            let is_allowed = |reader: Principal| match &moved {
-                Some(table) => committed.allows(&reader, Privilege::Select, &Object::relation(table)),
-                None if self.is_missing(name) && committed.contains(name) => {
-                    committed.allows(&reader, Privilege::Select, &Object::relation(name))
-                }
-                None => self.is_missing(name) || self.may_read(&reader, name),
+            let (rights, table) = match &moved {
+                Some(table) => (&committed, table),
+                None if self.is_missing(name) && committed.contains(name) => (&committed, name),
+                None => (&self.catalog, name),
             };
+            let is_gone = self.is_missing(table) && !rights.contains(table);
+            let mut now = self.restriction_digests(rights, *reader, table).into_iter().zip(digests);
+            let is_as_restricted = now.all(|(now, then)| now.is_none() || now == *then);
+            let is_allowed = |reader| is_gone || is_as_restricted && self.may_query(rights, &reader, table);
             if !self.database.users().principal(*reader).is_some_and(is_allowed) {
                 return Err(ErrorKind::Forbidden.with(format!("permission denied for table {name}")));
             }
@@ -428,18 +478,57 @@ impl Session {
         }
     }
 
-    /// Most system tables are open to all, since each shows a user only their own part.
+    /// Whether `reader` may see all of it.
     pub(crate) fn may_read(&self, reader: &Principal, name: &TableRef) -> bool {
+        self.judge(reader, name, |table| self.catalog.allows(reader, Privilege::Select, table))
+    }
+
+    /// The same, but for what policies hide.
+    pub(super) fn is_granted_read(&self, reader: &Principal, name: &TableRef) -> bool {
+        self.judge(reader, name, |table| self.catalog.is_granted(reader, Privilege::Select, table))
+    }
+
+    /// Whether they may see some of it, by a query that is restricted to that.
+    pub(crate) fn may_query(&self, rights: &Transaction, reader: &Principal, name: &TableRef) -> bool {
+        self.judge(reader, name, |table| rights.is_partly_granted(reader, Privilege::Select, table))
+    }
+
+    /// Most system tables are open to all, since each shows a user only their own part.
+    fn judge(&self, reader: &Principal, name: &TableRef, by_rights: impl FnOnce(&Object) -> bool) -> bool {
         match &name.origin {
             Origin::Cluster if name.schema == system_names::SCHEMA => {
                 reader.is_administrator || !crossdock_audit::TABLES.contains(&name.name.as_str())
             }
             Origin::Cluster if pg_catalog::SCHEMAS.contains(&name.schema.as_str()) => true,
-            // Files in a location belong to no schema, so they are for those who may read everything.
-            Origin::Files(_) => self.catalog.allows(reader, Privilege::Select, &Object::own_catalog()),
-            _ => self.catalog.allows(reader, Privilege::Select, &Object::relation(name)),
+            Origin::Files(_) => self.catalog.allows_locations(reader),
+            _ => by_rights(&Object::relation(name)),
         }
     }
+}
+
+fn column_privileges(
+    written: &[(String, Vec<String>)],
+    kind: ObjectKind,
+) -> Result<Vec<(Privilege, &[String])>> {
+    use Privilege::*;
+    let mut found = Vec::new();
+    for (word, columns) in written {
+        let privileges: &[_] = match word.as_str() {
+            _ if kind != ObjectKind::Relation => &[],
+            "select" => &[Select],
+            "insert" => &[Insert],
+            "update" => &[Update],
+            "all" => &[Select, Insert, Update],
+            _ => &[],
+        };
+        if privileges.is_empty() {
+            let message =
+                "only SELECT, INSERT and UPDATE can be granted on columns, and only on those of one table";
+            return Err(ErrorKind::InvalidArgument.with(message));
+        }
+        found.extend(privileges.iter().map(|&privilege| (privilege, &columns[..])));
+    }
+    Ok(found)
 }
 
 fn is_of_system(view: &Option<TableRef>) -> bool {

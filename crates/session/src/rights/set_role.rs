@@ -3,6 +3,7 @@
 //! The role is kept with the settings, so a rollback or the end of `SET LOCAL` takes it back. Each statement and each
 //! commit checks it again. One that may no longer be used fails them, and never gives way to the login's own rights.
 
+use crossdock_catalog::TEMPORARY_SCHEMA;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast;
 
@@ -28,6 +29,7 @@ impl Session {
             let message = "another role cannot be set in a session that has temporary tables or cursors";
             return Err(ErrorKind::ActiveTransaction.with(message).with_hint("DISCARD ALL first."));
         }
+        self.leave_role_for(&role)?;
         self.settings.set_role(role, for_block);
         self.follow_role();
         Ok(())
@@ -43,6 +45,18 @@ impl Session {
                 .with_hint("Drop or close them before COMMIT."));
         }
         Ok(())
+    }
+
+    /// Call it before the session passes to `next`, other than by a rollback. A login that has only acted for a person
+    /// does not inherit their temporary tables.
+    pub(crate) fn leave_role_for(&mut self, next: &User) -> Result<()> {
+        let inherits =
+            self.database.users().principal(next.id).is_some_and(|next| next.acts_for(self.user.id));
+        if next.id == self.user.id || inherits || !self.catalog.has_temporaries() {
+            return Ok(());
+        }
+        self.warnings.push(format!("the temporary tables of {} have been dropped", self.user.name));
+        self.catalog.empty_schema(TEMPORARY_SCHEMA)
     }
 
     /// A pool gives one connection to many people, and none may get the rows that were kept for whoever had it before.

@@ -10,6 +10,8 @@ pub(crate) struct RightUsed {
     pub(super) name: TableRef,
     /// Identifies a table that has been renamed since.
     pub(super) folder: Option<String>,
+    /// The restriction digests of the session's user and of the reader.
+    pub(super) digests: [Option<u64>; 2],
 }
 
 /// A view, or with `None` the statement itself, and a relation that it names.

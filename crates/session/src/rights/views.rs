@@ -86,7 +86,7 @@ impl Session {
         reads: &[&'a Read],
     ) -> impl Iterator<Item = &'a TableRef> {
         downwards(reads)
-            .filter(|(view, name)| views.contains(view) && !self.may_read(user, name))
+            .filter(|(view, name)| views.contains(view) && !self.is_granted_read(user, name))
             .map(|(view, _)| view)
     }
 
@@ -137,7 +137,7 @@ impl Session {
     }
 
     /// Who has put `name` in its place since `view` was written, without a right over its predecessor that they still have.
-    fn untrusted_placers(
+    pub(super) fn untrusted_placers(
         &self,
         statement: &Statement,
         view: Option<&TableRef>,
@@ -263,7 +263,10 @@ impl Session {
         let guarded = self.views_that_hide_from(user, names, reads).filter(|_| is_job);
         let guarded = reachable(guarded, downwards(reads));
         for &name in names {
-            if self.shows_others_more_than(user, name) || guarded.contains(name) && is_table_of_settings(name)
+            // A policy may ask who runs the statement.
+            if self.shows_others_more_than(user, name)
+                || guarded.contains(name) && is_table_of_settings(name)
+                || is_job && self.catalog.policies_for(user, &Object::relation(name)).is_some()
             {
                 return Err(refusal(name));
             }
@@ -352,6 +355,11 @@ pub(crate) fn reads_of(context: &Context) -> Vec<&Read> {
     let reads = context.rights.iter().flat_map(|rights| &rights.may_read);
     let reads = reads.filter(|((_, name), is_allowed)| **is_allowed && context.tables.contains_key(name));
     reads.map(|(read, _)| read).collect()
+}
+
+/// The relations that `view` reads, through any others.
+pub(super) fn read_through<'a>(view: &'a TableRef, reads: &[&'a Read]) -> HashSet<&'a TableRef> {
+    reachable([view], downwards(reads)).into_iter().filter(|name| *name != view).collect()
 }
 
 /// From each view to each relation that it names.

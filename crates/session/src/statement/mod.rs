@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_catalog::{QueryEnvironment, TEMPORARY_SCHEMA, Table};
+use crossdock_catalog::{QueryEnvironment, RowCommand, TEMPORARY_SCHEMA, Table};
 use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_pg_catalog::parameter_number;
 use crossdock_plan::{Expression, TableColumn, TableRef};
@@ -104,6 +104,17 @@ pub(crate) struct PrivateTable {
     /// They may be others than the table's own.
     pub columns: Vec<TableColumn>,
     pub table: Arc<Table>,
+    /// Which policies of the table that it is known as apply.
+    pub access: RowAccess,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum RowAccess {
+    Read,
+    /// The rows that the user may both see and change.
+    Change(RowCommand),
+    /// The new rows that the user may not write.
+    Check(RowCommand),
 }
 
 impl PrivateTable {
@@ -114,7 +125,8 @@ impl PrivateTable {
     pub const CHANGES: &str = "changes of the statement";
 
     pub fn target(table: Arc<Table>) -> Self {
-        Self { name: Self::TARGET, known_as: None, columns: table.columns().to_vec(), table }
+        let columns = table.columns().to_vec();
+        Self { name: Self::TARGET, known_as: None, columns, table, access: RowAccess::Read }
     }
 
     pub fn reference(name: &str) -> TableRef {

@@ -53,6 +53,7 @@ impl Session {
                 if needs_rescaling(column, new_type) {
                     // A view knows its columns by their field ids. PostgreSQL refuses this too.
                     self.keep_views(|view| reads_a_column(view, &table, &written), true).await?;
+                    self.release_column(&name, &table, &column.name, false)?;
                     self.rescale(statement, &name, &table, column).await?;
                     continue;
                 }
@@ -227,6 +228,9 @@ impl Session {
                 if let Some(behavior) = drop_behavior {
                     let restrict = *behavior == ast::DropBehavior::Restrict;
                     self.keep_views(|view| reads_a_column(view, table, column_names), restrict).await?;
+                }
+                for column in column_names {
+                    self.release_column(name, table, &identifier(column), true)?;
                 }
                 let names = column_names.iter().filter(|name| !if_exists || exists(name));
                 names.map(|name| of_column(name, ColumnChange::Drop)).collect()

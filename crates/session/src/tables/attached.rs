@@ -5,6 +5,7 @@
 
 use crossdock_catalog::{AttachedCatalog, AttachedWrite, Object, OpenTable, Privilege, commit_unless};
 use crossdock_coordinator::{Pinned, QueryHandle};
+use crossdock_datafile::WrittenFile;
 use crossdock_plan::{Origin, Query, Relation, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
@@ -264,25 +265,28 @@ impl Session {
         let plan = handle.attend(async {
             let name = self.table_of(insert)?;
             let table = target.layout()?;
+            self.catalog.note_seen(&name, table.uuid());
             let Insertion { statement, given, types } = self.insertion(statement, insert, &table).await?;
             self.catalog.track_insert_target(&name, &table, &given);
             let (bound, pinned) = self.bind(&handle, &statement, parameters, Some(types)).await?;
             Ok((given, bound.query, pinned))
         });
         let (given, query, pinned) = plan.await?;
-        self.fill(handle, target, &given, query, pinned).await
+        let written = self.write_files(handle, target, &given, query, pinned).await?;
+        self.check_inserted_files(statement, (&self.table_of(insert)?, &target.layout()?), &written).await?;
+        target.add_written_files(written).await
     }
 
-    /// Has the workers write the query's rows, adds them to the draft of `target`, and returns their number. `given` has
-    /// the position in the table of each of the query's columns.
-    pub(super) async fn fill(
+    /// Has the workers write the query's rows as files for `target`. `given` has the position in the table of each of the
+    /// query's columns.
+    pub(super) async fn write_files(
         &mut self,
         handle: QueryHandle,
         target: &OpenTable,
         given: &[usize],
         query: Query,
         pinned: Pinned,
-    ) -> Result<u64> {
+    ) -> Result<Vec<WrittenFile>> {
         let prepare = handle.attend(async {
             let table = target.layout()?;
             let columns = self.whole_row(&table, given, &query.root.types()).await?;
@@ -291,7 +295,7 @@ impl Session {
         });
         let query = prepare.await?;
         self.narrow_snapshot(None);
-        target.add_written_files(run_for_files(handle, query, pinned).await?).await
+        run_for_files(handle, query, pinned).await
     }
 
     /// Commits an insert, or a new table. Returns the number of rows.

@@ -103,9 +103,9 @@ impl Session {
         });
         let (table, given, query, pinned) = plan.await?;
         let too_early = || ErrorKind::Internal.with("a table was created before its rows");
-        let rows = self
-            .fill(handle, table.write.as_ref().ok_or_else(too_early)?.table(), &given, query, pinned)
-            .await?;
+        let target = table.write.as_ref().ok_or_else(too_early)?.table();
+        let rows =
+            target.add_written_files(self.write_files(handle, target, &given, query, pinned).await?).await?;
         Ok(NewTable { rows, ..table })
     }
 

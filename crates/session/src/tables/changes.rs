@@ -19,6 +19,7 @@ use super::columns::positions_of;
 use super::declarations::quoted;
 use super::defaults::fill_default;
 use super::errors::unsupported;
+use super::rewrite::stored_copy;
 use crate::statement::text::{full_name, parse_expression, parse_query, simple_name};
 use crate::statement::{PrivateTable, text};
 use crate::{Session, Statement};
@@ -113,6 +114,7 @@ impl Session {
         let name = self.resolve(written_name);
         let table = self.writable_table(&name).await?;
         let target = Target { table: &table, name: &name, alias: alias.map(|alias| identifier(&alias.name)) };
+        let access = self.access_of_change(statement, &name, &table)?;
         let (mut query, clauses) = match syntax {
             ast::Statement::Update(update) => target.update(update)?,
             ast::Statement::Delete(delete) => target.delete(delete)?,
@@ -131,7 +133,7 @@ impl Session {
                 let mut assignment = column.assignment();
                 if *value != old_row[position] {
                     assigning_clauses[position].push(number);
-                } else if let Some(copy) = column.verbatim_copy() {
+                } else if let Some(copy) = access.map(|_| stored_copy(column)).or(column.verbatim_copy()) {
                     *value = parse_expression(&format!("{}.{}", target.qualifier(), quoted(&copy.name)))?;
                     assignment = copy.assignment();
                 }
@@ -145,7 +147,10 @@ impl Session {
         }
         query.with = statement.parsed.query().and_then(|whole| whole.with.clone());
         let mut statement = self.with_defaults_of(&table, statement.with_query(query)?).await?;
-        let mut read = PrivateTable::with_verbatim_copies(table.clone());
+        let mut read = match access {
+            Some(access) => PrivateTable { access, ..PrivateTable::with_stored_copies(table.clone()) },
+            None => PrivateTable::with_verbatim_copies(table.clone()),
+        };
         read.columns.extend([TableColumn::file_url(), TableColumn::row_position()]);
         statement.private_tables.push(PrivateTable { known_as: Some(name.clone()), ..read });
         Ok(Some(ChangeQuery { name, table, statement, types, writing_clauses, assigning_clauses }))

@@ -18,7 +18,7 @@ use crate::{Session, in_zone};
 
 impl Session {
     /// Gives `'orders'::regclass` its schema, and puts the present time in the place of `'now'::timestamp` and its like.
-    pub(super) fn with_literals_settled(&self, query: &str) -> Result<String> {
+    pub(crate) fn with_literals_settled(&self, query: &str) -> Result<String> {
         let now = self.now_as_text()?;
         let mut settled = BTreeMap::new();
         let mut settle = TypedLiterals(|written: &ast::ValueWithSpan, data_type: &ast::DataType| {

@@ -11,13 +11,13 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use crossdock_catalog::{Append, Rewrite, RowsToSkip, Table};
+use crossdock_catalog::{Append, Rewrite, RowCommand, RowsToSkip, Table};
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::{PART_WITH_SECOND_DIGITS, PART_WITHIN_LENGTH, WITH_SECOND_DIGITS, WITHIN_LIMIT};
 use crossdock_plan::{
     BinaryOperator, DeleteFile, Expression, ExpressionKind, Literal, PartitionKey, Query, Relation, Scan,
-    SortKey, TableColumn, Transform, TypeModifier, WriteTarget,
+    SortKey, TableColumn, TableRef, Transform, TypeModifier, WriteTarget,
 };
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::ast;
@@ -26,8 +26,9 @@ use futures::TryStreamExt;
 
 use super::changes::ChangeQuery;
 use super::columns::converted;
+use super::declarations::quoted;
 use super::replace::urls_of;
-use super::rewrite::{Mode, Rows, taking_any_value};
+use super::rewrite::{Mode, Rows, stored_copy, taking_any_value};
 use super::write::{run_for_files, writing};
 use crate::statement::PrivateTable;
 use crate::statement::text::{parse_query, quoted_list};
@@ -83,6 +84,9 @@ impl Session {
                 self.check_no_row_changes_twice(statement, &changes).await?;
             }
             let count = old_rows + changes.inserted_rows;
+            if count > 0 && !change.writing_clauses.is_empty() && self.checks_new_rows(&change.name) {
+                Box::pin(self.check_changed_rows(statement, &change.name, &changes)).await?;
+            }
             let rewrite = if changes.inserted_rows > 0 { Rewrite::Exclusive } else { Rewrite::Rows };
             let mode = match self.catalog.has_many_writes_to(&change.name) {
                 true => Mode::CopyOnWrite,
@@ -129,8 +133,35 @@ impl Session {
         Ok(())
     }
 
+    /// Fails if a row that is updated or inserted breaks a policy.
+    async fn check_changed_rows(
+        &self,
+        statement: &Statement,
+        name: &TableRef,
+        changes: &Changes,
+    ) -> Result<()> {
+        let (leading, values) = changes.table.columns.split_at(LEADING_COLUMNS);
+        let own = changes.table.table.columns().iter().zip(values);
+        let own =
+            own.map(|(own, value)| TableColumn { stored_names: value.stored_names.clone(), ..own.clone() });
+        let [position, is_written] = [1, 2].map(|place| stored_copy(&leading[place]));
+        let (position_name, is_written_name) = (quoted(&position.name), quoted(&is_written.name));
+        let rows =
+            PrivateTable { columns: own.chain([position, is_written]).collect(), ..changes.table.clone() };
+        for (command, test, has_any) in [
+            (RowCommand::Update, "IS NOT NULL", !changes.old_rows.is_empty()),
+            (RowCommand::Insert, "IS NULL", changes.inserted_rows > 0),
+        ] {
+            if has_any {
+                let condition = format!("{is_written_name} AND {position_name} {test}");
+                self.check_new_rows(statement, name, rows.clone(), command, &condition).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Runs a `query` of a private `table` on behalf of `statement`.
-    pub(super) async fn finds_rows(
+    pub(crate) async fn finds_rows(
         &self,
         statement: &Statement,
         query: &str,
@@ -251,7 +282,7 @@ async fn read_back(table: &Table, written: &[WrittenFile], columns: Vec<TableCol
         }
     }
     Ok(Changes {
-        table: PrivateTable { name: PrivateTable::CHANGES, known_as: None, columns, table: scratch },
+        table: PrivateTable { name: PrivateTable::CHANGES, columns, ..PrivateTable::target(scratch) },
         old_rows,
         inserted_rows,
     })

@@ -181,4 +181,18 @@ impl PrivateTable {
         target.columns.extend(target.table.columns().iter().filter_map(TableColumn::verbatim_copy));
         target
     }
+
+    /// Has a copy of every column, which no mask or grant covers.
+    pub(super) fn with_stored_copies(table: Arc<Table>) -> Self {
+        let mut target = Self::target(table);
+        target.columns.extend(target.table.columns().iter().map(stored_copy));
+        target
+    }
+}
+
+/// The column under the hidden name that a [`TableColumn::verbatim_copy`] has.
+pub(super) fn stored_copy(column: &TableColumn) -> TableColumn {
+    let name = format!("crossdock stored {}", column.field_id);
+    assert!(TableColumn::is_hidden_name(&name));
+    TableColumn { name, ..verbatim(column) }
 }

@@ -6,8 +6,8 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use crossdock_catalog::{
-    ColumnChange, NewColumn, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA, Table,
-    TableChange, TableDefinition, View,
+    Census, ColumnChange, NewColumn, QUERY, QUERY_ENVIRONMENT, QueryEnvironment, Rewrite, TEMPORARY_SCHEMA,
+    Table, TableChange, TableDefinition, View,
 };
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_plan::{
@@ -119,6 +119,7 @@ impl Session {
             (DECLARES_QUOTIENTS.to_owned(), true.to_string()),
         ]);
         self.catalog.create_table(name, &definition)?;
+        self.catalog.take_census(Census::ProtectedTables)?;
         self.refresh(statement, name).await
     }
 
@@ -192,9 +193,9 @@ impl Session {
             };
             let reads = reader.reads.lock().clone();
             let is_confidential = owner.is_some() && !reader.are_open_to_client(&reads).await;
-            Ok((bound, pinned, reader.untrusted_placers_among(&reads, &source), is_confidential))
+            Ok((bound, pinned, reader.untrusted_placers_among(&reads, &source), reads, is_confidential))
         });
-        let (bound, pinned, placers, is_confidential) = plan.await.map_err(without_position)?;
+        let (bound, pinned, placers, reads, is_confidential) = plan.await.map_err(without_position)?;
         // From here on an error may quote rows that only the owner may read.
         if is_confidential {
             handle.withhold_error();
@@ -205,6 +206,7 @@ impl Session {
         let stored = self.store_result(handle, name, &table, bound.query, pinned, keeps_rows).await;
         let rows = stored.map_err(|error| if is_confidential { error.withheld() } else { error })?;
         self.catalog.pass_on_placers(name, placers)?;
+        self.close_if_copy(name, &reads)?;
         Ok(rows)
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
-use crossdock_catalog::{Append, NewColumn, Table};
+use crossdock_catalog::{Append, NewColumn, Privilege, Table};
 use crossdock_coordinator::{Pinned, QueryHandle};
 use crossdock_datafile::WrittenFile;
 use crossdock_expression::Evaluator;
@@ -62,6 +62,13 @@ impl Session {
             Ok((if insert.overwrite { table } else { table.without_hold() }, given, bound.query, pinned))
         });
         let (table, given, query, pinned) = plan.await?;
+        if self.checks_new_rows(&name) && !insert.overwrite {
+            let (query, mut append) = handle.attend(self.plan_write(&name, &table, &given, query)).await?;
+            let written = run_for_files(handle, query, pinned).await?;
+            self.check_inserted_files(statement, (&name, &table), &written).await?;
+            append.add_written_files(written).await?;
+            return self.catalog.add(append);
+        }
         let is_at_hand = query
             .nodes()
             .all(|node| matches!(node, Relation::Values(_) | Relation::Project { .. } | Relation::Union(_)));
@@ -243,6 +250,8 @@ impl Session {
     ) -> Result<Insertion> {
         let names = insert.columns.iter().map(simple_name).collect::<Result<Vec<_>>>()?;
         let given = positions_of(&names, table.columns())?;
+        let given_names = given.iter().map(|&position| &table.columns()[position].name);
+        self.require_on_columns(Privilege::Insert, (&self.table_of(insert)?, table), given_names)?;
         // `DEFAULT VALUES` is a short row.
         let source = match &insert.source {
             Some(source) => Cow::Borrowed(&**source),

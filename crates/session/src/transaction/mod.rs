@@ -340,6 +340,7 @@ impl Session {
         }
         self.follow_account_changes(&account_changes);
         self.settings.end_block();
+        self.leave_role_for(&self.settings.role().unwrap_or(self.user.session_user()).clone())?;
         self.follow_role();
         self.close_block();
         let expiries = std::mem::take(&mut block.expiries);

@@ -35,6 +35,24 @@ impl Session {
         Ok(statement)
     }
 
+    pub(crate) fn environment_without_sources(
+        &self,
+        query: &Statement,
+        named: &[TableRef],
+        context: &Context,
+        pinned: &Pinned,
+    ) -> QueryEnvironment {
+        let mut environment = self.trust_in(named, pinned);
+        environment.time_zone = Some(self.time_zone_to_store());
+        for written in crossdock_sql::function_references(&query.parsed) {
+            if let Some(Ok(function)) = context.functions.get(&(None, written.clone())) {
+                let id = self.catalog.function(&function.key).and_then(|stored| stored.function_id);
+                environment.functions.extend(id.map(|id| FunctionCall::new(written, &function.key, id)));
+            }
+        }
+        environment
+    }
+
     /// Binds a view's query, and returns its environment and the names of its columns. A view of an earlier
     /// format comes with its `notes`.
     pub(crate) async fn resolve_view(
@@ -45,14 +63,7 @@ impl Session {
         notes: Option<Notes>,
     ) -> Result<(QueryEnvironment, Vec<String>)> {
         let named = crossdock_sql::table_references(&query.parsed, &context);
-        let mut environment = self.trust_in(&named, &pinned);
-        environment.time_zone = Some(self.time_zone_to_store());
-        for written in crossdock_sql::function_references(&query.parsed) {
-            if let Some(Ok(function)) = context.functions.get(&(None, written.clone())) {
-                let id = self.catalog.function(&function.key).and_then(|stored| stored.function_id);
-                environment.functions.extend(id.map(|id| FunctionCall::new(written, &function.key, id)));
-            }
-        }
+        let mut environment = self.environment_without_sources(&query, &named, &context, &pinned);
         let catalog = self.catalog.clone();
         let resolve = move || {
             let found =
@@ -133,23 +144,9 @@ pub(crate) fn key_of(name: &TableRef, named: &[TableRef]) -> String {
 
 /// `None` for `pg_catalog`, whose columns are PostgreSQL's and never change, and for a name that cannot be read.
 /// Binding reports that, unless a common table expression hides the name.
-fn source_of(name: &TableRef, context: &Context, pinned: &Pinned) -> Option<ViewSource> {
+pub(crate) fn source_of(name: &TableRef, context: &Context, pinned: &Pinned) -> Option<ViewSource> {
     if let Some(table) = pinned.get(name) {
-        let has_ids = !table.uuid().is_nil() && table.columns().iter().all(|column| column.field_id >= 0);
-        let columns = table.columns().iter().map(|column| {
-            let named = column_named(&column.name, &column.input_type());
-            match has_ids {
-                true => {
-                    SourceColumn { field_id: Some(column.field_id), member_ids: member_ids(column), ..named }
-                }
-                false => named,
-            }
-        });
-        return Some(ViewSource {
-            uuid: has_ids.then(|| table.uuid()),
-            columns: columns.collect(),
-            former_tables: BTreeSet::new(),
-        });
+        return Some(source_of_table(table));
     }
     if matches!(name.origin, Origin::Files(_))
         || name.origin == Origin::Cluster && pg_catalog::SCHEMAS.contains(&name.schema.as_str())
@@ -164,6 +161,22 @@ fn source_of(name: &TableRef, context: &Context, pinned: &Pinned) -> Option<View
         columns: columns.map(|(name, data_type)| column_named(name, data_type)).collect(),
         former_tables: BTreeSet::new(),
     })
+}
+
+pub(crate) fn source_of_table(table: &Table) -> ViewSource {
+    let has_ids = !table.uuid().is_nil() && table.columns().iter().all(|column| column.field_id >= 0);
+    let columns = table.columns().iter().map(|column| {
+        let named = column_named(&column.name, &column.input_type());
+        match has_ids {
+            true => SourceColumn { field_id: Some(column.field_id), member_ids: member_ids(column), ..named },
+            false => named,
+        }
+    });
+    ViewSource {
+        uuid: has_ids.then(|| table.uuid()),
+        columns: columns.collect(),
+        former_tables: BTreeSet::new(),
+    }
 }
 
 fn column_named(name: &str, data_type: &DataType) -> SourceColumn {

@@ -182,6 +182,7 @@ impl Binder<'_> {
             }
             Table::View(view) => self.view(&reference, view)?,
         };
+        let result = self.restricted(result, &reference)?;
         let item = self.as_from_item(result, None);
         let mut item = self.with_resolved_columns(item, &reference)?;
         for field in &mut item.fields {
@@ -232,8 +233,10 @@ impl Binder<'_> {
             take(&mut self.parameters),
         );
         let earlier_columns = self.tree.columns.count();
+        self.enclosing_views.push(name.clone());
         let result =
             typing::zone::reading_literals_in(view.zone_of_literals.as_deref(), || self.query(query));
+        self.enclosing_views.pop();
         (self.view, self.levels, self.common_tables, self.parameters) = outer;
         let mut result = result?;
         if let Some(rights) =

@@ -21,6 +21,7 @@ mod modifiers;
 mod parameters;
 mod patterns;
 mod pivot;
+mod policies;
 mod predicates;
 mod query;
 mod resolved_columns;
@@ -100,6 +101,8 @@ struct Binder<'a> {
     context: &'a Context,
     /// The one being bound. Its text is not the client's, so an error in it has no position, and it has no parameters.
     view: Option<TableRef>,
+    /// That one, and those through which the statement reads it.
+    enclosing_views: Vec<TableRef>,
     /// The keys of the functions whose bodies are being bound, innermost last.
     inlined: Vec<TableRef>,
     tree: Tree,
@@ -169,6 +172,7 @@ impl<'a> Binder<'a> {
         Self {
             context,
             view: None,
+            enclosing_views: Vec::new(),
             inlined: Vec::new(),
             tree: Tree::new(),
             levels: Vec::new(),

@@ -120,7 +120,7 @@ impl Estimator {
             Operator::Union(columns) => self.union(columns, inputs.iter().sum()),
             Operator::InBlocks(_) | Operator::LimitBy(_) => input,
             Operator::Recursion { .. } => inputs.iter().sum::<f64>() * UNKNOWN_COUNT,
-            Operator::Sort(_) | Operator::Barrier { .. } | Operator::Limit { .. } => input,
+            Operator::Sort(_) | Operator::Barrier(_) | Operator::Limit { .. } => input,
         };
         rows.max(1.0)
     }

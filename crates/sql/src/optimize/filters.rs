@@ -128,9 +128,7 @@ fn push(mut node: Node, mut conditions: Vec<Expression>, columns: &Columns) -> N
         Operator::Window { calls, .. } if calls.iter().all(|(number, _)| columns.is_ordinal(*number)) => {
             std::mem::take(&mut conditions)
         }
-        Operator::Barrier { is_opaque: false } => {
-            conditions.extract_if(.., |condition| cannot_fail(condition)).collect()
-        }
+        Operator::Barrier(passage) => passage.admit(&mut conditions, &node.inputs[0], columns),
         Operator::Expand(_) | Operator::Unnest(_) => {
             let added = node.operator.defines().into_iter().collect();
             conditions.extract_if(.., |condition| !condition.reads_some_of(&added)).collect()

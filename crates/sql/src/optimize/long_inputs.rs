@@ -117,7 +117,7 @@ pub fn takes_rows_singly(node: &Node) -> bool {
         | Operator::Filter(_)
         | Operator::Sort(_)
         | Operator::Unnest(_)
-        | Operator::Barrier { .. } => true,
+        | Operator::Barrier(_) => true,
         _ => false,
     }
 }

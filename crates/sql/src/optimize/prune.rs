@@ -51,7 +51,7 @@ impl Pruning<'_> {
             Operator::Filter(_)
             | Operator::Map(_)
             | Operator::Unnest(_)
-            | Operator::Barrier { .. }
+            | Operator::Barrier(_)
             | Operator::Union(_) => ordered,
             Operator::Recursion { ordinal, .. } => ordered || ordinal.is_some(),
             Operator::Window { ref partition, ref order, ref calls }

@@ -70,7 +70,7 @@ pub fn arrives_sorted(node: &Node, keys: &[SortKey], columns: &Columns) -> bool 
             _ => false,
         },
         Operator::Sort(own) => own.starts_with(keys),
-        Operator::Filter(_) | Operator::Barrier { .. } | Operator::Limit { .. } | Operator::LimitBy(_) => {
+        Operator::Filter(_) | Operator::Barrier(_) | Operator::Limit { .. } | Operator::LimitBy(_) => {
             input_is_sorted(keys)
         }
         Operator::Map(added) => {

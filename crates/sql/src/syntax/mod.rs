@@ -14,6 +14,7 @@ mod lexer;
 mod masking;
 mod modifiers;
 mod operators;
+mod policies;
 mod primaries;
 mod queries;
 mod rights;

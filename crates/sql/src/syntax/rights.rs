@@ -8,6 +8,7 @@ use super::StatementKind;
 use super::grammar::Grammar;
 use super::users::MembershipKind;
 use crate::identifier;
+use crate::policy::PolicyStatement;
 
 #[derive(Clone, Debug)]
 pub enum RightsChange {
@@ -15,6 +16,8 @@ pub enum RightsChange {
     Privileges {
         is_grant: bool,
         privileges: Vec<String>,
+        /// Those that are for some columns only, each with its columns.
+        on_columns: Vec<(String, Vec<String>)>,
         kind: ObjectKind,
         objects: Vec<ObjectName>,
         roles: Vec<String>,
@@ -27,6 +30,7 @@ pub enum RightsChange {
         if_exists: bool,
         owner: String,
     },
+    Policy(PolicyStatement),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +50,9 @@ impl Grammar {
         match self.choose([("grant", true), ("revoke", false)]) {
             Some(is_grant) => self.grant(is_grant).map(Some),
             None if self.at_change_of_owner() => self.change_of_owner().map(Some),
-            None => Ok(None),
+            None => {
+                Ok(self.policy_statement()?.map(|policy| StatementKind::Rights(RightsChange::Policy(policy))))
+            }
         }
     }
 
@@ -69,17 +75,18 @@ impl Grammar {
     fn grant(&mut self, is_grant: bool) -> Result<StatementKind> {
         let preposition = if is_grant { "to" } else { "from" };
         let impersonates = self.eat("impersonate on role");
-        let granted = self.list(|grammar| {
+        let (mut granted, mut on_columns) = (Vec::new(), Vec::new());
+        self.list(|grammar| {
             let word = identifier(&grammar.label()?);
             grammar.eat("privileges");
-            Ok(word)
+            if grammar.at("(") {
+                on_columns.push((word, grammar.bracketed_list(|grammar| Ok(identifier(&grammar.label()?)))?));
+            } else {
+                granted.push(word);
+            }
+            Ok(())
         })?;
-        if self.at("(") {
-            return Err(self
-                .unsupported("a right on single columns")
-                .with_hint("Grant it on a view of those columns."));
-        }
-        if impersonates || self.at(preposition) {
+        if on_columns.is_empty() && (impersonates || self.at(preposition)) {
             self.expect(preposition)?;
             let kind = match impersonates {
                 true => MembershipKind::Impersonators,
@@ -102,6 +109,7 @@ impl Grammar {
         Ok(StatementKind::Rights(RightsChange::Privileges {
             is_grant,
             privileges: granted,
+            on_columns,
             kind,
             objects,
             roles,

@@ -19,7 +19,7 @@ const REFUSED_STATEMENTS: &str = "analyse, checkpoint, cluster, do, import forei
     alter default privileges, alter system, create recursive view, create or replace recursive view";
 /// The same for what follows `CREATE`, `ALTER` or `DROP`.
 const REFUSED_OBJECTS: &str = "access method, aggregate, cast, collation, conversion, database, domain, event trigger, \
-    extension, foreign data wrapper, foreign table, function, language, operator, policy, procedure, publication, \
+    extension, foreign data wrapper, foreign table, function, language, operator, procedure, publication, \
     routine, rule, sequence, server, statistics, subscription, tablespace, text search, transform, trigger, type";
 /// The same for what may follow a statement of ours.
 const REFUSED_ENDINGS: &str = "deferrable, not deferrable, with data, with no data, with check option, \

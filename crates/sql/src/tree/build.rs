@@ -8,7 +8,7 @@ use crossdock_plan::{
 };
 use itertools::Itertools;
 
-use super::{Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source};
+use super::{Column, ColumnSet, Columns, Node, Operator, Output, Passage, Scalar, Source};
 
 impl Node {
     /// Rows with no columns.
@@ -43,7 +43,7 @@ impl Node {
     }
 
     pub fn behind_barrier(self) -> Self {
-        self.under(Operator::Barrier { is_opaque: false })
+        self.under(Operator::Barrier(Passage::Free))
     }
 
     pub fn sort(self, keys: Vec<SortKey>) -> Self {

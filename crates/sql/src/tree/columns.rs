@@ -20,6 +20,9 @@ pub struct Columns {
     ordinals: ColumnSet,
     /// Those that are defined behind a barrier.
     guarded: ColumnSet,
+    /// Of tables that have policies. See [`Self::is_open`].
+    open: ColumnSet,
+    masked: ColumnSet,
     /// Those that an item of `FROM` gives. PostgreSQL has taken a literal in one for `text`.
     pub from_items: ColumnSet,
 }
@@ -35,6 +38,8 @@ impl Columns {
         let like = self.add(self.type_of(column).clone());
         self.ordinals.extend(self.is_ordinal(column).then_some(like));
         self.guarded.extend(self.is_guarded(column).then_some(like));
+        self.open.extend(self.is_open(column).then_some(like));
+        self.masked.extend(self.is_masked(column).then_some(like));
         like
     }
 
@@ -56,11 +61,30 @@ impl Columns {
 
     /// Marks every column that was added since there were `count`.
     pub fn guard_since(&mut self, count: usize) {
-        self.guarded.extend((count..self.count()).map(Column));
+        self.guard((count..self.count()).map(Column));
+    }
+
+    pub fn guard(&mut self, columns: impl IntoIterator<Item = Column>) {
+        self.guarded.extend(columns);
     }
 
     pub fn is_guarded(&self, column: Column) -> bool {
         self.guarded.contains(&column)
+    }
+
+    pub fn mark_protected(&mut self, open: &ColumnSet, masked: impl IntoIterator<Item = Column>) {
+        self.open.extend(open);
+        self.masked.extend(masked);
+    }
+
+    /// Whether it is a column of a table with policies, and its bounds in each file are no secret.
+    pub fn is_open(&self, column: Column) -> bool {
+        self.open.contains(&column)
+    }
+
+    /// Whether it is the value of a mask.
+    pub fn is_masked(&self, column: Column) -> bool {
+        self.masked.contains(&column)
     }
 
     pub fn set_type(&mut self, column: Column, data_type: DataType) {

@@ -99,10 +99,7 @@ pub enum Operator {
     },
     Sort(Vec<SortKey>),
     /// Passes every row on. No expression that can fail is moved below it, since its error could show a row.
-    Barrier {
-        /// Whether nothing at all is moved below it, even while the query runs.
-        is_opaque: bool,
-    },
+    Barrier(Passage),
     Limit {
         skip: u64,
         fetch: Option<u64>,
@@ -125,6 +122,24 @@ pub enum Operator {
     /// [`Source::PreviousRound`]. Neither input reads an enclosing query.
     InBlocks(Vec<Column>),
 }
+
+/// Which of the conditions that cannot fail are moved below a barrier.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Passage {
+    Free,
+    /// None, even while the query runs.
+    Opaque,
+    /// Those that read no masked column.
+    OfMasks,
+    /// The same, but only a condition on [open](Columns::is_open) columns may skip a file that holds hidden rows.
+    /// Nothing passes while the query runs.
+    OfRowPolicy,
+    /// What that becomes once the others have been given their way to skip files: only those on open columns.
+    OpenColumns,
+}
+
+/// The key of the metadata that marks the stand-in for a column which may not be read. Its value is the error's message.
+pub const FORBIDDEN_COLUMN: &str = "crossdock.forbidden-column";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Source {
@@ -159,7 +174,7 @@ impl Operator {
             Self::Recursion { columns, ordinal, .. } => firsts(columns).into_iter().chain(*ordinal).collect(),
             Self::Filter(_)
             | Self::Sort(_)
-            | Self::Barrier { .. }
+            | Self::Barrier(_)
             | Self::Limit { .. }
             | Self::LimitBy(_)
             | Self::InBlocks(_) => Vec::new(),
@@ -240,7 +255,7 @@ impl Operator {
                     .flat_map(|(column, sources)| sources.iter_mut().chain([column]))
                     .for_each(rename);
             }
-            Self::Filter(_) | Self::Barrier { .. } | Self::Limit { .. } => {}
+            Self::Filter(_) | Self::Barrier(_) | Self::Limit { .. } => {}
         }
     }
 }
@@ -263,7 +278,7 @@ macro_rules! expressions {
                     WindowFunction::Positional { arguments, .. } => arguments.$iterate().chain(None),
                 })
                 .collect(),
-            Self::Read { .. } | Self::Barrier { .. } | Self::Sort(_) | Self::Limit { .. } | Self::LimitBy(_) | Self::Union(_) | Self::Recursion { .. } | Self::InBlocks(_) => vec![],
+            Self::Read { .. } | Self::Barrier(_) | Self::Sort(_) | Self::Limit { .. } | Self::LimitBy(_) | Self::Union(_) | Self::Recursion { .. } | Self::InBlocks(_) => vec![],
         }
     };
 }
@@ -330,7 +345,7 @@ impl Node {
             Operator::Sort(keys) => keys,
             Operator::Map(_)
             | Operator::Filter(_)
-            | Operator::Barrier { .. }
+            | Operator::Barrier(_)
             | Operator::Limit { .. }
             | Operator::LimitBy(_) => self.inputs[0].order(),
             _ => &[],

@@ -23,7 +23,7 @@ use axum::{Extension, Router};
 use crossdock_catalog::{OUTLINE_SUFFIX, Object as CatalogObject, PARTS_FOLDER, Privilege, TABLES_FOLDER};
 use crossdock_protocol::{Error, ErrorKind};
 use crossdock_resources::spawn;
-use crossdock_session::{Database, Entry, User};
+use crossdock_session::{Database, Entry, Role, User};
 use crossdock_storage::wire::{BUCKET, may_be_parsed};
 use crossdock_storage::{Object as Stored, Storage, Upload};
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -357,10 +357,12 @@ impl Bucket {
     fn permit_reading<T>(&self, request: &S3Request<T>, action: &'static str, key: &str) -> S3Result<()> {
         let user = self.user_of(request)?;
         let rights = self.database.transaction(&user);
-        let object = rights
-            .table_in(&table_folder(key))
-            .map_or_else(CatalogObject::own_catalog, |table| CatalogObject::relation(&table));
-        let permission = rights.require(Privilege::Select, &object).and_then(|()| check_readable(key));
+        let permission = match rights.table_in(&table_folder(key)) {
+            Some(table) => rights.require(Privilege::Select, &CatalogObject::relation(&table)),
+            None if rights.has_dropped_protected_table() => user.require(Role::Administer),
+            None => rights.require_every_table(),
+        };
+        let permission = permission.and_then(|()| check_readable(key));
         self.entry(action, &user, key).note(permission).map_err(failure)
     }
 

@@ -1,0 +1,414 @@
+//! Runs the statements that set row policies, masks and column grants, and closes the materialized views that they concern.
+
+use std::collections::{BTreeSet, HashSet};
+use std::ops::ControlFlow;
+
+use crossdock_catalog::{
+    Census, ColumnKey, Mask, Object, PUBLIC, Policies, Privilege, RowCommand, RowPolicy, RowSecurity,
+    StoredExpression, Table,
+};
+use crossdock_coordinator::{Pinned, planning};
+use crossdock_plan::{Origin, TableRef};
+use crossdock_protocol::{ErrorKind, Result, UserId};
+use crossdock_sql::{
+    Context, PolicyChange, PolicyClauses, PolicyCommand, PolicyStatement, PolicyUse, Restriction, ast,
+    identifier, name_parts, parse_stored_query,
+};
+use uuid::Uuid;
+
+use super::column_keys::{Columns, query_of};
+use super::used::Read;
+use crate::activity::canceller::unless;
+use crate::pg_catalog::Facts;
+use crate::statement::text::full_name;
+use crate::views::sources::{key_of, source_of};
+use crate::{Session, Statement};
+
+/// A relation whose policies or column grants are being changed.
+struct Target {
+    name: TableRef,
+    /// Of an attached table.
+    uuid: Option<Uuid>,
+    columns: Columns,
+    has_outside_files: bool,
+    /// A query of all its rows, and the context of that. `None` for an attached table that is gone.
+    query: Option<(Statement, Context, Pinned)>,
+}
+
+impl Session {
+    /// Returns the command tag.
+    pub(super) async fn change_policies(&mut self, statement: &PolicyStatement) -> Result<String> {
+        let name = self.resolve(&statement.table);
+        let (target, mut policies) =
+            unless(self.interruption(), self.changed_policies(name, &statement.change)).await?;
+        policies.has_outside_files |= target.has_outside_files;
+        let hides_anything = policies.hides_anything();
+        self.catalog.set_policies(&target.name, target.uuid, policies)?;
+        if hides_anything {
+            self.close_copies_of(&target).await?;
+        }
+        Ok(statement.change.tag().into())
+    }
+
+    async fn changed_policies(&self, name: TableRef, change: &PolicyChange) -> Result<(Target, Policies)> {
+        let target = self.target_of_rights(name).await?;
+        let mut policies =
+            self.catalog.policies(&Object::relation(&target.name)).as_deref().cloned().unwrap_or_default();
+        let is_view = self.catalog.view(&target.name).is_some_and(|view| !view.is_external_table);
+        if is_view && !matches!(change, PolicyChange::DisableRowSecurity) {
+            let error = ErrorKind::WrongObjectType.with(format!("{} is a view, not a table", target.name));
+            return Err(error.with_hint("A table's policies hold through every view of it."));
+        }
+        if target.uuid.is_some_and(|uuid| uuid.is_nil()) {
+            let message = format!(
+                "{} can have no policies, since its catalog gives it no id to follow it by",
+                target.name
+            );
+            return Err(ErrorKind::Unsupported.with(message));
+        }
+        Box::pin(self.change_in(&mut policies, change, &target)).await?;
+        Ok((target, policies))
+    }
+
+    async fn change_in(&self, policies: &mut Policies, change: &PolicyChange, target: &Target) -> Result<()> {
+        let table = &target.name.name;
+        let missing = |name: &str| {
+            ErrorKind::UndefinedObject.with(format!("policy \"{name}\" for table \"{table}\" does not exist"))
+        };
+        let (name, policy) = match change {
+            PolicyChange::Create { name, is_restrictive, command, clauses } => {
+                let command = command.map(|command| match command {
+                    PolicyCommand::Select => RowCommand::Select,
+                    PolicyCommand::Insert => RowCommand::Insert,
+                    PolicyCommand::Update => RowCommand::Update,
+                    PolicyCommand::Delete => RowCommand::Delete,
+                });
+                let policy = RowPolicy {
+                    is_restrictive: *is_restrictive,
+                    command,
+                    roles: [PUBLIC].into(),
+                    using: None,
+                    check: None,
+                };
+                // Unlike PostgreSQL's, it holds at once.
+                if !policies.hides_rows() {
+                    policies.row_security = RowSecurity::Enabled;
+                }
+                (name, self.with_clauses(policy, clauses, target).await?)
+            }
+            PolicyChange::Alter { name, clauses } => {
+                let policy = policies.rows.remove(name).ok_or_else(|| missing(name))?;
+                (name, self.with_clauses(policy, clauses, target).await?)
+            }
+            PolicyChange::Rename { name, new_name } => {
+                (new_name, policies.rows.remove(name).ok_or_else(|| missing(name))?)
+            }
+            PolicyChange::Drop { name, if_exists } => {
+                return if policies.rows.remove(name).is_some() || *if_exists {
+                    Ok(())
+                } else {
+                    Err(missing(name))
+                };
+            }
+            PolicyChange::EnableRowSecurity { skipping_columns } => {
+                if let Some(names) = skipping_columns {
+                    policies.skipping_columns = Some(target.keys_of(names)?);
+                }
+                policies.row_security = RowSecurity::Enabled;
+                return Ok(());
+            }
+            PolicyChange::DisableRowSecurity => {
+                policies.row_security = RowSecurity::Disabled;
+                return Ok(());
+            }
+            PolicyChange::SetMask { column, value, exempt_roles } => {
+                let column = target.columns.named(column)?.clone();
+                let value = self.stored_expression(value, target, Some(&column)).await?;
+                policies.masks.retain(|mask| !mask.column.is_same_column(&column));
+                let exempt = self.role_ids(exempt_roles)?;
+                policies.masks.push(Mask { column, value, exempt, is_of_dropped_column: false });
+                return Ok(());
+            }
+            PolicyChange::DropMask { column } => {
+                // A mask whose column is gone still goes by the name that the column had.
+                let name_of = |mask: &Mask| target.columns.name_of(&mask.column).map(str::to_owned);
+                let lost = |mask: &Mask| name_of(mask).is_none() && mask.column.name == *column;
+                let masks = || policies.masks.iter();
+                let place = masks()
+                    .position(lost)
+                    .or_else(|| masks().position(|it| name_of(it).as_ref() == Some(column)));
+                let missing = || ErrorKind::UndefinedObject.with(format!("column \"{column}\" has no mask"));
+                policies.masks.remove(place.ok_or_else(missing)?);
+                return Ok(());
+            }
+        };
+        if policies.rows.insert(name.clone(), policy).is_some() {
+            return Err(ErrorKind::AlreadyExists
+                .with(format!("policy \"{name}\" for table \"{table}\" already exists")));
+        }
+        Ok(())
+    }
+
+    async fn with_clauses(
+        &self,
+        mut policy: RowPolicy,
+        clauses: &PolicyClauses,
+        target: &Target,
+    ) -> Result<RowPolicy> {
+        if clauses.check.is_some() && matches!(policy.command, Some(RowCommand::Select | RowCommand::Delete))
+        {
+            return Err(ErrorKind::Syntax.with("WITH CHECK cannot be applied to SELECT or DELETE"));
+        }
+        if clauses.using.is_some() && policy.command == Some(RowCommand::Insert) {
+            return Err(ErrorKind::Syntax.with("only WITH CHECK expression allowed for INSERT"));
+        }
+        if let Some(roles) = &clauses.roles {
+            policy.roles = self.role_ids(roles)?;
+        }
+        for (text, stored) in [(&clauses.using, &mut policy.using), (&clauses.check, &mut policy.check)] {
+            if let Some(text) = text {
+                *stored = Some(self.stored_expression(text, target, None).await?);
+            }
+        }
+        Ok(policy)
+    }
+
+    fn role_ids(&self, names: &[String]) -> Result<BTreeSet<UserId>> {
+        names.iter().map(|name| self.role_named(name)).collect()
+    }
+
+    /// Gives `privileges`, each on its columns, to the `grantees`, or takes them away.
+    pub(super) async fn change_column_grants(
+        &mut self,
+        table: &ast::ObjectName,
+        privileges: &[(Privilege, &[String])],
+        grantees: &[UserId],
+        is_grant: bool,
+    ) -> Result<()> {
+        let target = unless(self.interruption(), self.target_of_rights(self.resolve(table))).await?;
+        for &(privilege, names) in privileges {
+            let columns = target.keys_of(names)?;
+            for &grantee in grantees {
+                self.catalog.set_column_grants(
+                    &Object::relation(&target.name),
+                    grantee,
+                    (privilege, &columns),
+                    is_grant,
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn target_of_rights(&self, name: TableRef) -> Result<Target> {
+        let relation = Object::relation(&name);
+        let missing = || ErrorKind::UndefinedTable.with(format!("relation \"{name}\" does not exist"));
+        if name.origin == Origin::Cluster
+            && !(self.has_lasting_schema(&name.schema) && self.catalog.contains(&name))
+        {
+            return Err(missing());
+        }
+        self.catalog.require_ownership(&relation)?;
+        let query = self.parse_view(&format!("TABLE {}", full_name(&name))).await?;
+        let (context, pinned, _) = self.pin_tables(&query, Vec::new(), Facts::without_relations()).await?;
+        // Another engine may have put a table of its own in the place of the user's.
+        self.catalog.require_ownership(&relation)?;
+        let table = pinned.get(&name);
+        let is_attached = name.origin != Origin::Cluster && self.catalog.view(&name).is_none();
+        let uuid = match table {
+            _ if !is_attached => None,
+            Some(table) => Some(table.uuid()),
+            None => Some(self.catalog.acl(&relation).protected_table.ok_or_else(missing)?),
+        };
+        let has_outside_files = match table {
+            Some(table) if !is_attached => Box::pin(has_outside_files(table)).await?,
+            _ => true,
+        };
+        let columns = Columns::of(&name, &context, &pinned);
+        let query = context.tables.contains_key(&name).then_some((query, context, pinned));
+        Ok(Target { name, uuid, columns, has_outside_files, query })
+    }
+
+    /// Resolves a condition, or with a `masked` column that column's mask, and tries it on the table.
+    async fn stored_expression(
+        &self,
+        text: &str,
+        target: &Target,
+        masked: Option<&ColumnKey>,
+    ) -> Result<StoredExpression> {
+        let gone = || ErrorKind::UndefinedTable.with(format!("relation \"{}\" does not exist", target.name));
+        let (all_rows, mut context, mut pinned) = target.query.clone().ok_or_else(gone)?;
+        let stored = Box::pin(self.resolved_expression(text, target, &all_rows)).await?;
+        let expression = self
+            .policy_expression(&stored, &target.name, &target.columns, &all_rows, &context, &mut pinned)
+            .await?;
+        let (conditions, masks) = match masked {
+            Some(column) => (Vec::new(), vec![(column.name.clone(), expression)]),
+            None => (vec![vec![expression]], Vec::new()),
+        };
+        let table = target.name.clone();
+        let trial =
+            Restriction { table, conditions, masks, skipping_columns: None, usage: PolicyUse::Validation };
+        context.rights.get_or_insert_default().restrictions.insert((None, target.name.clone()), Ok(trial));
+        let bind = move || crossdock_sql::bind(&all_rows.parsed, &context).map(drop);
+        planning(&self.allowance(), bind)
+            .await
+            .map_err(|error| crossdock_protocol::Error { position: None, ..error })?;
+        Ok(stored)
+    }
+
+    async fn resolved_expression(
+        &self,
+        text: &str,
+        target: &Target,
+        like: &Statement,
+    ) -> Result<StoredExpression> {
+        // Like a view, it is stored with the schemas written in.
+        let mut query = like.clone();
+        query.parsed = crossdock_sql::parse(&format!("CREATE VIEW policy AS {}", query_of(text)))?.remove(0);
+        let qualified = self.qualify(&query).parsed.view_text().unwrap_or_default();
+        let qualified = self.with_literals_settled(&qualified)?;
+        let text = qualified.strip_prefix("SELECT (").and_then(|rest| rest.strip_suffix("\n)"));
+        let text = text.ok_or_else(|| ErrorKind::Internal.with("a policy's text has lost its brackets"))?;
+        query.parsed = parse_stored_query(&qualified, |_| Ok(()))?;
+
+        let (context, pinned, _) = self.pin_tables(&query, Vec::new(), Facts::without_relations()).await?;
+        let named = crossdock_sql::table_references(&query.parsed, &context);
+        let mut environment = self.environment_without_sources(&query, &named, &context, &pinned);
+        for name in named.iter().filter(|name| !self.is_missing(name)) {
+            self.catalog.require(Privilege::Select, &Object::relation(name))?;
+            let is_table = pinned.contains_key(name)
+                && name.version.is_none()
+                && match name.origin {
+                    Origin::Cluster => self.has_lasting_schema(&name.schema),
+                    Origin::Catalog(_) => true,
+                    Origin::Files(_) => false,
+                };
+            let source = source_of(name, &context, &pinned).filter(|_| is_table).ok_or_else(|| {
+                ErrorKind::Unsupported
+                    .with(format!("a policy can read only lasting tables, and {name} is not one"))
+            })?;
+            environment.sources.insert(key_of(name, &named), source);
+        }
+        let mentioned = mentioned_names(&query);
+        let columns = target.columns.0.iter().filter(|column| mentioned.contains(&column.name));
+        Ok(StoredExpression {
+            text: text.to_owned(),
+            table: target.name.name.clone(),
+            columns: if is_used_whole(&query, &target.name.name) {
+                target.columns.0.clone()
+            } else {
+                columns.cloned().collect()
+            },
+            environment,
+            author: (!self.is_administrator()).then_some(self.user.id),
+        })
+    }
+
+    /// Closes the materialized views that hold rows of `target`, through any other views.
+    async fn close_copies_of(&mut self, target: &Target) -> Result<()> {
+        self.catalog.take_census(Census::MaterializedViews)?;
+        let mut views = self.catalog.named_views_of_all_users().await?;
+        let uuid = target.columns.0.first().and_then(|column| column.ids).map(|(uuid, _)| uuid);
+        let mut pending = vec![(target.name.clone(), uuid)];
+        while let Some((name, uuid)) = pending.pop() {
+            let key = key_of(&name, &[]);
+            let reads_it = |(_, view): &mut (TableRef, std::sync::Arc<crossdock_catalog::View>)| {
+                view.environment.sources.iter().any(|(other, source)| {
+                    other.strip_prefix(&key).is_some_and(|rest| rest.is_empty() || rest.starts_with(' '))
+                        || uuid.is_some() && source.uuid == uuid
+                })
+            };
+            for (view, _) in views.extract_if(.., reads_it).collect::<Vec<_>>() {
+                let copy = crossdock_catalog::outside_read_set(self.catalog.pin(&view)).await?;
+                if copy.is_some() {
+                    self.catalog.close_copy(&view)?;
+                }
+                pending.push((view, copy.map(|table| table.uuid())));
+            }
+        }
+        Ok(())
+    }
+
+    /// For a materialized view that has been filled by these `reads`.
+    pub(crate) fn close_if_copy(&mut self, view: &TableRef, reads: &[Read]) -> Result<()> {
+        let is_protected = |(_, name): &Read| {
+            self.catalog.policies(&Object::relation(name)).is_some_and(|it| it.hides_anything())
+        };
+        if reads.iter().any(is_protected) { self.catalog.close_copy(view) } else { Ok(()) }
+    }
+
+    /// Call it before `column` is dropped, or its values move to another. A mask stays for the table's earlier versions.
+    pub(crate) fn release_column(
+        &mut self,
+        name: &TableRef,
+        table: &Table,
+        column: &str,
+        is_dropped: bool,
+    ) -> Result<()> {
+        let relation = Object::relation(name);
+        let Some(mut policies) = self.catalog.policies(&relation).as_deref().cloned() else { return Ok(()) };
+        let columns = Columns::of_table(table);
+        let Ok(key) = columns.named(column) else { return Ok(()) };
+        let own_mask = policies.masks.iter().position(|mask| mask.column.is_same_column(key));
+        let mask = own_mask.filter(|_| is_dropped).map(|place| policies.masks.remove(place));
+        let reads_it = |stored: &StoredExpression| stored.columns.iter().any(|read| read.is_same_column(key));
+        let live = Policies {
+            masks: policies.masks.iter().filter(|it| !it.is_of_dropped_column).cloned().collect(),
+            ..policies.clone()
+        };
+        if own_mask.is_some() && !is_dropped || live.expressions().any(reads_it) {
+            let message =
+                format!("cannot change column \"{column}\", since a policy or a mask depends on it");
+            return Err(ErrorKind::HasDependents.with(message));
+        }
+        // Another catalog commits by itself, and may fail to.
+        let Some(mask) = mask.filter(|_| name.origin == Origin::Cluster) else { return Ok(()) };
+        policies.masks.push(Mask { is_of_dropped_column: true, ..mask });
+        self.catalog.set_policies(name, None, policies)
+    }
+}
+
+impl Target {
+    fn keys_of(&self, names: &[String]) -> Result<Vec<ColumnKey>> {
+        names.iter().map(|name| self.columns.named(name).cloned()).collect()
+    }
+}
+
+/// Only another tool can have given one of our tables a file that lies in a location.
+async fn has_outside_files(table: &Table) -> Result<bool> {
+    if !table.version.has_unchecked_files {
+        return Ok(false);
+    }
+    Ok(table.data_files(None).await?.iter().any(|file| table.files.own_path(&file.url).is_none()))
+}
+
+fn mentioned_names(query: &Statement) -> HashSet<String> {
+    let mut names = HashSet::new();
+    visit_expressions(query, |value| match value {
+        ast::Expr::Identifier(name) => _ = names.insert(identifier(name)),
+        ast::Expr::CompoundIdentifier(parts) => names.extend(parts.iter().map(identifier)),
+        _ => {}
+    });
+    names
+}
+
+fn is_used_whole(query: &Statement, table: &str) -> bool {
+    let mut is_used = false;
+    visit_expressions(query, |value| match value {
+        ast::Expr::Identifier(name) => is_used |= identifier(name) == table,
+        ast::Expr::QualifiedWildcard(name, _) => is_used |= name_parts(name) == [table],
+        ast::Expr::Function(call) => is_used |= call.to_string().contains(".*"),
+        _ => {}
+    });
+    is_used
+}
+
+fn visit_expressions(query: &Statement, mut visit: impl FnMut(&ast::Expr)) {
+    for query in query.parsed.query().into_iter() {
+        let _: ControlFlow<()> = ast::visit_expressions(query, |value| {
+            visit(value);
+            ControlFlow::Continue(())
+        });
+    }
+}

@@ -1,0 +1,62 @@
+# Row policies, masks and column grants
+
+**The problem.** A view was the only way to hide rows, and its reader's conditions skip no files: one day of orders read 265 MB instead of 5.
+
+**Decision.** The binder applies policies wherever it reads a table. To every other path, a restricted user has no right on the table.
+
+## Closed by default
+
+`Transaction::allows` and `require`, which all older code asks, now mean "all of it, as it is stored". So `TRUNCATE`, loads and the Iceberg catalog refused before
+anyone had thought of them, and so will a path that is added later. Code that applies policies asks by other names: `may_query` and `require_under_policies`.
+
+| Way to a table's values | What happens |
+|---|---|
+| Queries on every protocol, cursors, `COPY TO`, the console, exports, jobs, `CREATE TABLE AS`, earlier versions, SQL functions | `restrict_reads`, then `bind/policies.rs` |
+| Views | The same, for the user and for the owner of each view on the way |
+| `UPDATE`, `DELETE`, `MERGE`, and any `RETURNING` that is built on their query | The same. Values that are carried over have names that the statement may not use |
+| New rows | A second query reads the written files before the transaction takes them |
+| Materialized views | Closed until their owner decides. A policy and a new view that overlap conflict |
+| Plans, counts, `system.queries`, listings, `system.table_versions` | An outline, and no sizes |
+| Statistics and measured bounds | The planner forgets them. Totals from bounds stop at the barrier |
+| Errors | The user's expressions are above the barrier. If the owner's can fail, only the SQLSTATE is told |
+| Reuse and adoption | The policy is part of the plan, and so of every key. Partial aggregates are not reused |
+| The Iceberg catalog, its S3 keys, loads, `ALTER`, rollbacks, and clones, change feeds or metadata tables if they come | `require` refuses |
+| Locations | Refused if any table that restricts the user could lie in one |
+
+## Where it differs from PostgreSQL
+
+- There a policy does nothing until `ENABLE ROW LEVEL SECURITY`, and an owner's view bypasses it. Here every reader may read every view by default, so one old view would undo a new policy.
+- There a subquery runs with the reader's rights, so all can read who sees what. Here it has its author's. It may read no view, since another user's policies and expressions would come with that.
+- A table that takes a protected name is closed. dbt rebuilds a table under another name and swaps it in, which would otherwise drop its policies every night.
+
+## Skipping files
+
+The time of a query tells whether it skipped a file, and so tells the bounds of hidden rows. Three options:
+
+1. No condition of the reader's skips, as for views. That is the 265 MB.
+2. All that cannot fail do, as PostgreSQL's leakproof operators use indexes. Then `WHERE email = '...'` probes the bounds and Bloom filters of hidden rows.
+3. Chosen: a condition goes down as `condition OR NOT policy`. The pruner, unchanged, then skips only files whose rows are all visible. Conditions on *open* columns go down as they are.
+
+Open columns are dates and times unless the owner names others. With none by default, the first day under a policy would be a full scan, since depots are mixed in every file.
+
+`benchmarks/policies.py` compares a restricted user with an administrator, in turns: 3 million orders, a development build, two workers on three cores of a busy machine, medians of five.
+
+| Policy on depots | One day's bytes | The same, if the query itself reads no depot | Main job, nothing hidden: time | CPU |
+|---|---|---|---|---|
+| `depot_id <= 40` | 1.000 | 1.14 | 0.99 | 1.00 |
+| `depot_id IN (SELECT ...)` | 1.001 | 1.14 | 1.09 | 1.06 |
+
+The 14% are the policy's own column, which must be read.
+
+## What is left
+
+- A lookup by a column that is not open reads that column in every mixed file. Under a policy with a subquery, every file counts as mixed.
+- A condition that can fail, such as `date_trunc('day', t) = ...`, skips nothing.
+- Row counts still choose the join order, and so may show in the order of unsorted rows.
+- A column that was dropped without a mask is unmasked in earlier versions, until they expire.
+- An attached table without a UUID can have no policies, since a rename by another engine could not be followed.
+
+## What went wrong on the way
+
+- The first version let `UPDATE` read its own private target by name, and `*` there gave the unmasked copies.
+- A condition that had passed the barrier was pushed again for each join above it, and the test of hidden rows grew each time. The barrier now gives it once.
