@@ -107,9 +107,7 @@ impl Bulk {
             let (mut reader, mut found) =
                 (BufReader::with_capacity(READ_BUFFER_BYTES, &mut connection.socket), Vec::new());
             for (_, range) in ranges {
-                found
-                    .push(receive_bytes(&mut reader, (range.end - range.start) as usize, &self.reads).await?);
-                self.contact.hear();
+                found.push(self.receive_bytes(&mut reader, (range.end - range.start) as usize).await?);
             }
             let verdict = receive(&mut reader).await?;
             self.conclude(connection, verdict).map(|()| found)
@@ -150,7 +148,9 @@ impl Bulk {
             self.guard(connection.socket.socket())?;
             return Ok(connection);
         }
+        let began = Instant::now();
         let socket = timeout(CONNECT_TIMEOUT, connect(&self.address)).await.map_err(io::Error::from)??;
+        self.contact.note_connected(began);
         socket.set_nodelay(true)?;
         let keepalive = TcpKeepalive::new().with_time(KEEP_ALIVE_INTERVAL).with_interval(KEEP_ALIVE_INTERVAL);
         SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
@@ -184,6 +184,17 @@ impl Bulk {
         }
         self.identity.check(challenge.identity).map_err(Failure::Refused)?;
         Ok(Connection { socket, sealer })
+    }
+
+    async fn receive_bytes(&self, socket: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Bytes> {
+        let mut buffer = Vec::with_capacity(length).limit(length);
+        while buffer.has_remaining_mut() {
+            crate::backlog::note_received(progress(socket.read_buf(&mut buffer)).await?);
+            self.contact.hear();
+            self.reads.note();
+            crate::window::note_progress();
+        }
+        Ok(buffer.into_inner().into())
     }
 
     /// Has the kernel close the connection if its path dies during the coming exchange.
@@ -273,20 +284,6 @@ async fn receive<T: DeserializeOwned>(socket: &mut (impl AsyncRead + Unpin)) -> 
     let mut buffer = wire::buffer_for(header)?;
     progress(socket.read_exact(&mut buffer)).await?;
     wire::decode(&buffer)
-}
-
-async fn receive_bytes(
-    socket: &mut (impl AsyncRead + Unpin),
-    length: usize,
-    reads: &Progress,
-) -> io::Result<Bytes> {
-    let mut buffer = Vec::with_capacity(length).limit(length);
-    while buffer.has_remaining_mut() {
-        crate::backlog::note_received(progress(socket.read_buf(&mut buffer)).await?);
-        reads.note();
-        crate::window::note_progress();
-    }
-    Ok(buffer.into_inner().into())
 }
 
 /// Fails unless some bytes move, and in time.

@@ -2,6 +2,7 @@
 //!
 //! A store is probed only when there is a reason to doubt it, chiefly that a request waits for it in silence.
 //! Any bytes from it count as an answer, and so does `SlowDown`. It is lost once every probe of two seconds has failed.
+//! A probe takes several round trips, so it gets longer while this node's own link is full and each of those is slow.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -25,6 +26,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(700);
 const PROBE_RETRY_PAUSE: Duration = Duration::from_millis(100);
 const TRIES_OF_A_PROBE: u32 = 6;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A check also gets this many of the round trips that connecting has just taken, which is what logging in needs.
+const CHECK_ROUND_TRIPS: u32 = 4;
 /// A store in doubt that answers is heard from more often than this.
 const ANSWERING_WITHIN: Duration = Duration::from_millis(1300);
 /// A request that keeps failing is tried more often than this.
@@ -35,6 +38,8 @@ const LONGEST_GAP_IN_FAILURES: Duration = Duration::from_secs(2);
 pub(crate) struct Contact {
     last_heard: Mutex<Instant>,
     last_throttled: Mutex<Option<Instant>>,
+    /// When the latest connection was begun, and how long the store's machine took to accept it.
+    last_connect: Mutex<Option<(Instant, Duration)>>,
     /// Whether silence means an outage, and not a mistyped address.
     is_address_trusted: AtomicBool,
     waiting: AtomicUsize,
@@ -57,6 +62,7 @@ impl Contact {
             tells_time: AtomicBool::new(false),
             last_heard: Mutex::new(Instant::now()),
             last_throttled: Mutex::default(),
+            last_connect: Mutex::default(),
             is_address_trusted: false.into(),
             waiting: 0.into(),
             // A node that has no way to a store should learn so before it is given work.
@@ -69,6 +75,19 @@ impl Contact {
 
     pub fn hear(&self) {
         *self.last_heard.lock() = Instant::now();
+    }
+
+    /// That proves nothing of the store's process, but it measures the network.
+    pub fn note_connected(&self, began: Instant) {
+        *self.last_connect.lock() = Some((began, began.elapsed()));
+    }
+
+    async fn until_check_expires(&self, asked: Instant) {
+        sleep(CHECK_TIMEOUT).await;
+        let last_connect = *self.last_connect.lock();
+        if let Some((_, round_trip)) = last_connect.filter(|&(began, _)| began >= asked) {
+            sleep(round_trip * CHECK_ROUND_TRIPS).await;
+        }
     }
 
     pub fn note_throttled(&self) {
@@ -262,7 +281,11 @@ impl Shard {
     }
 
     async fn in_time(&self, request: impl Future<Output = Result<()>>) -> Result<()> {
-        let silent = |_| ErrorKind::StoreUnavailable.with(format!("store {} is silent", self.url));
-        timeout(CHECK_TIMEOUT, request).await.map_err(silent)?
+        let expiry = self.contact.until_check_expires(Instant::now());
+        tokio::select! {
+            biased;
+            outcome = request => outcome,
+            () = expiry => Err(ErrorKind::StoreUnavailable.with(format!("store {} is silent", self.url))),
+        }
     }
 }

@@ -255,3 +255,26 @@ async fn a_store_that_fails_a_few_probes_in_a_row_is_not_lost() {
         () = storage.clone().watch() => unreachable!("a watch does not end"),
     }
 }
+
+#[tokio::test]
+async fn a_store_that_is_delivering_a_range_is_not_lost_though_no_probe_gets_through() {
+    let store = TestStore::start().await;
+    store.storage().put("tables/a", noise(1 << 20)).await.unwrap();
+    let proxy = Proxy::to(&store).await;
+    let storage = proxy.storage();
+    proxy.plan(Fault::Trickle(1000));
+    let trial = async {
+        eventually("the answer trickles", || proxy.strikes() > 1).await;
+        proxy.drop_next_connections(usize::MAX);
+        tokio::select! {
+            biased;
+            () = storage.until_unreachable(0) => panic!("it was lost"),
+            () = eventually("a whole check has passed", || proxy.strikes() > 90) => {}
+            () = storage.clone().watch() => unreachable!("a watch does not end"),
+        }
+    };
+    tokio::select! {
+        () = trial => {}
+        _ = storage.get_range("tables/a", 0..1 << 20) => panic!("the read ended"),
+    }
+}

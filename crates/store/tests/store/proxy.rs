@@ -20,6 +20,8 @@ pub enum Fault {
     CutAnswer(usize),
     /// Loses the next answer, and keeps the client waiting until the test says so.
     LoseAnswerAfter(oneshot::Receiver<()>),
+    /// After that many more bytes of answers, the rest passes a byte at a time. Each byte counts as a strike.
+    Trickle(usize),
     /// After that many more bytes of requests, every packet from the client is dropped in silence.
     #[cfg(target_os = "linux")]
     BlackHole(usize),
@@ -129,6 +131,14 @@ async fn relay(mut client: TcpStream, target: SocketAddr, state: Arc<State>) -> 
                     .attach_filter(&[socket2::SockFilter::new(RETURN, 0, 0, 0)])?;
                 std::future::pending::<()>().await;
             }
+            Some(Fault::Trickle(passed)) => {
+                peer.write_all(&bytes[..passed]).await?;
+                for &byte in &bytes[passed..length] {
+                    peer.write_u8(byte).await?;
+                    state.strikes.fetch_add(1, SeqCst);
+                    tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+                }
+            }
             Some(Fault::LoseAnswerAfter(signal)) => return signal.await.map_err(std::io::Error::other),
         }
     }
@@ -139,7 +149,7 @@ impl State {
         let mut fault = self.fault.lock();
         let (left, strikes_requests) = match fault.as_mut()? {
             Fault::CutRequest(left) => (left, true),
-            Fault::CutAnswer(left) => (left, false),
+            Fault::CutAnswer(left) | Fault::Trickle(left) => (left, false),
             Fault::LoseAnswerAfter(_) => (&mut 0, false),
             #[cfg(target_os = "linux")]
             Fault::BlackHole(left) => (left, true),
