@@ -206,13 +206,21 @@ impl HealthMonitor {
         }
     }
 
+    /// Whether the machine has lately shown a lower rate than the median one.
+    pub(crate) fn has_lesser_link(&self, machine: u64) -> bool {
+        self.links
+            .get(&machine)
+            .is_some_and(|link| link.peak_bytes_per_second < self.norm.link_bytes_per_second)
+    }
+
     /// Takes a heartbeat's measurements, and judges its worker.
     pub(crate) fn note_pace(&mut self, worker: WorkerId, pace: &Pace, now: Instant) {
         self.update_norm(now);
         let Some(record) = self.records.get_mut(&worker) else { return };
         let link = self.links.get_mut(&record.machine).expect("every worker has a link");
         link.note_traffic(record, pace);
-        let is_link_busy = link.bytes_per_second as f32 >= BUSY_LINK_SHARE * self.norm.link_bytes_per_second;
+        let usual_rate = self.norm.link_bytes_per_second.max(MIN_LINK_BYTES_PER_SECOND);
+        let is_link_busy = link.bytes_per_second as f32 >= BUSY_LINK_SHARE * usual_rate;
         let complaints = std::mem::take(&mut record.complaints.new);
         if self.norm.is_congested {
             record.samples[Symptom::Transfers as usize].clear();
@@ -335,7 +343,7 @@ impl HealthMonitor {
             taken: Some(now),
             levels: Symptom::ALL.map(level),
             is_congested: self.is_congested(now),
-            link_bytes_per_second: peak.max(MIN_LINK_BYTES_PER_SECOND),
+            link_bytes_per_second: peak,
         };
     }
 }

@@ -4,7 +4,7 @@
 //! An attempt that also uses no CPU is stalled, as on a disk that hangs. Its task goes back in line
 //! for another worker, and does so again for as long as its attempts stall.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use crossdock_protocol::messages::Pace;
@@ -22,6 +22,12 @@ const STRAGGLER_SLACK: Duration = Duration::from_millis(500);
 /// Once no more than one task in this many is left, the cluster is idle and a duplicate is quicker than the winners
 /// were. An attempt is then a straggler after half of `STRAGGLER_FACTOR` (`journal/slow-workers.md`).
 const TAIL_DIVISOR: usize = 20;
+
+/// The winners of a wide stage have mostly queued for full links, so their time says little of a duplicate's once half of
+/// the workers, and at least the first number, have nothing to do. With no more than one task in the second number left,
+/// an attempt is then measured against the winners' CPU time (`journal/slow-machines.md`).
+const MIN_IDLE_WORKERS: usize = 16;
+const IDLE_TAIL_DIVISOR: usize = 8;
 
 /// How long any attempt may take before it is duplicated, when there are no winners to compare with.
 const STRAGGLER_WITHOUT_PEERS: Duration = Duration::from_secs(10);
@@ -96,12 +102,27 @@ impl Scheduler {
         if idle.is_empty() {
             return;
         }
-        let stragglers = self.pool.iter().flat_map(|worker| {
-            let late = worker.attempts.iter().filter(|attempt| self.is_straggler(attempt));
-            late.map(|attempt| (attempt.id.task, worker.spec.id))
+        let unused = self.active_workers().filter(|worker| worker.attempts.is_empty()).count();
+        let is_cluster_idle = unused >= MIN_IDLE_WORKERS.max(self.pool.capacity().workers as usize / 2);
+        let mut stragglers = Vec::new();
+        let mut slow_machines = HashSet::new();
+        for worker in self.pool.iter() {
+            for attempt in
+                worker.attempts.iter().filter(|attempt| self.is_straggler(attempt, is_cluster_idle))
+            {
+                stragglers.push((attempt.id.task, worker.spec.id));
+                slow_machines.insert(worker.spec.machine);
+            }
+        }
+        if stragglers.is_empty() {
+            return;
+        }
+        idle.make_contiguous().sort_by_cached_key(|&id| {
+            let machine = self.pool.get(id).expect("it is in the pool").spec.machine;
+            (slow_machines.contains(&machine), self.health.has_lesser_link(machine))
         });
         // Each worker takes one. If it has more idle cores, it takes another at the next tick.
-        for (id, slow) in stragglers.collect::<Vec<_>>() {
+        for (id, slow) in stragglers {
             let task = self.queries[&id.stage.query].unsettled(id).expect("a straggler is unsettled");
             let suitable = |(index, &worker): (usize, &WorkerId)| {
                 let host = self.pool.get(worker).filter(|_| worker != slow)?;
@@ -117,7 +138,7 @@ impl Scheduler {
         }
     }
 
-    fn is_straggler(&self, attempt: &Attempt) -> bool {
+    fn is_straggler(&self, attempt: &Attempt, is_cluster_idle: bool) -> bool {
         let (id, elapsed) = (attempt.id.task, self.now - attempt.started);
         if elapsed <= STRAGGLER_SLACK {
             return false;
@@ -127,8 +148,13 @@ impl Scheduler {
         let may_duplicate =
             task.is_some_and(|task| task.may_be_duplicated() && task.running[0].0 == attempt.id);
         let tasks_left = stage.unsettled.len() + stage.waiting_tasks() as usize;
-        let is_in_tail = tasks_left * TAIL_DIVISOR <= stage.winner_count() as usize + tasks_left;
-        let usual = stage.usual_elapsed().map(|usual| if is_in_tail { usual / 2 } else { usual });
+        let is_in_last = |divisor| tasks_left * divisor <= stage.winner_count() as usize + tasks_left;
+        let mut usual =
+            stage.usual_elapsed().map(|usual| if is_in_last(TAIL_DIVISOR) { usual / 2 } else { usual });
+        // A task that hardly computes moves few bytes. Its time is latency, which a duplicate would have too.
+        if is_cluster_idle && is_in_last(IDLE_TAIL_DIVISOR) && stage.cpu_per_task() >= MIN_TELLING_TASK {
+            usual = usual.map(|usual| usual.min(stage.cpu_per_task()));
+        }
         may_duplicate && stage.is_runnable() && elapsed > time_limit(stage, usual)
     }
 

@@ -51,6 +51,7 @@ scripts! {
     worker_cut_off_from_the_stores
     draining_worker
     straggler
+    straggler_on_an_idle_cluster
     straggler_that_has_had_trouble
     a_slow_stage_is_not_doubled
     half_the_workers_lost
