@@ -9,7 +9,7 @@ import argparse
 import bisect
 import csv
 import json
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import mean, median
@@ -60,7 +60,7 @@ def describe_use(machines: list[Counters], start: float, end: float) -> list[str
 
 
 def describe_attempts(attempts: list[Attempt]) -> str:
-    """What is neither computing nor waiting for input is starting, pushing, and waiting for a core."""
+    """The network's share is for input and for pushes. The rest is starting, and waiting for a core."""
     total = sum(attempt.ended - attempt.started for attempt in attempts) or 1
     cpu, waited = sum(attempt.cpu for attempt in attempts) / total, sum(attempt.waited for attempt in attempts) / total
     return f"{cpu:.0%}, {waited:.0%}, {max(1 - cpu - waited, 0):.0%}"
@@ -72,7 +72,16 @@ def describe_last(last: Attempt, attempts: list[Attempt]) -> str:
     usual_pace = median(attempt.cpu / max(attempt.rows, 1) for attempt in winners) or 1
     return (
         f"{last.machine}, {last.cause} attempt from {last.started:.1f} to {last.ended:.1f}: {last.rows / usual_rows:.1f} times the usual rows, "
-        f"{last.cpu / max(last.rows, 1) / usual_pace:.1f} times the CPU a row, {last.cpu:.2f} s computing, {last.waited:.2f} s waiting for input"
+        f"{last.cpu / max(last.rows, 1) / usual_pace:.1f} times the CPU a row, {last.cpu:.2f} s computing, {last.waited:.2f} s waiting for the network"
+    )
+
+
+def describe_machine(counters: Counters, start: float, end: float) -> str:
+    use = defaultdict(float, growth(counters, start, end))
+    return (
+        f"{use['received_mb']:.0f} MB in and {use['sent_mb']:.0f} out, {use['received_segments']:.0f} and {use['sent_segments']:.0f} segments, "
+        f"{use['retransmissions']:.0f} sent again, {use['connects']:.0f} connects, {use['busy_s'] - use['nodes_s']:.1f} s of other CPU, "
+        f"{use['stolen_s']:.1f} of it stolen"
     )
 
 
@@ -102,7 +111,7 @@ def main() -> None:
 
     print(f"{record['ended'] - began:.1f} s in all, {query['cpu']:.0f} CPU s in tasks, {query['fetched_bytes'] / 1e9:.1f} GB from the stores.\n")
     print_row("Stage", "Tasks", "GB out", "Start", "Half", "90%", "Last", "Crossdock's CPU", "Other CPU", "Disk", "MB/s in and out",
-              "Attempts compute, wait for input, other")
+              "Attempts compute, wait for the network, other")
     print("|---" * 12 + "|")
     tails = []
     for stage in query["stages"]:
@@ -117,8 +126,13 @@ def main() -> None:
         start, (half, most) = stage["started"] + offset, (lasts[len(lasts) * tenths // 10].ended for tenths in (5, 9))
         use = describe_use(machines, began + start, began + most)
         print_row(stage["number"], stage["tasks"], stage["output_bytes"] / 1e9, start, half, most, lasts[-1].ended, *use, describe_attempts(attempts))
-        tails += [f"- Stage {stage['number']}: {describe_last(last, attempts)}" for last in lasts[:-4:-1]]
-    print("\nThe last machines:\n", *tails, sep="\n")
+        causes = Counter(f"{attempt.cause} and {attempt.state}" for attempt in attempts)
+        tails.append(f"- Stage {stage['number']}: " + ", ".join(f"{count} {cause}" for cause, count in causes.most_common()))
+        for last in [*lasts[:-4:-1], lasts[len(lasts) // 2]]:
+            tails.append(f"  - {describe_last(last, attempts)}")
+            if last.machine in counters:
+                tails.append(f"    ({describe_machine(counters[last.machine], began + start, began + lasts[-1].ended)})")
+    print("\nThe attempts, the last three machines, and the median one:\n", *tails, sep="\n")
 
 
 if __name__ == "__main__":

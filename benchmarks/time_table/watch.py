@@ -34,6 +34,11 @@ def count_link_bytes(interface: str) -> list[int]:
     return [int(Path(f"/sys/class/net/{interface}/statistics/{way}_bytes").read_text()) for way in ("rx", "tx")]
 
 
+def count_tcp() -> list[int]:
+    names, counts = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    return [int(counts[names.index(name)]) for name in ("ActiveOpens", "InSegs", "OutSegs", "RetransSegs")]
+
+
 def count_disk_milliseconds() -> int:
     return max((int(line.split()[12]) for line in Path("/proc/diskstats").read_text().splitlines()), default=0)
 
@@ -41,13 +46,14 @@ def count_disk_milliseconds() -> int:
 def main() -> None:
     nodes = find_nodes()
     latest: dict[Path, int] = {}
-    print("time,core_s,busy_s,nodes_s,disk_s,received_mb,sent_mb")
+    print("time,core_s,busy_s,nodes_s,disk_s,received_mb,sent_mb,stolen_s,connects,received_segments,sent_segments,retransmissions")
     while True:
         ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
         idle = ticks[3] + ticks[4]
         seconds = [count / TICKS_A_SECOND for count in (sum(ticks), sum(ticks) - idle, count_node_ticks(nodes, latest))]
         link_bytes = count_link_bytes(sys.argv[1])
         values = [time.time(), *seconds, count_disk_milliseconds() / 1000, *(count / 1e6 for count in link_bytes)]
+        values += [ticks[7] / TICKS_A_SECOND, *count_tcp()]
         print(",".join(f"{value:.2f}" for value in values), flush=True)
         time.sleep(0.1)
 
