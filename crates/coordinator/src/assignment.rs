@@ -61,6 +61,7 @@ impl Start {
             inputs,
             memory_bytes,
             keeps_headroom: run.has_run_out_of_memory(attempt.task),
+            is_duplicate: cause == AttemptCause::Straggler,
             seed: run.seed_for(attempt),
             inline_bytes: if may_inline { inline_bytes } else { 0 },
             placement: placement(stage),

@@ -63,6 +63,8 @@ pub struct Exchange {
     logs: Option<Logs>,
     /// Whether a reader may wait for a worker to restore an object.
     uses_restorers: bool,
+    /// Whether a reader asks the producers before another worker's home, however many they are.
+    spares_homes: bool,
     /// The most that a reader asks for at once. `None` if that follows from its memory.
     fetch_bytes: Option<usize>,
 }
@@ -78,6 +80,7 @@ impl Exchange {
             inquiries: None,
             logs: None,
             uses_restorers: true,
+            spares_homes: false,
             fetch_bytes: None,
         }
     }
@@ -101,6 +104,11 @@ impl Exchange {
     /// For a reader that may take much memory for one huge row, and must take little otherwise.
     pub fn with_fetch_bytes(&self, bytes: usize) -> Self {
         Self { fetch_bytes: Some(bytes), ..self.clone() }
+    }
+
+    /// For the duplicate of an attempt that is late at its home. Reading from there would be as slow.
+    pub fn sparing_homes(self, spares_homes: bool) -> Self {
+        Self { spares_homes, ..self }
     }
 
     /// See [`Storage::giving_up_on_lost_stores`].

@@ -361,6 +361,8 @@ pub struct Assignment {
     pub memory_bytes: u64,
     /// Set if an earlier attempt ran out of memory, perhaps only because operators that could spill had filled it.
     pub keeps_headroom: bool,
+    /// Set if another attempt at the task is late, perhaps because the home of its input is slow.
+    pub is_duplicate: bool,
     /// Decides what `random()` and its like draw.
     pub seed: u128,
     /// An output no larger than this rides in `Finished`.

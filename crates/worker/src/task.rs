@@ -35,6 +35,7 @@ pub(crate) fn run(
         layout,
         reports_sizes,
         weight,
+        is_duplicate,
         ..
     } = assignment;
     let plan = plan.ok_or_else(|| ErrorKind::Internal.with("the worker was not sent the stage's plan"))?;
@@ -42,7 +43,7 @@ pub(crate) fn run(
     drop((plan, portion));
     crossdock_expression::seed_draws(seed);
     let priority = if weight.is_short() { Priority::Interactive } else { Priority::Bulk };
-    let exchange = clients.exchange.with_priority(priority).with_weight(weight);
+    let exchange = clients.exchange.with_priority(priority).with_weight(weight).sparing_homes(is_duplicate);
     let destination = Destination { inline_bytes, placement, layout, homes, reports_sizes };
     let mut writer =
         Writer::new(attempt, &fragment.types(), &output, destination, exchange.clone(), resources.clone())?;

@@ -149,6 +149,7 @@ fn assignment(number: u32) -> Assignment {
         inputs: Vec::new(),
         memory_bytes: 64 << 20,
         keeps_headroom: false,
+        is_duplicate: false,
         seed: 0,
         inline_bytes: 1 << 20,
         placement: Placement::Store,

@@ -78,7 +78,8 @@ impl Origins {
         let is_wide = source.partitions == (0..source.layout.partitions)
             || homes.unique_by(|holding| holding.holder).count() > FEW_HOMES;
         let is_away_from_home = exchange.priority == Priority::Bulk && own_holdings.is_empty();
-        let relieves_home = is_away_from_home && source.producers().unique().nth(FEW_PRODUCERS).is_none();
+        let relieves_home = is_away_from_home
+            && (exchange.spares_homes || source.producers().unique().nth(FEW_PRODUCERS).is_none());
         let is_one_of_many = 4 * source.partitions.len() < source.layout.partitions as usize;
         let pays_for_each_range = !exchange.storage.reads_many_ranges_at_once();
         let restoring_peers = exchange
@@ -191,11 +192,15 @@ impl Origins {
             (Origin::Worker(home), shards) => Some((Origin::Forwarder { worker, home }, shards)),
             _ => None,
         });
+        // A push that its producer gave up has often arrived after all.
+        let late_push =
+            self.own_holdings.iter().find(|holding| stray.is_some() && holding.shards.contains(&shard));
         chain!(
             location.inline.is_some().then(|| (Origin::Inline(winner), all.clone())),
             forwarder,
             row.clone().filter(move |(origin, _)| Some(*origin) == own),
             self.own_holdings.iter().filter_map(held),
+            late_push.map(|holding| (holding.holder.into(), holding.shards.clone())),
             row.clone().filter(move |_| spares_home),
             homes,
             self.objects.iter().filter(is_preferred).filter_map(held),

@@ -24,6 +24,15 @@ impl Peers {
     /// A worker for second copies that have no home, or cannot go there. It stays the same for a stage while it is
     /// well. About as many neighbouring workers as there are `sharers` choose the same one.
     pub(crate) fn spare_for(&self, stage: StageId, sharers: usize) -> Option<WorkerId> {
+        self.spares_for(stage, sharers).next()
+    }
+
+    /// Every worker that could be that spare, best first.
+    pub(crate) fn spares_for(
+        &self,
+        stage: StageId,
+        sharers: usize,
+    ) -> impl Iterator<Item = WorkerId> + use<> {
         let mut workers = self.well_workers();
         // Groups have a power of two of members, so that producers which disagree on the size still agree on some spares.
         let group = 1 << sharers.min(MAX_SHARERS).min(workers.len().isqrt()).max(1).ilog2();
@@ -37,10 +46,10 @@ impl Peers {
         workers.sort_by_cached_key(|&worker| place(worker));
         let own = workers.partition_point(|&worker| Some(place(worker)) < self.own_id.map(place));
         let turn = stage.query.number as usize + stage.number as usize;
-        let first = ((own / group + 1) * group + turn).checked_rem(workers.len())?;
+        let first = ((own / group + 1) * group + turn).checked_rem(workers.len()).unwrap_or(0);
         workers.rotate_left(first);
         let is_suitable = self.second_copy_test();
-        workers.into_iter().find(|&worker| is_suitable(worker))
+        workers.into_iter().filter(move |&worker| is_suitable(worker))
     }
 
     pub(crate) fn is_slow(&self, worker: WorkerId) -> bool {

@@ -6,9 +6,10 @@ use bytes::Bytes;
 use crossdock_link::bulk::BulkStream;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout_at};
 
 use super::bodies;
-use super::wire::{self, Header, Kind, receive_into, unless_stalled};
+use super::wire::{self, HeaderStart, Kind, STALL_LIMIT, receive_into, unless_stalled};
 use crate::regions::Region;
 
 pub(super) enum Reply<A> {
@@ -21,22 +22,49 @@ pub(super) enum Reply<A> {
     Busy,
 }
 
-/// `kind` is that of the first frame.
+/// A connection on which the callee's next frame is due, and has not begun.
+pub(super) struct Unanswered {
+    stream: BulkStream,
+    since: Instant,
+}
+
+impl Unanswered {
+    fn new(stream: BulkStream) -> Self {
+        Self { stream, since: Instant::now() }
+    }
+}
+
+/// `kind` is that of the first frame. If this is dropped between two of the callee's frames, it leaves the connection
+/// in `waiting`.
 pub(super) async fn call<A: DeserializeOwned>(
     mut stream: BulkStream,
     kind: Kind,
     request: &impl Serialize,
     body: &[Region],
+    waiting: &mut Option<Unanswered>,
 ) -> io::Result<Reply<A>> {
+    let offered = (kind == Kind::Offer).then_some(body);
     let start = wire::encode(kind, request, bodies::length_of(body))?;
-    bodies::send(&mut stream, start, if kind == Kind::Offer { &[] } else { body }).await?;
+    bodies::send(&mut stream, start, if offered.is_some() { &[] } else { body }).await?;
+    receive_reply(Unanswered::new(stream), offered, waiting).await
+}
+
+/// Does the rest of a [`call`].
+pub(super) async fn receive_reply<A: DeserializeOwned>(
+    mut call: Unanswered,
+    offered: Option<&[Region]>,
+    waiting: &mut Option<Unanswered>,
+) -> io::Result<Reply<A>> {
     loop {
-        let header = unless_stalled(Header::receive(&mut stream)).await?;
-        match header.kind {
-            Kind::Wait => {}
-            Kind::Continue if kind == Kind::Offer => bodies::send(&mut stream, Bytes::new(), body).await?,
-            Kind::Busy => return Ok(Reply::Busy),
-            Kind::Answer | Kind::LastAnswer => {
+        let Unanswered { stream, since } = waiting.insert(call);
+        let start = timeout_at(*since + STALL_LIMIT, HeaderStart::receive(stream)).await;
+        let mut stream = waiting.take().expect("it was just put there").stream;
+        let header = unless_stalled(start??.finish(&mut stream)).await?;
+        match (header.kind, offered) {
+            (Kind::Wait, _) => {}
+            (Kind::Continue, Some(body)) => bodies::send(&mut stream, Bytes::new(), body).await?,
+            (Kind::Busy, _) => return Ok(Reply::Busy),
+            (Kind::Answer | Kind::LastAnswer, _) => {
                 let answer = header.receive_head(&mut stream).await?;
                 let mut body = Vec::new();
                 receive_into(&mut stream, &mut body, header.body_bytes as usize).await?;
@@ -45,5 +73,6 @@ pub(super) async fn call<A: DeserializeOwned>(
             }
             _ => return Err(header.unexpected()),
         }
+        call = Unanswered::new(stream);
     }
 }

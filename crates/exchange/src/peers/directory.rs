@@ -10,6 +10,8 @@ use crossdock_protocol::{Weight, WorkerId};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
+use super::client::Unanswered;
+
 /// A worker that has failed a request, or has no room, is left alone for this long.
 const AVOIDED_FOR: Duration = Duration::from_secs(3);
 
@@ -29,7 +31,9 @@ pub(super) struct Contact {
 
 #[derive(Default)]
 struct State {
-    idle_streams: Vec<IdleStream>,
+    idle_streams: Vec<Idle<BulkStream>>,
+    /// The connection of a push that was given up.
+    abandoned_push: Option<Idle<Unanswered>>,
     has_been_called: bool,
     last_failure: Option<Instant>,
     last_refusal: Option<Instant>,
@@ -52,8 +56,8 @@ impl State {
     }
 }
 
-struct IdleStream {
-    stream: BulkStream,
+struct Idle<S> {
+    stream: S,
     since: Instant,
     _permit: OwnedSemaphorePermit,
 }
@@ -70,6 +74,10 @@ impl Directory {
 
     pub(super) fn get(&self, id: WorkerId) -> Option<&Contact> {
         self.0.get(&id)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Contact> {
@@ -113,8 +121,18 @@ impl Contact {
         is_recent(self.state.lock().last_refusal)
     }
 
-    pub(super) async fn wait_to_push(&self, weight: Weight) -> SemaphorePermit<'_> {
-        self.pushes[weight.index()].acquire().await.expect("the semaphore is never closed")
+    /// A push that `goes_alone` shares this worker with no other of its weight.
+    pub(super) async fn wait_to_push(&self, weight: Weight, goes_alone: bool) -> SemaphorePermit<'_> {
+        let streams = if goes_alone { STREAMS_PER_WORKER } else { 1 };
+        self.pushes[weight.index()].acquire_many(streams as u32).await.expect("the semaphore is never closed")
+    }
+
+    pub(super) fn keep_abandoned_push(&self, stream: Unanswered, permit: OwnedSemaphorePermit) {
+        self.state.lock().abandoned_push = Some(Idle { stream, since: Instant::now(), _permit: permit });
+    }
+
+    pub(super) fn take_abandoned_push(&self) -> Option<Unanswered> {
+        self.state.lock().abandoned_push.take().map(|idle| idle.stream)
     }
 
     pub(super) fn take_stream(&self) -> Option<BulkStream> {
@@ -131,12 +149,14 @@ impl Contact {
         let most = if may_keep_several { STREAMS_PER_WORKER } else { 1 };
         let mut state = self.state.lock();
         if state.idle_streams.len() < most {
-            state.idle_streams.push(IdleStream { stream, since: Instant::now(), _permit: permit });
+            state.idle_streams.push(Idle { stream, since: Instant::now(), _permit: permit });
         }
     }
 
     pub(super) fn close_streams_idle_for(&self, length: Duration) {
-        self.state.lock().idle_streams.retain(|idle| idle.since.elapsed() < length);
+        let mut state = self.state.lock();
+        state.idle_streams.retain(|idle| idle.since.elapsed() < length);
+        state.abandoned_push.take_if(|idle| idle.since.elapsed() >= length);
     }
 
     pub(super) fn record_success(&self) {
@@ -160,6 +180,7 @@ impl Contact {
         state.last_failure = Some(Instant::now());
         state.route = state.route.max(Route::Suspect);
         state.idle_streams.clear();
+        state.abandoned_push = None;
     }
 
     pub(super) fn record_refusal(&self) {

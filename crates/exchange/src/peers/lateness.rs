@@ -13,6 +13,9 @@ use parking_lot::Mutex;
 /// More than a push takes behind a full window, and less than TCP's shortest timeout for a lost packet.
 const LATE_AFTER: Duration = Duration::from_millis(150);
 
+/// The longest call that took more than this is logged, at most once in as long.
+const LOGGED_AFTER: Duration = Duration::from_secs(1);
+
 /// More than this many are not slow all at once, and a heartbeat must not grow with the cluster.
 const MAX_NAMED_WORKERS: usize = 8;
 /// A worker that has answered promptly shows for this long that our own end is well.
@@ -34,6 +37,9 @@ struct OwnCalls {
     ended_late: BTreeSet<WorkerId>,
     /// The workers whose latest answer was prompt, and when it came.
     prompt: HashMap<WorkerId, Instant>,
+    /// Of the calls that have ended since the last one was logged.
+    longest: Option<(Duration, WorkerId)>,
+    logged: Option<Instant>,
 }
 
 /// A call that is under way until this is dropped.
@@ -59,6 +65,12 @@ impl Lateness {
         let overdue = calls.under_way.values().filter(|(_, began)| began.elapsed() > LATE_AFTER);
         late.extend(overdue.map(|&(worker, _)| worker));
         let now = Instant::now();
+        if calls.logged.is_none_or(|logged| now - logged >= LOGGED_AFTER)
+            && let Some((took, worker)) = calls.longest.take().filter(|&(took, _)| took > LOGGED_AFTER)
+        {
+            tracing::info!(%worker, milliseconds = took.as_millis(), "a call to a worker was slow");
+            calls.logged = Some(now);
+        }
         calls.prompt.retain(|worker, answered| !late.contains(worker) && now - *answered < PROMPT_FOR);
         Calls {
             late_count: late.len() as u32,
@@ -94,7 +106,9 @@ impl TimedCall<'_> {
 
 impl Drop for TimedCall<'_> {
     fn drop(&mut self) {
-        self.lateness.calls.lock().under_way.remove(&self.number);
+        let calls = &mut *self.lateness.calls.lock();
+        let ended = calls.under_way.remove(&self.number).map(|(worker, began)| (began.elapsed(), worker));
+        calls.longest = calls.longest.max(ended);
     }
 }
 

@@ -7,6 +7,10 @@
 //!
 //! A node's sockets are bounded whatever the size of the cluster. A call first waits for one of a few places, and its
 //! connection is kept afterwards only while there are fewer than [`MAX_IDLE_STREAMS`].
+//!
+//! Hundreds of workers can swamp a slow one with a packet each, and TCP cannot send less than that. So on a large cluster
+//! a worker has one small push under way to each other, even if it has given that push up, and probes less often
+//! (`journal/slow-machines.md`).
 
 mod bodies;
 mod choice;
@@ -25,7 +29,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use client::Reply;
+use client::{Reply, Unanswered};
 use crossdock_link::bulk::{BulkLinks, BulkStream};
 use crossdock_protocol::messages::{Calls, PeerChange, PeerStatus};
 use crossdock_protocol::{Epoch, Weight, WorkerId};
@@ -33,7 +37,7 @@ use crossdock_storage::Priority;
 use crossdock_storage::window::Window;
 use directory::{Contact, Directory};
 use futures::future::OptionFuture;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use lateness::Lateness;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -44,6 +48,9 @@ use tokio::time::{sleep, timeout};
 use wire::{ECHO_BYTES, Kind};
 
 use crate::regions::Region;
+
+/// A cluster with more workers than this is large.
+pub(crate) const FEW_WORKERS: usize = 32;
 
 /// Beyond this, a call opens a connection of its own. Those that are open stay so, since calls go round all the workers
 /// in turn, and closing the least recently used would close each just before it is needed.
@@ -80,6 +87,8 @@ const DOUBT_AFTER: Duration = Duration::from_millis(700);
 const PROBED_WORKERS: usize = 8;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 const PROBE_PAUSE: Duration = Duration::from_millis(500);
+/// A worker that has failed everybody is probed by about this many in each [`PROBE_PAUSE`].
+const PROBERS: usize = 64;
 const FAILED_WORKERS_PROBED_AT_ONCE: usize = 32;
 
 /// Together they are several times the burst that a throttled link lets through.
@@ -104,6 +113,8 @@ pub struct Peers {
     interactive_requests: Semaphore,
     background_fetches: Semaphore,
     last_success: Mutex<Instant>,
+    /// When another node's request last arrived.
+    last_called: Mutex<Option<Instant>>,
     doubt: Notify,
     is_isolated: AtomicBool,
     lateness: Lateness,
@@ -117,6 +128,23 @@ pub(crate) struct Call<'a, R> {
     pub(crate) priority: Priority,
     /// It orders bulk pushes.
     pub(crate) weight: Weight,
+}
+
+/// Keeps the connection of a push that is dropped while it waits for its answer.
+struct LonePush<'a> {
+    contact: &'a Contact,
+    idle_streams: &'a Arc<Semaphore>,
+    waiting: Option<Unanswered>,
+}
+
+impl Drop for LonePush<'_> {
+    fn drop(&mut self) {
+        if let Some(stream) = self.waiting.take()
+            && let Ok(permit) = self.idle_streams.clone().try_acquire_owned()
+        {
+            self.contact.keep_abandoned_push(stream, permit);
+        }
+    }
 }
 
 impl Peers {
@@ -145,6 +173,7 @@ impl Peers {
             interactive_requests: Semaphore::new(INTERACTIVE_REQUESTS),
             background_fetches: Semaphore::new(BACKGROUND_FETCHES),
             last_success: Mutex::new(Instant::now()),
+            last_called: Mutex::default(),
             doubt: Notify::new(),
             is_isolated: AtomicBool::new(false),
             lateness: Lateness::default(),
@@ -212,7 +241,7 @@ impl Peers {
             }
         };
         loop {
-            sleep(PROBE_PAUSE).await;
+            sleep(PROBE_PAUSE * self.directory().len().div_ceil(PROBERS).max(1) as u32).await;
             let failed: Vec<_> =
                 self.directory().iter().filter(|contact| contact.needs_probe()).cloned().collect();
             stream::iter(failed).for_each_concurrent(FAILED_WORKERS_PROBED_AT_ONCE, probe).await;
@@ -226,7 +255,12 @@ impl Peers {
                 self.doubt.notified().await;
             }
             let has_succeeded_lately = self.last_success.lock().elapsed() < PROBE_PAUSE;
-            let is_isolated = !has_succeeded_lately && !self.any_answers().await;
+            // Callers give up on a worker that is cut off. If they keep coming, its link is only full.
+            let is_swamped = || {
+                self.are_reachable()
+                    && self.last_called.lock().is_some_and(|when| when.elapsed() < PROBE_PAUSE)
+            };
+            let is_isolated = !has_succeeded_lately && !self.any_answers().await && !is_swamped();
             let was_isolated = self.is_isolated.swap(is_isolated, Relaxed);
             if is_isolated && !was_isolated {
                 tracing::warn!("no other worker can be reached, so output goes to the store");
@@ -250,6 +284,10 @@ impl Peers {
         rand::seq::SliceRandom::shuffle(&mut others[..], &mut rand::rng());
         let pings = others.into_iter().take(PROBED_WORKERS).map(|contact| Box::pin(self.ping(contact)));
         matches!(timeout(PROBE_TIMEOUT, futures::future::select_ok(pings)).await, Ok(Ok(_)))
+    }
+
+    pub(crate) fn are_many(&self) -> bool {
+        self.directory.borrow().len() > FEW_WORKERS
     }
 
     pub(crate) fn own_id(&self) -> Option<WorkerId> {
@@ -300,7 +338,10 @@ impl Peers {
         let body_bytes = bodies::length_of(&call.body);
         let is_bulk_push = body_bytes > 0 && call.priority != Priority::Interactive;
         let contact = self.directory().get(worker)?.clone();
-        let _turn = OptionFuture::from(is_bulk_push.then(|| contact.wait_to_push(call.weight))).await;
+        let is_offer = is_bulk_push && body_bytes >= MIN_OFFER_BYTES;
+        let goes_alone = is_bulk_push && !is_offer && self.are_many();
+        let _turn =
+            OptionFuture::from(is_bulk_push.then(|| contact.wait_to_push(call.weight, goes_alone))).await;
         let places = match call.priority {
             _ if is_bulk_push => &self.bulk_pushes[call.weight.index()],
             Priority::Interactive => &self.interactive_requests,
@@ -318,8 +359,11 @@ impl Peers {
         if !is_possible || is_useless || !self.directory().get(worker)?.is_worth_asking() {
             return None;
         }
-        let kind = if is_bulk_push && body_bytes >= MIN_OFFER_BYTES { Kind::Offer } else { Kind::Request };
-        let request = self.send(&contact, kind, call.request, &call.body);
+        let kind = if is_offer { Kind::Offer } else { Kind::Request };
+        let request = match goes_alone {
+            true => self.push_alone(&contact, call.request, &call.body).left_future(),
+            false => self.send(&contact, kind, call.request, &call.body).right_future(),
+        };
         let timed = self.lateness.time_call(worker);
         let answer = self.supervise(&contact, patience_for(body_bytes + call.answer_bytes), request).await?;
         timed.answered();
@@ -353,13 +397,42 @@ impl Peers {
         request: &impl Serialize,
         body: &[Region],
     ) -> io::Result<(A, Bytes)> {
+        self.send_or_leave(contact, kind, request, body, &mut None).await
+    }
+
+    /// Like [`Self::send`], but if this is dropped, the next such push first waits for its answer.
+    async fn push_alone<A: DeserializeOwned>(
+        &self,
+        contact: &Contact,
+        request: &impl Serialize,
+        body: &[Region],
+    ) -> io::Result<(A, Bytes)> {
+        let mut push = LonePush { contact, idle_streams: &self.idle_streams, waiting: None };
+        if let Some(earlier) = contact.take_abandoned_push() {
+            let reply = Box::pin(client::receive_reply::<A>(earlier, None, &mut push.waiting)).await?;
+            if let Reply::Answered { stream, .. } = reply {
+                self.record_success(contact, stream);
+            }
+        }
+        self.send_or_leave(contact, Kind::Request, request, body, &mut push.waiting).await
+    }
+
+    /// See [`client::call`] for what is left in `waiting`.
+    async fn send_or_leave<A: DeserializeOwned>(
+        &self,
+        contact: &Contact,
+        kind: Kind,
+        request: &impl Serialize,
+        body: &[Region],
+        waiting: &mut Option<Unanswered>,
+    ) -> io::Result<(A, Bytes)> {
         loop {
             let stream = match contact.take_stream() {
                 Some(stream) => stream,
                 None => self.open(contact).await?,
             };
             // The box keeps the thousands of calls that wait for a place small.
-            let reply = Box::pin(client::call(stream, kind, request, body)).await?;
+            let reply = Box::pin(client::call(stream, kind, request, body, waiting)).await?;
             if let Reply::Answered { answer, body, stream } = reply {
                 self.record_success(contact, stream);
                 return Ok((answer, body));

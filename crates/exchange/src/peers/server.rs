@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossdock_link::bulk::BulkStream;
@@ -110,6 +110,7 @@ impl<S: Service> Server<S> {
             _ => return Err(header.unexpected()),
         }
         self.peers.lateness.note_received_call();
+        *self.peers.last_called.lock() = Some(Instant::now());
         let request = header.receive_head(stream).await?;
         let body = match header.body_bytes {
             0 => Some(Region::from(Bytes::new())),

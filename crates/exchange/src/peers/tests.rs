@@ -48,12 +48,15 @@ struct Callee {
 
 impl Callee {
     async fn start(number: u64, max_idle_streams: usize, memory_bytes: u64) -> Self {
+        Self::serving(number, max_idle_streams, Echo(stage_bytes(memory_bytes))).await
+    }
+
+    async fn serving(number: u64, max_idle_streams: usize, service: impl Service) -> Self {
         let id = WorkerId(number);
         let listener = crossdock_link::listen(SocketAddr::from(([127, 0, 0, 1], 0))).await.unwrap();
         let peer =
             Peer { id, address: listener.local_addr().unwrap(), machine: number, status: PeerStatus::Well };
-        let serving =
-            serve(Arc::new(listener), node(Some(id), max_idle_streams, &[]), Echo(stage_bytes(memory_bytes)));
+        let serving = serve(Arc::new(listener), node(Some(id), max_idle_streams, &[]), service);
         Self { peer, _serving: spawn(serving) }
     }
 
@@ -139,4 +142,50 @@ async fn a_worker_serves_more_callers_than_it_keeps_connections_from() {
         join_all(callers.iter().map(|caller| callees[0].assert_echoes(caller, bytes))).await;
         assert!(callees[0].connections().len() <= 2 * OFFERS_AT_ONCE);
     }
+}
+
+/// Tells of each call, and answers it once the test allows.
+struct Gate {
+    arrivals: watch::Sender<usize>,
+    answers: Arc<Semaphore>,
+}
+
+impl Service for Gate {
+    type Request = usize;
+    type Answer = usize;
+
+    fn body_destination(&self, _: &usize, _: usize) -> Option<RegionWriter> {
+        None
+    }
+
+    async fn answer(&self, number: usize, _: Option<Region>) -> (usize, Vec<Region>) {
+        self.arrivals.send_modify(|arrivals| *arrivals += 1);
+        self.answers.acquire().await.unwrap().forget();
+        (number, Vec::new())
+    }
+}
+
+#[tokio::test]
+async fn on_a_large_cluster_a_push_that_was_given_up_holds_the_next_back_and_keeps_its_connection() {
+    let (arrivals, mut arrived) = watch::channel(0);
+    let answers = Arc::new(Semaphore::new(0));
+    let mut callees = vec![Callee::serving(0, 8, Gate { arrivals, answers: answers.clone() }).await];
+    callees.extend(join_all((1..=FEW_WORKERS as u64).map(|number| Callee::start(number, 8, 0))).await);
+    let caller = node(None, 8, &callees);
+    let push = async |number: usize| {
+        let body = vec![noise(1000).into()];
+        let call =
+            Call { request: &number, body, answer_bytes: 0, priority: Priority::Bulk, weight: Weight::LEAST };
+        caller.call::<_, usize>(WorkerId(0), call).await.map(|(answer, _)| answer)
+    };
+    tokio::select! {
+        _ = push(1) => panic!("the push was not held"),
+        _ = arrived.wait_for(|&arrivals| arrivals == 1) => {}
+    }
+    let connections = callees[0].connections();
+    assert_eq!(timeout(Duration::from_millis(100), push(2)).await.ok(), None);
+    answers.add_permits(2);
+    assert_eq!(push(3).await, Some(3));
+    assert_eq!(*arrived.borrow(), 2, "the second push was sent");
+    assert_eq!((connections.len(), callees[0].connections()), (1, connections));
 }

@@ -66,12 +66,30 @@ pub(super) fn encode(kind: Kind, head: &impl Serialize, body_bytes: usize) -> io
     Ok(frame.into())
 }
 
+/// The first bytes of a frame.
+pub(super) struct HeaderStart {
+    bytes: [u8; HEADER_BYTES],
+    filled: usize,
+}
+
+impl HeaderStart {
+    /// Safe to cancel.
+    pub(super) async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+        let mut bytes = [0; HEADER_BYTES];
+        let filled = stream.read(&mut bytes).await?;
+        Ok(Self { bytes, filled })
+    }
+
+    pub(super) async fn finish(mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Header> {
+        stream.read_exact(&mut self.bytes[self.filled..]).await?;
+        postcard::from_bytes(&self.bytes).map_err(io::Error::other)
+    }
+}
+
 impl Header {
     /// Waits for as long as the connection is idle.
     pub(super) async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
-        let mut bytes = [0; HEADER_BYTES];
-        stream.read_exact(&mut bytes).await?;
-        postcard::from_bytes(&bytes).map_err(io::Error::other)
+        HeaderStart::receive(stream).await?.finish(stream).await
     }
 
     pub(super) async fn receive_head<T: DeserializeOwned>(

@@ -1,7 +1,7 @@
 //! Makes an attempt's segments outlast its machine.
 //!
 //! The producer keeps each segment whole, and pushes each shard to its home. Some shards go to a spare worker
-//! instead: one whose home is on this machine, or has failed or is full; and a hot one, which would swamp its home.
+//! instead: one whose home is on this machine, or has failed, is full or lags; and a hot one, which would swamp its home.
 //! An output that is too small to cut up goes whole to a collector. With no spare either, or no room for the
 //! producer's own copy, the output goes to the store.
 //!
@@ -11,16 +11,19 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossdock_protocol::messages::Placement;
 use crossdock_protocol::{AttemptId, Layout, Location, Result, Stray, Winner, WorkerId};
 use crossdock_storage::Priority;
-use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use itertools::Itertools;
+use tokio::time::{Instant, timeout_at};
 
 use super::segment::ClosedSegment;
 use crate::boundary::SegmentKey;
 use crate::copies::Role;
+use crate::peers::FEW_WORKERS;
 use crate::range_set::RangeSet;
 use crate::run::NewRun;
 use crate::source::{Source, Want};
@@ -35,14 +38,20 @@ const MIN_HOT_BYTES: usize = 16 << 10;
 /// kilobytes.
 const MIN_PART_BYTES: usize = 12 << 10;
 
-/// Every reader must ask every collector. So on a larger cluster than this, an output goes to one only if it is small
+/// Every reader must ask every collector. So on a large cluster, an output goes to one only if it is small
 /// enough for several producers to share it, and its parts would not be large (`journal/narrow-shuffles.md`).
-const FEW_WORKERS: usize = 32;
 const MIN_SHARERS: usize = 4;
 const LARGE_PART_BYTES: usize = 64 << 10;
 
+/// Among hundreds of homes some are always slow, and every producer would wait for them. So once all but one in this many
+/// have their shards, the others get as long again, and at least the second figure (`journal/slow-machines.md`).
+const LAGGING_DIVISOR: usize = 8;
+const MIN_LAG: Duration = Duration::from_millis(500);
+
 /// How many spares are offered a failed holder's shards before the output goes to the store.
 const OFFERS: usize = 2;
+
+type ShardsByHolder = BTreeMap<WorkerId, Vec<Range<u32>>>;
 
 /// Where an attempt's output goes.
 #[derive(Clone, Debug)]
@@ -100,9 +109,7 @@ impl Placer {
         };
         let expected_bytes = if is_all { first.bytes() } else { 4 * first.bytes() };
         // A collector's objects would have a little for every reader, and a home's have much for a few.
-        let is_overflowing =
-            || self.exchange.copies.as_ref().is_some_and(|copies| copies.is_overflowing(stage));
-        if homes.len() != self.holders.len() || (expected_bytes < least_bytes && !is_overflowing()) {
+        if homes.len() != self.holders.len() || (expected_bytes < least_bytes && !self.is_overflowing()) {
             self.destination.homes = Arc::default();
             let sharers = if is_all { collection_bytes / expected_bytes } else { 1 };
             return self.holders.fill(peers.spare_for(stage, sharers));
@@ -113,7 +120,7 @@ impl Placer {
         // Each spare would save a small object of a hot shard, and its readers would need them all. So in overflow,
         // a home takes up to half as much again as the others.
         let tolerated_bytes =
-            if !hot.is_empty() && is_overflowing() { first.bytes() / (2 * home_count) } else { 0 };
+            if !hot.is_empty() && self.is_overflowing() { first.bytes() / (2 * home_count) } else { 0 };
         let least_hot_bytes = tolerated_bytes.max(MIN_HOT_BYTES);
         for &(partition, rows) in hot {
             let would_swamp = rows * u64::from(layout.partitions) > SWAMPING_FACTOR * first.rows as u64;
@@ -131,8 +138,8 @@ impl Placer {
         let storing = async { if stores_at_once { self.store(self.placed, &whole).await } else { Ok(()) } };
         let (is_kept, failed, stored) = futures::join!(self.keep(&whole), self.push(&segment), storing);
         stored?;
-        for (holder, shards) in failed {
-            self.replace(holder, &shards, &segment).await?;
+        if !failed.is_empty() {
+            self.replace(&failed, &segment).await?;
         }
         if stores_at_once || !is_kept || self.holders.contains(&None) {
             if !stores_at_once {
@@ -213,20 +220,39 @@ impl Placer {
             .await
     }
 
-    /// Sends each holder its shards in one request. Returns those that did not take them.
-    async fn push(&self, segment: &ClosedSegment) -> Vec<(WorkerId, Vec<Range<u32>>)> {
-        let Some(peers) = &self.exchange.peers else { return Vec::new() };
-        let mut by_holder = BTreeMap::<WorkerId, Vec<Range<u32>>>::new();
+    /// Sends each holder its shards in one request. Returns those that did not take them in time.
+    async fn push(&self, segment: &ClosedSegment) -> ShardsByHolder {
+        let mut by_holder = ShardsByHolder::new();
+        let Some(peers) = &self.exchange.peers else { return by_holder };
         for Stray { shards, holder } in self.strays_from(&[]) {
             if let Some(holder) = holder {
                 by_holder.entry(holder).or_default().push(shards);
             }
         }
-        let pushes = peers.in_own_order(by_holder).map(|(holder, shards)| async move {
-            let is_taken = self.send(holder, &segment.run_of(&self.partitions_of(&shards))).await;
-            (!is_taken).then_some((holder, shards))
+        let may_lag = peers.are_many() && !self.is_overflowing();
+        let most_lagging = if may_lag { by_holder.len() / LAGGING_DIVISOR } else { 0 };
+        let pushes = peers.in_own_order(by_holder.clone()).map(|(holder, shards)| async move {
+            self.send(holder, &segment.run_of(&self.partitions_of(&shards))).await.then_some(holder)
         });
-        join_all(pushes).await.into_iter().flatten().collect()
+        let mut pushes: FuturesUnordered<_> = pushes.collect();
+        let mut note = |taker: Option<WorkerId>| drop(taker.and_then(|taker| by_holder.remove(&taker)));
+        let began = Instant::now();
+        while pushes.len() > most_lagging {
+            note(pushes.next().await.flatten());
+        }
+        let deadline = Instant::now() + began.elapsed().max(MIN_LAG);
+        while let Ok(Some(taker)) = timeout_at(deadline, pushes.next()).await {
+            note(taker);
+        }
+        if !pushes.is_empty() {
+            let some = by_holder.keys().take(4).join(",");
+            tracing::info!(attempt = %self.attempt, count = pushes.len(), some, "passing over slow homes");
+        }
+        by_holder
+    }
+
+    fn is_overflowing(&self) -> bool {
+        self.exchange.copies.as_ref().is_some_and(|copies| copies.is_overflowing(self.attempt.task.stage))
     }
 
     async fn send(&self, holder: WorkerId, run: &NewRun) -> bool {
@@ -235,29 +261,32 @@ impl Placer {
         peers.push(holder, self.attempt.task.stage, run, self.wanted_at(holder, run), priority, weight).await
     }
 
-    /// Gives the `shards` of a holder that has `failed` to a spare, or else to nobody.
-    async fn replace(
-        &mut self,
-        failed: WorkerId,
-        shards: &[Range<u32>],
-        segment: &ClosedSegment,
-    ) -> Result<()> {
-        let partitions = self.partitions_of(shards);
+    /// Gives the shards of the holders that have `failed` to a spare, or else to nobody.
+    async fn replace(&mut self, failed: &ShardsByHolder, segment: &ClosedSegment) -> Result<()> {
+        let shards_except = |except: Option<WorkerId>| {
+            let shards =
+                failed.iter().filter(|&(&holder, _)| Some(holder) != except).flat_map(|(_, shards)| shards);
+            shards.cloned().sorted_by_key(|shards| shards.start).collect_vec()
+        };
+        let shards = shards_except(None);
         let mut successor = None;
         for _ in 0..OFFERS {
-            let spare =
-                self.exchange.peers.as_ref().and_then(|peers| peers.spare_for(self.attempt.task.stage, 1));
-            let Some(spare) = spare else { break };
-            let mut is_taken = self.send(spare, &segment.run_of(&partitions)).await;
-            for earlier in (0..self.placed).filter(|_| spare != failed) {
-                is_taken = is_taken && self.send(spare, &self.read_back(earlier, &partitions).await?).await;
+            let spares =
+                self.exchange.peers.iter().flat_map(|peers| peers.spares_for(self.attempt.task.stage, 1));
+            let Some(spare) = spares.into_iter().find_or_first(|spare| !failed.contains_key(spare)) else {
+                break;
+            };
+            let mut is_taken = self.send(spare, &segment.run_of(&self.partitions_of(&shards))).await;
+            let lacking = self.partitions_of(&shards_except(Some(spare)));
+            for earlier in (0..self.placed).filter(|_| !lacking.is_empty()) {
+                is_taken = is_taken && self.send(spare, &self.read_back(earlier, &lacking).await?).await;
             }
             if is_taken {
                 successor = Some(spare);
                 break;
             }
         }
-        for shard in shards.iter().cloned().flatten() {
+        for shard in shards.into_iter().flatten() {
             self.holders[shard as usize] = successor;
         }
         Ok(())

@@ -12,6 +12,7 @@ mod partitions;
 mod peers;
 mod relay;
 mod sizes;
+mod slow_homes;
 
 use std::ops::{Deref, Range};
 
