@@ -47,6 +47,8 @@ const LARGE_PART_BYTES: usize = 64 << 10;
 /// have their shards, the others get as long again, and at least the second figure (`journal/slow-machines.md`).
 const LAGGING_DIVISOR: usize = 8;
 const MIN_LAG: Duration = Duration::from_millis(500);
+/// Every reader keeps the strays of every output. So homes are waited for if an output would have more than this.
+const MAX_STRAYS: usize = 32;
 
 /// How many spares are offered a failed holder's shards before the output goes to the store.
 const OFFERS: usize = 2;
@@ -241,6 +243,10 @@ impl Placer {
             note(pushes.next().await.flatten());
         }
         let deadline = Instant::now() + began.elapsed().max(MIN_LAG);
+        let most_passed_over = MAX_STRAYS.saturating_sub(self.location().strays.len());
+        while pushes.len() > most_passed_over {
+            note(pushes.next().await.flatten());
+        }
         while let Ok(Some(taker)) = timeout_at(deadline, pushes.next()).await {
             note(taker);
         }
