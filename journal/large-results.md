@@ -1,6 +1,6 @@
 # Large results
 
-**Decision.** A Flight SQL client may ask for compression, and for its result in ordered parts over several connections. PostgreSQL's stream is unchanged.
+**Decision.** A Flight SQL client may ask for compression, and for its result in ordered parts over several connections, from the coordinator or from workers. PostgreSQL's stream is unchanged.
 
 ## The problem
 
@@ -59,3 +59,27 @@ In a storm of 300 clients that cancel, one once waited 10 s for its error. We su
 process of its own, beside the same storm, never waited more than 0.11 s in 628 cancels. The slow ones were threads of one Python process, which
 took up to 2.5 s to get the interpreter's lock. With more large results in the storm they reached 8.5 s, each after 65 to 166 reads of rows that its
 own kernel had accepted before the cancel. The coordinator holds back under half a megabyte for such a client. The rest is the client's receive buffer, which a server can neither see nor empty.
+
+## From the workers
+
+On 600 workers, the coordinator used 3.4 cores to send 137 MB/s of zstd, and the target's result is 150 times as large.
+
+| Option | Verdict |
+|---|---|
+| Tickets that name winners, and workers that judge them alone | The whole result must be spooled before its endpoints are named. A cancel must reach every worker, and workers must know users |
+| The last stage writes Flight's messages, and the coordinator only relays them | It spares the cores, but not the link. Not built |
+| **The worker asks the coordinator about each ticket, and gets an order when the part's turn has come** | Chosen. Logins, cancels, the spool's horizon and the end-of-result record stay where they were. The signature only keeps strangers out |
+
+A part is a run of the last stage's tasks, since only their number is known in time. There are up to 1,024 for each worker. ADBC keeps 20 connections, so 16 workers serve a result, each one part at a time.
+A part is not sent twice, since ADBC resumes no stream and nobody knows which rows it has. So the loss of one of those workers fails the result, and that is why a client must ask.
+
+20 million sorted rows of 1.2 GB into ADBC, over four connections and from four workers. These are three runs each in turn, in the tests' profile, on a machine with a load of 70, so only the CPU is exact.
+
+| | Seconds | The coordinator's CPU s | The workers' CPU s, with the query |
+|---|---|---|---|
+| Through the coordinator | 11.2, 7.4, 7.9 | 8.8 to 9.1 | 10.0 to 12.5 |
+| From the workers | 6.9, 3.7, 3.7 | 0.3 to 0.4 | 14.6 to 17.5 |
+| zstd, through the coordinator | 8.9, 7.9, 8.0 | 9.4 to 9.7 | 9.9 to 10.2 |
+| zstd, from the workers | 4.5, 4.4, 4.8 | 0.3 | 15.2 to 15.4 |
+
+That profile does not optimise the coordinator, so it overstates the gain.

@@ -107,6 +107,46 @@ impl Delivering {
         }
     }
 
+    pub(crate) fn driver(&self) -> &Driver {
+        &self.driver
+    }
+
+    pub(crate) fn stage(&self) -> StageId {
+        self.stage
+    }
+
+    pub(crate) fn types(&self) -> &[DataType] {
+        &self.types
+    }
+
+    pub(crate) fn task_count(&self) -> u32 {
+        self.tasks
+    }
+
+    pub(crate) fn restarts(&self) -> u32 {
+        self.restarts
+    }
+
+    /// Waits for the outputs that would be read next. There are none at the end.
+    pub(crate) async fn peek(&mut self) -> Result<Vec<Committed>> {
+        loop {
+            let results =
+                |run: &mut Run| run.results(self.stage, self.restarts, self.next_task, MAX_GROUP_TASKS);
+            match self.driver.until(results).await? {
+                Delivery::Outputs(outputs) => {
+                    self.turn = None;
+                    return Ok(outputs);
+                }
+                Delivery::End => return Ok(Vec::new()),
+                Delivery::StartOver { restarts } => {
+                    assert!(!self.has_sent_rows, "the result started over after its client got rows");
+                    self.restarts = restarts;
+                    self.next_task = 0;
+                }
+            }
+        }
+    }
+
     pub(crate) async fn next(&mut self) -> Result<Option<RecordBatch>> {
         loop {
             if let Some(mut reading) = self.reading.take() {
@@ -128,22 +168,16 @@ impl Delivering {
                     }
                 }
             }
-            let results =
-                |run: &mut Run| run.results(self.stage, self.restarts, self.next_task, MAX_GROUP_TASKS);
-            match self.driver.until(results).await? {
-                Delivery::Outputs(outputs) => self.begin(outputs).await?,
-                Delivery::End => return Ok(None),
-                Delivery::StartOver { restarts } => {
-                    assert!(!self.has_sent_rows, "the result started over after its client got rows");
-                    self.restarts = restarts;
-                    self.next_task = 0;
-                }
+            let outputs = self.peek().await?;
+            if outputs.is_empty() {
+                return Ok(None);
             }
+            self.begin(outputs).await?;
         }
     }
 
     /// False if the result has started over, which it does not do once this has been true.
-    fn may_send(&mut self) -> bool {
+    pub(crate) fn may_send(&mut self) -> bool {
         if !self.has_sent_rows {
             self.has_sent_rows = self.control().begin_sending(self.stage.query, self.restarts);
         }
@@ -152,7 +186,6 @@ impl Delivering {
 
     /// Begins nothing if the first output turns out to be lost.
     async fn begin(&mut self, mut outputs: Vec<Committed>) -> Result<()> {
-        self.turn = None;
         outputs.truncate(group_length(outputs.iter().map(|output| output.manifest.decoded_bytes)));
         let mut repeated = Repeated::Leading(0);
         if self.sent.prefix.rows > 0 {
@@ -245,7 +278,7 @@ impl Delivering {
         self.control().report_contradicted_result(self.stage.task(self.next_task), error);
     }
 
-    fn control(&self) -> &Control {
+    pub(crate) fn control(&self) -> &Control {
         &self.driver.coordinator.0.control
     }
 

@@ -12,10 +12,12 @@ use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use crate::adoption::{checkpoint::Resumable, orphans::Orphan};
 use crate::control::Control;
 use crate::delivery::Delivering;
+use crate::handout::{self, Granted, HandoutRequest};
 use crate::record::Record;
 use crate::reuse::results;
 use crate::rows::{Backlog, Rows};
@@ -45,6 +47,7 @@ pub struct QueryHandle {
     pub(crate) predecessor: Option<(Arc<Orphan>, bool)>,
     /// The query's files, if they were listed in order to look for its result.
     pub(crate) listed_files: Arc<Mutex<Option<Files>>>,
+    handout: Mutex<Option<HandoutRequest>>,
     /// It is false of the second handle that a statement's run holds.
     is_owner: bool,
 }
@@ -62,6 +65,7 @@ impl QueryHandle {
             will_meet_hidden_rows,
             plan_key: OnceLock::new(),
             listed_files: Arc::default(),
+            handout: Mutex::default(),
             is_owner: true,
             origin: None,
             predecessor: None,
@@ -80,6 +84,7 @@ impl QueryHandle {
             // The run's plan may be another, as it is for a page of a ranking.
             plan_key: OnceLock::new(),
             listed_files: self.listed_files.clone(),
+            handout: Mutex::default(),
             is_owner: false,
             origin: self.origin.clone(),
             predecessor: self.predecessor.clone(),
@@ -120,6 +125,11 @@ impl QueryHandle {
     /// out the stages that draw random values or read the clock.
     pub fn adopt(&mut self, orphan: Arc<Orphan>, is_resumed: bool) {
         self.predecessor = Some((orphan, is_resumed));
+    }
+
+    /// Such a result never passes through here, so it is neither reused nor kept.
+    pub fn ask_for_handout(&self, request: HandoutRequest) {
+        *self.handout.lock() = Some(request);
     }
 
     pub fn tune(&mut self, tuning: Tuning) {
@@ -217,7 +227,7 @@ impl QueryHandle {
     async fn next_batch(
         (handle, mut source): (Self, Source),
     ) -> Result<Option<(RecordBatch, (Self, Source))>> {
-        let Some(batch) = handle.attend(source.next()).await? else {
+        let Some(batch) = handle.attend(source.next(&handle.record)).await? else {
             return handle.end(Ok(())).map(|()| None);
         };
         handle.record.add_result_rows(batch.num_rows());
@@ -277,11 +287,15 @@ enum Source {
     Local(Rows),
     Workers(Box<Delivering>),
     Reusable(results::Batches),
+    /// The empty batch that says so, until it has been taken, and then how many rows the client took from the workers.
+    HandedOut(Option<RecordBatch>, oneshot::Receiver<u64>),
 }
 
 impl Source {
     async fn open(handle: &QueryHandle, query: Arc<Query>, tables: Pinned) -> Result<Self> {
-        if let Some(&plan) = handle.plan_key.get().filter(|_| handle.record.may_reuse()) {
+        let handout = handle.handout.lock().take();
+        if let Some(&plan) = handle.plan_key.get().filter(|_| handle.record.may_reuse() && handout.is_none())
+        {
             return Box::pin(results::open(handle, plan, query, tables)).await.map(Self::Reusable);
         }
         let query = Arc::unwrap_or_clone(query);
@@ -291,14 +305,25 @@ impl Source {
             handle.record.set_queued(false);
             return Ok(Self::Local(local::run(handle, query, slot)));
         }
-        Ok(Self::Workers(Box::new(distributed::run(handle, query, tables).await?)))
+        let schema = query.root.schema();
+        let delivering = distributed::run(handle, query, tables).await?;
+        let Some(request) = handout else { return Ok(Self::Workers(Box::new(delivering))) };
+        Ok(match Box::pin(request.consider(delivering)).await? {
+            Granted::No(delivering) => Self::Workers(delivering),
+            Granted::Yes(ended) => Self::HandedOut(Some(RecordBatch::new_empty(schema)), ended),
+        })
     }
 
-    async fn next(&mut self) -> Result<Option<RecordBatch>> {
+    async fn next(&mut self, record: &Record) -> Result<Option<RecordBatch>> {
         match self {
             Self::Local(rows) => rows.next().await,
             Self::Workers(delivering) => delivering.next().await,
             Self::Reusable(batches) => batches.try_next().await,
+            Self::HandedOut(sign @ Some(_), _) => Ok(sign.take()),
+            Self::HandedOut(None, ended) => {
+                record.add_result_rows(ended.await.map_err(|_| handout::abandoned())? as usize);
+                Ok(None)
+            }
         }
     }
 }

@@ -69,6 +69,8 @@ pub(crate) struct Run {
     pub(crate) seed: u128,
     /// How often the result has been discarded, which happens only before any row is sent.
     result_restarts: u32,
+    /// The workers from which the client takes the result.
+    pub(crate) result_servers: Vec<WorkerId>,
 }
 
 /// What a running attempt has spooled, what it may yet send inline, what memory it may use, and its seed.
@@ -128,6 +130,7 @@ impl Run {
             is_resumed: false,
             seed: Uuid::new_v4().as_u128(),
             result_restarts: 0,
+            result_servers: Vec::new(),
         }
     }
 
@@ -370,6 +373,11 @@ impl Run {
             true => (stage.tasks == Some(first)).then_some(Delivery::End),
             false => Some(Delivery::Outputs(outputs)),
         }
+    }
+
+    /// `None` until the stage is complete.
+    pub(crate) fn final_task_count(&self, id: StageId) -> Option<u32> {
+        self.stages.get(&id.number)?.tasks
     }
 
     /// The client has read the result's tasks up to `next_task`.

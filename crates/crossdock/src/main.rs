@@ -16,6 +16,7 @@ mod node;
 mod operate;
 mod process;
 mod progress;
+mod result_port;
 mod settings;
 mod shell;
 

@@ -162,6 +162,8 @@ pub struct WorkerOptions {
     )]
     #[arg(value_parser = parse_host_and_port)]
     coordinator: Vec<String>,
+    #[command(flatten)]
+    results: crate::result_port::ResultPortOptions,
     /// The ceiling on this process's resident memory
     #[arg(long, env = "CROSSDOCK_MEMORY", value_name = "SIZE", default_value = "2GiB", value_parser = parse_bytes)]
     memory: u64,
@@ -241,6 +243,7 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         history_retention: Duration::from_hours(24 * u64::from(options.history_days)),
         max_sessions: options.max_sessions as usize,
         handover: Handover::new(&node.secret),
+        secret: node.secret.clone(),
     };
     crossdock_resources::limit_blocking_work(MIN_STATEMENT_BYTES.max(config.client_memory_bytes / 2));
     let runtime = Builder::new_multi_thread()
@@ -305,6 +308,8 @@ fn start_again_after(error: anyhow::Error, has_standby: bool) -> Result<()> {
 pub fn worker(options: WorkerOptions) -> Result<()> {
     let node = Node::prepare(&options.node, "worker")?;
     let folder = std::path::absolute(&options.node.dir)?;
+    let results = options.results.open(options.node.host, &node.secret)?;
+    let drain_limit = Duration::from_secs(options.drain_seconds.into());
     let config = WorkerConfig {
         host: options.node.host.to_string(),
         name: format!("{}:{}", coordinate::host_name(options.node.host), folder.display()),
@@ -315,8 +320,9 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
         spill_bytes: options.spill_limit,
         cache_bytes: options.cache_limit,
         copy_memory_bytes: options.copy_memory_limit,
-        drain_limit: Duration::from_secs(options.drain_seconds.into()),
+        drain_limit,
         cores: options.cores.unwrap_or_else(process::cores),
+        result_port: results.as_ref().map(|results| results.port.clone()),
         secret: node.secret.clone(),
     };
     let shutdown = node.shutdown.clone();
@@ -325,7 +331,10 @@ pub fn worker(options: WorkerOptions) -> Result<()> {
         if shutdown.is_cancelled() { Ok(()) } else { restart(RUNNING_EXECUTABLE) }
     })?;
     match crossdock_worker::run(config, &node.shutdown)? {
-        Ending::Drained => Ok(()),
+        Ending::Drained => {
+            results.into_iter().for_each(|results| results.close(drain_limit));
+            Ok(())
+        }
         Ending::MustRestart => restart(RUNNING_EXECUTABLE),
         Ending::MustUpgrade => {
             tracing::info!("the coordinator runs another build: restarting as the one that is installed now");

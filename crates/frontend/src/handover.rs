@@ -187,7 +187,7 @@ impl Handover {
 }
 
 impl Gate {
-    fn new(secret: &Secret, protocol: &str) -> Self {
+    pub fn new(secret: &Secret, protocol: &str) -> Self {
         Self {
             draining: CancellationToken::new(),
             closing: CancellationToken::new(),
@@ -357,7 +357,7 @@ impl Gate {
         timeout(SUCCESSOR_TIMEOUT, open).await.ok().and_then(Result::ok).ok_or_else(handed_over)
     }
 
-    async fn drain(&self) {
+    pub async fn drain(&self) {
         self.under_way.close();
         self.draining.cancel();
         self.under_way.wait().await;

@@ -23,6 +23,7 @@ use crossdock_coordinator::Coordinator;
 use crossdock_protocol::{Result, Secret};
 use crossdock_session::Database;
 pub use crossdock_session::{Directories, without_inserted_values, without_literals};
+pub use flight::serve_parts;
 use futures::future::BoxFuture;
 pub use handover::Handover;
 pub use sockets::Tls;
@@ -46,6 +47,8 @@ pub struct FrontendConfig {
     /// How many PostgreSQL clients may be logged in at once.
     pub max_sessions: usize,
     pub handover: Handover,
+    /// The cluster's.
+    pub secret: Secret,
 }
 
 /// Serves until the handover closes its ports, or until it is dropped, which closes every connection and so cancels their queries.
@@ -67,11 +70,12 @@ pub fn serve(config: FrontendConfig, coordinator: Coordinator) -> BoxFuture<'sta
         let listen = |port| crossdock_link::listen(SocketAddr::new(config.host, port));
         let (postgres, http) = (listen(config.postgres_port).await?, listen(config.http_port).await?);
         let flight = listen(config.flight_port).await?;
-        let FrontendConfig { host, postgres_port, http_port, flight_port, tls, handover, .. } = config;
+        let FrontendConfig { host, postgres_port, http_port, flight_port, tls, handover, secret, .. } =
+            config;
         tracing::info!(%host, postgres_port, http_port, flight_port, tls = tls.is_some(), "serving clients");
         tokio::join!(
             postgres::serve(postgres, database.clone(), tls.clone(), &handover.postgres, config.max_sessions),
-            flight::serve(flight, database.clone(), tls.clone(), &handover.flight),
+            flight::serve(flight, flight_port, database.clone(), tls.clone(), &secret, &handover.flight),
             http::serve(http, database, tls, &handover),
         );
         Ok(())

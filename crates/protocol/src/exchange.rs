@@ -100,6 +100,14 @@ pub struct Selection {
     pub producers: Vec<Producers>,
 }
 
+/// Some consecutive tasks' share of a query's result.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResultPart {
+    pub stage: StageId,
+    pub winners: Vec<Winner>,
+    pub rows: u64,
+}
+
 /// Some segments of each of a run of tasks. Every one of those tasks must have a winner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Producers {

@@ -20,8 +20,8 @@ mod weight;
 pub use checkpoint::Checkpoint;
 pub use error::{Error, ErrorKind, Result};
 pub use exchange::{
-    CopyOrder, CopyTarget, Holder, Holding, HomeChanges, Input, Layout, Near, Producers, Relay, Selection,
-    Winner, WinnerSet,
+    CopyOrder, CopyTarget, Holder, Holding, HomeChanges, Input, Layout, Near, Producers, Relay, ResultPart,
+    Selection, Winner, WinnerSet,
 };
 pub use file_tag::{Deletion, FileTag};
 pub use files::{Access, FileId, FileVersion, Grant, KeyVersion};

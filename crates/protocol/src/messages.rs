@@ -211,6 +211,8 @@ pub struct Registration {
     pub exchange_address: Option<SocketAddr>,
     /// Where a new coordinator can call it, unless it cannot listen.
     pub witness_address: Option<SocketAddr>,
+    /// Where clients can take parts of results, if they can.
+    pub result_location: Option<String>,
     /// Random for each process, so that a reconnection replaces the registration before it.
     pub incarnation: u64,
     pub cores: u32,

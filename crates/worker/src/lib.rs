@@ -29,6 +29,7 @@ mod oom_kills;
 mod pace;
 mod peers;
 mod registration;
+mod results;
 mod retention;
 mod send_queue;
 mod stages;
@@ -51,6 +52,7 @@ use crossdock_protocol::{Checkpoint, Error, Result, Secret, StageId};
 use crossdock_resources::Scratch;
 pub use memory::{Allocator, MINIMUM_MEMORY_BYTES};
 use parking_lot::Mutex;
+pub use results::{ResultPort, ResultReader};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -82,6 +84,8 @@ pub struct WorkerConfig {
     /// How long it may take to finish its attempts and hand over its copies, once it is told to leave.
     pub drain_limit: Duration,
     pub secret: Secret,
+    /// Set if this process also serves the parts of results to clients.
+    pub result_port: Option<ResultPort>,
 }
 
 impl WorkerConfig {
@@ -138,7 +142,10 @@ impl Worker {
 /// Serves the coordinator and its successors until `drain` is cancelled. The calling thread becomes
 /// the control thread. The caller must then exit or replace the process, which alone ends the other threads.
 pub fn run(config: WorkerConfig, drain: &CancellationToken) -> Result<Ending> {
-    let budget = Budget::divide(config.memory_bytes)?;
+    let budget = Budget::divide(
+        config.memory_bytes,
+        config.result_port.as_ref().map_or(0, |_| results::SET_ASIDE_BYTES),
+    )?;
     let cache = TableCache::in_memory(budget.cache_bytes as usize)
         .with_disk(config.folder.join("cache"), config.cache_bytes);
     // The cache gives its disk up when anything else needs it.

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use crossdock_protocol::messages::{LEASE, Registration, ToCoordinator, ToWorker, Welcome};
 use crossdock_protocol::{Error, ErrorKind, Result, WorkerId};
@@ -10,11 +11,14 @@ use crossdock_resources::is_copied_folder;
 use tokio::time::{Instant, timeout};
 
 use crate::coordinators::{self, Dialer};
+use crate::results::ResultReader;
 use crate::witness::{self, Connection};
 use crate::{Ending, Worker, lease, retention, stores::Stores};
 
 /// Each failure is logged once, unless there are more kinds than this.
 const MAX_REMEMBERED_FAILURES: usize = 16;
+/// A part of a result is not computed again, so its store is waited for as long as any request would.
+const RESULT_STORE_PATIENCE: Duration = Duration::from_secs(120);
 
 /// An accepted registration.
 pub(crate) struct Registered {
@@ -47,12 +51,20 @@ async fn serve_coordinators(worker: &Worker, registrar: &Registrar<'_>) -> Resul
         let Welcome { worker: id, checkpoint, .. } = registered.welcome;
         tracing::info!(worker = %id, epoch = %checkpoint.epoch, "registered");
         let connected = registered.connection.peer;
+        let set_reader = |reader| worker.config.result_port.as_ref().map(|port| port.set_reader(reader));
+        set_reader(Some(ResultReader {
+            coordinator: connected.ip(),
+            exchange: stores.clients().exchange.clone().giving_up_on_lost_stores(RESULT_STORE_PATIENCE),
+            scratch: worker.scratch.clone(),
+            io: worker.io.clone(),
+        }));
         let outcome = tokio::select! {
             outcome = lease::hold(worker, registered, &stores) => outcome,
             never = post_sentinel(worker, connected, id, worker.incarnation) => match never {},
             error = witness::until_replaced(worker, checkpoint) => Err(error),
             never = coordinators::look_for_successor(worker, connected, || registrar.registration()) => match never {},
         };
+        set_reader(None);
         match outcome {
             Ok(()) => tracing::info!(worker = %id, "drained"),
             Err(error) => {
@@ -133,6 +145,7 @@ impl<'a> Registrar<'a> {
             machine: config.machine.clone(),
             exchange_address: port.as_ref().map(|port| port.address),
             witness_address: self.witness_address,
+            result_location: config.result_port.as_ref().map(|port| port.location.clone()),
             incarnation: self.worker.incarnation,
             cores: config.cores,
             budget_bytes: config.memory_bytes,

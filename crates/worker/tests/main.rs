@@ -47,6 +47,7 @@ impl Rig {
         let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), secret.clone()).await.unwrap();
         let (folder, drain) = (tempfile::tempdir().unwrap(), CancellationToken::new());
         let config = WorkerConfig {
+            result_port: None,
             host: "127.0.0.1".into(),
             name: "the only one".into(),
             machine: "here".into(),

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::SystemTime;
 
 use crossdock_protocol::messages::{Heartbeat, ProbeTimes, Registration, ToWorker, Vitals, Welcome};
-use crossdock_protocol::{StageId, WinnerSet, WorkerId};
-use crossdock_scheduler::{Event, Health, REMEMBERED_DEATHS, WorkerSpec};
+use crossdock_protocol::{ErrorKind, QueryId, StageId, WinnerSet, WorkerId};
+use crossdock_scheduler::{Event, Health, REMEMBERED_DEATHS, WorkerSpec, WorkerState};
 use crossdock_storage::{Storage, clock};
 use itertools::Itertools;
 use tokio::sync::mpsc;
@@ -119,6 +119,14 @@ impl Control {
     fn remove_worker(&self, state: &mut State, worker: WorkerId, cause: Cause) {
         state.forget_worker(worker, cause);
         self.apply(state, Event::WorkerLeft(worker), None);
+        // Its client may be waiting for a worker that is paused.
+        let served =
+            state.runs.iter().find(|(_, run)| !run.is_stopped() && run.result_servers.contains(&worker));
+        if let Some((&query, _)) = served {
+            let error = ErrorKind::NotEnoughWorkers
+                .with(format!("worker {worker} was lost while it sent the result"));
+            self.fail(state, query, error.with_hint("Send the query again."));
+        }
     }
 
     pub(crate) fn hear(&self, worker: WorkerId, heartbeat: Heartbeat, received: u64) {
@@ -170,7 +178,8 @@ impl Control {
             .filter(|&run| self.orphans.keeps(run))
             .unique()
             .collect();
-        let must_stay = draining && state.scheduler.is_needed_as_source(worker);
+        let must_stay = draining
+            && (state.scheduler.is_needed_as_source(worker) || state.result_servers().contains(&worker));
         state.send(
             worker,
             Outgoing::Message(ToWorker::Lease { heartbeat: number, received, must_stay, unclaimed }),
@@ -240,6 +249,28 @@ impl Control {
         }
     }
 
+    /// Returns the locations of up to `most` workers that serve no other result. They are this one's until it ends.
+    pub(crate) fn lend_result_ports(&self, query: QueryId, most: usize, needs_tls: bool) -> Vec<String> {
+        let state = &mut *self.state.lock();
+        let lent: HashSet<_> = state.result_servers().collect();
+        let free = state
+            .scheduler
+            .workers()
+            .filter(|load| load.state == WorkerState::Active && !lent.contains(&load.id));
+        let ports = free.filter_map(|load| {
+            let registration = &state.peers.get(&load.id)?.registration;
+            let location = registration.result_location.as_ref()?;
+            (!needs_tls || location.starts_with("grpc+tls:"))
+                .then_some((&registration.machine, (load.id, location.clone())))
+        });
+        // Workers on one machine share its link.
+        let by_machine = ports.into_group_map().into_values().flat_map(|ports| ports.into_iter().enumerate());
+        let (workers, locations) =
+            by_machine.sorted_by_key(|(place, _)| *place).map(|(_, port)| port).take(most).unzip();
+        state.change_run(query, |run| run.result_servers = workers);
+        locations
+    }
+
     pub(crate) fn workers(&self) -> Vec<WorkerStatus> {
         let state = self.state.lock();
         let statuses = state.scheduler.workers().filter_map(|load| {
@@ -265,6 +296,10 @@ impl Control {
 }
 
 impl State {
+    fn result_servers(&self) -> impl Iterator<Item = WorkerId> {
+        self.runs.values().filter(|run| !run.is_stopped()).flat_map(|run| run.result_servers.iter().copied())
+    }
+
     /// Sends a message that names winners of `stage`, after the entries of the log that the worker lacks.
     pub(super) fn send_after_log(
         &mut self,

@@ -168,6 +168,7 @@ pub fn registration(checkpoint: Option<Checkpoint>) -> Registration {
         machine: "puppet".into(),
         exchange_address: None,
         witness_address: None,
+        result_location: None,
         incarnation: 0,
         cores: 2,
         budget_bytes: bytes,

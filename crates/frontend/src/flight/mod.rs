@@ -7,7 +7,9 @@
 //! The exceptions are which parameters have been used, and results that are sent over several connections: see
 //! [`bindings`] and [`endpoints`].
 
+mod at_workers;
 mod bindings;
+mod connection;
 mod decoded;
 mod endpoints;
 mod extension_types;
@@ -16,11 +18,11 @@ mod ingest;
 mod keys;
 mod metadata;
 mod options;
+mod order;
 mod results;
 mod service;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use axum::Router;
@@ -29,20 +31,19 @@ use axum::http::HeaderMap;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use crossdock_link::Guest;
-use crossdock_protocol::{Error, ErrorKind, Result, UserId};
+use crossdock_protocol::{Error, ErrorKind, Result, Secret, UserId};
 use crossdock_session::{Database, User};
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::service::TowerToHyperService;
 use serde::Deserialize;
 use serde_json::json;
 use tokio::net::TcpListener;
-use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::{Code, Status};
 
+pub use self::at_workers::serve_parts;
 use self::bindings::Bindings;
 use self::endpoints::PartedResults;
 use self::options::Options;
+use self::order::{FROM_A_WORKER, MAX_CALLS_FOR_PARTS, TicketKey};
 use self::service::Service;
 use crate::bodies;
 use crate::handover::Gate;
@@ -53,12 +54,11 @@ use crate::tunnel::{Accepted, Arrival};
 
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 const MAX_CALLS_A_CONNECTION: u32 = 64;
-/// How long a client that has been sent everything, and told to leave, may take to close its connection.
-const CLOSING_PATIENCE: Duration = Duration::from_secs(5);
 /// A key in a tunnel's header.
 const UNUSED_BINDINGS: &str = "unused_bindings";
 const HANDSHAKE_PATH: &str = "/arrow.flight.protocol.FlightService/Handshake";
 const DO_GET_PATH: &str = "/arrow.flight.protocol.FlightService/DoGet";
+const DO_EXCHANGE_PATH: &str = "/arrow.flight.protocol.FlightService/DoExchange";
 /// Flight SQL has no other way to a read-only session.
 const WHY_READ_ONLY: &str = "Flight SQL's JDBC driver commits each statement, and its rollback() does nothing. Write with \
     PostgreSQL's driver, or accept that with crossdock-autocommit=true in the URL or as a header.";
@@ -74,6 +74,9 @@ struct Door {
     bindings: Arc<Bindings>,
     gate: Gate,
     arrival: Arrival,
+    has_tls: bool,
+    /// The connection is a tunnel by which a worker asks for its client's parts.
+    is_workers: bool,
     /// The connection was opened during a handover, so its calls are for the successor.
     is_late: bool,
     /// Cancelled if a call could not reach the successor. That ends the connection once it is idle.
@@ -84,20 +87,28 @@ struct Door {
 }
 
 /// Serves until dropped, which closes every connection.
-pub async fn serve(listener: TcpListener, database: Database, tls: Option<Tls>, gate: &Gate) {
-    let parted = Arc::new(PartedResults::new(gate.under_way.clone()));
+pub async fn serve(
+    listener: TcpListener,
+    port: u16,
+    database: Database,
+    tls: Option<Tls>,
+    secret: &Secret,
+    gate: &Gate,
+) {
+    let parted = Arc::new(PartedResults::new(gate.under_way.clone(), TicketKey::new(secret), port));
     let bindings = Arc::<Bindings>::default();
-    let own_gate = gate.clone();
+    let (own_gate, has_tls) = (gate.clone(), tls.is_some());
     let attend = move |Accepted { socket, arrival, state }, guest, is_late| {
-        if let Some(state) = state {
-            bindings.adopt(Vec::deserialize(&state[UNUSED_BINDINGS]).unwrap_or_default());
-        }
+        let state = state.unwrap_or_default();
+        bindings.adopt(Vec::deserialize(&state[UNUSED_BINDINGS]).unwrap_or_default());
         let door = Door {
             database: database.clone(),
             parted: parted.clone(),
             bindings: bindings.clone(),
             gate: own_gate.clone(),
             arrival,
+            has_tls,
+            is_workers: state[FROM_A_WORKER] == true,
             is_late,
             stranded: CancellationToken::new(),
             login: CancellationToken::new(),
@@ -113,29 +124,16 @@ async fn attend(socket: Socket, door: Arc<Door>) -> Result<()> {
         door.database.clone(),
         door.parted.clone(),
         door.bindings.clone(),
+        door.has_tls,
     ))
     .max_decoding_message_size(MAX_REQUEST_BYTES);
-    let mut socket = Rationed::until(door.login.clone(), socket);
+    let socket = Rationed::until(door.login.clone(), socket);
     let router = Router::new().fallback_service(service).layer(from_fn_with_state(door.clone(), admit));
-    let serving = async {
-        let mut connection = Box::pin(
-            hyper::server::conn::http2::Builder::new(TokioExecutor::new())
-                .max_concurrent_streams(MAX_CALLS_A_CONNECTION)
-                .serve_connection(TokioIo::new(&mut socket), TowerToHyperService::new(router)),
-        );
-        tokio::select! {
-            ended = connection.as_mut() => return ended,
-            _ = door.stranded.run_until_cancelled(door.gate.until_closing(door.is_late)) => {}
-        }
-        connection.as_mut().graceful_shutdown();
-        connection.await?;
-        // The end of a result may still be in the kernel's buffer. If we closed now, the client's next window update
-        // would reset the connection, and that end would be lost.
-        _ = timeout(CLOSING_PATIENCE, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await;
-        Ok(())
-    };
+    let most_calls = if door.is_workers { MAX_CALLS_FOR_PARTS } else { MAX_CALLS_A_CONNECTION };
+    let closing = door.stranded.run_until_cancelled(door.gate.until_closing(door.is_late));
+    let serving = connection::serve(socket, router, most_calls, closing);
     tokio::select! {
-        ended = serving => Ok(ended.map_err(std::io::Error::other)?),
+        ended = serving => ended,
         error = door.stays_shut() => Err(error),
     }
 }
@@ -151,7 +149,7 @@ impl Door {
     /// Also returns whether their login still holds. One that has run out lasts for the results that it was reading.
     async fn identify(&self, path: &str, headers: &HeaderMap) -> Result<(User, bool)> {
         self.database.check_way_of_password(self.arrival.client.ip())?;
-        let token = bearer_token(headers).filter(|_| path == DO_GET_PATH);
+        let token = bearer_token(headers).filter(|_| matches!(path, DO_GET_PATH | DO_EXCHANGE_PATH));
         let late_reader = || {
             let (user, expiry) = self.database.users().holder_of_expired(token?)?;
             self.parted.has_one_from_before(user.id, expiry).then_some(user)
@@ -181,6 +179,7 @@ impl Door {
         }
         // The parts of a result would need further connections to a port that is about to close.
         request.headers_mut().remove(options::CONNECTIONS_HEADER);
+        request.headers_mut().remove(options::FROM_WORKERS_HEADER);
         let session = user.map(|user| self.database.session(user));
         let state = || json!({ UNUSED_BINDINGS: self.bindings.unused() });
         let response = relay::pass_on(&self.gate, request, self.arrival, session, state).await?;
@@ -214,6 +213,9 @@ async fn admit(State(door): State<Arc<Door>>, mut request: Request, next: Next) 
             }
             status(error).into_http()
         });
+    }
+    if request.uri().path() == DO_EXCHANGE_PATH && !door.is_workers {
+        return Status::unimplemented("DoExchange is not a part of Flight SQL").into_http();
     }
     let options = Options::of(request.uri(), request.headers());
     let role = options.as_ref().ok().and_then(|options| options.role.as_deref());

@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, Uri};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 pub const CONNECTIONS_HEADER: &str = "crossdock-connections";
+pub const FROM_WORKERS_HEADER: &str = "crossdock-from-workers";
 /// ADBC keeps 20 connections open, and closes the oldest even in the middle of a result.
 const MAX_CONNECTIONS: usize = 16;
 
@@ -17,6 +18,11 @@ pub struct Options {
     pub compression: Option<CompressionType>,
     /// One location for each connection that a result is to be spread over. Empty for a plain single stream.
     pub locations: Vec<String>,
+    /// Lets workers send a large result, one for each location. That spares the coordinator's cores and link. It is off
+    /// because the client must reach the workers, and loses its result with one of them. See journal/large-results.md.
+    pub from_workers: bool,
+    /// Whether the client has connected with TLS, perhaps to a proxy.
+    pub is_encrypted: bool,
     /// Gives every digit of a quotient or a plain `numeric`, as text. It is off because dataframes want numbers.
     /// Turn it on where a result does not fit one scale. See journal/a-real-numeric.md.
     pub exact_numeric: bool,
@@ -35,11 +41,18 @@ impl Options {
     pub fn of(uri: &Uri, headers: &HeaderMap) -> Result<Self> {
         let agent = headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok()).unwrap_or_default();
         let mut options = Self { may_be_jdbc: agent.contains("grpc-java"), ..Self::default() };
+        options.is_encrypted = uri.scheme_str() == Some("https");
         for (name, value) in headers.iter().filter(|(name, _)| name.as_str().starts_with("crossdock")) {
             if headers[name] != value {
                 return Err(invalid(name.as_str(), "given only one value"));
             }
             options.set(name.as_str(), str::from_utf8(value.as_bytes()).unwrap_or_default(), uri)?;
+        }
+        if options.from_workers && options.locations.is_empty() {
+            return Err(invalid(
+                FROM_WORKERS_HEADER,
+                &format!("given with a {CONNECTIONS_HEADER} of 2 or more"),
+            ));
         }
         Ok(options)
     }
@@ -53,6 +66,9 @@ impl Options {
         match name {
             "crossdock-autocommit" => {
                 self.accepts_autocommit = value.parse().map_err(|_| invalid(name, "true or false"))?
+            }
+            FROM_WORKERS_HEADER => {
+                self.from_workers = value.parse().map_err(|_| invalid(name, "true or false"))?
             }
             "crossdock-role" => self.role = Some(value.to_owned()),
             "crossdock-exact-numeric" => {

@@ -2,7 +2,7 @@
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use arrow_flight::{FlightData, SchemaAsIpc};
 use arrow_ipc::CompressionType;
 use arrow_ipc::writer::{DictionaryTracker, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
@@ -10,7 +10,7 @@ use crossdock_coordinator::Allowance;
 use crossdock_protocol::Result;
 use crossdock_session::{Rows, blocking};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt};
 use tonic::Status;
 
 use super::options::Options;
@@ -33,7 +33,7 @@ pub type Batches = BoxStream<'static, Result<FlightData>>;
 
 pub fn send_rows(rows: Rows, options: &Options, allowance: &Allowance) -> Result<Messages> {
     let schema = schema_of(rows.columns());
-    Ok(send(&schema, encode(rows, options, allowance)?))
+    Ok(send(&schema, encode(rows, schema.clone(), options, allowance)?))
 }
 
 pub fn send_batch(batch: RecordBatch) -> Result<Messages> {
@@ -47,35 +47,61 @@ pub fn send(schema: &Schema, batches: Batches) -> Messages {
 }
 
 /// Each batch is sent when it comes, unless the options show that the client expects a large result.
-pub fn encode(rows: Rows, options: &Options, allowance: &Allowance) -> Result<Batches> {
-    let schema = schema_of(rows.columns());
+pub fn encode(
+    rows: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
+    schema: SchemaRef,
+    options: &Options,
+    allowance: &Allowance,
+) -> Result<Batches> {
     let compression = options.compression;
     let joins_batches = compression.is_some() || !options.locations.is_empty();
-    let joined_bytes = if joins_batches { JOINED_MESSAGE_BYTES } else { 0 };
-    let most_bytes = USUAL_MESSAGE_BYTES.max(2 * joined_bytes);
+    let encoding = Encoding { compression, joins_batches, ahead: MESSAGES_AHEAD };
     // Each group is held as it came, and also converted or encoded.
-    let charge = allowance.charge(2 * MESSAGES_AHEAD * joined_bytes)?;
-    let groups = stream::try_unfold(rows.fuse(), move |mut rows| async move {
-        let mut group = Vec::new();
-        let mut bytes = 0;
-        while bytes <= joined_bytes
-            && let Some(batch) = rows.try_next().await?
-        {
-            bytes += 1 + batch.get_array_memory_size();
-            group.push(batch);
-        }
-        Result::Ok((!group.is_empty()).then_some((group, rows)))
-    });
-    let encodings = groups.map(move |group: Result<Vec<RecordBatch>>| {
+    let charge = allowance.charge(2 * MESSAGES_AHEAD * encoding.joined_bytes())?;
+    let messages = encoding.apply(rows.boxed(), schema).inspect(move |_| {
         let _held_until_the_end = &charge;
-        let schema = schema.clone();
-        blocking(move || {
-            let converted = group?.iter().map(|batch| convert(batch, &schema)).collect::<Result<Vec<_>>>()?;
-            messages_of(&concat_batches(&schema, &converted)?, compression, most_bytes)
-        })
     });
-    let messages = encodings.buffered(MESSAGES_AHEAD).map_ok(|messages| stream::iter(messages).map(Ok));
-    Ok(messages.try_flatten().boxed())
+    Ok(messages.boxed())
+}
+
+#[derive(Clone, Copy)]
+pub struct Encoding {
+    pub compression: Option<CompressionType>,
+    pub joins_batches: bool,
+    /// How many messages are made side by side.
+    pub ahead: usize,
+}
+
+impl Encoding {
+    fn joined_bytes(self) -> usize {
+        if self.joins_batches { JOINED_MESSAGE_BYTES } else { 0 }
+    }
+
+    pub fn apply(self, rows: BoxStream<'static, Result<RecordBatch>>, schema: SchemaRef) -> Batches {
+        let joined_bytes = self.joined_bytes();
+        let most_bytes = USUAL_MESSAGE_BYTES.max(2 * joined_bytes);
+        let groups = stream::try_unfold(rows.fuse(), move |mut rows| async move {
+            let mut group = Vec::new();
+            let mut bytes = 0;
+            while bytes <= joined_bytes
+                && let Some(batch) = rows.try_next().await?
+            {
+                bytes += 1 + batch.get_array_memory_size();
+                group.push(batch);
+            }
+            Result::Ok((!group.is_empty()).then_some((group, rows)))
+        });
+        let encodings = groups.map(move |group: Result<Vec<RecordBatch>>| {
+            let schema = schema.clone();
+            blocking(move || {
+                let converted =
+                    group?.iter().map(|batch| convert(batch, &schema)).collect::<Result<Vec<_>>>()?;
+                messages_of(&concat_batches(&schema, &converted)?, self.compression, most_bytes)
+            })
+        });
+        let messages = encodings.buffered(self.ahead).map_ok(|messages| stream::iter(messages).map(Ok));
+        messages.try_flatten().boxed()
+    }
 }
 
 /// Cuts the batch into messages of about `most_bytes` at most.

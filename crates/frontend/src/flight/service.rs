@@ -18,22 +18,25 @@ use arrow_flight::sql::{
     DoPutPreparedStatementResult, ProstMessageExt, SqlInfo, TicketStatementQuery,
 };
 use arrow_flight::{
-    Action, FlightDescriptor, FlightEndpoint, FlightInfo, HandshakeRequest, HandshakeResponse, IpcMessage,
-    SchemaAsIpc, Ticket,
+    Action, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo, HandshakeRequest, HandshakeResponse,
+    IpcMessage, SchemaAsIpc, Ticket,
 };
 use bytes::Bytes;
+use crossdock_coordinator::HandoutRequest;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_session::{Column, Database, Outcome, Rows, Session, Statement, User, Users};
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
+use tokio::sync::oneshot;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::bindings::Bindings;
-use super::endpoints::{PartConnections, PartedResults};
+use super::endpoints::{PartConnections, PartedResults, Reservation};
 use super::handle::Handle;
 use super::ingest::{decoder_of, ingest, next_payload};
 use super::options::Options;
+use super::order::PARTS_FOR_EACH_WORKER;
 use super::results::{Messages, send_batch, send_rows};
 use super::{ReaderOfParts, metadata, status};
 use crate::portable::schema_of;
@@ -48,11 +51,17 @@ pub struct Service {
     parted: Arc<PartedResults>,
     part_connections: PartConnections,
     bindings: Arc<Bindings>,
+    has_tls: bool,
 }
 
 impl Service {
-    pub fn new(database: Database, parted: Arc<PartedResults>, bindings: Arc<Bindings>) -> Self {
-        Self { database, parted, part_connections: PartConnections::new(), bindings }
+    pub fn new(
+        database: Database,
+        parted: Arc<PartedResults>,
+        bindings: Arc<Bindings>,
+        has_tls: bool,
+    ) -> Self {
+        Self { database, parted, part_connections: PartConnections::new(), bindings, has_tls }
     }
 
     fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
@@ -99,11 +108,30 @@ impl Service {
                 return Ok(ticket_for(TicketStatementQuery { statement_handle }.as_any()));
             };
             let allowance = session.allowance();
-            let rows = query(session, &statement, &handle).await?;
-            let info = no_tickets().try_with_schema(&schema_of(rows.columns()))?.with_ordered(true);
+            let (answer, mut handout) = oneshot::channel();
+            let request = options.from_workers.then(|| HandoutRequest {
+                most_workers: options.locations.len(),
+                most_parts_each: PARTS_FOR_EACH_WORKER,
+                needs_tls: self.has_tls || options.is_encrypted,
+                answer,
+            });
+            let mut rows = query(session.handing_out(request), &statement, &handle).await?;
+            let schema = schema_of(rows.columns());
+            let info = no_tickets().try_with_schema(&schema)?.with_ordered(true);
+            let reservation = Reservation::new(place, owner, schema);
+            let first = rows.try_next().await?;
             let endpoints =
-                self.parted.start(place, rows, &options, owner, &allowance, &self.part_connections);
-            Ok(info.with_endpoints(endpoints.await?))
+                match handout.try_recv().ok().filter(|handout| rows.query() == Some(handout.query())) {
+                    Some(handout) => self.parted.hand_out(reservation, handout, rows, &options)?,
+                    None => {
+                        let rows = if first.is_some() { rows.boxed() } else { stream::empty().boxed() };
+                        let rows = stream::iter(first).map(Ok).chain(rows);
+                        self.parted
+                            .start(reservation, rows, &options, &allowance, &self.part_connections)
+                            .await?
+                    }
+                };
+            Ok(info.with_endpoints(endpoints))
         };
         submit.await.map(Response::new).map_err(status)
     }
@@ -157,7 +185,18 @@ impl FlightSqlService for Service {
 
     async fn do_get_fallback(&self, request: Request<Ticket>, ticket: Any) -> Reply<Messages> {
         let &ReaderOfParts(reader) = request.extensions().get().ok_or_else(no_login)?;
-        self.parted.claim(&ticket, reader).map(Response::new).map_err(status)
+        self.parted.send_to_client(&ticket, reader).map(Response::new).map_err(status)
+    }
+
+    /// See [`super::order`]. The door lets only workers make this call.
+    async fn do_exchange_fallback(&self, request: Request<Streaming<FlightData>>) -> Reply<Messages> {
+        let &ReaderOfParts(reader) = request.extensions().get().ok_or_else(no_login)?;
+        let mut messages = request.into_inner();
+        let ticket = messages.message().await?.and_then(|first| Any::decode(first.app_metadata).ok());
+        let is_sent = async move { matches!(messages.message().await, Ok(Some(_))) };
+        let order =
+            self.parted.send_to_worker(&ticket.unwrap_or_default(), reader, is_sent).map_err(status)?;
+        Ok(Response::new(order.map_err(status).boxed()))
     }
 
     async fn do_put_statement_update(

@@ -138,7 +138,20 @@ impl Session {
     }
 
     pub(crate) async fn select(&self, statement: &Statement, parameters: Vec<ScalarValue>) -> Result<Rows> {
+        self.select_for(statement, parameters, None).await
+    }
+
+    pub(crate) async fn select_for(
+        &self,
+        statement: &Statement,
+        parameters: Vec<ScalarValue>,
+        handout: Option<crossdock_coordinator::HandoutRequest>,
+    ) -> Result<Rows> {
         let (handle, deadline) = self.begin_query(statement)?;
+        // The rows of a query of the catalog are still worked on here.
+        if let Some(request) = handout.filter(|_| statement.catalog_query.is_none()) {
+            handle.ask_for_handout(request);
+        }
         let (plan, pinned) = handle.attend(self.plan(&handle, statement, parameters)).await?;
         let query = Some(handle.id());
         let columns = plan.columns.clone();

@@ -235,7 +235,10 @@ impl Session {
             Sql::Query(_) if !statement.set_config.is_empty() => {
                 self.select_with_set_config(statement, parameters).await.map(Outcome::Rows)
             }
-            Sql::Query(_) => self.select(statement, parameters).await.map(Outcome::Rows),
+            Sql::Query(_) => {
+                let handout = self.handout.take();
+                self.select_for(statement, parameters, handout).await.map(Outcome::Rows)
+            }
             Sql::Explain {
                 analyze,
                 options,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use chrono::{DateTime, Utc};
 use crossdock_audit::Details;
 use crossdock_catalog::Transaction;
-use crossdock_coordinator::{Allowance, QueryHandle, Seat};
+use crossdock_coordinator::{Allowance, HandoutRequest, QueryHandle, Seat};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Result, UserId};
 use parking_lot::Mutex;
@@ -75,6 +75,7 @@ pub struct Session {
     /// Whether the statement keeps what it reads, where others may read it.
     pub(crate) stores_rows: bool,
     pub(crate) shows_exact_numbers: bool,
+    handout: Option<HandoutRequest>,
     /// Of the query that was bound last.
     pub(crate) reads: Mutex<Vec<Read>>,
 }
@@ -97,6 +98,7 @@ impl Session {
             details: Details::default(),
             stores_rows: false,
             shows_exact_numbers: true,
+            handout: None,
             reads: Mutex::default(),
             ingestions: HashMap::new(),
             backend: database.backends().register(user.session_user().clone(), canceller.clone(), wanted_pid),
@@ -131,6 +133,12 @@ impl Session {
     /// For a client that is sent the batches themselves, which must then have their columns' types.
     pub fn with_fixed_scales(mut self) -> Self {
         self.shows_exact_numbers = false;
+        self
+    }
+
+    /// The request is for the next query, whose batches must have their columns' types.
+    pub fn handing_out(mut self, request: Option<HandoutRequest>) -> Self {
+        self.handout = request;
         self
     }
 

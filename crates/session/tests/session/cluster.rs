@@ -113,6 +113,7 @@ fn coordinator_config(store: &TestStore, folder: &TempDir) -> CoordinatorConfig 
 /// The memory ceiling is not enforced here, since this process lacks the worker's allocator.
 fn worker_config(coordinator: &Coordinator, folder: &TempDir) -> WorkerConfig {
     WorkerConfig {
+        result_port: None,
         host: coordinator.address().ip().to_string(),
         name: "worker".into(),
         machine: "machine".into(),

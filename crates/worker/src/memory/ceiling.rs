@@ -173,7 +173,7 @@ mod tests {
 
     #[test]
     fn a_crash_while_memory_is_measured_holds_up_neither_the_watchdog_nor_the_report() {
-        enforce(&Budget::divide(1 << 40).unwrap(), std::thread::current());
+        enforce(&Budget::divide(1 << 40, 0).unwrap(), std::thread::current());
         let _held_for_good = CEILING.get().unwrap().lock();
         let watchdog = std::thread::spawn(|| is_short(0));
         let reporter = std::thread::spawn(|| admit(1).is_some());

@@ -59,15 +59,16 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    pub(crate) fn divide(bytes: u64) -> Result<Self> {
-        if bytes < MINIMUM_MEMORY_BYTES {
-            let message = format!("a worker needs at least {} MiB of memory", MINIMUM_MEMORY_BYTES / MIB);
+    pub(crate) fn divide(bytes: u64, set_aside_bytes: u64) -> Result<Self> {
+        let least_bytes = MINIMUM_MEMORY_BYTES + 2 * set_aside_bytes;
+        if bytes < least_bytes {
+            let message = format!("a worker needs at least {} MiB of memory", least_bytes / MIB);
             return Err(ErrorKind::Configuration.with(message));
         }
         // Above the wait line is room for what never waits: the I/O threads, stacks and code.
         let wait_line_bytes = bytes - 8 * MIB - bytes / 64;
         let stop_line_bytes = wait_line_bytes - bytes / 32;
-        let usable = stop_line_bytes - CODE_BYTES;
+        let usable = stop_line_bytes - CODE_BYTES - set_aside_bytes;
         Ok(Self {
             // The rest is for what attempts hold without reserving it, and for free pages kept for reuse.
             grantable_bytes: usable * 3 / 4,
