@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
-use crossdock_plan::{Expression, Query};
+use crossdock_plan::Query;
 use crossdock_protocol::{Error, ErrorKind, QueryId, Result};
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -18,7 +18,7 @@ use crate::adoption::{checkpoint::Resumable, orphans::Orphan};
 use crate::control::Control;
 use crate::delivery::Delivering;
 use crate::handout::{self, Granted, HandoutRequest};
-use crate::record::Record;
+use crate::record::{CannotFail, Record};
 use crate::reuse::results;
 use crate::rows::{Backlog, Rows};
 use crate::run::Origin;
@@ -28,9 +28,6 @@ use crate::{
     local,
 };
 use crate::{Key, distributed};
-
-/// Says whether an expression may be evaluated for rows that its query excludes. The optimizer knows.
-pub type CannotFail = fn(&Expression) -> bool;
 
 /// One statement. Dropping it before it has ended cancels it.
 pub struct QueryHandle {

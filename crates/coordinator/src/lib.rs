@@ -90,7 +90,7 @@ use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
 use futures::future::BoxFuture;
 pub use gate::Gate;
-pub use handle::{CannotFail, QueryControl, QueryHandle, Results};
+pub use handle::{QueryControl, QueryHandle, Results};
 pub use handout::{Handout, HandoutRequest};
 pub use identity::{check_store_list, init, recover};
 use janitor::Janitor;
@@ -101,6 +101,7 @@ pub use meter::Meter;
 use parking_lot::Mutex;
 pub use planning::{STATEMENT_STACK_BYTES, planning};
 pub use probation::Probation;
+pub use record::CannotFail;
 pub use reuse::{Cache, Key, KeyBuilder};
 pub use standby::{ClientAddresses, HolderState, Lease, Observed};
 pub use status::{

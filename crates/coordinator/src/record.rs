@@ -17,8 +17,7 @@ use tokio_util::sync::CancellationToken;
 use crate::estimate::{self, Pace};
 use crate::stage_run::spooled_bytes;
 use crate::{
-    AttemptStatus, Budget, CannotFail, Limits, QueryDetail, QueryState, QueryStatus, Refusable, Reuse,
-    StageStatus, Wait,
+    AttemptStatus, Budget, Limits, QueryDetail, QueryState, QueryStatus, Refusable, Reuse, StageStatus, Wait,
 };
 use crate::{QuotedNames, Redactor};
 
@@ -38,6 +37,9 @@ pub(crate) struct Report {
     pub(crate) usage: Usage,
     pub(crate) profile: Profile,
 }
+
+/// Says whether an expression may be evaluated for rows that its query excludes. The optimizer knows.
+pub type CannotFail = fn(&crossdock_plan::Expression) -> bool;
 
 pub(crate) struct Record {
     pub(crate) id: QueryId,
