@@ -321,11 +321,13 @@ impl Connection {
 pub async fn close_for_handover(Wire { mut input, mut output }: Wire) -> Result<()> {
     // A reason that comes with the last answer is taken for a notice, so a busy client gets it as its next answer.
     tokio::time::timeout(LINGER, input.next()).await.ok();
-    // If the socket closed with a request unread, the client would get a reset in place of the reason.
+    // libpq waits for the end of our side. The socket itself stays, since a request that it left unread would give the
+    // client a reset in place of the reason.
     output.warn_of_end(&handed_over()).await?;
+    output.close().await?;
     let discard = async { while input.next().await.is_ok() {} };
     tokio::time::timeout(LINGER, discard).await.ok();
-    output.close().await
+    Ok(())
 }
 
 /// The outer error ends the connection; the inner one only the request. Abandoning an answer
