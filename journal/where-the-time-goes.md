@@ -100,3 +100,8 @@ The bulk of each stage is now near its limit, and **the tails are about 9 of the
 | 3.6 s after half of the join's machines have finished, and up to 6 | The cluster is idle, and duplicates wait as long as the first attempts | They probably ask the same slow home. Move a read between workers as between stores |
 | 3 s in the bulk of the scans | A plain scan ends after 6.7 s, of which 4.0 are the limit | Tunnels and tasks together take over 60% of the workers' cores, and more on slow machines |
 | 1.2 s in the client | It uses 5.3 of 8 cores | Fetching from the workers can gain little more than this |
+
+## The third question
+
+The record of that run showed that both tails came from three to six slow machines among the workers', and not from the stores. Lagging homes are now passed over, a busy link no longer makes a store look silent,
+and duplicates begin sooner and read from the producers. One machine can stage each of those, but not 150 uneven ones. What is left of the tails at full size, and what does [a result from the workers](large-results.md#from-the-workers) gain there?
