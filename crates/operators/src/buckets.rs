@@ -155,6 +155,16 @@ impl Buckets {
         })
     }
 
+    /// For a key that is known not to be in the index.
+    #[inline(always)]
+    pub fn insert(&mut self, hash: u64, number: u32) {
+        let (mut index, tag) = self.home(hash);
+        while self.buckets[index].is_full() {
+            index = if index + 1 == self.buckets.len() { 0 } else { index + 1 };
+        }
+        self.buckets[index].push(tag | (number + 1));
+    }
+
     /// The number that has the key, or else the bucket where it belongs.
     #[inline(always)]
     fn search(&self, hash: u64, has_key: impl Fn(u32) -> bool) -> Result<u32, usize> {

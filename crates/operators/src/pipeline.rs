@@ -7,15 +7,16 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use crossdock_batch::{Batch, BatchStream, flattened, from_flat};
 use crossdock_expression::{StopCheck, stoppable};
-use crossdock_plan::{Batches, KeyFilter, Relation, Scan};
+use crossdock_plan::{Aggregate, Batches, Counted, KeyFilter, Relation, Scan, schema_of};
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_resources::Resources;
 
+use crate::cutoff::SharedCutoff;
 use crate::large_rows::LargeRows;
 use crate::spill::RowStore;
 use crate::{
-    Leaves, aggregate, batch, blocks, expand, filter, join, limit, project, recursion, series, shortlist,
-    sort, union, unnest, values, window,
+    Leaves, aggregate, batch, blocks, expand, filter, first_groups, join, limit, project, recursion, series,
+    shortlist, sort, union, unnest, values, window,
 };
 
 /// A key filter for one column, which a join above will fill in before it first pulls, or never.
@@ -105,31 +106,25 @@ impl Pipeline {
                 unnest::open(below.open_flat(input)?, lists, series, *ordinal, schema)
             }
             Relation::Join(plan) => join::open(plan, filters, false, self),
-            Relation::Aggregate(plan) => {
-                let on_keys = filters.iter().filter(|promised| promised.column < plan.keys.len());
-                let watched =
-                    on_keys.map(|promised| (promised.column, Arc::downgrade(&promised.filter))).collect();
-                let filters = move_filters(filters, |column| plan.keys.get(column).copied());
-                let input = match &plan.input {
-                    Relation::Join(join) if join::only_build_side_gives(join, &plan.keys) => {
-                        below.guarded(&plan.input, || join::open(join, filters, true, &below))?
-                    }
-                    input => below.open_filtered(input, filters)?,
-                };
-                let groups = match aggregate::by_split::suits(plan) {
-                    true => aggregate::by_split::open(input, plan, schema, resources, aggregate::open),
-                    false => aggregate::open(input, plan, schema, resources)?,
-                };
-                Ok(only_whole_groups(groups, watched))
-            }
+            Relation::Aggregate(plan) => below.open_aggregate(plan, filters, SharedCutoff::default()),
             Relation::Window(plan) => {
                 window::open(below.open_flat(&plan.input)?, plan, schema, resources).map(from_flat)
+            }
+            Relation::Shortlist(plan) if plan.counts == Counted::DistinctValues => {
+                first_groups::open(below.open(&plan.input)?, plan, resources)
             }
             Relation::Shortlist(plan) => {
                 shortlist::open(below.open_flat(&plan.input)?, plan, resources).map(from_flat)
             }
             Relation::Sort { input, keys, limit } => {
-                sort::open(below.open_flat(input)?, keys, *limit, schema, resources).map(from_flat)
+                let cutoff = SharedCutoff::default();
+                let rows = match &**input {
+                    Relation::Aggregate(plan) => below.guarded(input, || {
+                        below.first_input().open_aggregate(plan, Vec::new(), cutoff.clone())
+                    })?,
+                    _ => below.open(input)?,
+                };
+                sort::open(rows, keys, *limit, cutoff, schema, resources).map(from_flat)
             }
             Relation::Limit { input, skip, fetch } => limit::open(below.open(input)?, *skip, *fetch),
             Relation::LimitBy { input, counts } => {
@@ -151,6 +146,34 @@ impl Pipeline {
                 self.leaves.write(LargeRows::encoded(resources).checking(rows), target).map(from_flat)
             }
         }
+    }
+
+    /// This pipeline is that of the aggregate's input. Groups that do not come before `cutoff` may be left out.
+    fn open_aggregate(
+        &self,
+        plan: &Aggregate,
+        filters: Vec<PromisedFilter>,
+        cutoff: SharedCutoff,
+    ) -> Result<BatchStream> {
+        let on_keys = filters.iter().filter(|promised| promised.column < plan.keys.len());
+        let watched = on_keys.map(|promised| (promised.column, Arc::downgrade(&promised.filter))).collect();
+        let filters = move_filters(filters, |column| plan.keys.get(column).copied());
+        let input = match &plan.input {
+            Relation::Join(join) if join::only_build_side_gives(join, &plan.keys) => {
+                self.guarded(&plan.input, || join::open(join, filters, true, self))?
+            }
+            input => self.open_filtered(input, filters)?,
+        };
+        let (schema, resources) = (schema_of(plan.types()), &self.resources);
+        let groups = match aggregate::by_split::suits(plan) {
+            true => {
+                aggregate::by_split::open(input, plan, schema, resources, |rows, plan, schema, resources| {
+                    aggregate::open(rows, plan, SharedCutoff::default(), schema, resources)
+                })
+            }
+            false => aggregate::open(input, plan, cutoff, schema, resources)?,
+        };
+        Ok(only_whole_groups(groups, watched))
     }
 
     fn guarded(

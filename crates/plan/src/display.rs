@@ -10,9 +10,9 @@ use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
 use crate::{
-    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, ElementQuery, ElementResult, ElementStep,
-    Expression, ExpressionKind, Join, JoinKind, Relation, Scan, Side, SortKey, SourceId, UnaryOperator,
-    Window, WindowFunction,
+    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Counted, ElementQuery, ElementResult,
+    ElementStep, Expression, ExpressionKind, Join, JoinKind, Relation, Scan, Side, SortKey, SourceId,
+    UnaryOperator, Window, WindowFunction,
 };
 
 const LONGEST_LITERAL: usize = 60;
@@ -120,7 +120,11 @@ fn describe(
         Relation::Window(window) => describe_window(window, names),
         Relation::Shortlist(list) => {
             let partition = clause(" by ", Some(names.columns(&list.partition)));
-            (format!("Shortlist{partition}: {} first {}", names.order(&[list.key]), list.rows), names)
+            let counted = if list.counts == Counted::Rows { "" } else { " distinct" };
+            (
+                format!("Shortlist{partition}: {} first {}{counted}", names.order(&[list.key]), list.rows),
+                names,
+            )
         }
         Relation::Sort { keys, limit, .. } => {
             (format!("Sort: {}{}", names.order(keys), clause(" limit ", *limit)), names)

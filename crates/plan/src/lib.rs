@@ -48,8 +48,8 @@ pub use numeric::{
 };
 pub use quoting::{always_quoted, quoted};
 pub use relation::{
-    Aggregate, AggregatePhase, Query, Recursion, Relation, SeriesColumns, SharedId, Shortlist, SourceId,
-    Window,
+    Aggregate, AggregatePhase, Counted, Query, Recursion, Relation, SeriesColumns, SharedId, Shortlist,
+    SourceId, Window,
 };
 pub use sql_type::{InnerLimit, SqlType, TypeModifier, innermost, with_innermost};
 pub use table::{

@@ -161,6 +161,15 @@ pub struct Shortlist {
     pub partition: Vec<usize>,
     pub key: SortKey,
     pub rows: u64,
+    pub counts: Counted,
+}
+
+/// What a [`Shortlist`] counts among the rows that come before another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Counted {
+    Rows,
+    /// The distinct values of the key, whose type is not nested. There is only one partition.
+    DistinctValues,
 }
 
 /// `WITH RECURSIVE`: emits `seed`, then runs `step` until a round adds no rows.

@@ -25,6 +25,8 @@ pub(crate) struct Flow {
     pub broadcast_bytes: u64,
     /// Held in memory by the tasks together, if nothing spills.
     pub held_bytes: u64,
+    /// With so many tasks, each one's table of groups stays in the CPU's cache.
+    pub cached_tasks: u64,
     /// Whether the tasks' outputs, end to end, are in an order that the query asked for.
     pub ordered: bool,
     /// The decisions behind this flow, for `EXPLAIN`.
@@ -67,7 +69,16 @@ pub(crate) struct HashedInput {
 impl Flow {
     pub fn single(work_bytes: u64) -> Self {
         let (spread, notes) = (Spread::Single, Vec::new());
-        Self { spread, work_bytes, compute_cost: 0, broadcast_bytes: 0, held_bytes: 0, ordered: false, notes }
+        Self {
+            spread,
+            work_bytes,
+            compute_cost: 0,
+            broadcast_bytes: 0,
+            held_bytes: 0,
+            cached_tasks: 0,
+            ordered: false,
+            notes,
+        }
     }
 
     pub fn reading(source: SourceId, leaf: &Leaf) -> Self {
@@ -107,7 +118,9 @@ impl Flow {
             {
                 1
             }
-            Spread::Hashed(_) => wanted.max(shape.tasks_to_hold(self.held_bytes)),
+            Spread::Hashed(_) => {
+                wanted.max(shape.tasks_to_hold(self.held_bytes)).max(self.cached_tasks.min(worthwhile))
+            }
             Spread::Ranged(..) => wanted.max(shape.tasks_to_sort(self.held_bytes)),
             _ => wanted,
         }

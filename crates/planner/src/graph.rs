@@ -15,7 +15,7 @@ use crate::flow::Flow;
 use crate::leaf::Leaf;
 use crate::narrowing::narrow;
 use crate::output::StageOutput;
-use crate::shortlisting::add_shortlists;
+use crate::shortlisting::{add_shortlists, shortlist_groups};
 use crate::{ClusterShape, Stage};
 
 const MAX_STAGES: u32 = 2000;
@@ -99,6 +99,10 @@ impl StageGraph {
         for shared in 0..graph.shared.len() {
             graph.shared_sizes.push(graph.estimate(&graph.shared[shared]));
         }
+        graph.root = graph.root.take().map(|mut root| {
+            shortlist_groups(&mut root, &|input, keys| graph.estimate(input).grouped(keys).rows);
+            root
+        });
         graph
     }
 

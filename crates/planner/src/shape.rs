@@ -35,6 +35,11 @@ const BELIEVABLE_SHRINKAGE: u64 = 8;
 /// The scheduler gives a home this many partitions for each core, so fewer partitions mean fewer homes.
 const PARTITIONS_PER_CORE: u64 = 2;
 
+/// A table of groups that is estimated at this size stays close to the core, where a new key takes a third as long.
+const CACHED_TABLE_BYTES: u64 = 12 * MIB;
+/// More partitions than this make an exchange's blocks too small to be worth the cache (`journal/large-groupings.md`).
+const MAX_CACHED_TABLES: u64 = 128;
+
 const USUAL_HELD_DIVISOR: u64 = 3;
 
 /// A worker whose attempts get this much saves objects that are large enough for tasks of the usual size.
@@ -118,6 +123,12 @@ impl ClusterShape {
     /// The fewest tasks that can hold `held_bytes` between them.
     pub(crate) fn tasks_to_hold(&self, held_bytes: u64) -> u64 {
         held_bytes.div_ceil((self.attempt_memory_bytes / self.held_divisor).max(1))
+    }
+
+    /// Into how many parts groups that take `held_bytes` should be divided, for the sake of the CPU's cache.
+    pub(crate) fn parts_to_cache(&self, held_bytes: u64) -> u32 {
+        let parts = (held_bytes / CACHED_TABLE_BYTES).min(MAX_CACHED_TABLES);
+        (parts - parts % u64::from(self.workers.max(1))) as u32
     }
 
     /// A sort needs more room beside its rows than a hash table does, so it never takes more than usual.

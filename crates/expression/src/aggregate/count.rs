@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
 use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
+use crossdock_batch::{Column, Integers};
 use crossdock_protocol::Result;
 
 use super::terms::{Operation, Term};
@@ -35,6 +37,11 @@ impl Function for Count {
 
     fn terms(&self, input: &CallInput) -> Option<Vec<Term>> {
         Some(vec![self.term(input)])
+    }
+
+    fn narrow_states(&self, mut words: Words, groups: Range<usize>) -> Option<Vec<Column>> {
+        let counts: Vec<_> = groups.map(|group| *words.first(group)).collect();
+        Some(vec![Column::narrow(DataType::Int64, Integers::measured(counts, None))])
     }
 
     fn update(

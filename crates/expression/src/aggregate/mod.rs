@@ -166,10 +166,10 @@ impl Accumulators {
         cast(&call.function.results(self.words.starting_at(call.first_word), groups)?, &call.data_type)
     }
 
-    /// A call's only state, if it can be given as a narrow column. If that has the call's type, it is the result too.
-    pub fn narrow_state(&mut self, call: usize, groups: Range<usize>) -> Option<Column> {
+    /// A call's states, if they can be given as narrow columns. A lone state of the call's type is the result too.
+    pub fn narrow_states(&mut self, call: usize, groups: Range<usize>) -> Option<Vec<Column>> {
         let call = &self.calls[call];
-        call.function.narrow_state(self.words.starting_at(call.first_word), groups)
+        call.function.narrow_states(self.words.starting_at(call.first_word), groups)
     }
 
     /// Forgets every group, and frees its memory.
@@ -221,7 +221,7 @@ trait Function: Send {
         unreachable!("only a sum overflows")
     }
 
-    fn narrow_state(&self, _words: Words, _groups: Range<usize>) -> Option<Column> {
+    fn narrow_states(&self, _words: Words, _groups: Range<usize>) -> Option<Vec<Column>> {
         None
     }
 

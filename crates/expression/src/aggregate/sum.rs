@@ -210,7 +210,7 @@ impl Function for Sum {
         self.set_aside(group, amount.into());
     }
 
-    fn narrow_state(&self, mut words: Words, groups: Range<usize>) -> Option<Column> {
+    fn narrow_states(&self, mut words: Words, groups: Range<usize>) -> Option<Vec<Column>> {
         if self.may_carry || groups.start < self.set_aside.len() {
             return None;
         }
@@ -218,7 +218,10 @@ impl Function for Sum {
         let nulls = NullBuffer::new(flags_of(&sums, |word| word != EMPTY));
         sums.iter_mut().for_each(|word| *word >>= 1);
         let bounds = Bounds::of(&sums);
-        Some(Column::narrow(DataType::Decimal128(38, self.scale), Integers::new(sums, Some(nulls), bounds)))
+        Some(vec![Column::narrow(
+            DataType::Decimal128(38, self.scale),
+            Integers::new(sums, Some(nulls), bounds),
+        )])
     }
 
     fn update(
@@ -298,6 +301,11 @@ impl Function for Average {
 
     fn keep_overflow(&mut self, group: usize, amount: i64) {
         self.sum.keep_overflow(group, amount);
+    }
+
+    fn narrow_states(&self, mut words: Words, groups: Range<usize>) -> Option<Vec<Column>> {
+        let sums = self.sum.narrow_states(words.starting_at(1), groups.clone())?;
+        Some([self.count.narrow_states(words, groups)?, sums].concat())
     }
 
     fn update(

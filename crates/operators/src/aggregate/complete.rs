@@ -12,6 +12,7 @@ use crossdock_resources::{Reservation, Resources};
 use super::groups::{Form, Groups};
 use super::input::Input;
 use crate::batch::BATCH_BYTES;
+use crate::cutoff::SharedCutoff;
 use crate::spill::{Partitions, Spill};
 
 const FAN_OUT: usize = 32;
@@ -22,6 +23,7 @@ const DEEPEST_LEVEL: u32 = 12;
 pub(super) struct Complete {
     first_input: Option<Input>,
     groups: Groups,
+    cutoff: SharedCutoff,
     schema: SchemaRef,
     resources: Resources,
     /// Partitions yet to be aggregated, each with the number of times that its rows were divided.
@@ -31,15 +33,33 @@ pub(super) struct Complete {
 }
 
 impl Complete {
-    pub fn new(input: Input, groups: Groups, schema: SchemaRef, resources: &Resources) -> Self {
+    pub fn new(
+        input: Input,
+        groups: Groups,
+        cutoff: SharedCutoff,
+        schema: SchemaRef,
+        resources: &Resources,
+    ) -> Self {
         let resources = resources.clone();
-        Self { first_input: Some(input), groups, schema, resources, spilled: Vec::new(), emitted: None }
+        Self {
+            first_input: Some(input),
+            groups,
+            cutoff,
+            schema,
+            resources,
+            spilled: Vec::new(),
+            emitted: None,
+        }
     }
 
     pub fn next(&mut self) -> Result<Option<Batch>> {
         loop {
             if let Some(position) = &mut self.emitted {
-                match self.groups.emit(position, Form::Results, &self.schema)? {
+                let batch = match self.cutoff.get() {
+                    Some(cutoff) => self.groups.emit_before(position, &cutoff, &self.schema)?,
+                    None => self.groups.emit(position, Form::Results, &self.schema)?,
+                };
+                match batch {
                     Some(batch) => return Ok(Some(batch)),
                     None => self.emitted = None,
                 }

@@ -42,7 +42,7 @@ impl Dictionary {
         self.make_room(self.len + strings.len());
         let mask = self.slots.len() - 1;
         let mut hashes = [0; PASS_STRINGS];
-        strings.iter().for_each(|string| prefetch(string, 0));
+        strings.iter().for_each(|string| prefetch_lines(string, 0, string.len()));
         for (string, hash) in strings.iter().zip(&mut hashes) {
             *hash = xxh3_64(string) as u32;
             prefetch(&self.slots, *hash as usize & mask);
@@ -50,8 +50,7 @@ impl Dictionary {
         for (string, &hash) in strings.iter().zip(&hashes) {
             let slot = self.slots[hash as usize & mask];
             if slot.hash == hash && slot.number != 0 {
-                prefetch(&self.bytes, start_of(slot.number));
-                prefetch(&self.bytes, start_of(slot.number) + string.len().min(64));
+                prefetch_lines(&self.bytes, start_of(slot.number), LENGTH_BYTES + string.len());
             }
         }
         let mut numbers = [0; PASS_STRINGS];
@@ -117,4 +116,12 @@ impl Dictionary {
 
 fn start_of(number: u32) -> usize {
     (number as usize - 1) * ALIGNMENT
+}
+
+/// Asks for the first three cache lines of some bytes, or all if they have fewer.
+#[inline(always)]
+fn prefetch_lines(bytes: &[u8], start: usize, length: usize) {
+    for offset in [0, 64, 128] {
+        prefetch(bytes, start + offset.min(length.saturating_sub(1)));
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
 use crossdock_batch::{Batch, Column};
 use crossdock_expression::aggregate::Accumulators;
@@ -15,12 +16,16 @@ use super::key_table::KeyTable;
 use super::memo::Memo;
 use crate::batch::{BATCH_BYTES, rows_within};
 use crate::buckets::MAX_KEYS;
+use crate::cutoff::{Cutoff, Ties};
 
 /// However little memory is free, this many groups are held, or else the query is refused.
 const MIN_GROUPS: usize = 2;
 
 /// A table with more rows than this in its average group is not expected to grow much further.
 const MOST_ROWS_FOR_EACH_NEW_GROUP: usize = 5;
+
+/// Finishing one group by itself takes about as long as finishing this many in a row.
+const GROUPS_FOR_EACH_LONE_ONE: usize = 128;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Form {
@@ -163,7 +168,7 @@ impl Groups {
         self.row_groups.extend(0..chunk.rows as u32);
         self.accumulators.grow(chunk.rows);
         self.accumulators.add(&chunk.calls, &self.row_groups)?;
-        let batch = self.batch(chunk.keys.clone(), 0..chunk.rows, Form::States, schema);
+        let batch = self.with_states(chunk.keys.clone(), 0..chunk.rows, schema);
         self.clear();
         batch
     }
@@ -192,11 +197,48 @@ impl Groups {
 
     /// The next batch of groups, from `position` on. After the last it forgets them all.
     pub fn emit(&mut self, position: &mut usize, form: Form, schema: &SchemaRef) -> Result<Option<Batch>> {
+        self.advance(position).map(|groups| self.batch_of(groups, form, schema)).transpose()
+    }
+
+    /// Like [`Self::emit`], but only the results that come before `cutoff`, which may be none. If those are few, the
+    /// other groups are never finished.
+    pub fn emit_before(
+        &mut self,
+        position: &mut usize,
+        cutoff: &Cutoff,
+        schema: &SchemaRef,
+    ) -> Result<Option<Batch>> {
+        let Some(groups) = self.advance(position) else { return Ok(None) };
+        let mut known = vec![None; schema.fields().len()];
+        let admitted = cutoff.admit(groups.len(), Ties::Dropped, |column| {
+            Ok(known[column].insert(self.result_column(column, groups.clone(), schema)?).clone())
+        })?;
+        let count = admitted.count_set_bits();
+        if count == 0 {
+            return Ok(Some(RecordBatch::new_empty(schema.clone()).into()));
+        }
+        let column = |(column, known): (usize, Option<Column>)| match known {
+            Some(all) => all.filter(&admitted),
+            None if count * GROUPS_FOR_EACH_LONE_ONE > groups.len() => {
+                self.result_column(column, groups.clone(), schema)?.filter(&admitted)
+            }
+            None => {
+                let chosen = admitted.set_indices().map(|row| groups.start + row);
+                let values = chosen.map(|group| self.result_column(column, group..group + 1, schema));
+                Column::concat(&values.collect::<Result<Vec<_>>>()?)
+            }
+        };
+        let columns = known.into_iter().enumerate().map(column).collect::<Result<_>>()?;
+        Ok(Some(Batch::new(schema, columns, count)))
+    }
+
+    /// The groups of the next batch. After the last it forgets them all.
+    fn advance(&mut self, position: &mut usize) -> Option<Range<usize>> {
         let len = self.len();
         if *position == len {
             self.last_len = len;
             self.clear();
-            return Ok(None);
+            return None;
         }
         let used_bytes =
             self.memory_bytes().saturating_sub(self.capacity.saturating_sub(len) * self.empty_group_bytes);
@@ -206,27 +248,48 @@ impl Groups {
         // The largest groups may all lie together.
         let groups = self.accumulators.groups_within(groups, 2 * BATCH_BYTES);
         *position = groups.end;
-        let keys = self.table.as_ref().map_or(Ok(Vec::new()), |table| table.keys(groups.clone()))?;
-        self.batch(keys, groups, form, schema).map(Some)
+        Some(groups)
     }
 
-    fn batch(
+    fn key_count(&self) -> usize {
+        self.table.as_ref().map_or(0, KeyTable::column_count)
+    }
+
+    fn batch_of(&mut self, groups: Range<usize>, form: Form, schema: &SchemaRef) -> Result<Batch> {
+        let count = if form == Form::Results { schema.fields().len() } else { self.key_count() };
+        let columns = (0..count).map(|column| self.result_column(column, groups.clone(), schema));
+        let columns = columns.collect::<Result<_>>()?;
+        match form {
+            Form::Results => Ok(Batch::new(schema, columns, groups.len())),
+            Form::States => self.with_states(columns, groups, schema),
+        }
+    }
+
+    /// A key, or the results of a call.
+    fn result_column(&mut self, column: usize, groups: Range<usize>, schema: &SchemaRef) -> Result<Column> {
+        if let Some(table) = self.table.as_ref().filter(|table| column < table.column_count()) {
+            return table.column(column, groups);
+        }
+        let call = column - self.key_count();
+        let narrow =
+            (self.state_widths[call] == 1).then(|| self.accumulators.narrow_states(call, groups.clone()));
+        match narrow.flatten().as_deref() {
+            Some([state]) if state.data_type() == schema.field(column).data_type() => Ok(state.clone()),
+            _ => self.accumulators.results(call, groups).map(Column::Flat),
+        }
+    }
+
+    fn with_states(
         &mut self,
         mut columns: Vec<Column>,
         groups: Range<usize>,
-        form: Form,
         schema: &SchemaRef,
     ) -> Result<Batch> {
         for call in 0..self.state_widths.len() {
-            let narrow = self.accumulators.narrow_state(call, groups.clone());
-            match (narrow.filter(|state| state.data_type() == schema.field(columns.len()).data_type()), form)
-            {
-                (Some(state), _) => columns.push(state),
-                (None, Form::States) => columns
+            match self.accumulators.narrow_states(call, groups.clone()) {
+                Some(states) => columns.extend(states),
+                None => columns
                     .extend(self.accumulators.states(call, groups.clone())?.into_iter().map(Column::Flat)),
-                (None, Form::Results) => {
-                    columns.push(self.accumulators.results(call, groups.clone())?.into())
-                }
             }
         }
         Ok(Batch::new(schema, columns, groups.len()))

@@ -170,12 +170,13 @@ impl KeyLayout {
         fitting.count().max(1)
     }
 
-    /// The inverse of [`Self::pack`]. The columns share no memory with this layout.
-    pub fn unpack(&self, keys: &[u64]) -> Result<Vec<ArrayRef>> {
-        self.fields.iter().map(|field| self.unpack_field(field, keys)).collect()
+    pub fn column_count(&self) -> usize {
+        self.fields.len()
     }
 
-    fn unpack_field(&self, field: &Field, keys: &[u64]) -> Result<ArrayRef> {
+    /// The inverse of [`Self::pack`], for one column. It shares no memory with this layout.
+    pub fn unpack(&self, column: usize, keys: &[u64]) -> Result<ArrayRef> {
+        let field = &self.fields[column];
         let (rows, word) = (keys.chunks_exact(self.words), field.value.word);
         let values = rows.clone().map(|key| key[word] >> field.value.shift);
         let nulls = || {

@@ -19,6 +19,8 @@ pub(super) struct KeyTable {
     keys: Vec<u64>,
     buckets: Buckets,
     packed: Vec<u64>,
+    /// Whether most keys of the last pass were new. Guessing the groups of such keys only takes time.
+    expects_new_keys: bool,
     /// For each column that has variants.
     firsts: Vec<(usize, FirstValues)>,
 }
@@ -37,6 +39,7 @@ impl KeyTable {
             keys: Vec::new(),
             buckets: Buckets::default(),
             packed: Vec::new(),
+            expects_new_keys: false,
         })
     }
 
@@ -68,7 +71,7 @@ impl KeyTable {
         for (keys, first) in self.keys.chunks(PASS_ROWS * words).zip((0..).step_by(PASS_ROWS)) {
             self.hash_and_prefetch(words, keys, &mut hashes);
             for (&hash, group) in hashes[..keys.len() / words].iter().zip(first..) {
-                self.buckets.find_or_insert(hash, group, |_| false);
+                self.buckets.insert(hash, group);
             }
         }
     }
@@ -115,6 +118,7 @@ impl KeyTable {
         groups.resize(columns[0].len(), 0);
         let words = self.layout.words;
         for (keys, groups) in packed.chunks(PASS_ROWS * words).zip(groups.chunks_mut(PASS_ROWS)) {
+            let held_words = self.keys.len();
             match words {
                 1 => self.look_up::<1>(keys, groups),
                 2 => self.look_up::<2>(keys, groups),
@@ -122,6 +126,7 @@ impl KeyTable {
                 4 => self.look_up::<4>(keys, groups),
                 _ => self.look_up::<0>(keys, groups),
             }
+            self.expects_new_keys = 2 * (self.keys.len() - held_words) > keys.len();
         }
         self.packed = packed;
         self.firsts
@@ -138,6 +143,12 @@ impl KeyTable {
             self.probe(&keys[..words], hash_words(&keys[..words]));
         }
         self.hash_and_prefetch(words, keys, &mut hashes);
+        if self.expects_new_keys {
+            for ((key, hash), group) in keys.chunks_exact(words).zip(hashes).zip(groups) {
+                *group = self.probe(key, hash);
+            }
+            return;
+        }
         let held = self.keys.as_slice();
         self.buckets.guess(&hashes, groups, 0, 0, |group| prefetch(held, group as usize * words));
         let has_key = |row: usize, group: u32| {
@@ -172,14 +183,17 @@ impl KeyTable {
         groups.start..groups.start + self.layout.keys_within(keys, bytes)
     }
 
-    pub fn keys(&self, groups: Range<usize>) -> Result<Vec<Column>> {
-        let mut columns = self
-            .layout
-            .unpack(&self.keys[groups.start * self.layout.words..groups.end * self.layout.words])?;
-        for (column, firsts) in &self.firsts {
-            columns[*column] = firsts.of(groups.clone())?;
+    pub fn column_count(&self) -> usize {
+        self.layout.column_count()
+    }
+
+    /// The values that `groups` have in one column of their keys.
+    pub fn column(&self, column: usize, groups: Range<usize>) -> Result<Column> {
+        if let Some((_, firsts)) = self.firsts.iter().find(|(varied, _)| *varied == column) {
+            return firsts.of(groups).map(Column::Flat);
         }
-        Ok(columns.into_iter().map(Column::Flat).collect())
+        let keys = &self.keys[groups.start * self.layout.words..groups.end * self.layout.words];
+        self.layout.unpack(column, keys).map(Column::narrow_if_possible)
     }
 
     pub fn clear(&mut self) {

@@ -25,11 +25,14 @@ use self::complete::Complete;
 use self::groups::Groups;
 use self::input::Input;
 use self::partial::Partial;
+use crate::cutoff::SharedCutoff;
 use crate::pipeline::stream;
 
+/// Results that do not come before `cutoff` may be left out.
 pub(crate) fn open(
     rows: BatchStream,
     plan: &Aggregate,
+    cutoff: SharedCutoff,
     schema: SchemaRef,
     resources: &Resources,
 ) -> Result<BatchStream> {
@@ -42,6 +45,6 @@ pub(crate) fn open(
         let mut partial = Partial::new(input, groups, schema);
         return Ok(stream(move || partial.next()));
     }
-    let mut complete = Complete::new(input, groups, schema, resources);
+    let mut complete = Complete::new(input, groups, cutoff, schema, resources);
     Ok(stream(move || complete.next()))
 }

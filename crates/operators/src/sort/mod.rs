@@ -3,7 +3,6 @@
 //! With a limit, the rows held are cut back to the best so far whenever they have doubled, and the
 //! worst of those turns later rows away at the door.
 
-mod cutoff;
 mod merge;
 mod order;
 mod sorted;
@@ -12,29 +11,30 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use crossdock_batch::{flattened, from_flat};
+use crossdock_batch::{BatchStream, flattened};
 use crossdock_keys::KeyEncoder;
 use crossdock_plan::{BATCH_ROWS, Batches, SortKey};
 use crossdock_protocol::Result;
 use crossdock_resources::{Reservation, Resources};
 
-use self::cutoff::Cutoff;
 use self::merge::Run;
 use self::sorted::{Keyed, MAX_BATCHES, Sorted};
+use crate::cutoff::{Cutoff, SharedCutoff, Ties};
 use crate::large_rows::LargeRows;
 use crate::pipeline::{deferred, stream};
 use crate::{batch, limit};
 
 pub(crate) fn open(
-    input: Batches,
+    input: BatchStream,
     keys: &[SortKey],
     limit: Option<u64>,
+    cutoff: SharedCutoff,
     schema: SchemaRef,
     resources: &Resources,
 ) -> Result<Batches> {
-    let Some(&first_key) = keys.first() else {
-        return limit::open(from_flat(input), 0, limit).map(flattened);
-    };
+    if keys.is_empty() {
+        return limit::open(input, 0, limit).map(flattened);
+    }
     let types: Vec<_> = schema.fields().iter().map(|field| field.data_type().clone()).collect();
     let sorting = Sorting {
         encoder: KeyEncoder::sorting(keys, &types)?,
@@ -44,15 +44,21 @@ pub(crate) fn open(
     };
     let sorter = Sorter {
         sorting: Arc::new(sorting),
-        first_key,
+        keys: keys.to_vec(),
         memory: resources.reservation("sort"),
         held: Vec::new(),
         held_rows: 0,
         held_bytes: 0,
-        cutoff: None,
+        cutoff: cutoff.clone(),
         runs: Vec::new(),
     };
-    let input = LargeRows::held(resources).checking(input);
+    let input = input.map(move |batch| match (batch?, cutoff.get()) {
+        (batch, Some(cutoff)) => {
+            batch.filter(&cutoff.admit(batch.rows(), Ties::Dropped, |column| batch.column(column))?).flatten()
+        }
+        (batch, None) => batch.flatten(),
+    });
+    let input = LargeRows::held(resources).checking(Box::new(input));
     Ok(deferred(move || sorter.sort(input)))
 }
 
@@ -66,12 +72,12 @@ struct Sorting {
 
 struct Sorter {
     sorting: Arc<Sorting>,
-    first_key: SortKey,
+    keys: Vec<SortKey>,
     memory: Reservation,
     held: Vec<Keyed>,
     held_rows: usize,
     held_bytes: usize,
-    cutoff: Option<Cutoff>,
+    cutoff: SharedCutoff,
     runs: Vec<Run>,
 }
 
@@ -98,10 +104,7 @@ impl Sorter {
         }))
     }
 
-    fn push_limited(&mut self, mut batch: RecordBatch, batch_bytes: usize) -> Result<()> {
-        if let Some(cutoff) = &self.cutoff {
-            batch = cutoff.rows_before(&batch, &self.sorting.encoder)?;
-        }
+    fn push_limited(&mut self, batch: RecordBatch, batch_bytes: usize) -> Result<()> {
         for part in batch::split(batch, batch_bytes).iter().filter(|part| part.num_rows() > 0) {
             self.push(batch::detach(part)?)?;
         }
@@ -148,7 +151,9 @@ impl Sorter {
         let held = std::mem::take(&mut self.held);
         let sorted = Sorted::of_all(&held, &self.sorting)?;
         if let Some((batch, row)) = sorted.place_of(self.sorting.limit - 1) {
-            self.cutoff = Some(Cutoff::new(&held[batch as usize], row as usize, self.first_key)?);
+            let rows = &held[batch as usize].rows;
+            let value_in = |column| batch::detach_column(&rows.column(column).slice(row as usize, 1));
+            self.cutoff.set(Cutoff::new(&self.keys, value_in)?);
         }
         (self.held_rows, self.held_bytes) = (0, 0);
         Ok(sorted)

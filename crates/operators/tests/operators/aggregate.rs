@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use arrow::datatypes::DataType::{self, *};
 use crossdock_expression::aggregate::state_types;
 use crossdock_plan::{
-    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Expression, Relation, SortKey,
+    Aggregate, AggregateCall, AggregatePhase, BinaryOperator, Counted, Expression, Relation, Shortlist,
+    SortKey,
 };
 use crossdock_protocol::ErrorKind;
 use datafusion_common::ScalarValue;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::inputs::{Inputs, PLENTY, assert_same, scan, sorted};
-use crate::table::{Cell, Domain, Row, Table, draw_table};
+use crate::table::{Cell, Domain, Row, Table, compare, draw_table};
 
 const TINY: usize = 96 << 10;
 
@@ -168,6 +169,43 @@ fn a_tiny_share_changes_nothing() {
         assert_same(&sorted(cramped.rows), &expected, &format!("seed {seed}, spilled"));
     }
     assert!(spilled > 30, "only {spilled} cases spilled");
+}
+
+#[test]
+fn the_first_groups_are_those_of_a_whole_sort() {
+    let mut shortened = 0;
+    for seed in 2000..2100 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let case = Case::draw(false, random);
+        let inputs = Inputs::new(vec![case.table.batches(700, random)]);
+        // Any column may come first. The keys follow, so that there is one right answer.
+        let width = case.keys.len() + case.calls.len();
+        let columns =
+            (width > 0).then(|| random.random_range(0..width)).into_iter().chain(0..case.keys.len());
+        let order = |column| SortKey { column, descending: random.random(), nulls_first: random.random() };
+        let keys: Vec<_> = columns.map(order).collect();
+        let rows = *[1, 3, 100].choose(random).unwrap();
+        let mut input = scan(0, &case.table.types);
+        if let Some(first) = keys.first()
+            && let Some(&column) =
+                case.keys.get(first.column).filter(|&&key| !case.table.types[key].is_nested())
+        {
+            let (key, counts) = (SortKey { column, ..*first }, Counted::DistinctValues);
+            input =
+                Relation::Shortlist(Box::new(Shortlist { input, partition: Vec::new(), key, rows, counts }));
+            shortened +=
+                usize::from(inputs.run(&input, PLENTY).unwrap().rows.len() < case.table.rows.len() / 2);
+        }
+        let mut expected = case.expected();
+        expected.sort_by(|left, right| compare(left, right, &keys));
+        expected.truncate(rows as usize);
+        let input = Box::new(complete(input, &case.keys, &case.calls));
+        let plan = Relation::Sort { input, keys, limit: Some(rows) };
+        for memory_bytes in [PLENTY, 1 << 20] {
+            assert_same(&inputs.run(&plan, memory_bytes).unwrap().rows, &expected, &format!("seed {seed}"));
+        }
+    }
+    assert!(shortened > 0, "no shortlist dropped half of its rows");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::DataType::Int64;
-use crossdock_plan::{Relation, Shortlist, SortKey};
+use crossdock_plan::{Counted, Relation, Shortlist, SortKey};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::inputs::{Inputs, PLENTY, assert_same, scan, sorted};
@@ -11,7 +11,13 @@ use crate::table::{Cell, Domain, Row, Table, compare, draw_table};
 
 /// The partition is the first column, and the key the second.
 fn shortlisted(table: &Table, key: SortKey, rows: usize, memory_bytes: usize) -> Vec<Row> {
-    let plan = Shortlist { input: scan(0, &table.types), partition: vec![0], key, rows: rows as u64 };
+    let plan = Shortlist {
+        input: scan(0, &table.types),
+        partition: vec![0],
+        key,
+        rows: rows as u64,
+        counts: Counted::Rows,
+    };
     let inputs = Inputs::new(vec![table.batches(500, &mut StdRng::seed_from_u64(1))]);
     inputs.run(&Relation::Shortlist(Box::new(plan)), memory_bytes).unwrap().rows
 }

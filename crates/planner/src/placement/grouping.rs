@@ -4,13 +4,39 @@ use crossdock_expression::aggregate::state_types;
 use crossdock_plan::{Aggregate, AggregatePhase, Partitioning, Relation, SortKey, Window};
 
 use super::in_place::Shuffle;
-use super::take;
+use super::{common_origin, is_partial_aggregate, take};
 use crate::StageGraph;
 use crate::estimate::Estimate;
 use crate::flow::Flow;
 
+/// Keys with fewer values than this might leave some partitions far larger than others.
+const MIN_SPREADING_VALUES: f64 = 100_000.0;
+
 impl StageGraph {
     pub(super) fn place_aggregate(&mut self, aggregate: &mut Aggregate) -> Option<Flow> {
+        // Groups that are repeated for several grouping sets need not move again if a key of all the sets placed them.
+        if let Some((finest, shared_keys)) =
+            repeated_groups(&mut aggregate.input, aggregate.keys.clone(), false)
+            && self.spread_groups_well(finest, &shared_keys)
+        {
+            self.place_aggregate_by(finest, &shared_keys)?;
+        }
+        self.place_aggregate_by(aggregate, &Vec::from_iter(0..aggregate.keys.len()))
+    }
+
+    /// Whether those of its keys have many values, and no fewer than its other keys.
+    fn spread_groups_well(&self, aggregate: &Aggregate, positions: &[usize]) -> bool {
+        let (chosen, others): (Vec<_>, Vec<_>) =
+            (0..aggregate.keys.len()).partition(|position| positions.contains(position));
+        let input = self.estimate(&aggregate.input);
+        let values = |positions: Vec<usize>| {
+            input.clone().grouped(&Vec::from_iter(positions.into_iter().map(|it| aggregate.keys[it]))).rows
+        };
+        values(chosen) >= values(others).max(MIN_SPREADING_VALUES)
+    }
+
+    /// If the aggregate takes two phases, its states are partitioned by the keys at `hashed_positions`.
+    fn place_aggregate_by(&mut self, aggregate: &mut Aggregate, hashed_positions: &[usize]) -> Option<Flow> {
         let flow = self.place(&mut aggregate.input)?;
         let flow = flow.with_cost(self.grouping_cost(&aggregate.input, &aggregate.keys, &aggregate.calls));
         // A scout asks for the states themselves, in order to keep them for later queries.
@@ -35,11 +61,14 @@ impl StageGraph {
         let skewed = flow.hashed().is_some_and(|hashed| hashed.is_skewed(&self.shape));
         let in_place = flow.clustered_by(&aggregate.keys, &self.shape).is_some() && !skewed;
         if let Some(states) = states.filter(|_| !in_place) {
-            self.start_partial_phase(aggregate, flow, states.concat());
+            self.start_partial_phase(aggregate, flow, states.concat(), hashed_positions);
             return None;
         }
         let mut flow = self.cluster(&mut aggregate.input, flow, &aggregate.keys, held_bytes)?;
         flow.held_bytes = flow.held_bytes.saturating_add(held_bytes);
+        if let Some(hashed) = flow.hashed().filter(|_| aggregate.phase == AggregatePhase::Final) {
+            flow.cached_tasks = self.shape.parts_to_cache(held_bytes).min(hashed.partitions()).into();
+        }
         Some(Flow { ordered: false, ..flow.with_columns(aggregate.keys.iter().copied().map(Some)) })
     }
 
@@ -48,6 +77,7 @@ impl StageGraph {
         aggregate: &mut Aggregate,
         flow: Flow,
         state_types: Vec<arrow::datatypes::DataType>,
+        hashed_positions: &[usize],
     ) {
         let final_keys: Vec<_> = (0..aggregate.keys.len()).collect();
         aggregate.phase = AggregatePhase::Final;
@@ -57,7 +87,7 @@ impl StageGraph {
             calls: aggregate.calls.clone(),
             phase: AggregatePhase::Partial { state_types },
         }));
-        self.cut_by_keys(&mut aggregate.input, Flow { ordered: false, ..flow }, &aggregate.keys);
+        self.cut_by_keys(&mut aggregate.input, Flow { ordered: false, ..flow }, hashed_positions);
     }
 
     pub(super) fn place_window(&mut self, window: &mut Window) -> Option<Flow> {
@@ -134,11 +164,41 @@ impl StageGraph {
         // After a few joins `bytes` can be far too low, while the work that makes the rows is measured.
         let producers = flow.tasks(&self.shape).min(self.shape.cores.into());
         let held_bytes = size.bytes_to_hold(&input.types());
-        let count = self.shape.partitions_to_keep_busy(producers, bytes, held_bytes, flow.work_bytes);
+        let mut count = self.shape.partitions_to_keep_busy(producers, bytes, held_bytes, flow.work_bytes);
+        if is_partial_aggregate(input) {
+            count = count.max(self.shape.parts_to_cache(held_bytes));
+        }
         let output = match columns {
             [] => Partitioning::Whole,
             _ => Partitioning::Hash { columns: columns.to_vec(), count },
         };
         self.cut(input, flow, output);
+    }
+}
+
+/// The aggregate whose groups `relation` repeats, and the positions of those of its keys that reach `columns` unchanged.
+fn repeated_groups(
+    relation: &mut Relation,
+    columns: Vec<usize>,
+    is_repeated: bool,
+) -> Option<(&mut Aggregate, Vec<usize>)> {
+    let columns = columns.into_iter();
+    match relation {
+        Relation::Filter { input, .. } => repeated_groups(input, columns.collect(), is_repeated),
+        Relation::Project { input, columns: values } => repeated_groups(
+            input,
+            columns.filter_map(|column| values[column].as_column()).collect(),
+            is_repeated,
+        ),
+        Relation::Expand { input, projections } => repeated_groups(
+            input,
+            columns.filter_map(|column| common_origin(projections, column)).collect(),
+            true,
+        ),
+        Relation::Aggregate(aggregate) if is_repeated && aggregate.phase == AggregatePhase::Complete => {
+            let keys = columns.filter(|&column| column < aggregate.keys.len()).collect();
+            Some((aggregate, keys))
+        }
+        _ => None,
     }
 }

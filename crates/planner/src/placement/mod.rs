@@ -17,6 +17,7 @@ use crossdock_expression::aggregate::{SUM_CARRY, SUM_LOW_BITS};
 use crossdock_plan::{
     AggregateCall, AggregatePhase, Expression, Partitioning, Relation, Rows, Scan, SharedId,
 };
+use itertools::Itertools;
 
 use crate::StageGraph;
 use crate::flow::{Flow, Spread};
@@ -56,9 +57,13 @@ impl StageGraph {
             Relation::Write { input, target } if target.is_one_file => {
                 Some(self.place_in_one_task(input)?.with_columns([]))
             }
-            Relation::Expand { input, .. }
-            | Relation::Unnest { input, .. }
-            | Relation::Write { input, .. } => Some(self.place(input)?.with_columns([])),
+            Relation::Expand { input, projections } => {
+                let origins = (0..projections[0].len()).map(|column| common_origin(projections, column));
+                Some(self.place(input)?.with_columns(origins))
+            }
+            Relation::Unnest { input, .. } | Relation::Write { input, .. } => {
+                Some(self.place(input)?.with_columns([]))
+            }
             Relation::Join(join) => self.place_join(join),
             Relation::Aggregate(aggregate) => self.place_aggregate(aggregate),
             Relation::Window(window) => self.place_window(window),
@@ -150,6 +155,11 @@ fn reads_series(relation: &Relation) -> bool {
         | Relation::Union(_) => relation.inputs().into_iter().all(reads_series),
         _ => false,
     }
+}
+
+/// The input column that every one of the `projections` has in this place.
+fn common_origin(projections: &[Vec<Expression>], column: usize) -> Option<usize> {
+    projections.iter().map(|columns| columns[column].as_column()).all_equal_value().ok()?
 }
 
 /// The totals of several flows, in one task.

@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 use crossdock_plan::{BinaryOperator, Expression, ExpressionKind, JoinKind, SharedId, Side};
 use itertools::Itertools;
 
-use super::sharing::is_cheap;
+use super::estimate::is_cheap;
 use crate::tree::{Column, Node, Operator, Output, Scalar, Source, Tree, scalar};
 
 /// Each reads both sides once more.

@@ -5,20 +5,26 @@
 //! Over a window, such a call becomes a plain one of the rows in which each value first appears.
 
 use crossdock_plan::{
-    AggregateCall, Expression, FrameBound, FrameUnits, SortKey, WindowCall, WindowFunction,
+    AggregateCall, Expression, FileFormat, FrameBound, FrameUnits, SortKey, WindowCall, WindowFunction,
 };
 use itertools::Itertools;
 
+use super::estimate::is_cheap;
 use super::ordered_sets::ORDERED_SETS;
-use super::sharing::is_cheap;
 use super::two_passes::{self, MIN_ROWS, Rewriter};
-use crate::sugar::partial::{Calls, Levels, can_combine};
-use crate::sugar::sets::union_as;
+use crate::sugar::partial::{
+    Calls, Levels, by_distinct_values, can_combine, can_split, distinct_values, drop_needless_distinct,
+    over_values,
+};
+use crate::sugar::sets::side_by_side;
 use crate::tree::scalar::Scalar;
-use crate::tree::{Column, Columns, Node, Operator, Tree, depends_on_order, scalar};
+use crate::tree::{Column, Columns, Node, Operator, Source, Tree, scalar};
 
 /// With more rows in a group, a partial aggregation absorbs the copies of a row for less than another scan costs.
 const MAX_ROWS_FOR_EACH_GROUP: f64 = 100.0;
+
+/// With fewer distinct values in a group, joining the results of separate aggregations costs more than it saves.
+const MIN_VALUES_FOR_EACH_GROUP: f64 = 20.0;
 
 /// Such a call then reads a plain aggregation, and can be rewritten like any other median.
 pub fn split_distinct_medians(tree: &mut Tree) {
@@ -41,98 +47,71 @@ fn has_call(operator: &Operator, test: fn(&AggregateCall) -> bool) -> bool {
 
 fn split(mut node: Node, rewriter: &mut Rewriter) -> Node {
     let Operator::Aggregate { keys, calls } = &mut node.operator else { return node };
-    for (_, call) in calls.iter_mut() {
-        call.distinct &= !["min", "max", "bool_and", "bool_or"].contains(&call.function.as_str());
-        if call.distinct && ["count", "sum", "avg"].contains(&call.function.as_str()) {
-            call.order.clear();
-        }
-    }
+    calls.iter_mut().for_each(|(_, call)| drop_needless_distinct(call));
     if !calls.iter().any(|(_, call)| can_split(call)) {
         return node;
     }
-    let (distinct, mut plain): (Calls, Calls) = calls.drain(..).partition(|(_, call)| can_split(call));
-    let values: Vec<_> = distinct.iter().map(|(_, call)| distinct_values(call)).unique().collect();
-    let mut input = node.inputs.remove(0);
-    let is_simple = values.len() == 1 && plain.iter().all(|(_, call)| can_combine(call));
-    let reads_again = !is_simple && has_many_values(&input, keys, &values, rewriter);
-    let columns = &mut rewriter.tree.columns;
-    let value_columns = if is_simple {
-        vec![columns.compute(&mut input, values[0].clone())]
-    } else if reads_again {
-        values
-            .iter()
-            .map(|own| own.iter().map(|value| columns.add(value.data_type.clone())).collect())
-            .collect()
-    } else {
-        separate(&mut input, &values, &mut plain, columns)
+    let (calls, input) = (std::mem::take(calls), node.inputs.remove(0));
+    let lists = by_distinct_values(calls.clone());
+    if lists.len() == 1 || !pays_to_read_again(&input, keys, &calls, rewriter) {
+        return in_two_levels(input, keys, calls, &mut rewriter.tree.columns);
+    }
+    side_by_side(rewriter.tree, keys, lists, |calls, tree| match can_split(&calls[0].1) {
+        true => in_two_levels(input.clone(), keys, calls, &mut tree.columns),
+        false => input.clone().aggregate(keys, calls),
+    })
+}
+
+fn lists_of_values(calls: &Calls) -> Vec<Vec<Expression>> {
+    calls.iter().filter(|(_, call)| can_split(call)).map(|(_, call)| distinct_values(call)).unique().collect()
+}
+
+/// Whether the calls can share each row, instead of getting a copy of it each.
+fn share_rows(calls: &Calls) -> bool {
+    lists_of_values(calls).len() == 1 && calls.iter().all(|(_, call)| can_split(call) || can_combine(call))
+}
+
+fn in_two_levels(mut input: Node, keys: &[Column], calls: Calls, columns: &mut Columns) -> Node {
+    let (values, shares_rows) = (lists_of_values(&calls), share_rows(&calls));
+    let (distinct, mut plain): (Calls, Calls) = calls.into_iter().partition(|(_, call)| can_split(call));
+    let value_columns = match shares_rows {
+        true => vec![columns.compute(&mut input, values[0].clone())],
+        false => separate(&mut input, &values, &mut plain, columns),
     };
     let mut levels = Levels::of(plain, columns);
     for (result, call) in distinct {
         let own = distinct_values(&call);
         let grouped = values.iter().zip(&value_columns).filter(|(other, _)| **other == own);
-        let mut arguments = grouped.flat_map(|(_, grouped)| columns.values(grouped)).collect_vec();
-        arguments.extend_from_slice(&call.arguments[own.len()..]);
-        levels.totals.push((result, scalar::aggregate(&call.function, arguments, call.data_type)));
+        let arguments = grouped.flat_map(|(_, grouped)| columns.values(grouped)).collect();
+        levels.totals.push((result, over_values(call, arguments)));
     }
-    let groups = if reads_again {
-        group_separately(&input, keys, &values, &value_columns, levels.parts, columns)
-    } else {
-        input.aggregate(
-            &keys.iter().chain(value_columns.iter().flatten()).copied().unique().collect_vec(),
-            levels.parts,
-        )
-    };
-    groups.aggregate(keys, levels.totals).map(levels.results)
+    let all_keys = keys.iter().chain(value_columns.iter().flatten()).copied().unique().collect_vec();
+    input.aggregate(&all_keys, levels.parts).aggregate(keys, levels.totals).map(levels.results)
 }
 
 /// Whether `input` is cheap to read again, and some call has enough distinct values to repay that.
-fn has_many_values(
-    input: &Node,
-    keys: &[Column],
-    values: &[Vec<Expression>],
-    rewriter: &mut Rewriter,
-) -> bool {
-    is_cheap(input)
-        && values.iter().any(|own| {
-            let grouped =
-                own.iter().flat_map(Scalar::reads).chain(keys.iter().copied()).unique().collect_vec();
-            rewriter
-                .measure(input, &grouped)
-                .is_some_and(|(rows, groups)| groups >= MIN_ROWS.max(rows / MAX_ROWS_FOR_EACH_GROUP))
-        })
+fn pays_to_read_again(input: &Node, keys: &[Column], calls: &Calls, rewriter: &mut Rewriter) -> bool {
+    let mut measure = |keys: &[Column]| is_cheap(input).then(|| rewriter.measure(input, keys)).flatten();
+    let Some((rows, groups)) = measure(keys) else { return false };
+    let mut least_pairs = MIN_ROWS.max(rows / MAX_ROWS_FOR_EACH_GROUP);
+    if share_rows(calls) {
+        // All that is saved is to carry the plain calls' states beside each value.
+        if parses_text(input) {
+            return false;
+        }
+        least_pairs = least_pairs.max(groups * MIN_VALUES_FOR_EACH_GROUP);
+    }
+    lists_of_values(calls).iter().any(|values| {
+        let grouped =
+            values.iter().flat_map(Scalar::reads).chain(keys.iter().copied()).unique().collect_vec();
+        measure(&grouped).is_some_and(|(_, pairs)| pairs >= least_pairs)
+    })
 }
 
-/// The union of one aggregation for each list of `values`, and of one for the `parts`. Each has nulls in the columns of
-/// the others.
-fn group_separately(
-    input: &Node,
-    keys: &[Column],
-    values: &[Vec<Expression>],
-    value_columns: &[Vec<Column>],
-    parts: Calls,
-    columns: &mut Columns,
-) -> Node {
-    let part_columns = parts.iter().map(|(column, _)| column);
-    let outputs =
-        keys.iter().chain(value_columns.iter().flatten()).chain(part_columns).copied().unique().collect_vec();
-    let mut branches = Vec::new();
-    for (own_columns, own_values) in value_columns.iter().zip(values) {
-        let computed = own_columns.iter().copied().zip(own_values.iter().cloned()).collect();
-        branches.push(input.clone().map(computed).aggregate(&[keys, own_columns].concat(), Vec::new()));
-    }
-    if !parts.is_empty() {
-        branches.push(input.clone().aggregate(keys, parts));
-    }
-    let padded = |branch: Node| {
-        let own = branch.visible();
-        let value_of = |&column: &Column| {
-            if own.contains(&column) { columns.value(column) } else { scalar::null(columns.type_of(column)) }
-        };
-        let values = outputs.iter().map(value_of).collect_vec();
-        columns.project(branch, values).copy(columns)
-    };
-    let branches = branches.into_iter().map(padded).collect();
-    union_as(columns, branches, &outputs).node
+fn parses_text(input: &Node) -> bool {
+    input.nodes().any(|node| {
+        matches!(&node.operator, Operator::Read { source: Source::Table(table), .. } if matches!(table.files.format, FileFormat::Text(_)))
+    })
 }
 
 pub fn count_first_appearances(node: Node, columns: &mut Columns) -> Node {
@@ -164,29 +143,6 @@ fn has_first_appearances(window: &WindowCall) -> bool {
     matches!(&window.function, WindowFunction::Aggregate(call) if can_split(call))
         && window.frame.start == FrameBound::Unbounded
         && window.frame.exclusion.is_none()
-}
-
-fn can_split(call: &AggregateCall) -> bool {
-    // The filter is tested once for each argument.
-    let is_repeatable =
-        call.arguments.len() == 1 || !call.filter.as_ref().is_some_and(Expression::is_volatile);
-    call.distinct
-        && is_repeatable
-        && !call.arguments.is_empty()
-        && call.order.is_empty()
-        && !depends_on_order(call)
-}
-
-/// The arguments, but for constants at their end. These calls ignore nulls, so a null can
-/// stand for a row that the filter rejects.
-fn distinct_values(call: &AggregateCall) -> Vec<Expression> {
-    let is_constant = |argument: &&Expression| argument.reads().is_empty() && !argument.is_volatile();
-    let constants = call.arguments[1..].iter().rev().take_while(is_constant).count();
-    let filtered = |value: &Expression| match &call.filter {
-        Some(filter) => scalar::when(filter.clone(), value.clone(), scalar::null(&value.data_type)),
-        None => value.clone(),
-    };
-    call.arguments[..call.arguments.len() - constants].iter().map(filtered).collect()
 }
 
 /// Repeats each row: once for each call's `values`, with the others' null, and once with them all null,

@@ -16,6 +16,18 @@ const MAX_CODE_BITS: f64 = 14.0;
 /// Under one bit a row, a column is stored as runs or cycles, and its size says nothing more.
 const VALUES_IN_RUNS: f64 = 10.0;
 
+/// Scanning a table again costs about as much as reading a spooled copy of it.
+pub fn is_cheap(node: &Node) -> bool {
+    const MAX_OPERATORS: usize = 12;
+    let is_simple = |node: &Node| {
+        matches!(
+            node.operator,
+            Operator::Read { .. } | Operator::Filter(_) | Operator::Map(_) | Operator::Union(_)
+        )
+    };
+    node.nodes().all(is_simple) && node.nodes().count() <= MAX_OPERATORS && !node.is_unrepeatable()
+}
+
 impl StoredTable {
     /// Adds what is known of the columns at these positions.
     pub fn add_estimates(&self, positions: &[usize], estimate: &mut TableEstimate) {

@@ -35,7 +35,7 @@ use crossdock_protocol::Result;
 
 use crate::limits;
 use crate::tree::{Columns, Node, Tree};
-pub use estimate::estimated_rows;
+pub use estimate::{estimated_rows, is_cheap};
 
 /// The passes that only take work away. They come before [`optimize`], which also moves it.
 pub fn drop_unused_work(tree: &mut Tree) -> Result<()> {

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use crossdock_plan::SharedId;
 use crossdock_protocol::Result;
 
+use super::estimate::is_cheap;
 use super::recursion_limits::is_endless;
 use crate::limits;
 use crate::tree::{Column, Columns, Node, Operator, Output, Source, Tree};
@@ -68,18 +69,6 @@ pub fn inline(
     copy_in(&mut root, &copied, tree)?;
     tree.root = root;
     Ok(())
-}
-
-/// Scanning a table again costs about as much as reading a spooled copy of it.
-pub fn is_cheap(node: &Node) -> bool {
-    const MAX_OPERATORS: usize = 12;
-    let is_simple = |node: &Node| {
-        matches!(
-            node.operator,
-            Operator::Read { .. } | Operator::Filter(_) | Operator::Map(_) | Operator::Union(_)
-        )
-    };
-    node.nodes().all(is_simple) && node.nodes().count() <= MAX_OPERATORS && !node.is_unrepeatable()
 }
 
 fn copy_in(output: &mut Output, copied: &HashMap<SharedId, Output>, tree: &mut Tree) -> Result<()> {

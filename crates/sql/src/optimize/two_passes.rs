@@ -8,7 +8,7 @@ use crossdock_expression::ORDER_BUCKET;
 use crossdock_plan::{Expression, JoinKind, Numeric};
 use datafusion_common::ScalarValue;
 
-use super::estimate::Estimator;
+use super::estimate::{Estimator, is_cheap};
 use super::sharing;
 use crate::tree::{Column, Node, Operator, Source, Tree, scalar};
 
@@ -60,7 +60,7 @@ impl Rewriter<'_> {
 
     /// Makes `input` safe and cheap to copy: unless it is little more than a scan, it is computed once.
     pub fn make_repeatable(&mut self, input: &mut Node) {
-        if sharing::is_cheap(input) {
+        if is_cheap(input) {
             return;
         }
         *input = self.tree.materialize(input.take());

@@ -11,8 +11,12 @@ use crossdock_plan::{AggregateCall, Expression, ExpressionKind};
 use datafusion_common::ScalarValue;
 use itertools::Itertools;
 
-use super::partial::{Calls, Levels, can_combine};
-use super::sets::{has_at_most, union_as};
+use super::partial::{
+    Calls, Levels, by_distinct_values, can_combine, can_split, distinct_values, drop_needless_distinct,
+    over_values,
+};
+use super::sets::{has_at_most, side_by_side, union_as};
+use crate::optimize::is_cheap;
 use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Tree, scalar};
 
 /// Repeating groups until there are this many rows costs less than the two stages that another level takes.
@@ -59,9 +63,25 @@ impl GroupingSets {
         mut calls: Calls,
         is_needed: bool,
     ) -> Node {
-        calls.iter_mut().for_each(|(_, call)| draw_beforehand(&mut tree.columns, &mut input, call));
-        SomeSets { all: self, numbers: (0..self.sets.len()).collect(), sources, may_share: is_needed }
-            .aggregate(tree, input, calls)
+        for (_, call) in &mut calls {
+            draw_beforehand(&mut tree.columns, &mut input, call);
+            drop_needless_distinct(call);
+        }
+        let sets =
+            SomeSets { all: self, numbers: (0..self.sets.len()).collect(), sources, may_share: is_needed };
+        // `DISTINCT` calls with different values each read the input, so that they can group it before it is repeated.
+        let lists = by_distinct_values(calls.clone());
+        let reads_again = lists.len() > 1
+            && input.can_be_shared()
+            && input.order().is_empty()
+            && (is_needed || is_cheap(&input))
+            && !has_at_most(tree, &input, MAX_REPEATED_GROUPS / self.sets.len() as u64);
+        if !reads_again {
+            return sets.aggregate(tree, input, calls);
+        }
+        let input = if is_cheap(&input) { input } else { tree.materialize(input) };
+        let keys = [&[self.number], &self.keys[..]].concat();
+        side_by_side(tree, &keys, lists, |calls, tree| sets.aggregate(tree, input.clone(), calls))
     }
 }
 
@@ -147,12 +167,28 @@ impl SomeSets<'_> {
         let is_total: Vec<_> =
             empty_sets.map(|index| scalar::equal(columns.value(self.all.number), integer(index))).collect();
         let mut conditions = Vec::new();
+        let mut finest_keys = self.used_sources();
         // An empty set has its group even when there are no rows, so one is made up for it alone.
         if !is_total.is_empty() {
             let is_real = add_row_of_nulls(columns, &mut input, &self.used_sources(), &mut calls);
+            finest_keys.extend(is_real.identity());
             conditions.push(scalar::any([is_real].into_iter().chain(is_total)));
         }
+        if self.numbers.len() > 1 {
+            drop_repeated_values(columns, &mut input, finest_keys, &mut calls);
+        }
         input.under(Operator::Expand(added)).filter(conditions).aggregate(&keys, calls)
+    }
+}
+
+/// If all the `calls` are `DISTINCT` calls of the same values, leaves each value once in each group of `keys`.
+fn drop_repeated_values(columns: &mut Columns, input: &mut Node, keys: Vec<Column>, calls: &mut Calls) {
+    let values = calls.iter().map(|(_, call)| can_split(call).then(|| distinct_values(call)));
+    let Ok(Some(values)) = { values }.all_equal_value() else { return };
+    let values = columns.compute(input, values);
+    *input = input.take().aggregate(&keys.iter().chain(&values).copied().unique().collect_vec(), Vec::new());
+    for (_, call) in calls {
+        *call = AggregateCall { distinct: true, ..over_values(call.clone(), columns.values(&values)) };
     }
 }
 
@@ -209,8 +245,9 @@ fn add_row_of_nulls(
 
     let is_real = columns.value(united[carried.len()]);
     let is_carried = |value: &Expression| value.identity().is_some_and(|column| carried.contains(&column));
-    let skips_nulls =
-        |call: &AggregateCall| can_combine(call) && call.arguments.first().is_some_and(is_carried);
+    let skips_nulls = |call: &AggregateCall| {
+        (can_combine(call) || can_split(call)) && call.arguments.first().is_some_and(is_carried)
+    };
     for (_, call) in calls.iter_mut().filter(|(_, call)| !skips_nulls(call)) {
         call.filter = Some(scalar::all([is_real.clone()].into_iter().chain(call.filter.take())));
     }

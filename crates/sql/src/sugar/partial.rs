@@ -7,7 +7,7 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use crossdock_expression::aggregate::{NEVER_CARRIES_DIGITS, SUM_CARRY, SUM_LOW_BITS};
 use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind};
 
-use crate::tree::{Column, Columns, scalar};
+use crate::tree::{Column, Columns, Scalar, depends_on_order, scalar};
 use crate::typing::numeric::is_exact;
 use crate::typing::{calls, digits};
 
@@ -64,6 +64,57 @@ fn over_parts(call: &AggregateCall) -> Vec<AggregateCall> {
             like(SUM_CARRY, DataType::Int64),
         ],
     }
+}
+
+/// Whether a `DISTINCT` call can read the groups of its values instead of the rows.
+pub fn can_split(call: &AggregateCall) -> bool {
+    // The filter is tested once for each argument.
+    let is_repeatable =
+        call.arguments.len() == 1 || !call.filter.as_ref().is_some_and(Expression::is_volatile);
+    call.distinct
+        && is_repeatable
+        && !call.arguments.is_empty()
+        && call.order.is_empty()
+        && !depends_on_order(call)
+}
+
+/// The arguments, but for constants at their end. These calls ignore nulls, so a null can
+/// stand for a row that the filter rejects.
+pub fn distinct_values(call: &AggregateCall) -> Vec<Expression> {
+    let is_constant = |argument: &&Expression| argument.reads().is_empty() && !argument.is_volatile();
+    let constants = call.arguments[1..].iter().rev().take_while(is_constant).count();
+    let filtered = |value: &Expression| match &call.filter {
+        Some(filter) => scalar::when(filter.clone(), value.clone(), scalar::null(&value.data_type)),
+        None => value.clone(),
+    };
+    call.arguments[..call.arguments.len() - constants].iter().map(filtered).collect()
+}
+
+/// `call` over the `columns` that hold its [`distinct_values`].
+pub fn over_values(call: AggregateCall, columns: Vec<Expression>) -> AggregateCall {
+    let constants = call.arguments[columns.len()..].iter().cloned();
+    scalar::aggregate(&call.function, columns.into_iter().chain(constants).collect(), call.data_type)
+}
+
+/// Drops `DISTINCT`, or an order beside it, where that changes no result.
+pub fn drop_needless_distinct(call: &mut AggregateCall) {
+    call.distinct &= !["min", "max", "bool_and", "bool_or"].contains(&call.function.as_str());
+    if call.distinct && ["count", "sum", "avg"].contains(&call.function.as_str()) {
+        call.order.clear();
+    }
+}
+
+/// One list of calls for each list of [`distinct_values`], and one of the calls that cannot be split. None is empty.
+pub fn by_distinct_values(calls: Calls) -> Vec<Calls> {
+    let mut lists: Vec<(_, Calls)> = Vec::new();
+    for (result, call) in calls {
+        let values = can_split(&call).then(|| distinct_values(&call));
+        match lists.iter_mut().find(|(other, _)| *other == values) {
+            Some((_, list)) => list.push((result, call)),
+            None => lists.push((values, vec![(result, call)])),
+        }
+    }
+    lists.into_iter().map(|(_, list)| list).collect()
 }
 
 /// Calls in two levels.

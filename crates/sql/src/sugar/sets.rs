@@ -3,12 +3,14 @@
 use std::collections::HashSet;
 
 use arrow::datatypes::DataType;
-use crossdock_plan::{BinaryOperator, Expression, JoinKind, SortKey, is_decimal_or_numeric};
+use crossdock_plan::{AggregateCall, BinaryOperator, Expression, JoinKind, SortKey, is_decimal_or_numeric};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
 
 use crate::optimize::estimated_rows;
-use crate::tree::{Column, Columns, Node, Operator, Output, Scalar, Source, Tree, ascending, scalar};
+use crate::tree::{
+    Column, ColumnSet, Columns, Node, Operator, Output, Scalar, Source, Tree, ascending, scalar,
+};
 use crate::typing;
 
 /// From about this size on, PostgreSQL too reads the branches of a `UNION ALL` side by side.
@@ -136,6 +138,36 @@ pub fn union_as(columns: &mut Columns, inputs: Vec<Output>, names: &[Column]) ->
     union.node.operator.rename(&union.columns.iter().copied().zip(names.iter().copied()).collect());
     union.columns[..names.len()].copy_from_slice(names);
     union
+}
+
+/// Computes each list of calls by an aggregation of its own, and brings the results for each group together.
+/// Every node that `aggregate` makes must have the same groups.
+pub fn side_by_side(
+    tree: &mut Tree,
+    keys: &[Column],
+    lists: Vec<Vec<(Column, AggregateCall)>>,
+    mut aggregate: impl FnMut(Vec<(Column, AggregateCall)>, &mut Tree) -> Node,
+) -> Node {
+    let results = lists.iter().flatten().map(|(result, _)| *result).collect_vec();
+    let unique_keys = keys.iter().copied().unique().collect_vec();
+    let mut branches = Vec::new();
+    for calls in lists {
+        let own: ColumnSet = calls.iter().map(|(result, _)| result).chain(keys).copied().collect();
+        let node = aggregate(calls, tree);
+        let columns = &mut tree.columns;
+        let value_of = |&column: &Column| {
+            if own.contains(&column) { columns.value(column) } else { scalar::null(columns.type_of(column)) }
+        };
+        let values = unique_keys.iter().chain(&results).map(value_of).collect_vec();
+        branches.push(columns.project(node, values).copy(columns));
+    }
+    let columns = &mut tree.columns;
+    let union = union_as(columns, branches, &unique_keys);
+    let only_result = |&column: &Column| {
+        scalar::aggregate("max", vec![columns.value(column)], columns.type_of(column).clone())
+    };
+    let calls = results.into_iter().zip(union.columns[unique_keys.len()..].iter().map(only_result));
+    union.node.aggregate(keys, calls.collect())
 }
 
 /// Whether `node` is likely to have no more rows than that. Before conditions have been moved into joins, the estimate

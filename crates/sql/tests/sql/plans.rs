@@ -213,8 +213,8 @@ fn distinct_calls_become_two_plain_levels() {
     for (calls, table, expected) in [
         ("count(DISTINCT id), avg(price), min(name)", "sales", 2),
         ("count(DISTINCT id), sum(DISTINCT price), stddev(price)", "stores", 2),
-        // With many values, the first level is one aggregation for each.
-        ("count(DISTINCT id), sum(DISTINCT price), stddev(price)", "sales", 4),
+        // With many values, each has two levels of its own, the plain call has one, and the last gathers the results.
+        ("count(DISTINCT id), sum(DISTINCT price), stddev(price)", "sales", 6),
     ] {
         let query = plan(&format!("SELECT {calls} FROM {table} GROUP BY name"));
         assert_eq!(aggregations(&query).len(), expected);
