@@ -3,8 +3,8 @@ import pytest
 from imports import CRATES, Crate, cycles, leaves
 
 MOST_FILES = 5
-LARGER = {"catalog": 68, "coordinator": 10, "crossdock": 6, "datafile": 6, "expression": 57, "frontend": 6,
-          "operators": 38, "plan": 8, "scheduler": 26, "sql": 47, "storage": 10, "worker": 6}
+LARGER = {"catalog": 68, "coordinator": 10, "crossdock": 6, "datafile": 6, "expression": 56, "frontend": 6,
+          "operators": 37, "plan": 8, "scheduler": 26, "sql": 47, "storage": 10, "worker": 6}
 
 
 @pytest.mark.parametrize("crate", sorted(folder.name for folder in CRATES.iterdir()))

@@ -15,7 +15,10 @@ use itertools::Itertools;
 use crate::cast::cast;
 use crate::day_tables::Grain;
 use crate::elements::CompiledQuery;
-use crate::functions::{Call, JSON_MEMBERS, JSON_MEMBERS_OF_TEXT, JSONB_MEMBERS_OF_TEXT, members_type};
+use crate::functions::{
+    Call, JSON_MEMBERS, JSON_MEMBERS_OF_TEXT, JSONB_HAS_KEYS_OF_TEXT, JSONB_MEMBERS_OF_TEXT, JSONB_OF_MEMBER,
+    members_type,
+};
 use crate::kernels::membership::{ValueSet, constants_of_list};
 use crate::kernels::quotients::QuotientUse;
 use crate::value::Value;
@@ -142,6 +145,13 @@ impl<'a> Compiler<'a> {
             {
                 self.json_member(operands[0], operands[1])?
             }
+            ExpressionKind::Call { ref function, .. }
+                if function == "json.has_keys"
+                    && expression.operands[1].as_literal().is_some_and(|keys| !keys.is_null())
+                    && let Some((text, JSONB_MEMBERS_OF_TEXT)) = self.cast_to_json(operands[0]) =>
+            {
+                self.add_call(JSONB_HAS_KEYS_OF_TEXT, [&[text], &operands[1..]].concat(), DataType::Boolean)?
+            }
             _ if let Some(division) = operands.first().and_then(|&first| self.exact_division(first))
                 && let Some(quotient_use) = self.quotient_use(expression, &operands) =>
             {
@@ -175,11 +185,23 @@ impl<'a> Compiler<'a> {
             }
         };
         self.member_readers.insert(source, reader);
-        Ok(self.add(Operation::Member(position), vec![reader], DataType::Utf8View))
+        let member = self.add(Operation::Member(position), vec![reader], DataType::Utf8View);
+        match function {
+            JSONB_MEMBERS_OF_TEXT => self.add_call(JSONB_OF_MEMBER, vec![member], DataType::Utf8View),
+            _ => Ok(member),
+        }
+    }
+
+    fn add_call(&mut self, function: &str, operands: Vec<NodeId>, result: DataType) -> Result<NodeId> {
+        let types = operands.iter().map(|id| self.nodes[id.0].data_type.clone()).collect_vec();
+        Ok(self.add(Operation::Call(Call::new(function, &types, &result)?), operands, result))
     }
 
     /// If a node casts text to `json` or `jsonb` and back: that text, and the function that finds its members.
     fn cast_to_json(&self, id: NodeId) -> Option<(NodeId, &'static str)> {
+        if let Node { operation: Operation::Call(call), operands, .. } = &self.nodes[id.0] {
+            return (call.name() == JSONB_OF_MEMBER).then(|| (operands[0], JSONB_MEMBERS_OF_TEXT));
+        }
         let operand_of_cast = |id: NodeId| match self.nodes[id.0] {
             Node { operation: Operation::Cast { null_on_failure: false }, ref operands, .. } => {
                 Some(operands[0])

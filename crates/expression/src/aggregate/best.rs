@@ -9,12 +9,14 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, MAX_INLINE_VIEW_LE
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
+use crossdock_batch::take_values;
 use crossdock_keys::{KeyEncoder, prefetch};
-use crossdock_plan::{AggregateCall, SortKey};
+use crossdock_plan::number::{Numbers, Small};
+use crossdock_plan::{AggregateCall, Numeric, SortKey};
 use crossdock_protocol::Result;
 
 use super::collected::{order_encoder, rank_of};
-use super::words::{CACHED_BYTES, Words};
+use super::words::{CACHED_BYTES, Words, for_each_state};
 use super::{Function, capacity_bytes, for_each_row, grow_to, reserve_for, wanted_rows};
 
 pub(super) fn extreme(argument: &DataType, greatest: bool) -> Result<Box<dyn Function>> {
@@ -24,7 +26,11 @@ pub(super) fn extreme(argument: &DataType, greatest: bool) -> Result<Box<dyn Fun
     }
     let itself = SortKey { column: 0, descending: false, nulls_first: false };
     let order = KeyEncoder::sorting(&[itself], std::slice::from_ref(argument))?;
-    BestRow::boxed(argument, Some(order), better, true)
+    let best = BestRow::boxed(argument, Some(order), better, true)?;
+    Ok(match Numeric::of(argument) {
+        Some(_) => Box::new(ExtremeNumber { better, bounds: Vec::new(), best }),
+        None => best,
+    })
 }
 
 pub(super) fn positional(call: &AggregateCall, types: &[DataType]) -> Result<Box<dyn Function>> {
@@ -189,6 +195,71 @@ impl Function for ExtremeBytes {
 
     fn variable_bytes(&self, groups: Range<usize>) -> usize {
         self.best.bytes_of(groups)
+    }
+}
+
+/// Encoding a `numeric` for [`BestRow`] prints its digits. So only the rows that might win are passed on.
+struct ExtremeNumber {
+    better: Ordering,
+    /// For each group, a value that it has had.
+    bounds: Vec<Option<Small>>,
+    best: Box<dyn Function>,
+}
+
+impl Function for ExtremeNumber {
+    fn reserve(&mut self, groups: usize) {
+        reserve_for(&mut self.bounds, groups);
+        self.best.reserve(groups);
+    }
+
+    fn grow(&mut self, groups: usize) {
+        grow_to(&mut self.bounds, groups, || None);
+        self.best.grow(groups);
+    }
+
+    fn update(
+        &mut self,
+        words: Words,
+        inputs: &[ArrayRef],
+        groups: &[u32],
+        filter: Option<&BooleanBuffer>,
+    ) -> Result<()> {
+        let numbers = Numbers::of(&inputs[0])?;
+        let mut contenders = Vec::new();
+        for_each_state(&mut self.bounds, groups, wanted_rows(&inputs[..1], filter).as_ref(), |row, bound| {
+            let value = numbers.small(row);
+            if value.zip(*bound).and_then(|(value, bound)| bound.compare(value)) != Some(self.better) {
+                *bound = value.or(*bound);
+                contenders.push(row as u32);
+            }
+        });
+        let groups = take_values(groups, &contenders);
+        self.best.update(words, &[crate::take(&inputs[0], &UInt32Array::from(contenders))?], &groups, None)
+    }
+
+    fn merge(&mut self, words: Words, states: &[ArrayRef], groups: &[u32]) -> Result<()> {
+        self.best.merge(words, states, groups)
+    }
+
+    fn states(&mut self, words: Words, groups: Range<usize>) -> Result<Vec<ArrayRef>> {
+        self.best.states(words, groups)
+    }
+
+    fn results(&mut self, words: Words, groups: Range<usize>) -> Result<ArrayRef> {
+        self.best.results(words, groups)
+    }
+
+    fn clear(&mut self) {
+        self.bounds = Vec::new();
+        self.best.clear();
+    }
+
+    fn memory_bytes(&self) -> usize {
+        capacity_bytes(&self.bounds) + self.best.memory_bytes()
+    }
+
+    fn variable_bytes(&self, groups: Range<usize>) -> usize {
+        self.best.variable_bytes(groups)
     }
 }
 

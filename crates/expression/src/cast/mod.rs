@@ -33,6 +33,7 @@ pub(crate) use extension::{with_padding, wrapped};
 pub use foreign::{check_map_keys, finer_than_microseconds, refuse_finer_times, refuse_invalid_values};
 pub use growth::{cast_bytes, parsing_bytes};
 pub use infinity::{is_infinite_date, is_infinite_timestamp};
+pub use moment::iso_timestamp;
 pub use moment_text::{write_date, write_timestamp};
 pub(crate) use numeric::cast_for_text_file;
 pub(crate) use numeric::nearest_double;

@@ -255,7 +255,7 @@ pub(super) fn parse_timestamp(text: &str, reading: Reading) -> Result<i64, Failu
 /// The midnight and the time of `2024-01-31`, or of `2024-01-31 23:59:59` with up to six more digits. Nearly all text
 /// in tables has this form, whose fields are in fixed places.
 #[inline]
-fn iso_timestamp(text: &[u8]) -> Option<(i64, i64)> {
+pub fn iso_timestamp(text: &[u8]) -> Option<(i64, i64)> {
     let number = |digits: &[u8]| {
         let add = |sum: u32, digit: &u8| digit.is_ascii_digit().then(|| sum * 10 + u32::from(digit - b'0'));
         digits.iter().try_fold(0, add)

@@ -8,6 +8,7 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType, Field};
 use crossdock_plan::number::{Number, Numbers, Small};
 use crossdock_protocol::{ErrorKind, Result};
 
+pub(super) use super::compiled::Compiled;
 use crate::cast;
 use crate::value::{NOTHING, Value};
 
@@ -134,25 +135,5 @@ impl NullableText {
     pub fn get(&self, row: usize) -> Option<&str> {
         let (texts, index) = (self.0.array.as_string_view(), self.0.index(row));
         texts.is_valid(index).then(|| texts.value(index))
-    }
-}
-
-/// What an argument such as a pattern was last compiled to. It is nearly always a constant.
-pub(super) struct Compiled<Source, T>(Option<(Source, T)>);
-
-impl<Source: PartialEq + Copy, T> Compiled<Source, T> {
-    pub fn new() -> Self {
-        Self(None)
-    }
-
-    #[inline]
-    pub fn get(&mut self, source: Source, compile: impl FnOnce(Source) -> Result<T>) -> Result<&mut T> {
-        if self.0.as_ref().is_none_or(|(last, _)| *last != source) {
-            self.0 = Some((source, compile(source)?));
-        }
-        self.0
-            .as_mut()
-            .map(|(_, compiled)| compiled)
-            .ok_or_else(|| ErrorKind::Internal.with("nothing was compiled"))
     }
 }

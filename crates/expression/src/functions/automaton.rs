@@ -16,6 +16,7 @@ use regex_automata::util::{captures::Captures, syntax};
 use regex_automata::{Anchored, Input, MatchKind, meta};
 use regex_syntax::hir::{Hir, HirKind};
 
+use super::backtracker::Backtracker;
 use super::words;
 use crate::stop::{self, MAX_UNCHECKED_STEPS};
 
@@ -30,6 +31,10 @@ pub(super) const BYTES_BETWEEN_CHECKS: usize = 32;
 
 pub(super) struct Automaton {
     library: meta::Regex,
+    cache: meta::Cache,
+    backtracker: Backtracker,
+    /// What it takes before it is used.
+    fixed_bytes: usize,
     /// The longest text that the library searches.
     short_bytes: usize,
     has_word_boundaries: bool,
@@ -69,7 +74,15 @@ impl Automaton {
             return Err(too_complex(()));
         }
         let short_bytes = MAX_UNCHECKED_STEPS / positions(&tree) / (2 + library.captures_len() / 4);
+        let backtracker =
+            if kind == MatchKind::LeftmostFirst { Backtracker::new(&tree) } else { Backtracker::default() };
         Ok(Self {
+            cache: library.create_cache(),
+            fixed_bytes: size_of::<Self>()
+                + library.memory_usage()
+                + backtracker.memory_bytes()
+                + source.len(),
+            backtracker,
             library,
             short_bytes,
             has_word_boundaries: tree.properties().look_set().contains_word(),
@@ -83,6 +96,16 @@ impl Automaton {
 
     pub fn create_captures(&self) -> Captures {
         self.library.create_captures()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let stepped =
+            self.stepped.as_ref().map_or(0, |it| it.cache.memory_usage() + 3 * it.nfa.memory_usage());
+        self.fixed_bytes + self.cache.memory_usage() + stepped
+    }
+
+    fn library_matches(&mut self, text: &str) -> bool {
+        self.library.search_half_with(&mut self.cache, &Input::new(text).earliest(true)).is_some()
     }
 
     /// Whether the library may search that many more bytes with no check in between.
@@ -111,7 +134,7 @@ impl Automaton {
     #[inline]
     pub fn is_match(&mut self, text: &str) -> Result<bool> {
         if self.has_time_for(text.len()) {
-            Ok(self.library.is_match(text))
+            Ok(self.library_matches(text))
         } else {
             self.is_match_with_checks(text)
         }
@@ -120,7 +143,7 @@ impl Automaton {
     fn is_match_with_checks(&mut self, text: &str) -> Result<bool> {
         self.check_for_stop()?;
         if self.suits_library(text.len()) {
-            return Ok(self.library.is_match(text));
+            return Ok(self.library_matches(text));
         }
         let (input, stepped) = (Input::new(text).earliest(true), self.stepped()?);
         match stepped.end(&input)? {
@@ -135,7 +158,7 @@ impl Automaton {
             self.check_for_stop()?;
         }
         if self.suits_library(input.get_span().len()) {
-            return Ok(self.library.search(input).map(|found| found.start()));
+            return Ok(self.library.search_with(&mut self.cache, input).map(|found| found.start()));
         }
         let mut groups = self.create_captures();
         self.search(input, &mut groups)?;
@@ -145,7 +168,7 @@ impl Automaton {
     /// Where the match ends, which is found without its groups.
     pub fn end(&mut self, input: &Input) -> Result<Option<usize>> {
         if self.has_time_for(input.get_span().len()) {
-            return Ok(self.library.search_half(input).map(|found| found.offset()));
+            return Ok(self.library.search_half_with(&mut self.cache, input).map(|found| found.offset()));
         }
         let mut groups = self.create_captures();
         self.search_with_checks(input, &mut groups)?;
@@ -158,7 +181,7 @@ impl Automaton {
         if !self.has_time_for(input.get_span().len()) {
             return self.search_with_checks(input, groups);
         }
-        self.library.search_captures(input, groups);
+        self.backtracker.search(&self.library, &mut self.cache, input, groups);
         Ok(())
     }
 
@@ -173,7 +196,7 @@ impl Automaton {
             }
         }
         if self.suits_library(input.get_span().len()) {
-            self.library.search_captures(&input, groups);
+            self.library.search_captures_with(&mut self.cache, &input, groups);
             return Ok(());
         }
         self.step_through(&input, groups)

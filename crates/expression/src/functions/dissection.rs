@@ -20,7 +20,7 @@ use regex_automata::{Anchored, Input, MatchKind};
 use regex_syntax::ast::{Ast, Repetition};
 
 use super::automaton::{BYTES_BETWEEN_CHECKS, after, too_complex};
-use super::greed::{self, Greed};
+use super::greed::{self, Greed, has_groups};
 use super::words;
 use crate::stop;
 
@@ -69,13 +69,11 @@ pub(super) fn is_needed(pattern: &Ast) -> bool {
     has_groups(pattern) && !greed::divides_as_in_perl(pattern) && !greed::has_part(pattern, &sets_flags)
 }
 
-fn has_groups(pattern: &Ast) -> bool {
-    greed::has_part(pattern, &|part| matches!(part, Ast::Group(group) if group.is_capturing()))
-}
-
 impl Dissection {
-    pub fn new(pattern: &Ast, syntax: syntax::Config) -> Result<Self> {
-        Compiler { syntax, bytes: 0 }.dissection(pattern)
+    /// It comes with the most memory that it will take.
+    pub fn new(pattern: &Ast, syntax: syntax::Config) -> Result<(Self, usize)> {
+        let mut compiler = Compiler { syntax, bytes: 0 };
+        Ok((compiler.dissection(pattern)?, compiler.bytes))
     }
 
     /// Sets the `slots` of the groups that take part: two for each. `span` must be a match.

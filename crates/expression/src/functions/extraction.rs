@@ -14,6 +14,7 @@ use regex_automata::meta::{Cache, Regex};
 use regex_automata::util::captures::Captures;
 
 use super::arguments::{Arguments, Compiled};
+use super::backtracker::Backtracker;
 use super::matching::lists_of_text;
 use super::signature::Parameter::{Integer, Text};
 use super::signature::{Function, Returns, builtin, overload, restated};
@@ -72,6 +73,7 @@ fn codepoint(arguments: &Arguments) -> Result<ArrayRef> {
 struct Matcher {
     regex: Regex,
     cache: Cache,
+    backtracker: Backtracker,
     groups: Captures,
 }
 
@@ -92,7 +94,12 @@ impl Matcher {
         }
         let limits = Regex::config().nfa_size_limit(Some(MAX_AUTOMATON_BYTES));
         let regex = Regex::builder().configure(limits).build_from_hir(&syntax).map_err(|_| too_complex())?;
-        Ok(Self { cache: regex.create_cache(), groups: regex.create_captures(), regex })
+        let backtracker = Backtracker::new(&syntax);
+        Ok(Self { cache: regex.create_cache(), backtracker, groups: regex.create_captures(), regex })
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.regex.memory_usage() + self.cache.memory_usage() + self.backtracker.memory_bytes()
     }
 
     fn group_numbered(&self, number: i64) -> Result<usize> {
@@ -110,7 +117,7 @@ impl Matcher {
         let found = match group {
             0 => self.regex.search_with(&mut self.cache, &input),
             _ => {
-                self.regex.search_captures_with(&mut self.cache, &input, &mut self.groups);
+                self.backtracker.search(&self.regex, &mut self.cache, &input, &mut self.groups);
                 self.groups.get_match()
             }
         };
@@ -128,7 +135,7 @@ impl Matcher {
 fn extract(arguments: &Arguments) -> Result<ArrayRef> {
     let ([text, source], number) =
         ([0, 1].map(|index| arguments.text(index)), arguments.read::<Int64Type>(2));
-    let mut compiled = Compiled::new();
+    let mut compiled = Compiled::weighed_by(Matcher::memory_bytes);
     arguments.collect::<_, StringViewArray>(|row| {
         let matcher = compiled.get(source(row), Matcher::new)?;
         let group = matcher.group_numbered(number(row))?;
@@ -139,7 +146,7 @@ fn extract(arguments: &Arguments) -> Result<ArrayRef> {
 fn extract_all(arguments: &Arguments) -> Result<ArrayRef> {
     let ([text, source], number) =
         ([0, 1].map(|index| arguments.text(index)), arguments.read::<Int64Type>(2));
-    let mut compiled = Compiled::new();
+    let mut compiled = Compiled::weighed_by(Matcher::memory_bytes);
     lists_of_text(arguments, |row, parts| {
         let (matcher, mut start) = (compiled.get(source(row), Matcher::new)?, 0);
         let group = matcher.group_numbered(number(row))?;
@@ -151,7 +158,8 @@ fn extract_all(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn split_at_matches(arguments: &Arguments) -> Result<ArrayRef> {
-    let ([text, source], mut compiled) = ([0, 1].map(|index| arguments.text(index)), Compiled::new());
+    let ([text, source], mut compiled) =
+        ([0, 1].map(|index| arguments.text(index)), Compiled::weighed_by(Matcher::memory_bytes));
     lists_of_text(arguments, |row, parts| {
         let (matcher, mut start, mut part_start) = (compiled.get(source(row), Matcher::new)?, 0, 0);
         while let Some(found) = matcher.next(text(row), &mut start, 0)?.flatten() {

@@ -100,8 +100,12 @@ pub(super) fn result_bytes(
             let parts = |row| 1 + memchr::memchr_iter(b',', string(value, row).as_bytes()).count() as i128;
             all_arguments() + 2 * ELEMENT_BYTES * total(&parts)
         }
-        (super::JSONB_MEMBERS_OF_TEXT, [text, ..]) => {
-            cast_bytes(&text.array, &Extension::Jsonb.data_type()) as i128
+        (super::JSONB_OF_MEMBER, [text]) => cast_bytes(&text.array, &Extension::Jsonb.data_type()) as i128,
+        // These cast only unusual values, and one at a time.
+        (super::JSONB_MEMBERS_OF_TEXT | super::JSONB_HAS_KEYS_OF_TEXT, [text, ..]) => {
+            const SHORT_BYTES: usize = 8 << 10;
+            let long = (0..rows).map(|row| string(text, row)).filter(|text| text.len() > SHORT_BYTES);
+            long.map(|text| text.len() + 2 * json::most_canonical_bytes(text)).max().unwrap_or(0) as i128
         }
         ("translate" | "similar_to_escape" | "quote_literal" | "quote_ident", _) => all_arguments() * 2,
         (

@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, BooleanArray, StringViewArray};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use crossdock_plan::Extension;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
-use super::arguments::Arguments;
+use super::arguments::{Arguments, Compiled};
+use super::json_members::{JSONB_HAS_KEYS_OF_TEXT, check_value};
 use super::signature::Parameter::{Any, Boolean, Integer, List, Rest, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use crate::json::{self, Kind};
@@ -18,6 +20,9 @@ use crate::value::Value;
 
 const TEXT: Returns = Returns::Always(DataType::Utf8View);
 const TEST: Returns = Returns::Always(DataType::Boolean);
+
+/// The most keys that one pass over an object looks for.
+const KEYS_AT_ONCE: usize = 16;
 
 /// The names have a dot, so that none can be called from SQL without the binder's conversions.
 pub(super) fn all() -> Vec<Function> {
@@ -42,7 +47,14 @@ pub(super) fn all() -> Vec<Function> {
         builtin("json.keys", [overload(&[Text], texts(), keys)]),
         builtin("json.values", [overload(&[Text, Boolean], texts(), values)]),
         builtin("json.contains", [overload(&[Text, Text], TEST, contains)]),
-        builtin("json.has_keys", [overload(&[Text, List, Boolean], TEST, has_keys)]),
+        builtin(
+            "json.has_keys",
+            [overload(&[Text, List, Boolean], TEST, |arguments| has_keys(arguments, None))],
+        ),
+        builtin(
+            JSONB_HAS_KEYS_OF_TEXT,
+            [overload(&[Text, List, Boolean], TEST, |arguments| has_keys(arguments, Some(Extension::Jsonb)))],
+        ),
         builtin("json.sort_key", [overload(&[Text], Returns::Always(DataType::BinaryView), sort_key)]),
         builtin("json.of", [overload(&[Any], TEXT, convert)]),
         builtin("json.build_array", [overload(&[Rest], TEXT, build_array)]),
@@ -188,11 +200,25 @@ fn is_string(value: &str, text: &str) -> bool {
 }
 
 /// Whether any of the texts, or all if the third argument says so, is an object's key or an array's string.
-fn has_keys(arguments: &Arguments) -> Result<ArrayRef> {
-    let value = arguments.text(0);
+/// With `cast_to`, the value is any text, and has yet to be checked.
+fn has_keys(arguments: &Arguments, cast_to: Option<Extension>) -> Result<ArrayRef> {
+    let (value, mut lists) = (arguments.text(0), Compiled::new());
+    let keys_in = |row| Ok(Vec::from_iter(strings(&arguments.values[1], row).into_iter().flatten()));
     arguments.collect::<_, BooleanArray>(|row| {
         let needs_all = arguments.flag(2, row);
-        for key in strings(&arguments.values[1], row).into_iter().flatten() {
+        let keys = &*lists.get(arguments.values[1].index(row), keys_in)?;
+        if keys.len() <= KEYS_AT_ONCE && Kind::of(value(row)) == Kind::Object {
+            let mut found = [false; KEYS_AT_ONCE];
+            let note =
+                |own: &str, _| keys.iter().zip(&mut found).for_each(|(key, found)| *found |= *key == own);
+            if json::visit_if_ordinary(value(row), note) {
+                return Ok(Some(found[..keys.len()].contains(&!needs_all) != needs_all));
+            }
+        }
+        if cast_to.is_some() {
+            check_value(arguments, row, cast_to)?;
+        }
+        for key in keys {
             crate::stop::check()?;
             let mut strings = json::elements(value(row)).chain([value(row)]);
             let is_there =

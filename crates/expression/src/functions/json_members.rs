@@ -17,8 +17,13 @@ use crate::json;
 pub(crate) const JSON_MEMBERS: &str = "json.members";
 /// The same for the cast of any text to `json`.
 pub(crate) const JSON_MEMBERS_OF_TEXT: &str = "json.members_of_text";
-/// The same for its cast to `jsonb`.
-pub(crate) const JSONB_MEMBERS_OF_TEXT: &str = "json.canonical_members_of_text";
+/// The same for its cast to `jsonb`. The members are as they were written, so that only those which are not taken
+/// apart further need to be rewritten.
+pub(crate) const JSONB_MEMBERS_OF_TEXT: &str = "json.members_of_jsonb_text";
+/// `(member)`: one of those, as `jsonb` holds it.
+pub(crate) const JSONB_OF_MEMBER: &str = "json.canonical";
+/// `json.has_keys` for the cast of any text to `jsonb`.
+pub(crate) const JSONB_HAS_KEYS_OF_TEXT: &str = "json.has_keys_of_text";
 
 pub(super) fn all() -> Vec<Function> {
     const MEMBERS: Returns = Returns::Computed(|types, _| members_type(types.len() - 1));
@@ -27,6 +32,7 @@ pub(super) fn all() -> Vec<Function> {
         reader(JSON_MEMBERS, |arguments| members(arguments, None)),
         reader(JSON_MEMBERS_OF_TEXT, |arguments| members(arguments, Some(Extension::Json))),
         reader(JSONB_MEMBERS_OF_TEXT, |arguments| members(arguments, Some(Extension::Jsonb))),
+        builtin(JSONB_OF_MEMBER, [overload(&[Text], Returns::Always(DataType::Utf8View), canonical)]),
     ]
 }
 
@@ -45,7 +51,6 @@ fn members(arguments: &Arguments, cast_to: Option<Extension>) -> Result<ArrayRef
     let mut builders: Vec<_> =
         keys.iter().map(|_| StringViewBuilder::with_capacity(arguments.rows)).collect();
     let mut found = vec![None; keys.len()];
-    let mut canonical = String::new();
     for row in 0..arguments.rows {
         found.fill(None);
         let note = |key: &str, member| {
@@ -54,35 +59,29 @@ fn members(arguments: &Arguments, cast_to: Option<Extension>) -> Result<ArrayRef
             }
         };
         if !arguments.is_null(row) && !json::visit_if_ordinary(text(row), note) {
-            let value = checked_value(arguments, row, cast_to)?;
-            for (builder, key) in builders.iter_mut().zip(&keys) {
+            check_value(arguments, row, cast_to)?;
+            for (member, key) in found.iter_mut().zip(&keys) {
                 crate::stop::check()?;
-                builder.append_option(json::member(value.as_string_view().value(0), key));
-            }
-            continue;
-        }
-        for (builder, &member) in builders.iter_mut().zip(&found) {
-            match member {
-                Some(member) if cast_to == Some(Extension::Jsonb) => {
-                    canonical.clear();
-                    json::write_canonical(member, &mut canonical)?;
-                    builder.try_append_value(&canonical)?;
-                }
-                member => builder.append_option(member),
+                *member = json::member(text(row), key);
             }
         }
+        builders.iter_mut().zip(&found).for_each(|(builder, &member)| builder.append_option(member));
     }
     let columns = builders.iter_mut().map(|builder| Arc::new(builder.finish()) as ArrayRef).collect();
     Ok(Arc::new(StructArray::try_new(fields(keys.len()), columns, None)?))
 }
 
-/// One row's text after its cast, if it can be taken apart.
-fn checked_value(arguments: &Arguments, row: usize, cast_to: Option<Extension>) -> Result<ArrayRef> {
+fn canonical(arguments: &Arguments) -> Result<ArrayRef> {
+    let member = arguments.text(0);
+    arguments.map_text(|row, out| json::write_canonical(member(row), out).map(|()| true))
+}
+
+/// Fails unless the first argument's text in one row can be cast, and then taken apart.
+pub(super) fn check_value(arguments: &Arguments, row: usize, cast_to: Option<Extension>) -> Result<()> {
     let texts = &arguments.values[0];
     let mut value = texts.array.slice(texts.index(row), 1);
     if let Some(extension) = cast_to {
         value = unwrapped(&cast(&value, &extension.data_type())?)?;
     }
-    json::check_escapes(value.as_string_view().value(0))?;
-    Ok(value)
+    json::check_escapes(value.as_string_view().value(0))
 }

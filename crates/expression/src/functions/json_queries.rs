@@ -14,6 +14,9 @@ use crate::json::Kind;
 use crate::json::path::{Item, Path, Search};
 use crate::kernels::UNRESERVED_BYTES;
 
+/// What a compiled path is taken to need, since it may hold regular expressions.
+const PATH_BYTES: usize = 1 << 20;
+
 pub(super) fn all() -> Vec<Function> {
     let giving = |result, kernel| [overload(&[Text, Text, Text, Boolean], Returns::Always(result), kernel)];
     vec![
@@ -34,7 +37,7 @@ struct Searches<'a> {
 
 impl<'a> Searches<'a> {
     fn new(arguments: &'a Arguments) -> Self {
-        Self { arguments, paths: Compiled::new(), excess_bytes: 0 }
+        Self { arguments, paths: Compiled::weighed_by(|_| PATH_BYTES), excess_bytes: 0 }
     }
 
     fn search(&mut self, row: usize) -> Result<Search<'_, '_>> {

@@ -9,6 +9,7 @@ use crossdock_protocol::{ErrorKind, Result};
 
 use super::arguments::{Arguments, Compiled};
 use super::pattern::{self, Pattern};
+use super::pattern_cache::CachedPattern;
 use super::signature::Parameter::{Any, Boolean, Integer, Text};
 use super::signature::{Function, Returns, builtin, overload};
 use super::strings::skip_characters;
@@ -57,14 +58,20 @@ struct Search<'a> {
     may_be_global: bool,
     /// The text, the pattern and the flags.
     texts: [Box<dyn Fn(usize) -> &'a str + 'a>; 3],
-    compiled: Compiled<(&'a str, &'a str), Pattern>,
+    compiled: Compiled<(&'a str, &'a str), CachedPattern>,
 }
 
 impl<'a> Search<'a> {
     /// `flags` is the index of that argument.
     fn new(arguments: &'a Arguments, flags: usize) -> Self {
         let texts = [0, 1, flags].map(|index| Box::new(arguments.text(index)) as _);
-        Self { arguments, flags, may_be_global: false, texts, compiled: Compiled::new() }
+        Self {
+            arguments,
+            flags,
+            may_be_global: false,
+            texts,
+            compiled: Compiled::weighed_by(CachedPattern::memory_bytes),
+        }
     }
 
     fn global(arguments: &'a Arguments, flags: usize) -> Self {
@@ -78,7 +85,7 @@ impl<'a> Search<'a> {
                 ErrorKind::InvalidArgument.with("this function does not support the \"global\" option");
             return Err(error.with_hint("Only regexp_matches and regexp_replace do."));
         }
-        Ok((text, self.compiled.get((source, flags), Pattern::new)?.prepared_for(text)))
+        Ok((text, self.compiled.get((source, flags), CachedPattern::new)?.prepared_for(text)))
     }
 }
 
@@ -147,10 +154,10 @@ fn nth_match(arguments: &Arguments) -> Result<ArrayRef> {
 /// `substring(text FROM pattern)`, or with a third argument `substring(text SIMILAR pattern ESCAPE escape)`.
 pub(super) fn substring(arguments: &Arguments) -> Result<ArrayRef> {
     let ([text, source, escape], mut compiled) =
-        ([0, 1, 2].map(|index| arguments.text(index)), Compiled::new());
+        ([0, 1, 2].map(|index| arguments.text(index)), Compiled::weighed_by(CachedPattern::memory_bytes));
     let compile = |(source, escape)| match arguments.values.len() {
-        2 => Pattern::new((source, "")),
-        _ => Pattern::new((&pattern::similar_to(source, escape)?, "")),
+        2 => CachedPattern::new((source, "")),
+        _ => CachedPattern::new((&pattern::similar_to(source, escape)?, "")),
     };
     arguments.collect::<_, StringViewArray>(|row| {
         let pattern = compiled.get((source(row), escape(row)), compile)?.prepared_for(text(row));

@@ -5,10 +5,12 @@ mod arguments;
 mod array_sets;
 mod arrays;
 mod automaton;
+mod backtracker;
 mod borrowed;
 mod bytes;
 mod calendar;
 mod call;
+mod compiled;
 mod conditions;
 mod conversions;
 mod date_format;
@@ -35,6 +37,7 @@ mod moment_patterns;
 mod number_format;
 mod numeric;
 mod pattern;
+mod pattern_cache;
 mod periods;
 pub(crate) mod piecewise;
 mod powers;
@@ -61,11 +64,14 @@ pub use draws::seed_draws;
 pub use fractions::{NEAR_FRACTION, RANK_MARGIN};
 pub(crate) use growth::measured_bytes;
 pub use internal::{BLOOM_BITS, BLOOM_PLACE, BLOOM_WORD, EXACT_FORM, ORDER_BUCKET, table_bucket_of};
-pub(crate) use json_members::{JSON_MEMBERS, JSON_MEMBERS_OF_TEXT, JSONB_MEMBERS_OF_TEXT, members_type};
+pub(crate) use json_members::{
+    JSON_MEMBERS, JSON_MEMBERS_OF_TEXT, JSONB_HAS_KEYS_OF_TEXT, JSONB_MEMBERS_OF_TEXT, JSONB_OF_MEMBER,
+    members_type,
+};
 pub use moment_formats::TRY_DATE_PARSE;
 pub(crate) use pattern::Pattern;
 pub use series::{SERIES_PART, SERIES_PART_VALUES};
-pub(crate) use strings::{in_case, to_lowercase};
+pub(crate) use strings::to_lowercase;
 
 pub use signature::{Example, Function, Resolved};
 

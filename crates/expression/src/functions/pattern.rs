@@ -15,8 +15,14 @@ use regex_syntax::ast::{AssertionKind, Ast, RepetitionKind};
 use super::automaton::{self, Automaton, invalid};
 use super::dissection::{self, Dissection};
 use super::greed::{self, Greed};
-use super::in_case;
+use super::words::in_case;
 use crate::stop;
+
+/// A longer pattern is not worth the time to find out whether Perl divides its matches rightly.
+const MAX_STUDIED_BYTES: usize = 4096;
+
+/// What a node of a syntax tree takes, for each byte of its pattern.
+const TREE_BYTES: usize = 256;
 
 /// A regular expression, and the groups of its last match.
 pub(crate) struct Pattern {
@@ -30,8 +36,10 @@ pub(crate) struct Pattern {
 struct Division {
     pattern: Ast,
     syntax: syntax::Config,
-    /// Made when a group is first read.
-    dissection: Option<Dissection>,
+    /// Whether the groups are right already, if the match is the one that Perl finds.
+    trusts_perl: bool,
+    /// Made when a group first has to be put right. It comes with its size.
+    dissection: Option<(Dissection, usize)>,
     /// Whether the groups of the last match have been put right.
     is_done: bool,
 }
@@ -146,7 +154,11 @@ impl Pattern {
             }
             Some(_) => Ending::Shortest,
         };
-        let division = |pattern| Box::new(Division { pattern, syntax, dissection: None, is_done: false });
+        let division = |pattern| {
+            let trusts_perl =
+                text.len() <= MAX_STUDIED_BYTES && greed::has_one_choice_in_each_part(&pattern, &syntax);
+            Box::new(Division { pattern, syntax, trusts_perl, dissection: None, is_done: false })
+        };
         let division = tree.filter(dissection::is_needed).map(division);
         Ok(Self { groups: first.create_captures(), first, ending, division })
     }
@@ -166,6 +178,18 @@ impl Pattern {
         let syntax = syntax::Config::new().case_insensitive(ignore_case).dot_matches_new_line(true);
         let first = Automaton::new(&(text + "$"), syntax, MatchKind::LeftmostFirst)?;
         Ok(Self { groups: first.create_captures(), first, ending: Ending::First, division: None })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let ending = match &self.ending {
+            Ending::Longest(other) | Ending::WithTheRest(other) => other.memory_bytes(),
+            Ending::First | Ending::Shortest => 0,
+        };
+        let division = self.division.as_ref().map_or(0, |division| {
+            TREE_BYTES * division.pattern.span().end.offset
+                + division.dissection.as_ref().map_or(0, |(_, bytes)| *bytes)
+        });
+        self.first.memory_bytes() + ending + division
     }
 
     /// Must be called before each text is searched for a regular expression.
@@ -191,6 +215,7 @@ impl Pattern {
         }
         let input = Input::new(text).range(start..);
         let from = |start| input.clone().range(start..).anchored(Anchored::Yes);
+        let mut is_perls = !matches!(self.ending, Ending::Shortest);
         match &mut self.ending {
             Ending::First => self.first.search(&input, &mut self.groups)?,
             Ending::Longest(longest) => {
@@ -198,6 +223,7 @@ impl Pattern {
                 self.first.search(&input, &mut self.groups)?;
                 let Some(first) = self.groups.get_match() else { return Ok(None) };
                 if first.end() < text.len() && longest.end(&from(first.start()))? != Some(first.end()) {
+                    is_perls = false;
                     longest.search(&from(first.start()), &mut self.groups)?
                 }
             }
@@ -212,7 +238,7 @@ impl Pattern {
                 self.first.step_through(&from(start).earliest(true), &mut self.groups)?
             }
         }
-        self.division.iter_mut().for_each(|division| division.is_done = false);
+        self.division.iter_mut().for_each(|division| division.is_done = is_perls && division.trusts_perl);
         Ok(self.groups.get_match().map(|found| found.range()))
     }
 
@@ -239,7 +265,7 @@ impl Pattern {
         if let Some(division) = self.division.as_mut().filter(|division| number > 0 && !division.is_done)
             && let Some(found) = self.groups.get_match()
         {
-            let dissection = match &mut division.dissection {
+            let (dissection, _) = match &mut division.dissection {
                 Some(dissection) => dissection,
                 unmade => unmade.insert(Dissection::new(&division.pattern, division.syntax)?),
             };
@@ -531,4 +557,37 @@ fn similar_part(characters: &[(char, bool)]) -> String {
         }
     }
     expression
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::super::backtracker::tests::{draw_pattern, draw_text};
+    use super::*;
+
+    #[test]
+    fn where_perl_is_trusted_a_dissection_finds_the_same_groups() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let mut compared = 0;
+        for ending in ["", "$", ".*$"].iter().cycle().take(6000) {
+            let source = draw_pattern(random, 0) + ending;
+            let Ok(mut trusting) = Pattern::new((&source, "")) else { continue };
+            if !trusting.division.as_ref().is_some_and(|division| division.trusts_perl) {
+                continue;
+            }
+            let mut dissecting = Pattern::new((&source, "")).unwrap();
+            dissecting.division.as_mut().unwrap().trusts_perl = false;
+            for text in (0..60).map(|_| draw_text(random)) {
+                let [found, expected] = [&mut trusting, &mut dissecting].map(|pattern| {
+                    compared += usize::from(pattern.find(&text, 0).unwrap().is_some());
+                    Vec::from_iter(
+                        pattern.reported_groups().map(|group| pattern.group(&text, group).unwrap()),
+                    )
+                });
+                assert_eq!(found, expected, "{source} in {text}");
+            }
+        }
+        assert!(compared > 3000, "{compared}");
+    }
 }

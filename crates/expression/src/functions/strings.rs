@@ -8,6 +8,7 @@ use memchr::memmem::Finder;
 use super::arguments::{Arguments, Compiled};
 use super::signature::Parameter::{Bytes, Integer, Rest, SizedInteger, Text};
 use super::signature::{Function, Returns, builtin, overload};
+use super::words::in_case;
 use super::words::is_alphanumeric;
 use super::{matching, piecewise};
 use crate::cast::{cast, shown};
@@ -85,23 +86,6 @@ pub(super) fn skip_characters(text: &str, count: usize) -> usize {
         prefix.len()
     } else {
         text.char_indices().nth(count).map_or(text.len(), |(at, _)| at)
-    }
-}
-
-/// As in PostgreSQL, a letter is always changed to one letter, so `ß` has no capital.
-pub(crate) fn in_case<Letters: ExactSizeIterator<Item = char>>(
-    letter: char,
-    change: impl Fn(char) -> Letters,
-) -> char {
-    match change(letter) {
-        mut changed if changed.len() == 1 || letter == 'İ' => changed.next().unwrap_or(letter),
-        // A Greek vowel over a small iota has a capital of its own, besides the two letters of the full mapping.
-        changed if changed.len() > 1 && letter.is_lowercase() => match u32::from(letter) {
-            code @ 0x1f80..0x1fb0 => char::from_u32(code + 8).unwrap_or(letter),
-            code @ (0x1fb3 | 0x1fc3 | 0x1ff3) => char::from_u32(code + 9).unwrap_or(letter),
-            _ => letter,
-        },
-        _ => letter,
     }
 }
 

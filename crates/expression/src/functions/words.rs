@@ -8,6 +8,23 @@ use std::sync::LazyLock;
 use regex_automata::util::look::{Look, LookMatcher};
 use regex_syntax::hir::{Class, ClassUnicodeRange, HirKind};
 
+/// As in PostgreSQL, a letter is always changed to one letter, so `ß` has no capital.
+pub(super) fn in_case<Letters: ExactSizeIterator<Item = char>>(
+    letter: char,
+    change: impl Fn(char) -> Letters,
+) -> char {
+    match change(letter) {
+        mut changed if changed.len() == 1 || letter == 'İ' => changed.next().unwrap_or(letter),
+        // A Greek vowel over a small iota has a capital of its own, besides the two letters of the full mapping.
+        changed if changed.len() > 1 && letter.is_lowercase() => match u32::from(letter) {
+            code @ 0x1f80..0x1fb0 => char::from_u32(code + 8).unwrap_or(letter),
+            code @ (0x1fb3 | 0x1fc3 | 0x1ff3) => char::from_u32(code + 9).unwrap_or(letter),
+            _ => letter,
+        },
+        _ => letter,
+    }
+}
+
 /// A letter, or a digit of any script.
 pub(super) fn is_alphanumeric(letter: char) -> bool {
     static DIGITS: LazyLock<Vec<ClassUnicodeRange>> =

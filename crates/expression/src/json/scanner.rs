@@ -26,11 +26,27 @@ pub(crate) fn visit_if_ordinary<'a>(text: &'a str, mut visit: impl FnMut(&str, &
     end.is_some_and(|end| token(bytes, end).is_none())
 }
 
+/// The length of the ordinary object with which `bytes` begin, unless a key has an escape. `visit` is given where each
+/// key is, without its quotes, and where its member is. The bytes are not checked to be UTF-8.
+#[inline]
+pub fn visit_leading_object(
+    bytes: &[u8],
+    mut visit: impl FnMut(Range<usize>, Range<usize>),
+) -> Option<usize> {
+    let mut has_escaped_key = false;
+    let end = object(bytes.starts_with(b"{").then_some(bytes)?, 0, 1, |key, is_escaped, member| {
+        has_escaped_key |= is_escaped;
+        visit(key.start + 1..key.end - 1, member);
+    });
+    end.filter(|_| !has_escaped_key)
+}
+
 /// The next byte that is not white space, and its position.
 #[inline(always)]
 fn token(bytes: &[u8], mut at: usize) -> Option<(u8, usize)> {
     loop {
         match *bytes.get(at)? {
+            byte @ b'!'.. => return Some((byte, at)),
             b' ' | b'\n' | b'\t' | b'\r' => at += 1,
             byte => return Some((byte, at)),
         }
@@ -159,10 +175,26 @@ fn escape(bytes: &[u8], at: usize) -> Option<usize> {
 }
 
 /// The position of the next quote, backslash or control character, or else the end. Most strings are too short to
-/// pay for a call of `memchr`, so this tests the eight bytes of a word at once.
+/// pay for a call of `memchr`, so this tests 16 bytes at once, or the eight of a word.
 #[inline(always)]
 pub(super) fn plain_text_end(bytes: &[u8], mut at: usize) -> usize {
     const ONES: u64 = u64::MAX / 255;
+    #[cfg(target_arch = "x86_64")]
+    while let Some(chunk) = bytes.get(at..).and_then(<[u8]>::first_chunk::<16>) {
+        // SAFETY: every x86-64 processor has these instructions, and the chunk has a vector's size.
+        let found = unsafe {
+            use std::arch::x86_64::*;
+            let chunk = _mm_loadu_si128(chunk.as_ptr().cast());
+            let [quotes, backslashes] =
+                [b'"', b'\\'].map(|byte| _mm_cmpeq_epi8(chunk, _mm_set1_epi8(byte as i8)));
+            let controls = _mm_cmpeq_epi8(chunk, _mm_min_epu8(chunk, _mm_set1_epi8(0x1f)));
+            _mm_movemask_epi8(_mm_or_si128(_mm_or_si128(quotes, backslashes), controls))
+        };
+        if found != 0 {
+            return at + found.trailing_zeros() as usize;
+        }
+        at += 16;
+    }
     while let Some(&word) = bytes.get(at..).and_then(<[u8]>::first_chunk) {
         let word = u64::from_le_bytes(word);
         let equal = |byte: u8| (word ^ (ONES * u64::from(byte))).wrapping_sub(ONES);
