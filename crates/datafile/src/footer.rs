@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 use crate::calendar::LegacyCalendar;
 use crate::checksums::BlockChecksums;
 use crate::fetch::read_tail;
+use crate::field_index::FieldIndex;
 use crate::limits::{check_chunk_paths, check_footer_limits};
 use crate::prune::Bounds;
 use crate::statistics::Trust;
@@ -46,6 +47,7 @@ pub struct Footer {
     pub(crate) bounds: Vec<OnceLock<Bounds>>,
     /// The leaves that the writer's Arrow schema calls durations, found when they are first asked for.
     pub(crate) durations: OnceLock<Vec<usize>>,
+    field_index: OnceLock<FieldIndex>,
     memory_bytes: usize,
 }
 
@@ -182,7 +184,17 @@ impl Footer {
         let bound_bytes = leaves.len() * (1536 + 64 * arrow.metadata().num_row_groups())
             + stated.map(<[u8]>::len).filter(|&bytes| bytes > MAX_INLINE_VIEW_LEN as usize).sum::<usize>();
         let memory_bytes = arrow.metadata().memory_size() + checksum_bytes + bound_bytes;
-        Ok(Self { file, checksums, trust, arrow, leaves, bounds, durations: OnceLock::new(), memory_bytes })
+        Ok(Self {
+            file,
+            checksums,
+            trust,
+            arrow,
+            leaves,
+            bounds,
+            durations: OnceLock::new(),
+            field_index: OnceLock::new(),
+            memory_bytes,
+        })
     }
 
     /// Counts the bounds as if all had been made.
@@ -249,8 +261,10 @@ impl Footer {
 
     /// `None` if the file is older than the column.
     pub fn locate(&self, column: &TableColumn) -> Option<usize> {
-        let fields = self.fields().iter().enumerate();
-        column.place_among(fields.map(|(place, field)| (self.field_id(place), field.name().as_str())))
+        let described = |place: usize| (self.field_id(place), self.fields()[place].name().as_str());
+        let index = self.field_index.get_or_init(|| FieldIndex::new((0..self.fields().len()).map(described)));
+        let candidates = index.candidates(column);
+        column.place_among(candidates.iter().copied().map(described)).map(|found| candidates[found])
     }
 
     pub fn group_rows(&self) -> Vec<u64> {

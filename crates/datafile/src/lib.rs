@@ -14,6 +14,7 @@ mod decode;
 mod deleted_keys;
 mod deletes;
 mod fetch;
+mod field_index;
 mod footer;
 mod import;
 mod limits;

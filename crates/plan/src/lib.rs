@@ -53,7 +53,7 @@ pub use relation::{
 };
 pub use sql_type::{InnerLimit, SqlType, TypeModifier, innermost, with_innermost};
 pub use table::{
-    AsOf, DeleteFile, FileBucket, FileSet, FileSplit, KeyFilter, Measuring, Origin, PartitionKey,
+    AsOf, DeleteFile, FileBucket, FileLayout, FileSet, FileSplit, KeyFilter, Measuring, Origin, PartitionKey,
     SampledValues, Scan, ScanOptions, TableColumn, TableFiles, TableRef, Transform, WriteTarget,
 };
 pub use task::{Partitioning, Portion, Source, StagePlan, Subdivision, Task};

@@ -601,14 +601,25 @@ pub trait KeyFilter: Debug + Send + Sync {
     }
 }
 
+/// How a write's rows are divided among files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileLayout {
+    Many,
+    /// One task writes them all. The planner may replace this by the two that follow, so that many tasks encode them.
+    One,
+    /// Parts of one file. A part of Parquet has one row group, and a part of text has no header.
+    Parts,
+    /// The input is what a write of [`Self::Parts`] has reported. Those are copied into one file, in order.
+    JoinedParts,
+}
+
 /// Where and how new data files are written.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WriteTarget {
     /// A URL.
     pub folder: String,
     pub files: TableFiles,
-    /// Whether all the rows must go into one file, which takes one task.
-    pub is_one_file: bool,
+    pub layout: FileLayout,
     pub columns: Vec<TableColumn>,
     /// All the rows of a file have the same value for each of these.
     pub partitioning: Vec<PartitionKey>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crossdock_expression::check_for_stop;
 use crossdock_plan::cardinality::TableEstimate;
-use crossdock_plan::{FileSplit, Partitioning, Query, Relation, SharedId, SourceId, TableRef};
+use crossdock_plan::{FileFormat, FileSplit, Partitioning, Query, Relation, SharedId, SourceId, TableRef};
 use crossdock_protocol::{ErrorKind, Manifest, QueryId, Result, StageId, WorkerId};
 
 use crate::bucket_checks::{BucketCheck, CheckedBuckets};
@@ -71,7 +71,9 @@ impl StageGraph {
         });
         let leaves = query.scans().filter_map(|scan| {
             let types: Vec<_> = scan.columns.iter().map(|column| column.data_type.clone()).collect();
-            Some((scan.source, Leaf::files(files.remove(&scan.source)?, &types)))
+            let leaf = Leaf::files(files.remove(&scan.source)?, &types);
+            let is_text = matches!(scan.files.format, FileFormat::Text(_));
+            Some((scan.source, if is_text { leaf.parsed_whole() } else { leaf }))
         });
         let mut graph = Self {
             id,

@@ -43,6 +43,14 @@ impl Leaf {
         Self::Files { splits: Arc::default(), rows: 0, row_bytes: row_bytes(types) }.with_splits(splits)
     }
 
+    /// The same scan of text, all of which is parsed however few of its columns are wanted.
+    pub fn parsed_whole(self) -> Self {
+        let Self::Files { splits, rows, row_bytes } = self else { return self };
+        let text_bytes =
+            splits.iter().map(|split| split.range.end - split.range.start).fold(0, u64::saturating_add);
+        Self::Files { splits, rows, row_bytes: row_bytes + text_bytes / rows.max(1) }
+    }
+
     /// Empty unless it is a scan's.
     pub fn splits(&self) -> &[FileSplit] {
         if let Self::Files { splits, .. } = self { splits } else { &[] }

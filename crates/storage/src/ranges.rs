@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crossdock_protocol::{Error, ErrorKind, Result};
 use futures::future::OptionFuture;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
-use object_store::GetOptions;
 use object_store::path::Path;
+use object_store::{GetOptions, GetResultPayload};
 use rand::seq::SliceRandom;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, interval_at};
@@ -265,6 +265,15 @@ impl Download {
             return Err(changed());
         }
         self.e_tag.clone_from(&answer.meta.e_tag);
+        // A local file's stream changes threads for every 8 KiB.
+        if matches!(answer.payload, GetResultPayload::File(..)) && self.received.is_empty() {
+            self.received = answer.bytes().await.map_err(explain)?.into();
+            shard.contact.hear();
+            return match self.received.len() as u64 == rest.end - rest.start {
+                true => Ok(()),
+                false => Err(changed()),
+            };
+        }
         self.received.reserve_exact((rest.end - rest.start) as usize);
 
         let broken =

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 
 use arrow::datatypes::DataType;
 use crossdock_datafile::{Footer, WrittenFile};
-use crossdock_plan::{DeleteFile, FileFormat, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget};
+use crossdock_plan::{
+    DeleteFile, FileFormat, FileLayout, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget,
+};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use datafusion_common::ScalarValue;
 use futures::future::BoxFuture;
@@ -91,7 +93,7 @@ pub fn target(folder: String, files: &Files, table: &TableMetadata) -> Result<Wr
     Ok(WriteTarget {
         folder,
         files: TableFiles::new(files.storage.access().clone(), FileFormat::Parquet),
-        is_one_file: false,
+        layout: FileLayout::Many,
         partitioning: partitioning_of(table.default_partition_spec(), &columns)?,
         columns,
     })

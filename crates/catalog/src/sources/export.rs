@@ -10,7 +10,8 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use crossdock_datafile::WrittenFile;
 use crossdock_plan::{
-    CsvDialect, FileFormat, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget, type_name,
+    CsvDialect, FileFormat, FileLayout, PartitionKey, TableColumn, TableFiles, Transform, WriteTarget,
+    type_name,
 };
 use crossdock_protocol::{Access, Error, ErrorKind, Result};
 use crossdock_storage::{ListedFile, Storage};
@@ -154,7 +155,7 @@ impl Catalog {
         let target = WriteTarget {
             folder,
             files: TableFiles::new(access, format),
-            is_one_file,
+            layout: if is_one_file { FileLayout::One } else { FileLayout::Many },
             columns,
             partitioning,
         };
@@ -300,7 +301,7 @@ impl Export {
 
     /// Makes the export fail with `refusal` if it would replace a file, now or when it is about to show its own.
     pub async fn sparing_any_file(mut self, refusal: Error) -> Result<Self> {
-        self.refusal_to_replace = self.target.is_one_file.then_some(refusal);
+        self.refusal_to_replace = self.is_one_file().then_some(refusal);
         self.check_may_take_name().await.map(|()| self)
     }
 
@@ -311,6 +312,10 @@ impl Export {
             }
             _ => Ok(()),
         }
+    }
+
+    fn is_one_file(&self) -> bool {
+        self.target.layout == FileLayout::One
     }
 
     pub fn target(&self) -> WriteTarget {
@@ -326,13 +331,13 @@ impl Export {
         is_administrator: bool,
     ) -> Result<()> {
         transaction.catalog.storage_for_export(&self.destination, is_administrator)?;
-        if self.target.is_one_file && files.len() != 1 {
+        if self.is_one_file() && files.len() != 1 {
             return Err(
                 ErrorKind::OutOfMemory.with("a task has too little memory to write these rows as one file")
             );
         }
         let rows = files.iter().map(|file| file.rows).sum();
-        if self.target.is_one_file {
+        if self.is_one_file() {
             return self.publish_file(&files[0], transaction).await;
         }
         let names = files.iter().enumerate().map(|(number, file)| self.name_of(number, file));

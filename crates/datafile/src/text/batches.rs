@@ -12,6 +12,7 @@ use super::infer::check_names;
 use super::keys::Keys;
 use super::leaves::Leaves;
 use super::notices::check_title_is_announced;
+use super::plain::Format;
 use super::rows::Source;
 use super::{BATCH_BYTES, Conversion, Fault, FirstLine, Layout, Position, Rows};
 use crate::decode::{check_against_folder, check_declared_limit, defaults, is_omitted, unsampled_column};
@@ -184,7 +185,7 @@ impl BatchReader {
                 }
             }
             Source::Json(objects) => {
-                let values = self.keys.values_in(&objects.object, self.refuses_other_keys);
+                let values = self.keys.values_in(objects.members(), self.refuses_other_keys);
                 let values = values.map_err(|error| self.hinted(error.context(self.rows.position())))?;
                 for (column, value) in values.into_iter().enumerate() {
                     if !self.columns[column].stored_names.is_empty() {
@@ -234,10 +235,12 @@ impl BatchReader {
         } else {
             Conversion::Declared { zone: self.time_zone.as_deref() }
         };
-        let values = match self.rows.source {
-            Source::Csv { .. } => conversion.of_fields(texts, column),
-            Source::Json(_) => conversion.of_json(texts.iter().collect(), column, keys),
-        }?;
+        let format = if let Source::Json(_) = self.rows.source { Format::Json } else { Format::Csv };
+        let values = match (conversion.of_plain(texts, column, format), format) {
+            (Some(values), _) => values,
+            (None, Format::Csv) => conversion.of_fields(texts, column)?,
+            (None, Format::Json) => conversion.of_json(texts.iter().collect(), column, keys)?,
+        };
         if !self.is_load {
             check_declared_limit(&values, column)?;
         }

@@ -12,6 +12,7 @@ use crossdock_plan::{Extension, TableColumn, type_name, with_zone};
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::keys::Keys;
+use super::plain::{self, Format};
 use super::scalars::Scalars;
 
 const VERSION_CAUSE: &str = " may be a version, and as numbers 1.1 and 1.10 would be the same";
@@ -47,6 +48,19 @@ impl Conversion<'_> {
             refuse_invalid_values(&values)?;
         }
         Ok(values)
+    }
+
+    /// The column's values, if all `texts` are written [plainly](plain) and so leave nothing to check.
+    pub(super) fn of_plain(
+        self,
+        texts: &StringViewArray,
+        column: &TableColumn,
+        format: Format,
+    ) -> Option<ArrayRef> {
+        let target = column.input_type();
+        let sample = column.scan.sampled.as_deref().filter(|_| self == Self::Inferred);
+        let is_allowed = sample.is_none_or(|sample| Scalars::allow_plain_values(sample, &target));
+        is_allowed.then(|| plain::values(texts, &target, format))?
     }
 
     pub(super) fn of_fields(self, texts: &StringViewArray, column: &TableColumn) -> Result<ArrayRef> {
@@ -134,7 +148,7 @@ impl Conversion<'_> {
             matches!(self, Self::Stored { .. }) || self == Self::Inferred && !column.scan.is_narrowed;
         let mut columns = vec![Vec::new(); members.len()];
         for object in objects {
-            let values = keys.values_in(object, wants_all)?;
+            let values = keys.values_in(json::members(object), wants_all)?;
             columns.iter_mut().zip(values).for_each(|(column, value)| column.push(value));
         }
         let members = members.iter().zip(&mut keys.inner);
@@ -186,4 +200,62 @@ fn unlike_sample(text: &str, column: &TableColumn) -> Error {
 
 fn misfit(text: &str, target: &DataType) -> Error {
     ErrorKind::InvalidText.with(format!("invalid input for type {}: {text:.200}", type_name(target)))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::datatypes::TimeUnit::Microsecond;
+
+    use super::*;
+
+    const VALUES: &str = "0|-0|7|-12|007|+5|2147483648|999999999999999999|9223372036854775808|1.5|-0.0|0.1|1.10|1.1|.5|5.|-|1.2.3|\
+        00.5|123456789.012345|1234567890.1234567|1e3|99999999.99|100000000|1.005|2024-02-29|2023-02-29|0000-01-01|1969-12-31|\
+        2024-01-01 10:00:00|2024-01-01T23:59:59.123456|2024-01-01 10:00:00.|2024-01-01 10:00:00.1234567|2024-01-01 24:00:00|\
+        2024-01-01Z|2024-01-01T10:00:00Z|2024-01-01 10:00:00+00|2024-01-01 10:00:00.5+00:00|2024-01-01 10:00:00+02|null|a\\n|true|";
+
+    #[test]
+    fn plain_values_are_those_of_the_general_conversion() {
+        let samples = [
+            (DataType::Int64, "1"),
+            (DataType::Int32, ""),
+            (DataType::Float64, "1.67"),
+            (DataType::Float64, "1.1"),
+            (DataType::Decimal128(10, 2), ""),
+            (DataType::Date32, "2024-01-01"),
+            (DataType::Timestamp(Microsecond, None), "2024-01-01 10:00"),
+            (DataType::Timestamp(Microsecond, Some("UTC".into())), "2024-01-01 10:00Z"),
+            (DataType::Utf8View, "12e3"),
+        ];
+        let conversions = [
+            Conversion::Inferred,
+            Conversion::Declared { zone: Some("Asia/Tokyo") },
+            Conversion::Stored { may_round: false },
+        ];
+        let mut plain_count = 0;
+        for (data_type, sample) in samples {
+            let (mut column, mut seen) = (TableColumn::new(1, "a", data_type), Scalars::default());
+            seen.see_field(sample);
+            column.scan.sampled = seen.summary().filter(|_| !sample.is_empty());
+            for (value, conversion) in VALUES.split('|').flat_map(|value| conversions.map(|it| (value, it))) {
+                let quoted = format!("\"{value}\"");
+                for (text, format) in [(value, Format::Csv), (value, Format::Json), (&quoted, Format::Json)] {
+                    let texts = StringViewArray::from(vec![Some(text), None]);
+                    let is_valid = format == Format::Csv || json::is_valid(text);
+                    let Some(plain) = conversion.of_plain(&texts, &column, format).filter(|_| is_valid)
+                    else {
+                        continue;
+                    };
+                    let general = match format {
+                        Format::Csv => conversion.of_fields(&texts, &column),
+                        Format::Json => {
+                            conversion.of_json(texts.iter().collect(), &column, &mut Keys::of(&[]))
+                        }
+                    };
+                    assert_eq!(Ok(plain), general, "{text} as {}", column.data_type);
+                    plain_count += 1;
+                }
+            }
+        }
+        assert!(plain_count > 300, "{plain_count}");
+    }
 }

@@ -2,18 +2,23 @@
 //!
 //! The objects may follow each other with any blanks or none between them, or be the elements of arrays.
 
+use std::borrow::Cow;
 use std::io::BufRead;
+use std::ops::Range;
 
 use crossdock_expression::json;
 
 use super::faults::{Fault, Position};
 use super::input::{BUFFER_BYTES, BYTE_ORDER_MARK};
+use super::lines::copy_text;
 
 pub(super) struct ObjectReader<R> {
     pub input: R,
     /// The current object, and where it begins in the input.
     pub object: String,
     pub position: Position,
+    /// Where its keys and their members are, if the pass that checked it has found them. Otherwise it is empty.
+    members: Vec<[Range<usize>; 2]>,
     /// Whether the current object has only one line, and is in no array.
     pub is_splittable: bool,
     array: Array,
@@ -38,6 +43,7 @@ impl<R: BufRead> ObjectReader<R> {
             input,
             object: String::new(),
             position,
+            members: Vec::new(),
             is_splittable: true,
             array: Array::Outside,
             lines: 0,
@@ -52,7 +58,8 @@ impl<R: BufRead> ObjectReader<R> {
     /// Goes to the next object, and tells whether there is one. Returns `None` after a whole buffer of blanks.
     pub fn advance(&mut self) -> Result<Option<bool>, Fault> {
         let found = self.find_object()?;
-        if found == Some(true) {
+        if found == Some(true) && !self.take_ordinary_object()? {
+            self.members.clear();
             let mut text = std::mem::take(&mut self.object).into_bytes();
             text.clear();
             self.take_object(|bytes| text.extend_from_slice(bytes))?;
@@ -62,6 +69,33 @@ impl<R: BufRead> ObjectReader<R> {
             }
         }
         Ok(found)
+    }
+
+    /// Finds the end of the next object, checks it and finds its members in one pass. Returns false, with nothing
+    /// taken, if it is unusual or not all buffered.
+    fn take_ordinary_object(&mut self) -> Result<bool, Fault> {
+        let buffer = self.input.fill_buf()?;
+        self.members.clear();
+        let length = json::visit_leading_object(buffer, |key, member| self.members.push([key, member]));
+        let Some(length) = length.filter(|&length| copy_text(&buffer[..length], &mut self.object).is_some())
+        else {
+            return Ok(false);
+        };
+        self.lines += memchr::memchr_iter(b'\n', &buffer[..length]).count() as u64;
+        self.input.consume(length);
+        self.bytes += length as u64;
+        self.end_object();
+        Ok(true)
+    }
+
+    /// The current object's keys, each with its member.
+    pub fn members(&self) -> impl Iterator<Item = (Cow<'_, str>, &str)> {
+        let text = |span: &Range<usize>| &self.object[span.clone()];
+        let others = self.members.is_empty().then(|| json::members(&self.object));
+        self.members
+            .iter()
+            .map(move |[key, member]| (text(key).into(), text(member)))
+            .chain(others.into_iter().flatten())
     }
 
     /// As [`Self::advance`], but this stops before the object's opening brace.
@@ -119,11 +153,15 @@ impl<R: BufRead> ObjectReader<R> {
                 _ => {}
             }
         }
+        self.end_object();
+        Ok(())
+    }
+
+    fn end_object(&mut self) {
         self.is_splittable = self.position.lines == Some(self.lines) && !self.is_in_array();
         if self.is_in_array() {
             self.array = Array::AfterObject;
         }
-        Ok(())
     }
 }
 

@@ -17,7 +17,9 @@ mod json;
 mod keys;
 mod layout;
 mod leaves;
+mod lines;
 mod notices;
+mod plain;
 mod quoting;
 pub mod records;
 mod rows;
@@ -39,7 +41,7 @@ pub use rows::{Rows, Survey};
 pub use sample::Sample;
 pub use scalars::type_of_all;
 pub(crate) use scan::Scanner;
-pub(crate) use write::write;
+pub(crate) use write::{opening, write};
 
 /// A batch ends once it has taken this much text.
 const BATCH_BYTES: usize = 2 << 20;

@@ -6,6 +6,7 @@
 use std::io::BufRead;
 
 use super::faults::{Fault, Position};
+use super::lines::{self, Field};
 
 /// Far more than any table has columns. A field takes many times more memory than its delimiter does.
 const MAX_FIELDS: usize = 1 << 18;
@@ -32,10 +33,9 @@ pub struct RecordReader<R> {
 
 #[derive(Clone, Default)]
 pub struct Record {
-    /// The fields, with one byte between them.
     text: String,
-    /// Where each field ends, and whether it had quotes.
-    ends: Vec<(usize, bool)>,
+    /// Where the fields are in the text.
+    fields: Vec<Field>,
     /// Where the record begins in the reader's input.
     pub position: Position,
     pub has_line_break: bool,
@@ -55,13 +55,12 @@ enum State {
 
 impl Record {
     pub fn field_count(&self) -> usize {
-        self.ends.len()
+        self.fields.len()
     }
 
     #[inline]
     pub fn field(&self, place: usize) -> &str {
-        let start = place.checked_sub(1).map_or(0, |before| self.ends[before].0 + 1);
-        &self.text[start..self.ends[place].0]
+        &self.text[self.fields[place].span.clone()]
     }
 
     pub fn fields(&self) -> impl DoubleEndedIterator<Item = &str> + ExactSizeIterator + Clone {
@@ -70,11 +69,17 @@ impl Record {
 
     #[inline]
     pub fn is_quoted(&self, place: usize) -> bool {
-        self.ends[place].1
+        self.fields[place].is_quoted
     }
 
     pub(super) fn is_blank_line(&self) -> bool {
-        matches!(self.ends[..], [(_, false)]) && self.text.trim_ascii().is_empty()
+        matches!(self.fields[..], [Field { is_quoted: false, .. }]) && self.field(0).trim_ascii().is_empty()
+    }
+
+    /// For text that has one byte between its fields.
+    fn end_field(&mut self, end: usize, is_quoted: bool) {
+        let start = self.fields.last().map_or(0, |before| before.span.end + 1);
+        self.fields.push(Field { span: start..end, is_quoted });
     }
 }
 
@@ -100,15 +105,26 @@ impl<R: BufRead> RecordReader<R> {
     }
 
     /// Returns false at the end of the input.
+    #[inline]
     pub fn read(&mut self, record: &mut Record) -> Result<bool, Fault> {
-        let mut text = std::mem::take(&mut record.text).into_bytes();
-        text.clear();
-        record.ends.clear();
         record.position = self.position();
         record.has_line_break = false;
+        let Some(length) = read_usual_line(self.input.fill_buf()?, self.syntax, record) else {
+            return self.read_any(record);
+        };
+        self.input.consume(length);
+        self.bytes += length as u64;
+        self.lines += 1;
+        Ok(true)
+    }
+
+    fn read_any(&mut self, record: &mut Record) -> Result<bool, Fault> {
+        let mut text = std::mem::take(&mut record.text).into_bytes();
+        text.clear();
+        record.fields.clear();
         let mut field = (State::FieldStart, false);
         while field.0 != State::Ended {
-            if record.ends.len() > MAX_FIELDS {
+            if record.fields.len() > MAX_FIELDS {
                 return Err(Fault::TooManyFields);
             }
             if self.scan(&mut field, &mut text, record)? > 0 {
@@ -116,9 +132,9 @@ impl<R: BufRead> RecordReader<R> {
             }
             match field {
                 (State::Quoted | State::AfterEscape, _) => return Err(Fault::OpenQuote),
-                (State::FieldStart, _) if record.ends.is_empty() => return Ok(false),
+                (State::FieldStart, _) if record.fields.is_empty() => return Ok(false),
                 (State::AfterReturn | State::Ended, _) => {}
-                (_, is_quoted) => record.ends.push((text.len(), is_quoted)),
+                (_, is_quoted) => record.end_field(text.len(), is_quoted),
             }
             break;
         }
@@ -171,12 +187,12 @@ impl<R: BufRead> RecordReader<R> {
                     State::Quoted
                 }
                 _ if byte == delimiter => {
-                    record.ends.push((text.len(), std::mem::take(is_quoted)));
+                    record.end_field(text.len(), std::mem::take(is_quoted));
                     text.push(b',');
                     State::FieldStart
                 }
                 _ if byte == b'\n' || byte == b'\r' => {
-                    record.ends.push((text.len(), *is_quoted));
+                    record.end_field(text.len(), *is_quoted);
                     if byte == b'\r' { State::AfterReturn } else { State::Ended }
                 }
                 State::FieldStart if byte == b' ' && skips_spaces => State::FieldStart,
@@ -202,6 +218,22 @@ impl<R: BufRead> RecordReader<R> {
     }
 }
 
+/// Reads a record of one line whose values are just as they are written, and returns its length.
+#[inline]
+fn read_usual_line(buffer: &[u8], syntax: Syntax, record: &mut Record) -> Option<usize> {
+    let Syntax { delimiter, quote, escape, skips_spaces, .. } = syntax;
+    let is_usual = |mark: u8| mark.is_ascii() && mark != b'\n' && mark != b'\r';
+    if skips_spaces || !is_usual(delimiter) || !quote.is_none_or(is_usual) {
+        return None;
+    }
+    record.fields.clear();
+    let length = lines::split(&buffer[..buffer.len().min(MAX_FIELDS)], delimiter, quote, &mut record.fields)?;
+    if escape.is_some_and(|escape| buffer[..length].contains(&escape)) {
+        return None;
+    }
+    lines::copy_text(&buffer[..length], &mut record.text).map(|()| length)
+}
+
 /// The length of the first of `bytes` and of those that follow it before an end.
 #[inline]
 fn run_length(bytes: &[u8], is_end: impl Fn(u8) -> bool) -> usize {
@@ -212,7 +244,47 @@ fn run_length(bytes: &[u8], is_end: impl Fn(u8) -> bool) -> usize {
 mod tests {
     use std::io::BufReader;
 
+    use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
     use super::*;
+
+    /// A buffer of one byte never holds a line, so that reader takes every record byte by byte.
+    #[test]
+    fn usual_lines_are_split_as_any_others_are() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let usual: [&[u8]; 9] =
+            [b"a", b"", b"twelve bytes", b"\"b,c\"", b"\"\"", "é".as_bytes(), b" ", b"\"\r\"", b"\\"];
+        let odd: [&[u8]; 7] = [b"\"", b"\"x\"\"y\"", b"\"x\ny\"", b"\r", b"\"x\" ", b"\"\\\"\"", b"\xff"];
+        for _ in 0..3000 {
+            let mut text = Vec::new();
+            for _ in 0..60 {
+                let values = if random.random_ratio(1, 25) { &odd[..] } else { &usual[..] };
+                text.extend(*values.choose(random).unwrap());
+                text.extend([",", ",", ",", "\n", "\r\n"].choose(random).unwrap().bytes());
+            }
+            let syntax = Syntax {
+                delimiter: b',',
+                quote: random.random_ratio(4, 5).then_some(b'"'),
+                escape: random.random_ratio(1, 3).then_some(b'\\'),
+                skips_spaces: random.random_ratio(1, 9),
+                has_inner_quotes: random.random(),
+            };
+            let [found, expected] = [random.random_range(32..400), 1].map(|capacity| {
+                let mut reader = RecordReader::new(BufReader::with_capacity(capacity, &text[..]), syntax);
+                let (mut record, mut all) = (Record::default(), Vec::new());
+                loop {
+                    let outcome = reader.read(&mut record);
+                    all.push(format!("{outcome:?} at {:?}", record.position));
+                    if !matches!(outcome, Ok(true)) {
+                        return all;
+                    }
+                    let fields = record.fields().zip((0..).map(|place| record.is_quoted(place)));
+                    all.push(format!("{:?} {}", Vec::from_iter(fields), record.has_line_break));
+                }
+            });
+            assert_eq!(found, expected, "{syntax:?} {:?}", String::from_utf8_lossy(&text));
+        }
+    }
 
     #[test]
     fn records_do_not_depend_on_where_the_buffers_end() {

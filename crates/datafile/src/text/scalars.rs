@@ -161,6 +161,16 @@ impl Scalars {
         data_type == *inferred || inferred.is_decimal() && data_type.is_numeric()
     }
 
+    /// Whether no [plain](super::plain) value of the type that was `inferred` from a sample could change that type.
+    pub fn allow_plain_values(summary: &SampledValues, inferred: &DataType) -> bool {
+        let is_settled = match inferred {
+            DataType::Int64 | DataType::Date32 | DataType::Timestamp(..) => true,
+            DataType::Float64 => summary.traits & NO_VERSION != 0,
+            _ => false,
+        };
+        is_settled && Self::default().with_sample(summary).data_type() == *inferred
+    }
+
     /// A number with leading zeros, or an integer that is too long for `bigint`, is a code.
     fn number_traits(&mut self, text: &str) -> Option<Traits> {
         let unsigned = text.strip_prefix('-').unwrap_or(text);

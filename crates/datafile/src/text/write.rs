@@ -5,7 +5,7 @@ use std::io::Write;
 use arrow::array::{Array, RecordBatch};
 use crossdock_expression::json::{to_json, write_string};
 use crossdock_expression::shown;
-use crossdock_plan::{Batches, Codec, CsvDialect, TextFormat, WriteTarget};
+use crossdock_plan::{Batches, Codec, CsvDialect, FileLayout, TextFormat, WriteTarget};
 use crossdock_protocol::Result;
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
@@ -34,7 +34,7 @@ pub(crate) fn write(
     let mut upload = store.upload(path)?;
     let codec = format.codec.unwrap_or(Codec::Plain);
     let mut text = Vec::new();
-    let mut pending_header = format.csv.as_ref().filter(|dialect| dialect.has_header != Some(false));
+    let mut pending_header = dialect_of_header(format).filter(|_| target.layout != FileLayout::Parts);
     let mut frame_of = |text: Vec<u8>| {
         let text = match pending_header.take() {
             Some(dialect) => [header(target, dialect), text].concat(),
@@ -54,12 +54,22 @@ pub(crate) fn write(
             resources.wait(upload.write(frame_of(std::mem::take(&mut text))?.into()))?;
         }
     }
-    if row_count == 0 && !target.is_one_file {
+    if row_count == 0 && target.layout != FileLayout::One {
         return Ok(None);
     }
     resources.wait(upload.write(frame_of(text)?.into()))?;
     let bytes = resources.wait(upload.finish())?;
     Ok(Some(WrittenFile { url, bytes, rows: row_count, partition: Vec::new(), vector: None }))
+}
+
+/// What comes before the parts of a file: its header, if it has one, as a frame of its own.
+pub(crate) fn opening(target: &WriteTarget, format: &TextFormat) -> Result<Vec<u8>> {
+    let text = dialect_of_header(format).map(|dialect| header(target, dialect));
+    Ok(compressed(text.unwrap_or_default(), format.codec.unwrap_or(Codec::Plain))?)
+}
+
+fn dialect_of_header(format: &TextFormat) -> Option<&CsvDialect> {
+    format.csv.as_ref().filter(|dialect| dialect.has_header != Some(false))
 }
 
 fn write_csv(batch: &RecordBatch, dialect: &CsvDialect, text: &mut Vec<u8>) -> Result<()> {

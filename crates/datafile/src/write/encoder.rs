@@ -3,14 +3,14 @@
 //! The `parquet` crate checks page CRCs but does not write them. It does hand over each page that
 //! it has encoded, so the pages of a column are collected here, given their CRCs, and then appended.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::Write;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
-use crossdock_plan::is_marked_as_uuid;
+use crossdock_plan::{BATCH_ROWS, is_marked_as_uuid};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use parking_lot::Mutex;
 use parquet::arrow::arrow_writer::{
@@ -18,10 +18,11 @@ use parquet::arrow::arrow_writer::{
 };
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::LogicalType;
+use parquet::bloom_filter::Sbbf;
 use parquet::column::page_store::{PageKey, PageStore, PageStoreArgs, PageStoreFactory};
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::KeyValue;
+use parquet::file::metadata::{KeyValue, PageIndexPolicy, ParquetMetaDataReader};
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
@@ -48,6 +49,8 @@ pub struct ParquetWriter<W: Write + Send> {
     /// For some of those leaves, by their number.
     filters: HashMap<usize, BloomFilter>,
     group_rows: usize,
+    /// The keys that the footer has been marked with.
+    marks: HashSet<String>,
 }
 
 impl<W: Write + Send> ParquetWriter<W> {
@@ -60,7 +63,16 @@ impl<W: Write + Send> ParquetWriter<W> {
             .with_page_store_factory(pages.clone());
         let writer = ArrowWriter::try_new_with_options(ChecksumWriter::new(output), schema.clone(), options);
         let (file, factory) = writer.and_then(ArrowWriter::into_serialized_writer).map_err(cannot_encode)?;
-        Ok(Self { file, schema, factory, pages, columns: Vec::new(), filters: HashMap::new(), group_rows: 0 })
+        Ok(Self {
+            file,
+            schema,
+            factory,
+            pages,
+            columns: Vec::new(),
+            filters: HashMap::new(),
+            group_rows: 0,
+            marks: HashSet::new(),
+        })
     }
 
     pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
@@ -69,11 +81,49 @@ impl<W: Write + Send> ParquetWriter<W> {
             let count = (batch.num_rows() - done).min(ROW_GROUP_ROWS - self.group_rows);
             self.add_to_group(&batch.slice(done, count)).map_err(cannot_encode)?;
             done += count;
-            let group_bytes: usize =
-                self.columns.iter().map(ArrowColumnWriter::get_estimated_total_bytes).sum();
-            if self.group_rows == ROW_GROUP_ROWS || group_bytes >= ROW_GROUP_BYTES {
+            if self.group_rows == ROW_GROUP_ROWS || self.group_bytes() >= ROW_GROUP_BYTES {
                 self.end_row_group()?;
             }
+        }
+        Ok(())
+    }
+
+    fn group_bytes(&self) -> usize {
+        self.columns.iter().map(ArrowColumnWriter::get_estimated_total_bytes).sum()
+    }
+
+    /// Whether another batch might end the row group.
+    pub(super) fn is_group_nearly_full(&self) -> bool {
+        self.group_rows + 2 * BATCH_ROWS > ROW_GROUP_ROWS || self.group_bytes() > ROW_GROUP_BYTES / 4 * 3
+    }
+
+    /// Copies the row groups of a whole `file` that another such writer has made with the same schema.
+    pub(super) fn append_file(&mut self, file: &Bytes) -> Result<()> {
+        self.end_row_group()?;
+        self.copy_groups(file).map_err(cannot_encode)
+    }
+
+    fn copy_groups(&mut self, file: &Bytes) -> Result<(), ParquetError> {
+        let reader = ParquetMetaDataReader::new().with_page_index_policy(PageIndexPolicy::Optional);
+        let metadata = reader.parse_and_finish(file)?;
+        for mark in metadata.file_metadata().key_value_metadata().into_iter().flatten() {
+            self.mark_footer(mark.key.clone());
+        }
+        let indexes = metadata.page_index();
+        for (number, source) in metadata.row_groups().iter().enumerate() {
+            let mut group = self.file.next_row_group()?;
+            for (leaf, chunk) in source.columns().iter().enumerate() {
+                let description = ColumnCloseResult {
+                    bytes_written: chunk.compressed_size() as u64,
+                    rows_written: source.num_rows() as u64,
+                    metadata: chunk.clone(),
+                    bloom_filter: Sbbf::read_from_column_chunk(chunk, file)?,
+                    column_index: indexes.and_then(|indexes| indexes.column_index(number, leaf)).cloned(),
+                    offset_index: indexes.and_then(|indexes| indexes.offset_index(number, leaf)).cloned(),
+                };
+                group.append_column(file, description)?;
+            }
+            group.close()?;
         }
         Ok(())
     }
@@ -90,7 +140,9 @@ impl<W: Write + Send> ParquetWriter<W> {
     }
 
     pub(super) fn mark_footer(&mut self, key: String) {
-        self.file.append_key_value_metadata(KeyValue::new(key, true.to_string()));
+        if self.marks.insert(key.clone()) {
+            self.file.append_key_value_metadata(KeyValue::new(key, true.to_string()));
+        }
     }
 
     /// What the row group that is being filled takes.

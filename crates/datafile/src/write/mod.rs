@@ -6,6 +6,7 @@
 mod bloom;
 mod encoder;
 mod partition;
+mod parts;
 mod stored;
 
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -15,14 +16,15 @@ use std::sync::Arc;
 use arrow::array::{ArrayBuilder, ArrayRef, AsArray, BinaryViewBuilder, RecordBatch};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::{DataType, SchemaRef};
-use crossdock_plan::{Batches, FileFormat, Literal, WriteTarget, batch_of, schema_of};
-use crossdock_protocol::{AttemptId, ErrorKind, Result};
+use crossdock_plan::{Batches, FileFormat, FileLayout, Literal, WriteTarget, batch_of, schema_of};
+use crossdock_protocol::{AttemptId, ErrorKind, FileId, Result};
 use crossdock_resources::{Reservation, Resources};
 use crossdock_storage::{Storage, Upload};
 pub use encoder::ParquetWriter;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 pub use partition::transform;
+use parts::Whole;
 use serde::{Deserialize, Serialize};
 pub use stored::{as_stored, file_batch, file_schema, normalized_text};
 pub(crate) use stored::{foreign_text_key, with_normalized_parts, without_padding};
@@ -71,6 +73,13 @@ pub fn write(
     resources: Resources,
 ) -> Result<Batches> {
     let storage = storage.with_access(&target.files.access);
+    if target.layout == FileLayout::JoinedParts {
+        let url = format!("{}/{attempt}{}", target.folder, target.files.format.extension());
+        let target = target.clone();
+        return Ok(Box::new(std::iter::once_with(move || {
+            described(&[join_parts(rows, url, &target, &storage, &resources)?])
+        })));
+    }
     if let FileFormat::Text(format) = target.files.format.clone() {
         let url = format!("{}/{attempt}{}", target.folder, target.files.format.extension());
         let target = target.clone();
@@ -104,6 +113,32 @@ pub fn write(
     Ok(Box::new(
         written.flat_map(|report| report.unwrap_or_else(|error| Box::new(std::iter::once(Err(error))))),
     ))
+}
+
+/// `reports` are the descriptions of the parts.
+fn join_parts(
+    reports: Batches,
+    url: String,
+    target: &WriteTarget,
+    storage: &Storage,
+    resources: &Resources,
+) -> Result<WrittenFile> {
+    let mut rows = 0;
+    let parts = reports.flat_map(|batch| match batch {
+        Ok(batch) => batch.column(0).as_binary_view().iter().flatten().map(WrittenFile::decode).collect(),
+        Err(error) => vec![Err(error)],
+    });
+    let parts = parts.map(|part| {
+        let part = part?;
+        rows += part.rows;
+        Ok(FileId::unique(part.url, part.bytes))
+    });
+    let whole = match &target.files.format {
+        FileFormat::Text(format) => Whole::Text { opening: crate::text::opening(target, format)? },
+        _ => Whole::Parquet(Box::new(parquet_writer(Vec::new(), file_schema(&target.columns))?)),
+    };
+    let bytes = parts::join(parts, whole, &url, UPLOAD_BYTES, storage, resources)?;
+    Ok(WrittenFile { url, bytes, rows, partition: Vec::new(), vector: None })
 }
 
 /// Fails if [`write`] would refuse one of the `rows`. It is for callers that accept rows before they write them.
@@ -216,7 +251,7 @@ impl Writer {
 
     /// Whether each partition must be exactly one file. Its rows then come together, in batches of their own.
     fn keeps_files_whole(&self) -> bool {
-        self.target.is_one_file || self.target.files.format == FileFormat::DeletedPositions
+        self.target.layout == FileLayout::One || self.target.files.format == FileFormat::DeletedPositions
     }
 
     fn memory_bytes(&self) -> usize {
@@ -246,7 +281,10 @@ impl Writer {
         };
         let (key, held) = (key.clone(), partition.memory_bytes());
         match &mut partition.file {
-            Some(file) if file.encoder.memory_bytes() * 8 > held - file.codec_bytes => {
+            Some(file)
+                if self.target.layout != FileLayout::Parts
+                    && file.encoder.memory_bytes() * 8 > held - file.codec_bytes =>
+            {
                 file.encoder.end_row_group()?;
                 file.send(&self.resources)
             }
@@ -290,8 +328,10 @@ impl Writer {
             file.encoder.write(&file_batch(&self.schema, rows.columns(), rows.num_rows())?)?;
         }
         file.send(&self.resources)?;
-        let is_full =
-            file.encoder.bytes_written() >= FILE_BYTES || file.encoder.chunks_written() >= FILE_CHUNKS;
+        let is_full = match self.target.layout {
+            FileLayout::Parts => file.encoder.chunks_written() > 0 || file.encoder.is_group_nearly_full(),
+            _ => file.encoder.bytes_written() >= FILE_BYTES || file.encoder.chunks_written() >= FILE_CHUNKS,
+        };
         if is_full && !self.keeps_files_whole() { self.finish_file(key) } else { Ok(()) }
     }
 
@@ -323,7 +363,7 @@ impl Writer {
 
     /// The descriptions stay reserved until they are emitted, since the task's output copies them.
     fn finish(mut self) -> Result<Batches> {
-        if self.target.is_one_file && self.written.is_empty() {
+        if self.target.layout == FileLayout::One && self.written.is_empty() {
             self.partitions.entry(Vec::new()).or_default();
         }
         self.close_all()?;

@@ -7,7 +7,7 @@ use arrow::compute::{concat_batches, sort_to_indices, take_record_batch};
 use crossdock_batch::flattened;
 use crossdock_datafile::{Reader, WrittenFile, transform, write};
 use crossdock_plan::BinaryOperator::Equal;
-use crossdock_plan::{FileSplit, PartitionKey, Transform, WriteTarget};
+use crossdock_plan::{FileLayout, FileSplit, PartitionKey, Transform, WriteTarget};
 use crossdock_protocol::{Epoch, QueryId};
 use crossdock_resources::Resources;
 use crossdock_storage::Storage;
@@ -31,7 +31,7 @@ fn write_and_read_back(partitioning: Vec<PartitionKey>, memory_bytes: usize) -> 
     let target = WriteTarget {
         folder: storage.url_of("tables"),
         files: Default::default(),
-        is_one_file: false,
+        layout: FileLayout::Many,
         columns: scan.columns.clone(),
         partitioning,
     };

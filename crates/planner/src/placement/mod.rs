@@ -15,13 +15,17 @@ mod reduction;
 use arrow::datatypes::DataType;
 use crossdock_expression::aggregate::{SUM_CARRY, SUM_LOW_BITS};
 use crossdock_plan::{
-    AggregateCall, AggregatePhase, Expression, Partitioning, Relation, Rows, Scan, SharedId,
+    AggregateCall, AggregatePhase, Expression, FileLayout, Partitioning, Relation, Rows, Scan, SharedId,
+    WriteTarget,
 };
 use itertools::Itertools;
 
 use crate::StageGraph;
 use crate::flow::{Flow, Spread};
 use crate::leaf::{Leaf, Series};
+
+/// One file is encoded in parts only if so many tasks would share the work, since the parts must be copied.
+const MIN_PARTS: u64 = 2;
 
 impl StageGraph {
     pub(crate) fn place(&mut self, relation: &mut Relation) -> Option<Flow> {
@@ -54,8 +58,16 @@ impl StageGraph {
             Relation::Project { input, columns } => {
                 Some(self.place(input)?.with_columns(columns.iter().map(Expression::as_column)))
             }
-            Relation::Write { input, target } if target.is_one_file => {
-                Some(self.place_in_one_task(input)?.with_columns([]))
+            Relation::Write { input, target }
+                if matches!(target.layout, FileLayout::One | FileLayout::JoinedParts) =>
+            {
+                if target.layout == FileLayout::One && self.place(input)?.tasks(&self.shape) >= MIN_PARTS {
+                    let parts = WriteTarget { layout: FileLayout::Parts, ..target.clone() };
+                    **input = Relation::Write { input: Box::new(take(input)), target: parts };
+                    target.layout = FileLayout::JoinedParts;
+                }
+                let flow = self.place(input)?;
+                Some(self.gather(input, flow)?.with_columns([]))
             }
             Relation::Expand { input, projections } => {
                 let origins = (0..projections[0].len()).map(|column| common_origin(projections, column));
