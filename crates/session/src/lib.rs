@@ -42,7 +42,7 @@ pub use pg_catalog::relations::{Relation, RelationKind};
 pub use rows::{Column, Rows};
 pub use session::Session;
 pub use statement::{Purpose, Statement};
-pub use tables::{IfExists, Load, LoadColumn, check_row_size};
+pub use tables::{IfExists, Load, LoadColumn, MAX_BATCH_EXECUTIONS, check_row_size};
 pub use transaction::state::{Moment, TransactionState};
 pub use views::column_names::keep_column_histories;
 

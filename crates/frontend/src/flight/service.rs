@@ -24,7 +24,10 @@ use arrow_flight::{
 use bytes::Bytes;
 use crossdock_coordinator::HandoutRequest;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_session::{Column, Database, Outcome, Rows, Session, Statement, User, Users};
+use crossdock_session::{
+    Column, Database, MAX_BATCH_EXECUTIONS, Outcome, Rows, Session, Statement, User, Users,
+};
+use datafusion_common::ScalarValue;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
@@ -489,6 +492,7 @@ async fn update_each(
     let mut changed = 0;
     let mut expects_rows = false;
     let mut has_bound_a_row = false;
+    let mut pending = Vec::new();
     while let Some(payload) = next_payload(&mut decoder).await? {
         if let DecodedPayload::Schema(schema) = &payload
             && !has_bound_a_row
@@ -499,14 +503,18 @@ async fn update_each(
         let DecodedPayload::RecordBatch(batch) = payload else { continue };
         // Each row is run when the next comes, so that a statement with only one stands alone.
         for row in 0..batch.num_rows() {
-            if has_bound_a_row {
-                session.begin_implicit_block();
-                changed +=
-                    rows_changed(session.execute(&statement, handle.parameters_for(&statement)?).await?)
-                        .await?;
-            }
-            handle.bind(&batch.slice(row, 1))?;
+            let mut bind_next = || {
+                if has_bound_a_row {
+                    pending.push(handle.parameters_for(&statement)?);
+                }
+                handle.bind(&batch.slice(row, 1))
+            };
+            let bound = bind_next();
             has_bound_a_row = true;
+            if bound.is_err() || pending.len() == MAX_BATCH_EXECUTIONS || row + 1 == batch.num_rows() {
+                changed += execute_each(&mut session, &statement, std::mem::take(&mut pending)).await?;
+            }
+            bound?;
         }
     }
     if has_bound_a_row
@@ -517,6 +525,28 @@ async fn update_each(
             rows_changed(session.execute(&statement, handle.parameters_for(&statement)?).await?).await?;
     }
     session.end_implicit_block().await.map(|()| changed)
+}
+
+/// Runs a statement for each of some `rows` of parameters in a transaction block, and in batches where it can.
+async fn execute_each(
+    session: &mut Session,
+    statement: &Statement,
+    rows: Vec<Vec<ScalarValue>>,
+) -> Result<i64> {
+    let (mut rest, mut changed) = (&rows[..], 0);
+    while !rest.is_empty()
+        && let tags = session.execute_batch(statement, rest).await?
+        && !tags.is_empty()
+    {
+        rest = &rest[tags.len()..];
+        for tag in tags {
+            changed += rows_changed(Outcome::Done(tag)).await?;
+        }
+    }
+    for row in rest {
+        changed += rows_changed(session.execute(statement, row.clone()).await?).await?;
+    }
+    Ok(changed)
 }
 
 /// It is 0 for a statement that counts no rows. The JDBC driver takes -1 for a query, and runs it again.

@@ -4,12 +4,15 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_session::{Canceller, Moment, Outcome, Session, Statement, TransactionState};
+use crossdock_session::{
+    Canceller, MAX_BATCH_EXECUTIONS, Moment, Outcome, Session, Statement, TransactionState,
+};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use tokio_util::sync::CancellationToken;
 
+use super::batch::leading_executions;
 use super::cancel::Cancels;
 use super::copy_in::CopyIn;
 use super::extended::Extended;
@@ -41,6 +44,8 @@ struct Progress {
     is_idle: bool,
     /// After an error, the extended protocol ignores every request until the next `Sync`.
     skipping_to_sync: bool,
+    /// How many of the next executions have failed to run as a batch, and so run in turn.
+    unbatched: usize,
 }
 
 impl Connection {
@@ -69,7 +74,7 @@ impl Connection {
         this.output.flush().await?;
 
         let backend = this.session.backend().clone();
-        let mut progress = Progress { is_idle: true, skipping_to_sync: false };
+        let mut progress = Progress { is_idle: true, skipping_to_sync: false, unbatched: 0 };
         loop {
             let verdict = match &mut latecomer {
                 None => Ok(Verdict::Serve),
@@ -105,7 +110,11 @@ impl Connection {
                 Ok(Request::Terminate(_)) => return Ok(None),
                 Ok(request) => {
                     let failures = this.failures;
+                    let may_begin_batch = matches!(request, Request::Execute(_)) && latecomer.is_none();
                     this.obey(request, &mut progress, &mut input, &mut cancels).await?;
+                    if may_begin_batch {
+                        Box::pin(this.obey_batches(&mut progress, &mut input, &mut cancels)).await?;
+                    }
                     latecomer
                         .iter_mut()
                         .filter(|_| this.failures > failures)
@@ -130,6 +139,7 @@ impl Connection {
             Request::Flush(_) => true,
             Request::Sync(_) => {
                 progress.skipping_to_sync = false;
+                progress.unbatched = 0;
                 self.end_requests(input, cancels).await?;
                 true
             }
@@ -160,6 +170,37 @@ impl Connection {
         progress.is_idle = ends_requests && self.session.transaction_state() == TransactionState::Idle;
         if must_flush || self.output.is_full() {
             cancels.ignored_during(self.output.flush()).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs as one the executions of a statement that have arrived together, for as long as that succeeds.
+    async fn obey_batches(
+        &mut self,
+        progress: &mut Progress,
+        input: &mut Input,
+        cancels: &mut Cancels<'_>,
+    ) -> Result<()> {
+        progress.unbatched = progress.unbatched.saturating_sub(1);
+        while progress.unbatched == 0 && !progress.skipping_to_sync {
+            let (arrived, context) = input.peek_arrived();
+            let [_, second] = &leading_executions(arrived, context, 2)[..] else { break };
+            if !self.extended.may_batch(second.bind.statement_name.as_deref().unwrap_or_default()) {
+                break;
+            }
+            let executions = leading_executions(arrived, context, MAX_BATCH_EXECUTIONS);
+            self.session.note_arrivals(input.reads);
+            let (canceller, mut answered) = (self.session.canceller(), 0);
+            let answer = async { self.execute_batch(&executions).await.map(|count| answered = count) };
+            if let Err(error) = under_watch(answer, canceller, input, cancels).await? {
+                self.fail(&error)?;
+                progress.skipping_to_sync = true;
+            }
+            input.discard(executions[..answered].iter().map(|execution| execution.bytes).sum());
+            progress.unbatched = if answered == 0 { executions.len() } else { 0 };
+            if progress.skipping_to_sync || self.output.is_full() {
+                cancels.ignored_during(self.output.flush()).await?;
+            }
         }
         Ok(())
     }

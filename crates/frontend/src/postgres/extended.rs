@@ -16,6 +16,7 @@ use pgwire::messages::extendedquery::{
 };
 use pgwire::messages::response::EmptyQueryResponse;
 
+use super::batch::Execution;
 use super::connection::Connection;
 use super::parameters;
 use super::results::{Format, OpenResult, WireColumn, describe_rows, result_has_changed, wire_columns};
@@ -83,6 +84,14 @@ impl Extended {
         Ok(())
     }
 
+    /// Whether a statement has all its types, and is of a kind that a session may run in batches.
+    pub fn may_batch(&self, name: &str) -> bool {
+        self.statements.get(name).is_some_and(|prepared| {
+            !prepared.parameter_types.contains(&UNSPECIFIED)
+                && prepared.statement.as_ref().is_some_and(Statement::may_be_batched)
+        })
+    }
+
     pub fn close_portals_since(&mut self, moment: Moment) {
         self.portals.retain(|_, portal| portal.bound < moment);
     }
@@ -146,22 +155,12 @@ impl Connection {
     }
 
     async fn make_portal(&mut self, bind: Bind) -> Result<()> {
-        let name = bind.statement_name.unwrap_or_default();
+        let name = bind.statement_name.clone().unwrap_or_default();
         if self.extended.statement(&name)?.parameter_types.contains(&UNSPECIFIED) {
             self.infer_types(&name).await?;
         }
-        let prepared = self.extended.statement(&name)?;
-        let (given, wanted) = (bind.parameters.len(), prepared.parameter_types.len());
-        if given != wanted {
-            return Err(
-                ErrorKind::Protocol.with(format!("{given} parameters were given for {wanted} places"))
-            );
-        }
-        let formats = Format::from_codes(&bind.parameter_format_codes, given)?;
-        let sent = bind.parameters.into_iter().zip(&prepared.parameter_types).zip(formats);
-        let sent = sent.map(|((bytes, &oid), format)| parameters::Sent { bytes, oid, format }).collect();
-        let values =
-            parameters::decode_all(sent, self.session.dated_time_zone(), self.session.allowance()).await?;
+        let types = self.extended.statement(&name)?.parameter_types.clone();
+        let values = self.parameters_of(&bind, &types).await?;
         let prepared = self.extended.statement(&name)?;
         let name = bind.portal_name.unwrap_or_default();
         let bytes = name.len()
@@ -259,6 +258,47 @@ impl Connection {
                 self.send_warnings()
             }
         }
+    }
+
+    /// Answers some of the first `executions` at once, and returns how many. That may be none.
+    pub async fn execute_batch(&mut self, executions: &[Execution]) -> Result<usize> {
+        let prepared =
+            self.extended.statement(executions[0].bind.statement_name.as_deref().unwrap_or_default())?;
+        let types = prepared.parameter_types.clone();
+        let Some(statement) = prepared.statement.clone() else { return Ok(0) };
+        let (mut rows, mut charge) = (Vec::new(), self.session.allowance().nothing());
+        for execution in executions {
+            // An execution whose parameters are refused will be refused again in its turn.
+            let Ok(values) = self.parameters_of(&execution.bind, &types).await else { break };
+            if charge.resize(charge.bytes() + 2 * ScalarValue::size_of_vec(&values)).is_err() {
+                break;
+            }
+            rows.push(values);
+        }
+        let tags = self.session.execute_batch(&statement.with_parameter_types(&types), &rows).await?;
+        let count = tags.len();
+        for (execution, tag) in executions.iter().zip(tags) {
+            self.extended.portals.remove("");
+            self.output.send(BindComplete::new())?;
+            if execution.is_described {
+                self.output.send(NoData::new())?;
+            }
+            self.complete(Outcome::Done(tag)).await?;
+        }
+        Ok(count)
+    }
+
+    async fn parameters_of(&mut self, bind: &Bind, types: &[u32]) -> Result<Vec<ScalarValue>> {
+        let (given, wanted) = (bind.parameters.len(), types.len());
+        if given != wanted {
+            return Err(
+                ErrorKind::Protocol.with(format!("{given} parameters were given for {wanted} places"))
+            );
+        }
+        let formats = Format::from_codes(&bind.parameter_format_codes, given)?;
+        let sent = bind.parameters.iter().cloned().zip(types).zip(formats);
+        let sent = sent.map(|((bytes, &oid), format)| parameters::Sent { bytes, oid, format }).collect();
+        parameters::decode_all(sent, self.session.dated_time_zone(), self.session.allowance()).await
     }
 
     pub fn close(&mut self, close: Close) -> Result<()> {

@@ -8,6 +8,7 @@
 //! leaves prepared ones to [`extended`]. Their rows go back through [`results`], which has [`rows`]
 //! encode each batch, and out through [`wire`]. During a handover, [`latecomer`] screens a new session's requests.
 
+mod batch;
 mod binary;
 mod cancel;
 mod connection;

@@ -6,6 +6,7 @@ use std::ffi::CStr;
 use bytes::{Buf, Bytes, BytesMut};
 use crossdock_coordinator::Charge;
 use crossdock_protocol::{Error, ErrorKind, Result};
+use futures::FutureExt;
 use pgwire::error::PgWireError;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
@@ -18,6 +19,7 @@ const MAX_MESSAGE_BYTES: usize = 16 << 20;
 const HEADER_BYTES: usize = 5;
 const READ_BYTES: usize = 8 << 10;
 const FREE_BUFFER_BYTES: usize = 16 * READ_BYTES;
+const MAX_PEEKED_BYTES: usize = 1 << 20;
 
 /// Less than this is copied beside the messages around it, to share their system call.
 const SHARED_WRITE_BYTES: usize = 64 << 10;
@@ -109,7 +111,14 @@ impl Input {
         }
     }
 
-    /// Takes the `bytes` that [`Self::peek_batch`] has shown.
+    /// The next bytes, as far as they have arrived. They are not taken, and nothing is waited for.
+    pub fn peek_arrived(&mut self) -> (&[u8], &DecodeContext) {
+        // A connection that has failed will do so again when it is next read.
+        while self.buffer.len() < FREE_BUFFER_BYTES / 2 && self.read().now_or_never() == Some(Ok(())) {}
+        (&self.buffer[..self.buffer.len().min(MAX_PEEKED_BYTES)], &self.context)
+    }
+
+    /// Takes `bytes` that have been peeked at.
     pub fn discard(&mut self, bytes: usize) {
         self.buffer.advance(bytes);
     }

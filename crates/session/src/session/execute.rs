@@ -149,7 +149,7 @@ impl Session {
             self.check_lasting(statement)?;
         }
         if !statement.leaves_inserts_gathered() {
-            self.finish_ingestions().await?;
+            self.finish_ingestions().await.inspect_err(|_| statement.note_changed_transaction())?;
         }
         if let Some(resumption) = &statement.resumption {
             self.catalog.begin(TransactionKind::Resumed, resumption.revision);

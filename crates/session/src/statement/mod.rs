@@ -1,5 +1,6 @@
 //! A parsed statement, with what a protocol needs to know of it before it runs.
 
+pub(crate) mod batch;
 pub(crate) mod config_calls;
 pub(crate) mod shorthand;
 pub(crate) mod text;
@@ -47,6 +48,8 @@ pub struct Statement {
     pub(crate) catalog_query: Option<Arc<CatalogQuery>>,
     /// Present if an earlier coordinator has begun this statement, or it is a job's.
     pub(crate) resumption: Option<Arc<Resumption>>,
+    /// Present if it stands for many executions of the statement whose text it has.
+    pub(crate) batch: Option<Arc<batch::Batch>>,
 }
 
 /// What a statement is for, as far as a coordinator that is handing over needs to know. Of several, the greatest counts.
@@ -164,6 +167,7 @@ impl Statement {
             may_omit_last_columns: false,
             environment: None,
             resumption: None,
+            batch: None,
             unqualified: None,
         }
     }
@@ -322,6 +326,20 @@ impl Statement {
     /// Whether starting it has no effect but to take its snapshot.
     pub fn is_plain_query(&self) -> bool {
         matches!(self.syntax(), Some(ast::Statement::Query(_))) && !self.changes_settings()
+    }
+
+    /// Whether [`crate::Session::execute_batch`] may be able to run it.
+    pub fn may_be_batched(&self) -> bool {
+        use ast::Statement::{Delete, Insert, Update};
+        matches!(&self.parsed.kind, StatementKind::Sql(syntax) if matches!(**syntax, Insert(_) | Update(_) | Delete(_)))
+            && self.parameter_count > 0
+            && self.catalog_query.is_none()
+            && self.resumption.is_none()
+    }
+
+    /// For a batch, which cannot be given up from here on.
+    pub(crate) fn note_changed_transaction(&self) {
+        self.batch.iter().for_each(|batch| batch.progress.lock().has_changed_transaction = true);
     }
 
     pub fn changes_tables(&self) -> bool {

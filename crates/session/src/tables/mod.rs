@@ -7,6 +7,7 @@ mod attached;
 mod attached_drafts;
 mod attached_names;
 mod attached_views;
+mod batches;
 mod changes;
 mod columns;
 pub(crate) mod declarations;
@@ -32,6 +33,7 @@ mod views;
 mod write;
 
 pub(crate) use alter::new_name_in;
+pub use batches::MAX_BATCH_EXECUTIONS;
 pub(crate) use changes::target_of;
 use crossdock_catalog::TableLock;
 use crossdock_coordinator::Permits;
@@ -95,6 +97,7 @@ impl Session {
             (_, Some(syntax)) => self.change_by_syntax(statement, syntax, parameters).await?,
             (_, None) => return Err(unsupported("this statement")),
         };
+        statement.note_changed_transaction();
         Box::pin(self.catalog.check_version_reads()).await?;
         self.catalog.finish_statement();
         // A batch of inserts would fill the log.

@@ -24,6 +24,7 @@ use crossdock_sql::ast;
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
+use super::batches::check_rows_changed;
 use super::changes::ChangeQuery;
 use super::columns::converted;
 use super::declarations::quoted;
@@ -55,12 +56,14 @@ impl Session {
         statement: &Statement,
         parameters: Vec<ScalarValue>,
     ) -> Result<u64> {
+        Box::pin(self.count_for_batch(statement, &parameters)).await?;
         let (handle, _deadline) = self.begin_query(statement)?;
         let plan = handle.attend(async {
             let change =
                 self.change_query(statement).await?.ok_or_else(|| super::unsupported("this target"))?;
             let (bound, mut pinned) =
-                self.bind(&handle, &change.statement, parameters, Some(change.types.clone())).await?;
+                self.bind(&handle, &change.statement, parameters.clone(), Some(change.types.clone())).await?;
+            Box::pin(self.check_batch_plan(&handle, statement, &bound.query, &parameters)).await?;
             let emptied = match statement.syntax() {
                 Some(ast::Statement::Delete(_)) => {
                     leave_out_emptied_files(&change, &bound.query, &mut pinned).await?
@@ -84,6 +87,7 @@ impl Session {
                 self.check_no_row_changes_twice(statement, &changes).await?;
             }
             let count = old_rows + changes.inserted_rows;
+            check_rows_changed(statement, count + emptied.values().sum::<u64>())?;
             if count > 0 && !change.writing_clauses.is_empty() && self.checks_new_rows(&change.name) {
                 Box::pin(self.check_changed_rows(statement, &change.name, &changes)).await?;
             }
@@ -110,6 +114,7 @@ impl Session {
             Ok(applied) => applied,
             Err(error) => return Err(scratch.explain_by_loss(error, &written).await),
         };
+        statement.note_changed_transaction();
         if let Some(append) = append {
             self.catalog.replace(append, removed, rewrite)?;
         } else if !removed.is_empty() {

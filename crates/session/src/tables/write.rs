@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::DataType;
 use crossdock_catalog::{Append, NewColumn, Privilege, Table};
 use crossdock_coordinator::{Pinned, QueryHandle};
@@ -18,6 +18,7 @@ use crossdock_sql::ast;
 use datafusion_common::ScalarValue;
 use futures::TryStreamExt;
 
+use super::batches::check_rows_at_hand;
 use super::columns::{converted, positions_of, written_files};
 use super::defaults::{fill_default, is_default};
 use super::errors::unsupported;
@@ -53,6 +54,8 @@ impl Session {
             let is_outdated =
                 self.ingestions.get(&name).is_some_and(|rows| !rows.table.is_written_like(&table));
             if is_outdated || self.ingestions.len() >= MAX_INGESTIONS {
+                // A cancel drops this future, and the gathered rows with it.
+                statement.note_changed_transaction();
                 self.finish_ingestions().await?;
                 table = self.insert_target(&name, insert).await?;
             }
@@ -62,6 +65,12 @@ impl Session {
             Ok((if insert.overwrite { table } else { table.without_hold() }, given, bound.query, pinned))
         });
         let (table, given, query, pinned) = plan.await?;
+        let is_at_hand = query
+            .nodes()
+            .all(|node| matches!(node, Relation::Values(_) | Relation::Project { .. } | Relation::Union(_)));
+        if let Err(error) = check_rows_at_hand(statement, is_at_hand && !self.checks_new_rows(&name)) {
+            return handle.attend(async { Err(error) }).await;
+        }
         if self.checks_new_rows(&name) && !insert.overwrite {
             let (query, mut append) = handle.attend(self.plan_write(&name, &table, &given, query)).await?;
             let written = run_for_files(handle, query, pinned).await?;
@@ -69,16 +78,13 @@ impl Session {
             append.add_written_files(written).await?;
             return self.catalog.add(append);
         }
-        let is_at_hand = query
-            .nodes()
-            .all(|node| matches!(node, Relation::Values(_) | Relation::Project { .. } | Relation::Union(_)));
         if is_at_hand && !insert.overwrite {
             let id = handle.id();
             let rows = match &query.root {
                 Relation::Values(rows) => handle.succeed().map(|()| vec![rows.0.clone()])?,
                 _ => handle.run(query, pinned).try_collect().await?,
             };
-            return self.insert_rows(&name, table, &given, &rows, id).await;
+            return self.insert_rows(statement, &name, table, &given, &rows, id).await;
         }
         if !insert.overwrite {
             return self.append(handle, &name, &table, &given, query, pinned).await;
@@ -96,25 +102,40 @@ impl Session {
     /// Rows that the statement itself holds are gathered with those of the statements around it.
     async fn insert_rows(
         &mut self,
+        statement: &Statement,
         name: &TableRef,
         table: Arc<Table>,
         given: &[usize],
         batches: &[RecordBatch],
         query: QueryId,
     ) -> Result<u64> {
-        let mut ingestion = match self.ingestions.remove(name) {
-            Some(ingestion) => ingestion,
-            None => self.begin_ingestion(name, table.clone(), query).await?,
-        };
-        for rows in batches.iter().flat_map(|rows| Slices::new(rows, table.columns())).collect::<Vec<_>>() {
-            let rows = &rows?;
-            let types: Vec<_> = rows.columns().iter().map(|column| column.data_type().clone()).collect();
-            let values = self.whole_row(&table, given, &types).await?;
-            let arrays = values.iter().map(|value| Evaluator::new(value)?.evaluate(rows));
-            ingestion.push_checked(arrays.collect::<Result<_>>()?).await?;
+        if !self.ingestions.contains_key(name) {
+            let ingestion = self.begin_ingestion(name, table.clone(), query).await?;
+            self.ingestions.insert(name.clone(), ingestion);
         }
-        self.ingestions.insert(name.clone(), ingestion);
+        let slices: Vec<_> =
+            batches.iter().flat_map(|rows| Slices::new(rows, table.columns())).collect::<Result<_>>()?;
+        // A batch that has a bad row is given up, so it must not have gathered any.
+        if statement.batch.is_some() && slices.len() > 1 {
+            for rows in &slices {
+                self.ingestions[name].check(self.whole_rows(&table, given, rows).await?)?;
+            }
+        }
+        for rows in &slices {
+            let arrays = self.whole_rows(&table, given, rows).await?;
+            let ingestion = self.ingestions.get_mut(name).expect("it has just been begun");
+            ingestion.check(arrays.clone())?;
+            statement.note_changed_transaction();
+            ingestion.push(arrays).await?;
+        }
         Ok(batches.iter().map(|rows| rows.num_rows() as u64).sum())
+    }
+
+    /// An array for each of the table's columns. See [`Self::whole_row`].
+    async fn whole_rows(&self, table: &Table, given: &[usize], rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let types: Vec<_> = rows.columns().iter().map(|column| column.data_type().clone()).collect();
+        let values = self.whole_row(table, given, &types).await?;
+        values.iter().map(|value| Evaluator::new(value)?.evaluate(rows)).collect()
     }
 
     /// Has the workers write the query's rows as new files of a table. `given` has the position in the

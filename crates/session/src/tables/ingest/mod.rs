@@ -210,11 +210,11 @@ impl Load {
 }
 
 impl Ingestion {
-    /// As [`Self::push`], for a statement that ends before its rows are written. A row that the writer would refuse
-    /// must fail that statement, and not a later one.
-    pub async fn push_checked(&mut self, arrays: Vec<ArrayRef>) -> Result<()> {
+    /// For a statement that ends before its rows are written. A row that the writer would refuse must fail that
+    /// statement, and not a later one.
+    pub fn check(&self, arrays: Vec<ArrayRef>) -> Result<()> {
         check_writable(&self.input_batch(arrays.clone())?, &self.target)?;
-        self.push(arrays).await
+        self.check_not_null(&arrays)
     }
 
     fn input_batch(&self, arrays: Vec<ArrayRef>) -> Result<RecordBatch> {
@@ -222,8 +222,7 @@ impl Ingestion {
         batch_of(&schema_of(self.target.columns.iter().map(TableColumn::input_type)), arrays, rows)
     }
 
-    /// Takes one array for each of the table's columns.
-    async fn push(&mut self, arrays: Vec<ArrayRef>) -> Result<()> {
+    fn check_not_null(&self, arrays: &[ArrayRef]) -> Result<()> {
         for (array, column) in arrays.iter().zip(self.table.columns()) {
             if array.logical_null_count() > 0 && self.table.is_not_null(column) {
                 let message =
@@ -231,6 +230,12 @@ impl Ingestion {
                 return Err(ErrorKind::NotNull.with(message));
             }
         }
+        Ok(())
+    }
+
+    /// Takes one array for each of the table's columns.
+    pub async fn push(&mut self, arrays: Vec<ArrayRef>) -> Result<()> {
+        self.check_not_null(&arrays)?;
         // A slice would keep all of its batch alive, and be charged for it.
         let batch = self.input_batch(arrays.iter().map(detach_column).collect::<Result<_>>()?)?;
         let bytes = batch.get_array_memory_size();
