@@ -28,9 +28,10 @@ from statistics import median
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 os.environ.setdefault("CROSSDOCK_PROFILE", "release")
+os.environ.update(AWS_EC2_METADATA_DISABLED="true", no_proxy="*")
 from harness import Bucket, Cluster, Reference, SeaweedFS, harrowgate_query  # noqa: E402
 from harness.network import Network, enter_namespaces  # noqa: E402
-from harness.s3 import tools  # noqa: E402
+from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY, tools  # noqa: E402
 from test_iceberg import catalog_of  # noqa: E402
 
 MAIN_JOB = harrowgate_query("reconciliation")
@@ -76,7 +77,9 @@ class Bench:
 
     def column_bytes(self, name: str, alias: str) -> int:
         """What the job's columns take in the files of one table."""
-        table = catalog_of(self.cluster).load_table(f"public.{name}")
+        access = {"s3.endpoint": self.bucket.server.url, "s3.region": REGION,
+                  "s3.access-key-id": ACCESS_KEY, "s3.secret-access-key": SECRET_KEY}
+        table = catalog_of(self.cluster, **access).load_table(f"public.{name}")
         ids = {table.schema().find_field(column).field_id for column in re.findall(rf"\b{alias}\.(\w+)", MAIN_JOB)}
         return sum(task.file.column_sizes[field] for task in table.scan().plan_files() for field in ids)
 
