@@ -12,7 +12,7 @@ use roaring::RoaringBitmap;
 use crate::job::{Job, Progress};
 use crate::ledger::{Ledger, Span};
 use crate::task::Outage;
-use crate::transfer::{JobId, Order, Transfer};
+use crate::transfer::{JobId, Order, Transfer, Urgency};
 use crate::worker::{Reach, Worker};
 use crate::{Command, Scheduler};
 
@@ -33,6 +33,24 @@ impl Scheduler {
         let stage = self.stage(stage).expect("the query is live");
         stage.jobs.insert(id.number, Job::new(transfer, now));
         self.assign(id);
+    }
+
+    /// These winners lack a copy that a checkpoint is to give them. It then goes ahead of others, and workers that are
+    /// leaving wait for it.
+    pub(crate) fn make_repairs_of_checkpoints(&mut self, id: StageId, winners: &RoaringBitmap) {
+        let stage = self.queries.get_mut(&id.query).and_then(|query| query.stages.get_mut(&id.number));
+        let Some(stage) = stage.filter(|_| !winners.is_empty()) else { return };
+        for (&number, job) in &mut stage.jobs {
+            if job.transfer.urgency <= Urgency::Repair || job.transfer.winners.is_disjoint(winners) {
+                continue;
+            }
+            job.transfer.urgency = Urgency::Repair;
+            if let Progress::Queued(worker) = job.progress {
+                let (job, target) = (JobId { number, stage: id }, job.target_for(worker));
+                self.pool.change(worker, |worker| worker.orders.enqueue(job, target, Urgency::Repair));
+                self.workers_with_jobs.insert(worker);
+            }
+        }
     }
 
     /// Due every tick, and when a worker fails.

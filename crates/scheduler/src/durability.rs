@@ -146,11 +146,13 @@ impl Scheduler {
             ledger.backlog.effort += self.pool.capacity().workers as usize / 4;
         }
         let mut lost = RoaringBitmap::new();
+        let mut in_saves = RoaringBitmap::new();
         let mut transfers = Vec::new();
         while let Some(span) = ledger.next_to_visit() {
             let home = homes.get(ledger.shards_of(&span).start as usize).copied();
             let plan = Repair::new(ledger, &span, &self.pool).plan(home, when_due);
             lost |= plan.lost;
+            in_saves |= plan.in_saves;
             ledger.incomplete |= plan.incomplete;
             ledger.note_plan(&span, plan.unreadable, plan.doubted);
             for transfer in plan.transfers {
@@ -165,6 +167,7 @@ impl Scheduler {
         // Readers wait until all of an unreadable winner is in the store, which these will never be.
         lost |= &ledger.incomplete & &ledger.unreadable;
         self.withdraw_all(id, &lost);
+        self.make_repairs_of_checkpoints(id, &in_saves);
         join_neighbours(transfers, &self.pool).into_iter().for_each(|transfer| self.add_job(id, transfer));
         !lost.is_empty()
     }

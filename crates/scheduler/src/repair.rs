@@ -46,6 +46,8 @@ pub(crate) struct Plan {
     pub(crate) unreadable: RoaringBitmap,
     /// These need a copy that no home can make.
     pub(crate) doubted: RoaringBitmap,
+    /// These lack a copy, which a save that is planned already will give them.
+    pub(crate) in_saves: RoaringBitmap,
 }
 
 impl<'a> Repair<'a> {
@@ -67,6 +69,7 @@ impl<'a> Repair<'a> {
         let cover = band.cover(&harmed, &ledger.rows, self.pool);
         self.plan.lost = &harmed - &cover.present;
         self.plan.unreadable = &cover.present - &cover.served;
+        self.plan.in_saves = (&cover.present - &cover.twice) & &band.saving;
         let open = unsaved - &self.plan.lost - &band.saving - &ledger.doubted;
         // A checkpoint waits for the one before it, and is then all the larger.
         let may_save = band.saving.is_empty() || when_due == Urgency::Awaited;
