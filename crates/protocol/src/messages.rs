@@ -288,8 +288,10 @@ pub struct Heartbeat {
     pub reaches_peers: bool,
     /// The worker is finishing what it has, and wants no more.
     pub draining: bool,
-    /// Copies that may not be evicted take so much of their room that some should be saved.
+    /// Copies that may not be evicted take so much of their room that some should be saved, unless all that is still to
+    /// come fits in `room_bytes`.
     pub is_short_of_room: bool,
+    pub room_bytes: u64,
     /// Its downloads queue for so long that a further scan would only wait.
     pub is_download_bound: bool,
     /// What each running attempt has spooled so far, so that a limit holds before any of them ends.

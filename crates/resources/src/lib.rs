@@ -139,7 +139,15 @@ impl Resources {
     }
 
     pub fn scratch_file(&self) -> Result<ScratchFile> {
-        self.0.scratch.create(self.0.spilled_bytes.clone())
+        const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(20);
+        let resources = self.clone();
+        let pause = move || {
+            resources.wait(async {
+                tokio::time::sleep(ROOM_POLL_INTERVAL).await;
+                Ok(())
+            })
+        };
+        self.0.scratch.create(self.0.spilled_bytes.clone(), Some(Box::new(pause)))
     }
 
     /// Does `work` under a name, which is blamed if the work takes memory that it has not reserved.

@@ -10,6 +10,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use rustix::fs::FallocateFlags;
 
+/// Waits a moment. It fails if the work that waits has been stopped.
+pub(crate) type Pause = Box<dyn Fn() -> Result<()> + Send + Sync>;
+
 /// A node's spill folder, and a limit on what all its files may hold together.
 pub struct Scratch {
     folder: PathBuf,
@@ -22,6 +25,9 @@ pub struct Scratch {
 pub trait Evictable: Send + Sync {
     /// Takes a step towards freeing some room. Returns false if nothing is left to evict. It may block on the disk.
     fn evict(&self) -> bool;
+
+    /// Whether it holds room that is meant for spills, and is about to give that back.
+    fn owes_room(&self) -> bool;
 }
 
 impl Scratch {
@@ -33,26 +39,16 @@ impl Scratch {
         assert!(self.cache.set(cache).is_ok(), "a disk is lent only once");
     }
 
-    /// Repeats `work` for as long as it finds the disk full and room can be made.
-    fn with_eviction<T>(&self, work: impl Fn() -> Result<T>) -> Result<T> {
-        loop {
-            let outcome = work();
-            if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull) {
-                return outcome;
-            }
-            if !self.cache.get().and_then(Weak::upgrade).is_some_and(|cache| cache.evict()) {
-                // Another thread may have evicted the last of it meanwhile.
-                return work();
-            }
-        }
-    }
-
-    /// A file whose bytes count as spilled by no attempt.
+    /// A file whose bytes count as spilled by no attempt, and which never waits for room.
     pub fn file(self: &Arc<Self>) -> Result<ScratchFile> {
-        self.create(Arc::default())
+        self.create(Arc::default(), None)
     }
 
-    pub(crate) fn create(self: &Arc<Self>, spilled_bytes: Arc<AtomicU64>) -> Result<ScratchFile> {
+    pub(crate) fn create(
+        self: &Arc<Self>,
+        spilled_bytes: Arc<AtomicU64>,
+        pause: Option<Pause>,
+    ) -> Result<ScratchFile> {
         let file = tempfile::tempfile_in(&self.folder).map_err(cannot_spill)?;
         Ok(ScratchFile {
             file,
@@ -60,6 +56,7 @@ impl Scratch {
             bytes: AtomicU64::new(0),
             scratch: self.clone(),
             spilled_bytes,
+            pause,
         })
     }
 
@@ -85,15 +82,35 @@ pub struct ScratchFile {
     bytes: AtomicU64,
     scratch: Arc<Scratch>,
     spilled_bytes: Arc<AtomicU64>,
+    pause: Option<Pause>,
 }
 
 impl ScratchFile {
     /// Returns the offset at which `bytes` begin.
     pub fn append(&mut self, bytes: &[u8]) -> Result<u64> {
-        let offset = self.scratch.with_eviction(|| self.reserve(bytes.len() as u64))?;
-        self.scratch.with_eviction(|| self.write_at(offset, &mut [IoSlice::new(bytes)]))?;
+        let offset = self.with_eviction(|| self.reserve(bytes.len() as u64))?;
+        self.with_eviction(|| self.write_at(offset, &mut [IoSlice::new(bytes)]))?;
         self.spilled_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(offset)
+    }
+
+    /// Repeats `work` for as long as it finds the disk full and room can be made.
+    fn with_eviction<T>(&self, work: impl Fn() -> Result<T>) -> Result<T> {
+        loop {
+            let outcome = work();
+            if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull) {
+                return outcome;
+            }
+            let Some(cache) = self.scratch.cache.get().and_then(Weak::upgrade) else { return work() };
+            // The debt is asked for first, since it may be settled just after an eviction has found nothing.
+            let pause = self.pause.as_ref().filter(|_| cache.owes_room());
+            match pause {
+                _ if cache.evict() => {}
+                Some(pause) => pause()?,
+                // Another thread may have evicted the last of it meanwhile.
+                None => return work(),
+            }
+        }
     }
 
     /// Sets `length` bytes aside at the end of the file, and returns where they begin.

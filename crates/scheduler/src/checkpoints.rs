@@ -1,10 +1,11 @@
 //! Decides when output that still has both of its copies goes to the store.
 //!
-//! It goes when a client waits for it, when workers run short of room, or when the risk pays for it: when the work
+//! It goes when a client waits for it, when workers would run out of room, or when the risk pays for it: when the work
 //! that is expected to be lost without a checkpoint exceeds the work of making one. Work is counted in the
 //! seconds for which it takes a slot. A checkpoint is called off once its reason has passed.
 //! No task ever waits for a checkpoint.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,10 @@ const SLOWEST_BYTES_PER_SECOND: f64 = 5e6;
 
 /// Room is made by the queries that have at least this part of what the largest has outside the store.
 const ROOM_DIVISOR: u64 = 4;
+
+/// Saves for room begin once it is less than this part of what is to come. That is soon enough for them to free the
+/// rest, and a guess that is a little too high costs nothing.
+const LEAST_ROOM_FOR_WHAT_COMES: f64 = 0.75;
 
 /// A round of saves for room begins once this part of what could be saved is not in an earlier round.
 const ROUND_DIVISOR: u64 = 3;
@@ -77,6 +82,7 @@ impl SaveSpeed {
 impl Scheduler {
     /// Due every tick. Saving a small query would cost it many objects, and make next to no room.
     pub(crate) fn make_room(&mut self) {
+        self.is_short_of_room = self.would_run_out_of_room();
         if !self.is_short_of_room {
             let stages = self.queries.values_mut().flat_map(|query| query.stages.values_mut());
             return stages.for_each(|stage| stage.ledger.due.call_off(Reason::Room));
@@ -97,6 +103,18 @@ impl Scheduler {
             }
             save_for_room(query, now);
         }
+    }
+
+    /// Whether a worker that is short of room lacks it for its share of what the running stages have yet to write.
+    fn would_run_out_of_room(&self) -> bool {
+        let stages = self.queries.values().flat_map(|query| query.stages.values());
+        let coming_bytes = LazyCell::new(|| stages.map(bytes_to_come).fold(0, u64::saturating_add));
+        let all_cores = f64::from(self.pool.capacity().cores.max(1));
+        self.pool.iter().filter(|worker| worker.health.is_short_of_room).any(|worker| {
+            // It gets one share as a producer, and one as a home.
+            let share_bytes = 2.0 * *coming_bytes as f64 * f64::from(worker.spec.cores) / all_cores;
+            worker.room_bytes as f64 <= LEAST_ROOM_FOR_WHAT_COMES * share_bytes
+        })
     }
 
     /// Due every tick.
@@ -149,6 +167,14 @@ fn save_for_room(query: &mut Query, now: Instant) {
             stage.save_all(Reason::Room, now);
         }
     }
+}
+
+/// What a stage's unfinished tasks will leave on workers, if they are like the finished ones.
+fn bytes_to_come(stage: &Stage) -> u64 {
+    if stage.demand != Demand::Needed || stage.spec.horizon.is_some() || stage.is_complete() {
+        return 0;
+    }
+    u64::from(stage.spec.tasks - stage.winner_count()) * stage.ledger.bytes_per_winner(&Span::Whole)
 }
 
 /// The winners that a checkpoint would put in the store.

@@ -34,6 +34,11 @@ pub enum Event {
         worker: WorkerId,
         pace: Pace,
     },
+    /// It comes just before a heartbeat that is short of room. So many more bytes of copies would still fit.
+    RoomLeft {
+        worker: WorkerId,
+        bytes: u64,
+    },
     /// Answers [`Command::Probe`].
     Probed {
         worker: WorkerId,

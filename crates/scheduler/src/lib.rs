@@ -207,6 +207,10 @@ impl Scheduler {
                 self.health.note_probe(worker, times, now);
                 return Vec::new();
             }
+            Event::RoomLeft { worker, bytes } => {
+                self.pool.change(worker, |worker| worker.room_bytes = bytes);
+                return Vec::new();
+            }
             Event::Copied { worker, id, outcome } => self.finish_order(worker, id, outcome),
             Event::Finished { worker, attempt, outcome, cpu } => self.finish(worker, attempt, outcome, cpu),
             Event::Flushing { worker, attempt } => self.take_back_grant(worker, attempt),

@@ -116,7 +116,6 @@ impl Scheduler {
             self.delayed.pop_first();
             self.enqueue(task);
         }
-        self.is_short_of_room = self.pool.iter().any(|worker| worker.health.is_short_of_room);
         let download_bound = self.pool.iter().filter(|worker| worker.health.is_download_bound).count();
         self.is_download_bound = 2 * download_bound >= self.pool.capacity().workers.max(1) as usize;
         self.make_room();

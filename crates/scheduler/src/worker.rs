@@ -32,6 +32,8 @@ pub(crate) struct Worker {
     pub(crate) spec: WorkerSpec,
     pub(crate) state: WorkerState,
     pub(crate) health: Health,
+    /// For further copies, when it was last short of room.
+    pub(crate) room_bytes: u64,
     /// When the number of stores that it misses last changed.
     pub(crate) stores_changed: Instant,
     pub(crate) reach: Reach,
@@ -186,6 +188,7 @@ impl Worker {
             spec,
             state: WorkerState::Active,
             health: Health::WELL,
+            room_bytes: 0,
             reach: Reach::Full,
             stores_changed: now,
             last_heard: now,

@@ -312,6 +312,7 @@ impl Lease<'_> {
             reaches_peers: self.worker.port.is_some() && self.stores.membership.peers.are_reachable(),
             draining,
             is_short_of_room: self.worker.copies.is_short_of_room(),
+            room_bytes: self.worker.copies.room_bytes(),
             is_download_bound: self.stores.clients().storage.is_download_bound(),
             spooled_bytes: attempts.spooled_bytes(),
             cpu_times: attempts.cpu_times(),

@@ -140,6 +140,7 @@ impl Control {
             reaches_peers,
             draining,
             is_short_of_room,
+            room_bytes,
             is_download_bound,
             spooled_bytes,
             cpu_times,
@@ -166,6 +167,9 @@ impl Control {
         };
         tracing::trace!(%worker, ?pace);
         self.apply(state, Event::Paced { worker, pace }, None);
+        if is_short_of_room {
+            self.apply(state, Event::RoomLeft { worker, bytes: room_bytes }, None);
+        }
         self.apply(state, Event::Heartbeat { worker, health }, None);
         for attempt in stalled {
             self.apply(state, Event::Stalled { worker, attempt }, None);

@@ -382,6 +382,7 @@ pub fn heartbeat(spooled_bytes: Vec<(AttemptId, u64)>) -> ToCoordinator {
         kept_stages: Vec::new(),
         known_stages: Vec::new(),
         is_short_of_room: false,
+        room_bytes: 0,
         is_download_bound: false,
     };
     ToCoordinator::Heartbeat(heartbeat)

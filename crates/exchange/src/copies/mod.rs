@@ -1,10 +1,12 @@
 //! The exchange data that one worker holds: its own segments, and the shards that others push to it or that it gathers.
 //!
 //! Every part is indexed under its own attempt, so a worker need not know who won. Two things limit what it holds:
-//! the room among the `regions`, and the memory for the index. What is not in the store is *pinned*. It may take half of
-//! the room, so that spills can always have the other half. When it takes about two thirds of that or of the index, the worker
-//! reports that it is short of room, and the scheduler has some saved. What is `saved` may fill the disk, and is evicted
-//! when a copy or a spill needs its room.
+//! the room among the `regions`, and the memory for the index. What is not in the store is *pinned*. When it takes a third of
+//! the room or two thirds of the index, the worker reports that it is short of room, and how much is left. The scheduler has
+//! some saved unless the rest of the shuffle will fit. What is `saved` is evicted when a copy or a spill needs its room.
+//!
+//! Half of the room is meant for spills. Pinned copies borrow it until one that will be read has had to be evicted, and a spill
+//! that needs it back waits for them to be saved.
 
 mod merge;
 mod saved;
@@ -21,7 +23,7 @@ use crossdock_protocol::{ErrorKind, Holding, Result, StageId, WinnerSet};
 use crossdock_resources::Evictable;
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
-use saved::Tier;
+use saved::{Phase, Tier};
 use stage::{ObjectSlot, Size, StageCopies, Usage};
 pub(crate) use stage::{Restoration, Role};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -37,7 +39,12 @@ const LOCK_PATIENCE: Duration = Duration::from_millis(50);
 
 /// A full worker that has seen nothing saved for this long stops making producers wait.
 const ROOM_PATIENCE: Duration = Duration::from_secs(4);
+/// A spill fails if it gives up, so it waits as long as a task waits for the store.
+const SPILL_PATIENCE: Duration = Duration::from_secs(120);
 const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Pinned copies leave one such part of the disk to spills at all times. Saves aim to leave two.
+const DISK_PARTS: u64 = 16;
 
 /// About what one save holds: a batch, and three parts of its upload. A smaller object holds only itself.
 const SAVE_BYTES: u64 = 18 << 20;
@@ -97,7 +104,7 @@ impl Copies {
 
     /// The stages of which anything is held or being copied.
     ///
-    /// This, [`Self::is_short_of_room`] and [`Self::discard`] do nothing if the lock is not soon free. Its holder may
+    /// This, the two reports of room and [`Self::discard`] do nothing if the lock is not soon free. Its holder may
     /// have crashed or be waiting for memory, and their caller has heartbeats to send. It asks again with the next one.
     pub fn stages(&self) -> Vec<StageId> {
         self.stages.try_lock_for(LOCK_PATIENCE).map_or(Vec::new(), |held| held.keys().copied().collect())
@@ -107,13 +114,29 @@ impl Copies {
     pub fn is_short_of_room(&self) -> bool {
         let Some(stages) = self.stages.try_lock_for(LOCK_PATIENCE) else { return false };
         let usage @ Usage { pinned, .. } = usage_of(&stages);
-        let headroom_bytes = stages.values().map(StageCopies::headroom_bytes).sum();
-        let is_short = (pinned.stored_bytes > 0 && !self.may_pin(headroom_bytes, usage))
-            || 3 * pinned.index_bytes > 2 * self.index_limit_bytes;
+        let headroom_bytes = stages.values().map(StageCopies::headroom_bytes).sum::<usize>() as u64;
+        let is_short = (pinned.stored_bytes > 0
+            && self.taken_bytes(usage) + headroom_bytes > self.half_bytes())
+            || self.is_short_of_index(usage);
         if !is_short && let Some(mut full_since) = self.full_since.try_lock() {
             *full_since = None;
         }
         is_short
+    }
+
+    /// How much more may be pinned without evicting anything.
+    pub fn room_bytes(&self) -> u64 {
+        let Some(stages) = self.stages.try_lock_for(LOCK_PATIENCE) else { return 0 };
+        let is_full = self.full_since.try_lock_for(LOCK_PATIENCE).is_none_or(|since| since.is_some());
+        if is_full || is_crowded(&stages) || self.is_short_of_index(usage_of(&stages)) {
+            return 0;
+        }
+        let scratch = self.regions.scratch();
+        (scratch.limit_bytes() / DISK_PARTS * (DISK_PARTS - 2)).saturating_sub(scratch.used_bytes())
+    }
+
+    fn is_short_of_index(&self, usage: Usage) -> bool {
+        3 * usage.pinned.index_bytes > 2 * self.index_limit_bytes
     }
 
     /// Closing a large file takes a while, so the caller chooses the thread that drops what is returned.
@@ -260,21 +283,40 @@ impl Copies {
     }
 
     fn has_index_room(&self, bytes: usize) -> bool {
-        let Usage { pinned, evictable } = usage_of(&self.stages.lock());
+        let Usage { pinned, evictable } = self.usage();
         pinned.index_bytes + evictable.index_bytes + bytes < self.index_limit_bytes
     }
 
-    /// Whether spills and what is pinned would leave half of the disk, with `bytes` more.
-    fn may_pin(&self, bytes: usize, usage: Usage) -> bool {
-        let scratch = self.regions.scratch();
-        let taken_bytes = scratch.used_bytes().saturating_sub(usage.evictable.stored_bytes as u64);
-        taken_bytes + bytes as u64 <= scratch.limit_bytes() / 2
+    /// What spills and pinned copies take.
+    fn taken_bytes(&self, usage: Usage) -> u64 {
+        self.regions.scratch().used_bytes().saturating_sub(usage.evictable.stored_bytes as u64)
+    }
+
+    fn half_bytes(&self) -> u64 {
+        self.regions.scratch().limit_bytes() / 2
+    }
+
+    /// Whether spills and pinned copies may take `bytes` more. In a crowded worker, each byte that is pinned has
+    /// another read back from the store.
+    fn may_pin(&self, bytes: usize) -> bool {
+        let stages = self.stages.lock();
+        let lendable_bytes = self.regions.scratch().limit_bytes() / DISK_PARTS * (DISK_PARTS - 1);
+        let lent_bytes = if is_crowded(&stages) { 0 } else { lendable_bytes.min(self.regions.room_bytes()) };
+        self.taken_bytes(usage_of(&stages)) + bytes as u64 <= lent_bytes.max(self.half_bytes())
     }
 
     /// Whether evicting can make room for a run of this size.
     fn may_keep(&self, bytes: usize) -> bool {
-        let usage = usage_of(&self.stages.lock());
-        self.may_pin(bytes, usage) && usage.pinned.index_bytes < self.index_limit_bytes
+        self.may_pin(bytes) && self.usage().pinned.index_bytes < self.index_limit_bytes
+    }
+
+    fn usage(&self) -> Usage {
+        usage_of(&self.stages.lock())
+    }
+
+    /// How long ago something first found no room, if nothing has been saved since.
+    fn time_full(&self) -> Duration {
+        self.full_since.lock().get_or_insert_with(Instant::now).elapsed()
     }
 
     fn evict_for_disk(&self, turn: &Turn) -> bool {
@@ -334,11 +376,10 @@ impl Copies {
         if !self.is_short_of_room() {
             return false;
         }
-        let usage = usage_of(&self.stages.lock());
-        let pinned_bytes = usage.pinned.stored_bytes;
+        let pinned_bytes = self.usage().pinned.stored_bytes;
         let is_saving = self.saves.available_permits() < self.save_bytes;
-        let waited = self.full_since.lock().get_or_insert_with(Instant::now).elapsed();
-        let would_fit = bytes <= pinned_bytes || self.may_pin(bytes - pinned_bytes, usage);
+        let waited = self.time_full();
+        let would_fit = bytes <= pinned_bytes || self.may_pin(bytes - pinned_bytes);
         would_fit && (is_saving || waited < ROOM_PATIENCE)
     }
 
@@ -385,7 +426,9 @@ impl Copies {
 
     /// Whether more of the stage's output is likely to be read from the store.
     pub(crate) fn is_overflowing(&self, stage: StageId) -> bool {
-        self.is_short_of_room() || self.stages.lock().get(&stage).is_some_and(|copies| copies.has_evicted)
+        let has = |test: fn(&StageCopies) -> bool| self.stages.lock().get(&stage).is_some_and(test);
+        has(|copies| copies.has_evicted)
+            || (self.is_short_of_room() && (has(|copies| copies.has_saves) || self.room_bytes() == 0))
     }
 
     pub(crate) fn object_slot(&self, stage: StageId, path: &str) -> ObjectSlot {
@@ -427,6 +470,15 @@ impl Evictable for Copies {
     fn evict(&self) -> bool {
         self.evict_for_disk(&self.evicting.lock())
     }
+
+    fn owes_room(&self) -> bool {
+        self.usage().pinned.stored_bytes as u64 > self.half_bytes() && self.time_full() < SPILL_PATIENCE
+    }
+}
+
+/// Whether partitions that are still to be read are being evicted.
+fn is_crowded(stages: &HashMap<StageId, StageCopies>) -> bool {
+    stages.values().any(|copies| matches!(copies.evictable.phase(), Phase::Crowded))
 }
 
 fn usage_of(stages: &HashMap<StageId, StageCopies>) -> Usage {

@@ -55,6 +55,7 @@ pub(super) struct StageCopies {
     /// The objects that this worker has written.
     pub(super) saved: Vec<Holding>,
     pub(super) restorations: HashMap<String, Restoration>,
+    pub(super) has_saves: bool,
     pub(super) has_evicted: bool,
     /// What has been added since small runs were last merged.
     pub(super) unmerged_bytes: usize,
@@ -114,6 +115,7 @@ impl StageCopies {
             objects: HashMap::new(),
             saved: Vec::new(),
             restorations: HashMap::new(),
+            has_saves: false,
             has_evicted: false,
             unmerged_bytes: 0,
             usage: Usage::default(),
@@ -215,6 +217,7 @@ impl StageCopies {
 
     /// These partitions are in the store, for each task's winner. Its other attempts up to the given one have lost.
     pub(super) fn mark_saved(&mut self, attempts: &HashMap<u32, u32>, saved: &Range<u32>) {
+        self.has_saves = true;
         let is_settled =
             |&(task, attempt): &AttemptKey| attempts.get(&task).is_some_and(|&won| attempt <= won);
         let is_all_saved = |kept: &mut KeptRun| {

@@ -70,8 +70,12 @@ impl RegionStore {
         &self.scratch
     }
 
+    pub(crate) fn room_bytes(&self) -> u64 {
+        self.room_bytes.load(Relaxed)
+    }
+
     pub(crate) fn has_room(&self, bytes: usize) -> bool {
-        self.scratch.used_bytes() + bytes as u64 <= self.room_bytes.load(Relaxed)
+        self.scratch.used_bytes() + bytes as u64 <= self.room_bytes()
     }
 
     /// The lower half of the limit is always there to be tried, since what must be kept may need it.

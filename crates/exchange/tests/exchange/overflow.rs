@@ -116,6 +116,37 @@ fn a_spill_evicts_nothing_that_is_not_in_the_store() {
 }
 
 #[test]
+fn unsaved_copies_borrow_the_spills_half_and_a_spill_waits_until_they_are_saved() {
+    let mut cluster = Cluster::new(&[SMALL_DISK; 4], false);
+    let (copies, scratch) = (cluster.nodes[0].copies.clone(), cluster.nodes[0].scratch.clone());
+    while scratch.used_bytes() < scratch.limit_bytes() * 3 / 4 {
+        let written =
+            cluster.attempt(STAGE.task(cluster.log.len() as u32).attempt(0), 0, &random_rows(20_000));
+        assert!(written.location.is_unstored());
+        cluster.log.push(written.winner);
+    }
+    assert!(copies.is_short_of_room() && copies.room_bytes() > 0);
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let attempts = [(); 2].map(|()| Resources::new(ROOMY, scratch.clone(), runtime.handle().clone()));
+    let half = vec![1; SMALL_DISK.disk_bytes as usize / 2];
+    std::thread::scope(|scope| {
+        let [stopped, patient] =
+            attempts.each_ref().map(|attempt| scope.spawn(|| attempt.scratch_file()?.append(&half)));
+        while attempts.iter().any(|attempt| attempt.usage().network_wait.is_zero()) {
+            assert!(!stopped.is_finished() && !patient.is_finished(), "a spill has not waited");
+            std::thread::yield_now();
+        }
+        assert_eq!(copies.room_bytes(), 0);
+        attempts[0].stop(ErrorKind::Cancelled.with("by the test"));
+        assert_eq!(stopped.join().unwrap().unwrap_err().kind, ErrorKind::Cancelled);
+        let all = (0..cluster.log.len() as u32).collect();
+        copies.mark_saved(STAGE, &log_of(&cluster.log), &all, 0..u32::MAX);
+        patient.join().unwrap().unwrap();
+    });
+}
+
+#[test]
 fn saved_copies_fill_the_disk_and_the_largest_stage_gives_way() {
     let cluster = cluster_with_saved_output(SMALL_DISK);
     let home = &cluster.nodes[1].scratch;

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::cluster::{Cluster, LAYOUT, ROWS, Setup, USUAL, random_rows, sorted_keys};
-use crate::{ROOMY, STAGE, batch, read_from, types};
+use crate::{ROOMY, STAGE, batch, log_of, read_from, types};
 
 /// The worker that has the second copy of a shard.
 fn holder_of(manifest: &Manifest, shard: u32) -> u64 {
@@ -219,7 +219,10 @@ fn in_overflow_a_hot_partition_goes_home_if_it_adds_little_there() {
     let strays_of = |task| cluster.attempt(STAGE.task(task).attempt(0), 4, &rows).location.strays.len();
     assert_eq!(strays_of(0), 1);
     assert!(cluster.nodes[4].copies.is_short_of_room());
-    assert_eq!(strays_of(1), 0);
+    assert_eq!(strays_of(1), 1, "the rest may still fit");
+    let first = cluster.attempt(STAGE.task(2).attempt(0), 0, &rows).winner;
+    cluster.nodes[4].copies.mark_saved(STAGE, &log_of(&[first]), &(0..1).collect(), 0..u32::MAX);
+    assert_eq!(strays_of(3), 0);
 }
 
 #[test]

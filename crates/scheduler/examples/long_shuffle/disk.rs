@@ -44,7 +44,17 @@ impl Disk {
     }
 
     pub fn is_full(&self) -> bool {
-        self.pinned_bytes() > self.limit_bytes / 2.0
+        self.pinned_bytes() > self.limit_bytes * if self.is_crowded() { 0.5 } else { 15.0 / 16.0 }
+    }
+
+    fn is_crowded(&self) -> bool {
+        self.stages.iter().any(|stage| stage.evicted_bytes > 0.0 && stage.finished == 0.0)
+    }
+
+    pub fn room_bytes(&self) -> u64 {
+        let saved_bytes: f64 = self.stages.iter().map(|stage| stage.saved_bytes - stage.evicted_bytes).sum();
+        let room_bytes = self.limit_bytes * 14.0 / 16.0 - self.pinned_bytes() - saved_bytes;
+        if self.is_crowded() { 0 } else { room_bytes as u64 }
     }
 
     pub fn is_short_of_room(&self) -> bool {

@@ -156,6 +156,9 @@ impl Model {
         let due = self.machines.iter().filter(|(worker, _)| worker.0 % 2 == turn);
         for (worker, draining) in Vec::from_iter(due.map(|(&worker, machine)| (worker, machine.is_draining)))
         {
+            if is_short_of_room {
+                self.tell(Event::RoomLeft { worker, bytes: self.disk.room_bytes() });
+            }
             self.tell(Event::Heartbeat {
                 worker,
                 health: Health { draining, is_short_of_room, ..Health::WELL },

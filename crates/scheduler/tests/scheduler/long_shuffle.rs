@@ -79,6 +79,27 @@ fn a_deep_shuffle_saves_and_reads_back_only_what_its_disks_cannot_hold() {
 }
 
 #[test]
+fn a_calm_shuffle_that_fits_its_disks_is_not_saved_and_one_that_nearly_fits_is_saved_in_part() {
+    // Each worker holds 34.5 GB by the end of the join.
+    let [fits, nearly] = [41e9, 32e9].map(|disk_bytes| Model::run(Setup::deep(8, disk_bytes), &[]));
+    assert!(fits.saved_bytes < 8 * 700_000_000, "{fits:?}");
+    assert!(nearly.saved_bytes < 8 * 12_000_000_000 && nearly.read_back_bytes == 0, "{nearly:?}");
+}
+
+#[test]
+fn losing_half_of_the_workers_in_a_deep_shuffle_costs_less_than_starting_over_whatever_the_disks() {
+    for disk_bytes in [41e9, 10e9] {
+        let setup = Setup::deep(4, disk_bytes);
+        let calm = Model::run(setup, &[]).seconds;
+        for (second, is_reproducible) in [(0.5 * calm, true), (0.9 * calm, true), (0.9 * calm, false)] {
+            let run = Model::run(Setup { is_reproducible, ..setup }, &[Fault::crash(2, second)]);
+            assert_eq!(run.lost_machines, 2);
+            assert!(run.seconds < second + calm, "struck after {second} of {calm} s: {run:?}");
+        }
+    }
+}
+
+#[test]
 fn an_overflowing_shuffle_computes_nothing_twice_through_single_crashes_and_a_reclaimed_quarter() {
     let setup = Setup::deep(16, 10e9);
     let run = Model::run(setup, &[Fault::crash(1, 30.0).every(240), Fault::reclaim(4, 400.0)]);

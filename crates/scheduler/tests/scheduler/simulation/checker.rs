@@ -290,6 +290,7 @@ impl Checker {
             | Event::Copied { .. }
             | Event::Finished { .. }
             | Event::WorkerWasOomKilled(_)
+            | Event::RoomLeft { .. }
             | Event::HorizonMoved { .. } => {}
         }
     }

@@ -62,6 +62,8 @@ struct Scenario {
     slowness: Option<Slowness>,
     /// Whether a worker is always short of room for copies.
     is_short_of_room: bool,
+    /// Whether that worker's room comes and goes, so that saves keep beginning and being called off.
+    has_changing_room: bool,
     /// Changes the scheduler's answer to an event, to show that the checker notices.
     defect: Option<fn(&Event, &mut Vec<Command>)>,
     /// Likewise changes a selection that the planner has made of an output with so many tasks.
@@ -115,6 +117,7 @@ impl Scenario {
             is_partitioned: false,
             slowness: None,
             is_short_of_room: workers < 100 && random.random_ratio(1, 4),
+            has_changing_room: false,
             defect: None,
             planning_defect: None,
         }
@@ -148,6 +151,16 @@ impl Scenario {
             is_short_of_room: false,
             ..Self::with_partial_faults(seed)
         }
+    }
+
+    fn with_overflow(seed: u64) -> Self {
+        let base = match seed % 3 {
+            // In a calm run nothing may be copied.
+            0 if !(seed / 3).is_multiple_of(4) => Self::with_churn(seed / 3),
+            1 => Self::with_partial_faults(seed),
+            _ => Self::from_seed(seed | 1),
+        };
+        Self { is_short_of_room: true, has_changing_room: true, ..base }
     }
 
     fn with_mass_crashes(seed: u64) -> Self {
@@ -207,6 +220,11 @@ fn queries_end_beside_their_users_endless_ones_and_without_the_large_worker() {
 #[test]
 fn queries_end_under_steady_losses_and_lose_nothing_that_there_was_time_to_copy() {
     run_seeds(Scenario::with_churn, &["gather", "save of shards", "save of whole rows", "output lost"]);
+}
+
+#[test]
+fn promises_hold_while_a_worker_overflows_now_and_then() {
+    run_seeds(Scenario::with_overflow, &["gather", "save of shards", "output lost"]);
 }
 
 #[test]

@@ -590,6 +590,10 @@ impl World {
                 if self.scenario.slowness.is_some() {
                     self.report_pace(index, worker);
                 }
+                if is_short_of_room && self.scenario.has_changing_room {
+                    let bytes = (1 << self.random.random_range(0..40)) - 1;
+                    self.send_up(index, Event::RoomLeft { worker, bytes });
+                }
                 self.send_up(index, Event::Heartbeat { worker, health });
             }
             (None, Some(Harm::Crashed | Harm::Unheard | Harm::Deaf | Harm::Isolated | Harm::Draining)) => {}
