@@ -60,6 +60,9 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Surviving the coordinator](surviving-the-coordinator.md): pauses, adopted work and detached jobs.
 - [Jobs publish once](jobs-publish-once.md): a mark proves success, and nothing proves the opposite.
 - [Quorums instead of deadlines](quorums.md): no timer decides whether a disk is current.
+- [Volumes as witnesses](volumes-as-witnesses.md): on a bucket, a redeployment needs no operator.
+- [The cores that a cluster wants](wanted-cores.md): scaling from no workers, and a standby that is ready.
+- [New and slow disks](new-and-slow-disks.md): the cluster goes on without that store.
 - [Timelines](timelines.md): the operator says what is a copy, and nothing guesses.
 - [Reserved ports](reserved-ports.md): `crossdock up` holds its ports while its nodes are down.
 - [One clock](one-clock.md): the time is read at takeover, and nobody votes on it.

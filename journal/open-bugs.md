@@ -58,7 +58,7 @@ expected failure there, or none yet.
 | kn55 | A row past a `LIMIT`, or one that a join drops, can fail the query | Partly fixed. Left: joins, keys, partitioned windows and large inputs. `test_queries.py` |
 | kn58 | Needless refusals: a correlated `WITH` read twice, `ALL TABLES IN SCHEMA` when attached, a `void` partition field, a renamed column's old name. A filter does not shorten an inferred listing | Partly fixed. Left: some correlated `WITH` queries, and the listing |
 | kn60 | After a coordinator's clock was ahead, Spark cannot expire versions, and times are refused. A clock that jumps expires tokens | An assumption: [two clocks are not wrong alike](one-clock.md) |
-| kn61 | Statements fail with 57P01 when one of several stores returns old or empty. If the first loses its disk after a withdrawal, only a restore starts the cluster. A result whose client has rows can fail with XX001. Workers' copies are not synced | Open |
+| kn61 | Statements fail with 57P01 when one of several stores returns old, or one of the first two empty. If the first loses its disk after a withdrawal, only a restore starts the cluster. A result whose client has rows can fail with XX001. Workers' copies are not synced | Open |
 | kn62 | A cancel can overtake its statement, comes after buffered rows, and waits for a paused node. An administrator cannot cancel for others while the first store is away. A cancelled write can be resumed if the workers that recorded that are lost with the coordinator. Leases trust clocks across a suspend | Partly fixed. Left: all but the cancelled read that could be resumed |
 | kn64 | A standby had to write after "up to half" of the workers died with the coordinator, and now "under half". The check of promises mends the workers' fault after 10 s if a successor waits | `tests/test_needed_waits.py` demands the wait |
 | kn65 | Tests that a lost worker is given up were replaced by tests of `recover`. Tests of a store's outage now log in beforehand | `tests/test_needed_waits.py` demands the wait |
@@ -193,7 +193,7 @@ Earlier:
 
 - On 600 workers, [healthy stores are found silent](where-the-time-goes.md#what-stands-in-the-way) hundreds of times, and tasks are run again for it.
 - A handover once cut off the end of a slow Flight client's result. The log shows that its query had finished, so we infer a reset of the closed socket, which now stays open until the client has left. No test stages that.
-- A store with a slow disk still stops all writes, since only one that is away is excluded.
+- A slow disk under one of the first two stores still holds up all writes.
 - A SQL function computes an argument that is not random wherever its body names it. A call in `FROM` says that the function does not exist. Revoking `EXECUTE` stops no running query.
 - No test crosses time limits, roles' memory or teams' weights with workers' faults, and no cluster test reaches a forwarder.
 - t7d has no safe automatic fix, but a command could take the checksums again.

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import re
 import shutil
 import threading
 import time
@@ -34,8 +35,15 @@ def files_of(store):
 
 
 def lose_disk(cluster, store, backup=None):
-    """Returns once the coordinator has noticed by itself, and serves again."""
+    """Returns once the coordinator has noticed by itself, and serves again. An empty store that holds no root must be refilled
+    without a restart."""
     before = terms([cluster.coordinator])
+    if not backup and store in cluster.stores[2:]:
+        earlier = len(cluster.coordinator.log())
+        store.restart(wipe_disk=True)
+        wait_until(lambda: re.search("a store has a new disk.*a store has caught up", cluster.coordinator.log()[earlier:], re.DOTALL), "the refill")
+        assert terms([cluster.coordinator]) == before
+        return
     store.swap_disk(backup).start() if backup else store.restart(wipe_disk=True)
     wait_until(lambda: terms([cluster.coordinator]) > before, "the store to catch up")
     cluster.wait_for_workers(len(cluster.workers))

@@ -149,7 +149,8 @@ class Node:
         return self
 
     def restore_snapshot(self, copy):
-        """As `swap_disk`, but as if for a whole volume: the file by which the node would notice a copy keeps its inode."""
+        """As `swap_disk`, but as if for a whole volume: the file by which the node would notice a copy keeps its inode.
+        A coordinator still finds that it is on a new volume, which a real snapshot would hide too: see test_redeploys.py."""
         self.swap_disk(copy, keep_at=(latest := self.dir.with_suffix(".latest")))
         name = "identity" if self.role == "store" else ".crossdock"
         (latest / name).replace(self.dir / name)

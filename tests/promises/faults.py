@@ -4,6 +4,7 @@ Two seeded sequences run at once, so faults overlap: one harms up to half of the
 coordinator and the stores. Each goes through all of its faults in every round. The first then makes workers slow.
 """
 import random
+import re
 import shutil
 import subprocess
 import time
@@ -297,6 +298,9 @@ class CoreFaults(Faults):
             wait_until(lambda: store.dir.joinpath("objects/tables").exists(), "the first copy to arrive", PATIENCE_S)
             store.restart(wipe_disk=True)
             self.wait_for_a_write("the store to catch up")
+            if store in stores[2:]:  # Writes go on without it while it is refilled.
+                mark = store.dir / "objects/catalog/store.json"
+                wait_until(lambda: mark.exists() and re.search(r'"absences": ?\{\}.*"sequence": ?\[', mark.read_text()), "the refill", PATIENCE_S)
             neighbour.restart(wipe_disk=True)
             coordinator.restart(wipe_disk=True)
             self.wait_for_a_write("its neighbour to catch up")

@@ -176,11 +176,10 @@ impl Catalog {
         let file = takeover.file.clone();
         let sizes = takeover.cache_sizes;
         let may_clean = tokio::sync::SetOnce::new_with((!takeover.defers_cleaning).then_some(()));
-        let takeover::Taken { root, leader, roots, reached } =
-            takeover::take_over(&storage, takeover).await?;
+        let takeover::Taken { root, leader, roots, marks } = takeover::take_over(&storage, takeover).await?;
         let leadership = Leadership::new(leader, roots, &storage, file);
         leadership.remember(root.checkpoint()).await;
-        let ledger = Ledger::new(&storage, leadership, root, reached);
+        let ledger = Ledger::new(&storage, leadership, root, marks);
         let current_connections = Arc::<CurrentConnections>::default();
         let mut files = Files::new(storage.clone(), Reader::new(storage, sizes.reader), sizes);
         files.locations = current_connections.clone();

@@ -1,6 +1,6 @@
 //! Decides whether a starting coordinator may take over the root that the stores show.
 //!
-//! Its driver reads the stores into a [`Survey`], passes on each worker that calls, and asks for a [`Decision`] until
+//! Its driver reads the stores into a [`Survey`], passes on each worker and standby that speaks, and asks for a [`Decision`] until
 //! that is no longer a wait. It then writes the claim to the first store by compare-and-swap, and copies it to the
 //! second. If either fails, it surveys again.
 
@@ -12,7 +12,7 @@ use uuid::Uuid;
 
 use crate::errors::{self, Obstacle};
 use crate::head::{Head, Member, Predecessor, Recovery};
-use crate::lineage::UNWITNESSED_REVISIONS;
+use crate::lineage::{UNWITNESSED_REVISIONS, Volume, Volumes};
 use crate::stored::{Layout, Stored};
 
 /// Each successor tells this many of the latest coordinators that they have been replaced.
@@ -139,7 +139,10 @@ pub struct Candidate {
     own: Option<Checkpoint>,
     origin: Origin,
     restore: Option<Restore>,
+    volume: Option<Volume>,
     workers: BTreeMap<String, Testimony>,
+    /// The name of each standby's volume, and what it remembers.
+    standbys: BTreeMap<Uuid, (String, Checkpoint)>,
     /// The stores' incarnations at the first survey, before any worker was heard.
     surveyed: Option<[Option<u64>; 2]>,
     /// The first store's incarnation at the latest survey.
@@ -171,12 +174,24 @@ impl Candidate {
             own,
             origin,
             restore,
+            volume: None,
             workers: BTreeMap::new(),
+            standbys: BTreeMap::new(),
             surveyed: None,
             first_incarnation: None,
             awaits_unlisted_workers: true,
             is_in_doubt: false,
         }
+    }
+
+    /// Says on which volume this node's own memory is. Without one, its roots have only workers as witnesses.
+    pub fn on_volume(self, volume: Option<Volume>) -> Self {
+        Self { volume, ..self }
+    }
+
+    /// The standby must have spoken since this candidate began, or else its words may have come back with the bucket.
+    pub fn hear_standby(&mut self, volume: Volume, remembered: Checkpoint) {
+        self.standbys.insert(volume.id, (volume.name, remembered));
     }
 
     /// A worker that speaks before the first [`Self::decide`] is ignored, since it may yet witness what the stores lose.
@@ -212,6 +227,7 @@ impl Candidate {
         };
         // A worker of another cluster or of a drill is only a stray, and is refused when it registers.
         self.workers.retain(|_, worker| worker.remembered.is_none_or(|memory| !survey.is_stray(memory)));
+        self.standbys.retain(|_, (_, memory)| !survey.is_stray(*memory));
         if let Some(mark) = survey.marks.iter().find(|mark| mark.cluster != head.cluster) {
             return Decision::Refuse(errors::foreign(0, head.cluster, mark.cluster));
         }
@@ -255,15 +271,19 @@ impl Candidate {
 
     /// Whether `head` can be taken for the latest without hearing every worker that it lists.
     ///
-    /// A bucket never shows that it was put back, and this node's folder may have gone back with it. So there this node
-    /// must know the root's writer, and some process must have outlived that writer, unless it stopped in good order.
-    /// An earlier format shows neither, and its writer is taken to have stopped for the upgrade.
+    /// A bucket never shows that it was put back. So there this node must have watched the root's writer serve, or have
+    /// heard every listed volume, since any of them may have served since.
+    ///
+    /// If the root lists no volume, this node must know the root's writer, and some process must have outlived that writer,
+    /// unless it stopped in good order. An earlier format shows neither, and its writer is taken to have stopped for the upgrade.
     fn is_vouched_for<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, head: &Head) -> bool {
-        if !survey.is_on_a_service() || head.workers.is_empty() || !survey.is_certain() {
+        if !survey.is_on_a_service() || !survey.is_certain() {
             return survey.is_certain();
         }
         match self.origin {
             Origin::Standby => true,
+            _ if !head.volumes().is_empty() => self.absent_volumes(head).is_empty(),
+            _ if head.workers.is_empty() => true,
             Origin::CopiedFolder => false,
             Origin::Folder => {
                 self.own.is_some_and(|own| own.coordinator == head.coordinator)
@@ -272,20 +292,49 @@ impl Candidate {
         }
     }
 
+    /// The names of the listed volumes that have not been heard. An empty one is no witness.
+    fn absent_volumes(&self, head: &Head) -> Vec<String> {
+        let own = self.own.and(self.volume.as_ref()).map(|volume| volume.id);
+        let is_heard = |id: &Uuid| own == Some(*id) || self.standbys.contains_key(id);
+        head.volumes().iter().filter(|(id, _)| !is_heard(id)).map(|(_, name)| name.clone()).collect()
+    }
+
+    /// The volumes that a claim lists. A standby that has not been heard is added once it answers the leader.
+    fn present_volumes<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>) -> Volumes {
+        let is_on_a_bucket = self.layout == Layout::Bucket && survey.is_on_a_service();
+        let Some(own) = self.volume.as_ref().filter(|_| is_on_a_bucket) else { return Volumes::new() };
+        let standbys = self.standbys.iter().map(|(id, (name, _))| (*id, name.clone()));
+        standbys.chain([(own.id, own.name.clone())]).collect()
+    }
+
     fn has_running_worker_of(&self, head: &Head) -> bool {
         head.workers.iter().any(|(name, listed): (&String, &Member)| {
             self.workers.get(name).is_some_and(|worker| worker.process == listed.process)
         })
     }
 
-    fn memories<'a, R, V>(&'a self, survey: &'a Survey<R, V>) -> impl Iterator<Item = Checkpoint> {
+    fn memories<'a, R: AsRef<Head>, V>(
+        &'a self,
+        survey: &'a Survey<R, V>,
+    ) -> impl Iterator<Item = Checkpoint> {
         let of_workers = self.workers.values().filter_map(|worker| worker.remembered);
-        self.own.iter().chain(&survey.marks).copied().chain(of_workers)
+        let is_excused = |memory| survey.latest().is_some_and(|root| R::as_ref(root).excuses_standby(memory));
+        let of_standbys =
+            self.standbys.values().map(|(_, memory)| *memory).filter(move |it| !is_excused(*it));
+        self.own.iter().chain(&survey.marks).copied().chain(of_workers).chain(of_standbys)
     }
 
     fn obstacle<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>, head: &Head) -> Option<Obstacle> {
         let absent: Vec<_> =
             head.workers.keys().filter(|name| !self.workers.contains_key(*name)).cloned().collect();
+        let volumes = self.absent_volumes(head);
+        // Empty workers may stand in for a lone coordinator's lost volume, but not for a standby that may only be late.
+        let are_workers_enough = absent.is_empty()
+            && !head.workers.is_empty()
+            && (self.has_witness() || head.volumes().len() == 1);
+        if !volumes.is_empty() && !are_workers_enough && self.origin != Origin::Standby {
+            return Some(Obstacle::Volumes { volumes, workers: absent });
+        }
         if !absent.is_empty() {
             let reason = if survey.is_on_a_service() { Obstacle::Bucket } else { Obstacle::Restart };
             return Some(reason(absent));
@@ -304,7 +353,8 @@ impl Candidate {
         id: Uuid,
         restore: Option<Restore>,
     ) -> Decision {
-        let mut head = Head { incarnation: survey.first.incarnation, ..last.succeeded_by(id) };
+        let mut head = Head { incarnation: survey.first.incarnation, ..last.succeeded_by(id) }
+            .with_volumes(&self.present_volumes(survey));
         let lineage = Arc::make_mut(head.lineage.get_or_insert_default());
         let is_unbroken = restore.is_none() && self.follows_directly(survey, last);
         if !is_unbroken && self.origin != Origin::Standby && !self.has_running_worker_of(last) {

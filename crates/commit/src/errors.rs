@@ -18,6 +18,10 @@ pub enum Obstacle {
     Restart(Vec<String>),
     /// Nothing shows that the bucket was not put back, and these listed workers have not answered.
     Bucket(Vec<String>),
+    /// The same, and nor have these listed volumes. Either all of them will do, or else all of the `workers`, if there are any.
+    Volumes { volumes: Vec<String>, workers: Vec<String> },
+    /// A commit must be synced to this coordinator's volume, which hangs or fails.
+    OwnVolume,
     /// A commit needs a worker to remember it, and none of these listed ones is connected.
     NoWorker(Vec<String>),
     /// The stores and every listed worker run on copies of their folders, so all may be from one backup.
@@ -42,6 +46,23 @@ impl fmt::Display for Obstacle {
             }
             Self::Bucket(absent) => {
                 ("the bucket may have been put back to an older state".into(), &absent[..])
+            }
+            Self::Volumes { volumes, workers } => {
+                let reason = "the bucket may have been put back to an older state";
+                write!(
+                    formatter,
+                    "waiting for coordinators, since {reason} (absent: {})",
+                    volumes.join(", ")
+                )?;
+                return match workers.is_empty() {
+                    true => Ok(()),
+                    false => {
+                        write!(formatter, ", or else waiting for workers (absent: {})", workers.join(", "))
+                    }
+                };
+            }
+            Self::OwnVolume => {
+                return formatter.write_str("waiting for its own volume, which must remember each commit");
             }
             Self::NoWorker(absent) => ("one of them must remember each commit".into(), &absent[..]),
             Self::OnlyCopies => {
@@ -75,11 +96,13 @@ impl Obstacle {
                  replaced, stop them at their old addresses, and add --moved."
             ),
             Self::NoWitness => "This wait ends by itself.".into(),
+            Self::OwnVolume => "Mend the disk of the coordinator's folder, or start a standby.".into(),
             Self::SecondStore(_) => format!(
                 "Start that store or those workers. If the workers are gone for good, run: crossdock recover --store {stores}"
             ),
             Self::Restart(_)
             | Self::Bucket(_)
+            | Self::Volumes { .. }
             | Self::NoWorker(_)
             | Self::OnlyCopies
             | Self::Predecessor(..) => {

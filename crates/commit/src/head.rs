@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use uuid::Uuid;
 
 use crate::errors;
-use crate::lineage::Lineage;
+use crate::lineage::{Lineage, Volumes};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Head {
@@ -120,6 +120,19 @@ impl Head {
             predates_resignations: false,
             ..self.clone()
         }
+    }
+
+    /// The coordinators' volumes that are witnesses to whatever follows this root.
+    pub fn volumes(&self) -> &Volumes {
+        static NONE: Volumes = Volumes::new();
+        self.lineage.as_ref().map_or(&NONE, |lineage| &lineage.volumes)
+    }
+
+    pub(crate) fn with_volumes(mut self, volumes: &Volumes) -> Self {
+        if self.volumes() != volumes {
+            Arc::make_mut(self.lineage.get_or_insert_default()).volumes = volumes.clone();
+        }
+        self
     }
 
     pub fn worker_addresses(&self) -> Vec<String> {

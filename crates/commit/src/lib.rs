@@ -8,12 +8,15 @@
 //! remember the latest commit. While it lists any, no client's change is acknowledged before one does. Three rules use them:
 //!
 //! 1. If every store that holds the root has restarted, a [`Candidate`] hears every listed worker before it takes over.
-//!    So it does before a restore, and on a bucket that nothing else vouches for.
+//!    So it does before a restore, and on a bucket that no volume or standby vouches for.
 //! 2. A [`Leader`] confirms its epoch before each answer. If the stores cannot do that alone, because all have restarted
 //!    or the second is silent, it needs half of the listed worker processes. Workers that have restarted may have
 //!    forgotten, so they count only if every listed worker answers.
 //! 3. A leader commits nothing that clients can see until it has fenced its predecessors. Each must have resigned or
 //!    been told, or else more than half of its listed workers must have been. That predecessor then fails rule 2.
+//!
+//! On a bucket, workers come and go, so the root also lists the coordinators' [`Volumes`]. A client's change is synced to
+//! its leader's volume before it is acknowledged, and a candidate that has heard every listed volume needs no worker.
 //!
 //! No wait ends because time has passed. Only an operator's [`Recovery`] overrides a rule.
 //!
@@ -36,5 +39,6 @@ pub use candidate::{Candidate, Claim, Decision, Origin, Restore, Survey, Testimo
 pub use errors::Obstacle;
 pub use head::{Head, Member, Predecessor, Recovery, Roster};
 pub use leader::{Command, Event, Landing, Leader, Notice, PeerEvent, Read};
+pub use lineage::{Volume, Volumes};
 pub use store_list::{ListedStore, Record, RecoveryPlan, Relocation, StoreAddress, StoreList};
 pub use stored::{CopyStep, Layout, Slot, Stored, copy_step};

@@ -3,7 +3,7 @@
 //! Revisions alone cannot tell an old disk: once a coordinator has carried on from one, it counts past the
 //! revisions that were lost. So a remembered commit is looked up by the coordinator that made it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use crossdock_protocol::{Checkpoint, Timeline};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,17 @@ const MAX_TERMS: usize = 128;
 /// A coordinator that is stopped may alone remember commits past the revision that a restore names, since resignations
 /// and takeovers need no witness. It is excused for so many.
 pub const UNWITNESSED_REVISIONS: u64 = 1000;
+
+/// A coordinator's folder, for as long as it keeps its memory. One that was emptied or copied has a new `id`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Volume {
+    pub id: Uuid,
+    /// Tells an operator where it was last seen.
+    pub name: String,
+}
+
+/// Each [`Volume`]'s name, by its id.
+pub type Volumes = BTreeMap<Uuid, String>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lineage {
@@ -34,6 +45,10 @@ pub struct Lineage {
     /// timeline says nothing of theirs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     since_of_ancestors: Vec<(Timeline, u64)>,
+    /// On a bucket, the volumes of the root's writer and its standbys. An earlier build that takes over drops this
+    /// member, which is right, since that build syncs no commit to a volume.
+    #[serde(default, skip_serializing_if = "Volumes::is_empty")]
+    pub volumes: Volumes,
 }
 
 impl Lineage {

@@ -33,6 +33,7 @@ use crate::adoption::orphans::{Orphans, advice};
 use crate::assignment::Start;
 use crate::budgets::Budgets;
 use crate::connections::Outgoing;
+use crate::demand::WorkLeft;
 use crate::departures::{self, Departures};
 use crate::directory::Directory;
 use crate::record::{Record, Report};
@@ -85,11 +86,13 @@ impl Control {
         storage: Storage,
         max_queries: usize,
         making_room: MakingRoom,
+        worker_wait: std::time::Duration,
         redactor: Redactor,
     ) -> Result<Self> {
         let state = State {
             scheduler: Scheduler::new(Instant::now())
                 .with_making_room(making_room)
+                .with_worker_wait(worker_wait)
                 .with_compaction(!storage.reads_many_ranges_at_once()),
             peers: BTreeMap::new(),
             directory: Directory::new(peers),
@@ -186,6 +189,25 @@ impl Control {
                 status.time_left = record.time_left();
             }
         }
+    }
+
+    /// Of each query that more cores would help.
+    pub(crate) fn work_left(&self) -> Vec<WorkLeft> {
+        let state = self.state.lock();
+        let is_held_back = |run: QueryId| {
+            matches!(
+                state.scheduler.obstacle(run),
+                Some(Obstacle::Client | Obstacle::Store | Obstacle::RoleMemory)
+            )
+        };
+        let records: Vec<_> = state
+            .runs
+            .iter()
+            .filter(|(id, _)| !is_held_back(**id))
+            .map(|(_, run)| run.record.clone())
+            .collect();
+        drop(state);
+        records.iter().map(|record| record.work_left()).collect()
     }
 
     pub(crate) fn is_full_for(&self, record: &Record) -> bool {

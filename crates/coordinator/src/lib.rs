@@ -15,6 +15,7 @@
 //! `record` and `registry` remember what happened, and `janitor` deletes what is no longer needed.
 //! `identity` waits for the stores, and `tenure` makes sure that we are still their coordinator.
 //! `standby` decides when one coordinator takes over from another, and `fencing` tells the other.
+//! On a bucket, each coordinator's `volume` is a witness, and the holder of the lease finds the others by a `roll_call`.
 //! Nothing that must last is kept on this node's disk. This crate never knows a client protocol.
 
 mod admission;
@@ -25,6 +26,7 @@ mod budgets;
 mod connections;
 mod control;
 mod delivery;
+mod demand;
 mod departures;
 mod directory;
 mod distributed;
@@ -49,6 +51,7 @@ mod probation;
 mod record;
 mod registry;
 mod reuse;
+mod roll_call;
 mod rows;
 mod run;
 mod scouting;
@@ -61,6 +64,7 @@ mod standby;
 mod status;
 mod tenure;
 mod totals;
+mod volume;
 mod worker_calls;
 
 use std::collections::HashMap;
@@ -76,7 +80,7 @@ use connections::{ControlThreads, Host, Reception};
 use control::Control;
 pub use crossdock_catalog::Recovered;
 use crossdock_catalog::{Catalog, Table, Takeover};
-use crossdock_commit::{Origin, PeerEvent};
+use crossdock_commit::{Obstacle, Origin, PeerEvent, Volume};
 pub use crossdock_commit::{RecoveryPlan, Relocation};
 use crossdock_exchange::{Exchange, Peers};
 use crossdock_link::bulk::BulkLinks;
@@ -88,7 +92,7 @@ use crossdock_resources::{AbortOnDropHandle, CheckpointFile, Scratch, essential}
 pub use crossdock_scheduler::{AttemptCause, AttemptState, MakingRoom, Symptom, Team, WorkerState};
 use crossdock_storage::Storage;
 pub use explain::ExplainFormat;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 pub use gate::Gate;
 pub use handle::{QueryControl, QueryHandle, Results};
 pub use handout::{Handout, HandoutRequest};
@@ -103,6 +107,7 @@ pub use planning::{STATEMENT_STACK_BYTES, planning};
 pub use probation::Probation;
 pub use record::CannotFail;
 pub use reuse::{Cache, Key, KeyBuilder};
+use roll_call::RollCall;
 pub use standby::{ClientAddresses, HolderState, Lease, Observed};
 pub use status::{
     AttemptStatus, OperatorStatus, QueryDetail, QueryState, QueryStatus, Reuse, StageStatus, Wait,
@@ -111,9 +116,12 @@ pub use status::{
 use tenure::Tenure;
 use tokio::sync::Semaphore;
 pub use totals::{Bill, Totals};
+pub use volume::open_volume;
 
 /// The time that a clean shutdown gives the stores. A successor deletes whatever is left.
 const LAST_SWEEP: Duration = Duration::from_secs(2);
+/// A lone coordinator on a bucket looks this often for a successor that waits to hear from it.
+const ROLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A store that takes longer to answer a check of readiness counts as away.
 const READINESS_PATIENCE: Duration = Duration::from_secs(3);
 
@@ -124,6 +132,8 @@ pub struct CoordinatorConfig {
     pub folder: PathBuf,
     /// What this node remembers of the cluster.
     pub checkpoint_file: CheckpointFile,
+    /// On a bucket, the identity of the `folder`, from [`open_volume`].
+    pub volume: Option<Volume>,
     pub stores: Vec<String>,
     pub secret: Secret,
     /// What one query may have in the spool at a time. By default it grows with the cluster.
@@ -133,6 +143,10 @@ pub struct CoordinatorConfig {
     /// How many queries may be running or queued. Past this they are refused, unless their user has only a few.
     pub max_queries: usize,
     pub making_room: MakingRoom,
+    /// How long queries wait while there is no worker.
+    pub worker_wait: Duration,
+    /// The cluster wants the cores that would do its work within this time.
+    pub scaling_horizon: Duration,
     /// What the setting `result_cache` is, unless a session changes it.
     pub reuses_results: bool,
     /// For the log and the audit trail.
@@ -187,6 +201,7 @@ struct Parts {
     _checkpointing: AbortOnDropHandle<()>,
     _watching: AbortOnDropHandle<()>,
     _fencing: AbortOnDropHandle<()>,
+    _witnessing: Option<AbortOnDropHandle<()>>,
     load: Arc<Mutex<Load>>,
     _sampling: AbortOnDropHandle<()>,
     _saving_budgets: AbortOnDropHandle<()>,
@@ -208,12 +223,15 @@ impl Coordinator {
             address,
             folder,
             checkpoint_file: file,
+            volume,
             stores,
             secret,
             spool_limit_bytes,
             client_memory_bytes,
             max_queries,
             making_room,
+            worker_wait,
+            scaling_horizon,
             reuses_results,
             redactor,
             allows_plain_rows: _,
@@ -231,6 +249,9 @@ impl Coordinator {
             false if crossdock_resources::is_copied_folder(&folder) => Origin::CopiedFolder,
             false => Origin::Folder,
         };
+        let own_roll_call =
+            (volume.is_some() && observed.standbys.is_none()).then(|| RollCall::new(storage.clone()));
+        let memory = file.clone();
         let open = async {
             identity::wait_for_stores(&storage).await?;
             storage.check_encryption().await?;
@@ -244,6 +265,8 @@ impl Coordinator {
                     workers_to_call,
                     remembered: file.latest(),
                     file: Some(file),
+                    volume: volume.clone(),
+                    standbys: own_roll_call.as_ref().map(RollCall::standbys).or(observed.standbys.clone()),
                     address: Some(known_as.clone()),
                     restore_revision,
                     workers: Some(Box::pin(futures::stream::select(workers, called))),
@@ -254,7 +277,11 @@ impl Coordinator {
             };
             threads.hear_workers_during(reception, open_catalog).await
         };
-        let (catalog, reception) = match open.await {
+        let opened = tokio::select! {
+            opened = open => opened,
+            Some(never) = OptionFuture::from(own_roll_call.as_ref().map(RollCall::keep_posting)) => match never {},
+        };
+        let (catalog, reception) = match opened {
             Ok(opened) => opened,
             Err(error) => return Err(identity::explain_failed_start(&storage, error).await),
         };
@@ -269,8 +296,15 @@ impl Coordinator {
 
         let peers = Peers::new(links, catalog.epoch(), None);
         let exchange = Exchange::new(storage.clone()).with_peers(peers.clone());
-        let control =
-            Arc::new(Control::new(&catalog, peers, storage.clone(), max_queries, making_room, redactor)?);
+        let control = Arc::new(Control::new(
+            &catalog,
+            peers,
+            storage.clone(),
+            max_queries,
+            making_room,
+            worker_wait,
+            redactor,
+        )?);
         let stores = Stores { urls: stores, identities: storage.identities() };
         let tenure = Arc::new(Tenure::new(catalog.clone(), control.clone()));
         let host = Arc::new(Host {
@@ -287,6 +321,20 @@ impl Coordinator {
             storage: storage.clone(),
             epoch: catalog.epoch(),
         };
+        let witnessing = volume.map(|own| match observed.standbys {
+            Some(standbys) => {
+                crossdock_resources::spawn(roll_call::keep_listing(catalog.clone(), own, standbys))
+            }
+            None => {
+                // A predecessor that answered is about to exit.
+                catalog.leadership().note(PeerEvent::VolumesPresent([(own.id, own.name.clone())].into()));
+                let tenure = tenure.clone();
+                let answering = RollCall::new(storage.clone());
+                crossdock_resources::spawn(async move {
+                    answering.keep_answering(own, memory, || tenure.sleep_longer_if_idle(ROLL_INTERVAL)).await
+                })
+            }
+        });
         let load = Arc::<Mutex<Load>>::default();
         let coordinator = Self(Arc::new(Parts {
             started: std::time::Instant::now(),
@@ -298,6 +346,8 @@ impl Coordinator {
             ))),
             _sampling: crossdock_resources::spawn(essential(load::keep_sampling(
                 control.clone(),
+                catalog.clone(),
+                scaling_horizon,
                 load.clone(),
             ))),
             load,
@@ -305,6 +355,7 @@ impl Coordinator {
             _fencing: crossdock_resources::spawn(essential(fencing::fence_predecessors(
                 host, known_as, secret,
             ))),
+            _witnessing: witnessing,
             catalog,
             _watching: crossdock_resources::spawn(essential(storage.clone().watch())),
             storage,
@@ -364,7 +415,12 @@ impl Coordinator {
 
     /// Whether statements or commits are waiting for workers that the commit protocol must hear.
     pub fn is_waiting_for_workers(&self) -> bool {
-        self.0.catalog.leadership().obstacle().is_some()
+        self.0.catalog.leadership().obstacle().is_some_and(|obstacle| obstacle != Obstacle::OwnVolume)
+    }
+
+    /// Whether a commit is waiting to be synced to this node's volume.
+    pub fn is_waiting_for_its_volume(&self) -> bool {
+        self.0.catalog.leadership().obstacle() == Some(Obstacle::OwnVolume)
     }
 
     /// Whether one of several stores of our own fails to show, now, that it has all its files. Until it does, the loss
@@ -534,6 +590,11 @@ impl Coordinator {
 
     pub fn load(&self) -> Load {
         self.0.load.lock().clone()
+    }
+
+    /// At the latest look, which is at most two seconds old.
+    pub fn wanted_cores(&self) -> u32 {
+        self.0.load.lock().wanted_cores
     }
 
     pub fn totals(&self) -> Totals {

@@ -4,14 +4,17 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use crossdock_catalog::Catalog;
+use crossdock_commit::Obstacle;
 use crossdock_protocol::WorkerId;
 use crossdock_storage::clock;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::WorkerStatus;
 use crate::control::Control;
+use crate::demand::{Activity, Demand};
 use crate::departures::Departures;
+use crate::{WorkerState, WorkerStatus};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAMPLES: usize = 1800;
@@ -22,6 +25,8 @@ pub struct Load {
     samples: VecDeque<Sample>,
     /// In the latest sample.
     busy_cores_by_worker: HashMap<String, f32>,
+    /// See [`crate::demand`].
+    pub wanted_cores: u32,
     #[serde(flatten)]
     pub departures: Departures,
 }
@@ -34,16 +39,33 @@ struct Sample {
     busy_cores: f32,
 }
 
-pub(crate) async fn keep_sampling(control: Arc<Control>, load: Arc<Mutex<Load>>) {
+pub(crate) async fn keep_sampling(
+    control: Arc<Control>,
+    catalog: Catalog,
+    horizon: Duration,
+    load: Arc<Mutex<Load>>,
+) {
+    let mut demand = Demand::new(horizon);
     let mut before = HashMap::new();
     loop {
         let started = Instant::now();
         tokio::time::sleep(SAMPLE_INTERVAL).await;
-        let now = control.workers().into_iter().map(|worker| (worker.id, worker)).collect();
+        let now: HashMap<_, _> = control.workers().into_iter().map(|worker| (worker.id, worker)).collect();
+        let activity = Activity {
+            queries: control.work_left(),
+            busy_cores: now
+                .values()
+                .filter(|worker| worker.state == WorkerState::Active)
+                .map(|worker| worker.cores.min(worker.running_attempts))
+                .sum(),
+            ended_attempts: control.registry.totals().attempts,
+            awaits_witness: matches!(catalog.leadership().obstacle(), Some(Obstacle::NoWorker(_))),
+        };
         let departures = control.departures();
         let load = &mut *load.lock();
         load.add(&before, &now, started.elapsed());
         load.departures = departures;
+        load.wanted_cores = demand.wanted_cores(&activity, Instant::now());
         before = now;
     }
 }

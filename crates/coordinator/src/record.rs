@@ -14,6 +14,7 @@ use crossdock_storage::clock;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::demand::WorkLeft;
 use crate::estimate::{self, Pace};
 use crate::stage_run::spooled_bytes;
 use crate::{
@@ -445,6 +446,11 @@ impl Record {
     /// It is left out of [`Self::status`], which is asked for far more often.
     pub(crate) fn time_left(&self) -> Option<Duration> {
         self.progress.lock().time_left(self.age())
+    }
+
+    pub(crate) fn work_left(&self) -> WorkLeft {
+        let progress = self.progress.lock();
+        WorkLeft::of(progress.stages.values(), progress.unplanned_work_bytes.unwrap_or(0))
     }
 
     /// As users may see it.

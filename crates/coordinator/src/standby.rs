@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use crossdock_catalog::{excuses_standby, is_contradicted_by};
+use crossdock_commit::Volume;
 use crossdock_protocol::{Checkpoint, Error, ErrorKind, Result, Secret};
 use crossdock_resources::{CheckpointFile, spawn};
 use crossdock_storage::{Storage, Version, clock};
@@ -26,6 +27,7 @@ use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::holder_port::HolderPort;
+use crate::roll_call::{Roll, RollCall, Standbys};
 use crate::worker_calls::WorkerCalls;
 
 const PATH: &str = "catalog/lease.json";
@@ -65,7 +67,7 @@ struct Document {
     /// A damaged checkpoint would pass for a commit that the stores have lost. Earlier versions wrote no hash.
     #[serde(default)]
     checkpoint_hash: Option<u64>,
-    /// Whether one of the other stores has not answered the holder.
+    /// Whether one of the other stores has not answered the holder, or its volume holds up commits.
     #[serde(default)]
     is_cut_off: bool,
     #[serde(default)]
@@ -76,6 +78,9 @@ struct Document {
     /// What the holder's clock showed.
     #[serde(default, rename = "steady_time")]
     time: Option<SystemTime>,
+    /// Only a bucket's lease has one.
+    #[serde(default)]
+    roll: Option<Roll>,
 }
 
 /// What the holder says of itself at each renewal.
@@ -83,15 +88,18 @@ struct Document {
 pub struct HolderState {
     pub is_serving: AtomicBool,
     pub lacks_workers: AtomicBool,
+    pub lacks_volume: AtomicBool,
 }
 
 /// What a standby has learnt from the lease before it took it.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Observed {
     /// Whether it saw a coordinator that served renew the lease. One that only stands there may be from a backup.
     pub(crate) has_seen_serving: bool,
     /// The coordinator that stopped serving and then released the lease.
     pub(crate) released_by: Option<Uuid>,
+    /// The other standbys, as they answer from now on.
+    pub(crate) standbys: Option<Standbys>,
 }
 
 impl Document {
@@ -108,6 +116,7 @@ impl Document {
             lacks_workers: false,
             is_starting: true,
             time: None,
+            roll: None,
         }
     }
 
@@ -138,6 +147,8 @@ pub struct Lease {
     version: Option<Version>,
     /// The holder of the latest lease that was read, and its number of renewals.
     last_read: Option<(Uuid, u64)>,
+    has_stood_by: bool,
+    roll_call: RollCall,
     pub observed: Observed,
 }
 
@@ -177,12 +188,14 @@ impl Lease {
         addresses: ClientAddresses,
         address_for_workers: SocketAddr,
         file: CheckpointFile,
+        volume: Option<Volume>,
         may_take: &AtomicBool,
     ) -> Result<Self> {
         let connect_to = |store: &[String]| Storage::connect_with_patience(store, secret, Duration::ZERO);
         let connect = || connect_to(&stores[..stores.len().min(1)]).inspect(Storage::tell_time);
         let other_stores = stores.chunks(1).skip(1).map(connect_to).collect::<Result<_>>()?;
         let document = Document::new(addresses);
+        let roll_call = RollCall::new(connect()?);
         let mut lease = Self {
             store: connect()?,
             other_stores,
@@ -190,7 +203,9 @@ impl Lease {
             document,
             version: None,
             last_read: None,
-            observed: Observed::default(),
+            has_stood_by: false,
+            observed: Observed { standbys: Some(roll_call.standbys()), ..Observed::default() },
+            roll_call,
         };
         let mut sighting = None;
         let mut calls = WorkerCalls::new(address_for_workers, secret.clone());
@@ -214,6 +229,7 @@ impl Lease {
                 }
                 let is_cut_off = matches!(&found, Some((Some(seen), _)) if seen.is_cut_off);
                 let lacks_workers = matches!(&found, Some((Some(seen), _)) if seen.lacks_workers);
+                let roll = found.as_ref().and_then(|(seen, _)| seen.as_ref()?.roll.clone());
                 calls.listen_if(lacks_workers).await;
                 let may_do_better = is_cut_off || calls.has_recent_call();
                 let is_list_checked = may_take.load(Relaxed);
@@ -223,6 +239,9 @@ impl Lease {
                 if is_taken && is_list_checked && clock::start() {
                     lease.write().await?;
                     return Ok(true);
+                }
+                if let Some((roll, volume)) = roll.zip(volume.as_ref()).filter(|_| is_list_checked) {
+                    lease.roll_call.answer(&roll, volume, &lease.file);
                 }
                 better_placed_for = match may_do_better && all_answer(&lease.other_stores).await {
                     true => better_placed_for + gap.min(LONGEST_GAP),
@@ -292,7 +311,8 @@ impl Lease {
                 return Ok(true);
             }
         }
-        if sighting.is_none() {
+        // Only now has it watched the holder, and could take its place without any other witness.
+        if sighting.is_some() && !std::mem::replace(&mut self.has_stood_by, true) {
             tracing::info!(holder = seen.map(|seen| seen.addresses.postgres), "standing by");
         }
         let mut fresh = Sighting { version, remaining: EXPIRY, has_seen_an_outage: false };
@@ -347,10 +367,13 @@ impl Lease {
     pub async fn keep(&mut self, state: &HolderState) -> Error {
         let is_cut_off = Arc::new(AtomicBool::new(false));
         let _watching = spawn(watch(self.other_stores.clone(), is_cut_off.clone()));
+        let is_on_a_bucket = self.other_stores.is_empty() && self.store.is_service();
+        let _calling = is_on_a_bucket.then(|| self.roll_call.begin());
         let mut pause = RENEWAL_INTERVAL;
         loop {
             sleep(pause).await;
-            self.document.is_cut_off = is_cut_off.load(Relaxed);
+            self.document.is_cut_off = is_cut_off.load(Relaxed) || state.lacks_volume.load(Relaxed);
+            self.document.roll = self.roll_call.roll();
             self.document.lacks_workers = state.lacks_workers.load(Relaxed);
             self.document.is_starting = !state.is_serving.load(Relaxed);
             pause = match self.renew().await {

@@ -135,7 +135,7 @@ impl Tenure {
 
     fn why_unconfirmed(&self) -> Error {
         match self.catalog.leadership().obstacle() {
-            None | Some(Obstacle::Predecessor(..) | Obstacle::NoWorker(_)) => {
+            None | Some(Obstacle::Predecessor(..) | Obstacle::NoWorker(_) | Obstacle::OwnVolume) => {
                 ErrorKind::StoreUnavailable.with("the store that holds the catalog does not answer")
             }
             Some(obstacle) => obstacle.to_error(),

@@ -1,7 +1,7 @@
 //! A coordinator's life as a process: standing by, serving, and leaving or handing over.
 
 use std::convert::Infallible;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -22,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 const SUCCESSOR_PATIENCE: Duration = Duration::from_secs(3);
 const LAST_RENEWAL_PATIENCE: Duration = Duration::from_millis(500);
 const RESIGNATION_PATIENCE: Duration = Duration::from_secs(2);
+const PROBE_PAUSE: Duration = Duration::from_millis(100);
 const WORKER_COUNT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A store has lost data that it may get back from the others, or has changed under a takeover. Only a start checks all that.
@@ -115,18 +116,23 @@ pub async fn with_standbys(
     config: CoordinatorConfig,
     frontend: FrontendConfig,
     drain_limit: Duration,
+    probe_port: Option<u16>,
     lease_thread: &Handle,
     shutdown: &CancellationToken,
 ) -> Result<()> {
     // With a wrong list, the lease may be another cluster's, which would take our checkpoint for a commit that it has lost.
     let may_take_lease = Arc::<AtomicBool>::default();
+    let _probes = probe_port.map(|port| {
+        let probes = answer_probes(SocketAddr::new(frontend.host, port), may_take_lease.clone());
+        AbortOnDropHandle::new(lease_thread.spawn(probes))
+    });
     let acquire = {
         let may_take = may_take_lease.clone();
         let (stores, secret) = (config.stores.clone(), config.secret.clone());
         let addresses = addresses_of(&frontend);
-        let (address, file) = (config.address, config.checkpoint_file.clone());
+        let (address, file, volume) = (config.address, config.checkpoint_file.clone(), config.volume.clone());
         AbortOnDropHandle::new(lease_thread.spawn(async move {
-            Lease::acquire(&stores, &secret, addresses, address, file, &may_take).await
+            Lease::acquire(&stores, &secret, addresses, address, file, volume, &may_take).await
         }))
     };
     let lease = tokio::select! {
@@ -137,7 +143,7 @@ pub async fn with_standbys(
     };
     let release = CancellationToken::new();
     let lease = lease??;
-    let observed = lease.observed;
+    let observed = lease.observed.clone();
     let state = Arc::<HolderState>::default();
     let holding = essential(hold(lease, state.clone(), release.clone()));
     let mut holding = AbortOnDropHandle::new(lease_thread.spawn(holding));
@@ -197,6 +203,21 @@ pub async fn with_standbys(
     Ok(())
 }
 
+/// A standby opens no port for clients, so this one shows an orchestrator that it could take over.
+async fn answer_probes(address: SocketAddr, may_take_lease: Arc<AtomicBool>) {
+    while !may_take_lease.load(Relaxed) {
+        tokio::time::sleep(PROBE_PAUSE).await;
+    }
+    match crossdock_link::listen(address).await {
+        Ok(listener) => loop {
+            if listener.accept().await.is_err() {
+                tokio::time::sleep(PROBE_PAUSE).await;
+            }
+        },
+        Err(error) => tracing::error!(%error, "cannot open the port for probes"),
+    }
+}
+
 async fn watch_workers(coordinator: &Coordinator, state: &HolderState) -> Infallible {
     let mut silent_for = Duration::ZERO;
     loop {
@@ -205,6 +226,7 @@ async fn watch_workers(coordinator: &Coordinator, state: &HolderState) -> Infall
         let are_silent = workers.iter().all(|worker| worker.state == WorkerState::Silent);
         silent_for = if are_silent { silent_for + WORKER_COUNT_INTERVAL } else { Duration::ZERO };
         state.lacks_workers.store(workers.is_empty() || silent_for > LEASE, Relaxed);
+        state.lacks_volume.store(coordinator.is_waiting_for_its_volume(), Relaxed);
     }
 }
 

@@ -129,6 +129,15 @@ pub struct CoordinatorOptions {
     /// With --standby, how long SIGTERM lets statements and transactions go on before a standby takes over
     #[arg(long, env = "CROSSDOCK_DRAIN_SECONDS", value_name = "SECONDS", default_value_t = 25)]
     drain_seconds: u64,
+    /// With --standby, a port that accepts connections once the stores have answered, whether or not this coordinator serves
+    #[arg(long, env = "CROSSDOCK_PROBE_PORT", value_name = "PORT", requires = "standby")]
+    probe_port: Option<u16>,
+    /// How long queries wait while there is no worker, as when the first is being started for them
+    #[arg(long, env = "CROSSDOCK_WORKER_WAIT_SECONDS", value_name = "SECONDS", default_value_t = 600)]
+    worker_wait_seconds: u32,
+    /// The metric crossdock_wanted_cores asks for enough cores to finish the work within this time
+    #[arg(long, env = "CROSSDOCK_SCALING_HORIZON_SECONDS", value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    scaling_horizon_seconds: u32,
     /// How long the audit trail and the history of queries are kept
     #[arg(long, env = "CROSSDOCK_HISTORY_DAYS", value_name = "DAYS", default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..))]
     history_days: u32,
@@ -206,17 +215,26 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         node: NodeOptions { host, dir, .. }, postgres_port, http_port, flight_port, ..
     } = options;
     // Starting deposes the coordinator before this one, so a start that is bound to fail must not.
-    check_ports(host, &[postgres_port, http_port, flight_port, options.worker_port])?;
+    check_ports(
+        host,
+        [postgres_port, http_port, flight_port, options.worker_port].into_iter().chain(options.probe_port),
+    )?;
     let address = SocketAddr::new(host, options.worker_port);
     let admin_password = settings::password();
+    let checkpoint_file = CheckpointFile::open(&dir)?;
+    let is_on_a_bucket = matches!(&options.stores.store[..], [url] if url.starts_with("s3://"));
+    let volume = || crossdock_coordinator::open_volume(&dir, &checkpoint_file, &coordinate::host_name(host));
     let config = CoordinatorConfig {
         address,
-        checkpoint_file: CheckpointFile::open(&dir)?,
+        volume: is_on_a_bucket.then(volume).flatten(),
+        checkpoint_file,
         folder: dir,
         stores: options.stores.store,
         secret: node.secret.clone(),
         max_queries: options.max_queries as usize,
         making_room: if options.stop_to_make_room { MakingRoom::Stop } else { MakingRoom::Pause },
+        worker_wait: Duration::from_secs(options.worker_wait_seconds.into()),
+        scaling_horizon: Duration::from_secs(options.scaling_horizon_seconds.into()),
         reuses_results: options.result_cache,
         allows_plain_rows: options.plain_rows,
         redactor: match options.record_literals {
@@ -256,7 +274,14 @@ pub fn coordinator(options: CoordinatorOptions) -> Result<()> {
         let lease_thread =
             Builder::new_multi_thread().worker_threads(1).thread_name("lease").enable_all().build()?;
         let drain_limit = Duration::from_secs(options.drain_seconds);
-        let life = coordinate::with_standbys(config, frontend, drain_limit, lease_thread.handle(), &leave);
+        let life = coordinate::with_standbys(
+            config,
+            frontend,
+            drain_limit,
+            options.probe_port,
+            lease_thread.handle(),
+            &leave,
+        );
         let outcome = runtime.block_on(life);
         lease_thread.shutdown_background();
         outcome
@@ -282,9 +307,9 @@ async fn leave_if_starved(leave: CancellationToken) {
 }
 
 /// The ports are held all at once, so that one which is given twice is found too.
-fn check_ports(host: IpAddr, ports: &[u16]) -> Result<()> {
+fn check_ports(host: IpAddr, ports: impl Iterator<Item = u16>) -> Result<()> {
     let mut held = Vec::new();
-    for &port in ports {
+    for port in ports {
         let address = SocketAddr::new(host, port);
         held.push(crossdock_link::bind(address)?);
     }

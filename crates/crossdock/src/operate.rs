@@ -62,6 +62,9 @@ pub fn recover(options: RecoverOptions) -> Result<()> {
     for worker in head.workers.keys() {
         println!("If the worker {worker} is absent, what it remembers is given up.");
     }
+    for volume in head.volumes().values() {
+        println!("If the coordinator's volume {volume} is absent, what it remembers is given up.");
+    }
     for predecessor in &head.predecessors {
         println!("It does not wait for the coordinator at {}.", predecessor.address);
     }

@@ -193,7 +193,11 @@ pub enum ToWorker {
         stages: Vec<StageId>,
     },
     /// The positions of the stores that are excluded from now on. It comes before any task that must not trust them.
-    ExcludedStores(Vec<usize>),
+    ExcludedStores {
+        positions: Vec<usize>,
+        /// As in [`Stores`]. A store that is given a new disk has a new one.
+        identities: Vec<Option<u64>>,
+    },
     /// These files have been deleted from the store, so no cache may keep their rows.
     DeletedFiles(crate::Deletion),
     /// A catalog has renewed these grants, which some of the worker's running attempts use.

@@ -39,6 +39,11 @@ impl CheckpointFile {
         Ok(Self { path, latest: Arc::new(Mutex::new(latest)), turn: Arc::default() })
     }
 
+    /// Creates the file if it is missing, so that a sync of its folder makes it last.
+    pub fn create(&self) -> std::io::Result<()> {
+        File::options().append(true).create(true).open(&self.path).map(drop)
+    }
+
     pub fn latest(&self) -> Option<Checkpoint> {
         *self.latest.lock()
     }
@@ -58,10 +63,15 @@ impl CheckpointFile {
         self
     }
 
-    /// Writes in place, which neither a crash nor a full disk can leave half done. A failure is only logged.
-    async fn save(&self, finish: Finish) {
+    /// Saves the checkpoint against a loss of power, however long that takes. Returns whether it has succeeded.
+    pub async fn sync(&self) -> bool {
+        self.save(File::sync_data).await
+    }
+
+    /// Writes in place, which neither a crash nor a full disk can leave half done. A failure is logged.
+    async fn save(&self, finish: Finish) -> bool {
         let turn = self.turn.clone().lock_owned().await;
-        let Some(checkpoint) = self.latest() else { return };
+        let Some(checkpoint) = self.latest() else { return false };
         let path = self.path.clone();
         let write = move || {
             let file = File::options().write(true).create(true).truncate(false).open(&path);
@@ -69,13 +79,14 @@ impl CheckpointFile {
                 file.write_all(encode(checkpoint).as_bytes())?;
                 finish(&file)
             });
-            if let Err(error) = saved {
+            if let Err(error) = &saved {
                 let revision = checkpoint.revision;
                 tracing::warn!(%error, path = %path.display(), revision, "cannot record the catalog's revision");
             }
             drop(turn);
+            saved.is_ok()
         };
-        tokio::task::spawn_blocking(write).await.ok();
+        tokio::task::spawn_blocking(write).await.unwrap_or(false)
     }
 
     /// Saves the checkpoint against a crash of the process. It stops waiting for a disk that hangs.
@@ -83,7 +94,7 @@ impl CheckpointFile {
         self.save_in_time(|_| Ok(())).await
     }
 
-    /// The same against a loss of power.
+    /// Like [`Self::sync`], but it stops waiting for a disk that hangs.
     pub async fn sync_unless_hung(&self) {
         self.save_in_time(File::sync_data).await
     }

@@ -110,6 +110,7 @@ pub struct Scheduler {
     network_partition: NetworkPartition,
     shares: Shares,
     making_room: MakingRoom,
+    worker_wait: std::time::Duration,
     /// Tasks that wait out a pause before their next attempt.
     delayed: BTreeSet<(Instant, TaskId)>,
     /// The last time that any worker could take tasks.
@@ -156,6 +157,7 @@ impl Scheduler {
             network_partition: NetworkPartition::default(),
             shares: Shares::default(),
             making_room: MakingRoom::default(),
+            worker_wait: timers::WORKER_PATIENCE,
             delayed: BTreeSet::new(),
             last_staffed: now,
             last_answered: now,
@@ -183,6 +185,11 @@ impl Scheduler {
 
     pub fn with_making_room(self, making_room: MakingRoom) -> Self {
         Self { making_room, ..self }
+    }
+
+    /// Sets how long queries wait while there is no worker at all.
+    pub fn with_worker_wait(self, worker_wait: std::time::Duration) -> Self {
+        Self { worker_wait, ..self }
     }
 
     /// Events about workers, queries and attempts that are unknown or over are ignored, so a late

@@ -22,7 +22,7 @@ const EXPEL_AFTER: Duration = LEASE.saturating_add(Duration::from_secs(2));
 /// A longer gap between ticks means that we stood still ourselves, which is not the workers' silence.
 const OWN_STALL: Duration = Duration::from_millis(250);
 
-/// How long queries wait with no worker at all, and a task for a larger worker that was active before.
+/// How long a task waits for a larger worker that was active before, and by default, a query with no worker at all.
 pub(crate) const WORKER_PATIENCE: Duration = Duration::from_secs(30);
 
 /// How long queries wait for a store.
@@ -202,7 +202,7 @@ impl Scheduler {
             (self.last_staffed, STORE_PATIENCE, ErrorKind::StoreUnavailable, "reach the stores", hint)
         } else {
             let hint = "Start workers, or see system.workers.";
-            (self.last_answered, WORKER_PATIENCE, ErrorKind::NotEnoughWorkers, "take tasks", hint)
+            (self.last_answered, self.worker_wait, ErrorKind::NotEnoughWorkers, "take tasks", hint)
         };
         let unserved = self.queries.iter().filter(|(_, query)| {
             !query.ended && query.has_work() && self.now - since.max(query.started) > patience

@@ -58,7 +58,7 @@ pub use limiter::Priority;
 pub use listing::{Listing, PAGE_NAMES};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutPayload};
-pub use placement::{MAX_PLACES, may_be_reused};
+pub use placement::{MAX_PLACES, ROOT_STORES, may_be_reused};
 use progress::Direction;
 use shard::Shard;
 use tokio::sync::Semaphore;

@@ -19,6 +19,9 @@ use crate::{HISTORY_FOLDER, Storage, TABLES_FOLDER};
 /// Stores that are at least this far apart in the list have no object in common.
 pub const MAX_PLACES: usize = 3;
 
+/// So many stores, from the first, hold the catalog's root. None of them is ever excluded.
+pub const ROOT_STORES: usize = 2;
+
 /// Each of our own writes has a folder that is named by a UUID, and no commit may bring back a file that has left one.
 /// Other tools may use a deleted file's name again.
 pub fn may_be_reused(path: &str) -> bool {
@@ -79,6 +82,32 @@ impl Storage {
         if !is_excluded {
             shard.superseded.lock().clear();
         }
+    }
+
+    /// From now on, a store that could be excluded only counts as away if it answers with another disk. Whoever may
+    /// exclude it must heed [`Self::until_disk_is_replaced`].
+    pub fn outlasting_new_disks(self) -> Self {
+        let stores = self.shards.iter().skip(ROOT_STORES).filter_map(|shard| shard.bulk.as_ref());
+        stores.for_each(|bulk| bulk.identity().allow_replacement());
+        self
+    }
+
+    /// Returns once the store at `position` has last answered with a disk that is not the expected one.
+    pub async fn until_disk_is_replaced(&self, position: usize) {
+        match &self.shards[position].bulk {
+            Some(bulk) => bulk.identity().until_replaced().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// A handle with connections of its own, for whichever disk the store at `position` has now.
+    pub fn present_disk(&self, position: usize) -> Result<Self> {
+        Ok(Self::connect(&[self.shards[position].url.clone()], &self.secret)?.encrypting(self.is_encrypted()))
+    }
+
+    /// Expects the disk with that `identity` at `position`. Its store must be excluded, or have caught up.
+    pub fn accept_disk(&self, position: usize, identity: u64) {
+        self.shards[position].bulk.iter().for_each(|bulk| bulk.identity().accept(identity));
     }
 
     /// Whether this process has written `path` since the store at `position` was excluded, so that a file of that name

@@ -206,9 +206,11 @@ impl Storage {
     /// those stores seem to be down for everyone, and others remain. Ask again as long as it reports them.
     pub fn is_cut_off(&self, unreachable_stores: &[usize]) -> bool {
         let missed = || unreachable_stores.iter().filter_map(|&position| self.shards.get(position));
+        let is_needed = |&&position: &&usize| position < self.shards.len() && !self.is_excluded(position);
+        let mut needed = unreachable_stores.iter().filter(is_needed).map(|&position| &self.shards[position]);
         missed().for_each(|shard| shard.contact.is_doubted.store(true, Relaxed));
         missed().count() == self.shards.len()
-            || missed().any(|shard| shard.contact.silence() < ANSWERING_WITHIN)
+            || needed.any(|shard| shard.contact.silence() < ANSWERING_WITHIN)
     }
 
     async fn watch_store(&self, shard: &Shard) {

@@ -234,7 +234,7 @@ pub(crate) fn unproven(has_answered: bool) -> Error {
     }
 }
 
-pub(crate) fn wrong_identity() -> Error {
+pub fn wrong_identity() -> Error {
     ErrorKind::StoreLostData
         .with("it has come back empty, or with another store's disk")
         .with_hint("Start that store again with its own --dir.")

@@ -392,7 +392,9 @@ impl Lease<'_> {
             }
             ToWorker::Peers(changes) => self.stores.membership.peers.update(&changes),
             ToWorker::Discard { stages } => self.worker.discard(&stages),
-            ToWorker::ExcludedStores(positions) => self.stores.exclude_only(&positions),
+            ToWorker::ExcludedStores { positions, identities } => {
+                self.stores.exclude_only(&positions, &identities)
+            }
             ToWorker::RenewedKeys(grants) => self.stores.clients().storage.renew_keys(&grants),
             ToWorker::DeletedFiles(files) => self.worker.forget_files(files),
             ToWorker::Refused(error) => return Err(error),

@@ -39,6 +39,7 @@ impl Stores {
         let storage = Storage::connect(urls, &worker.config.secret)?
             .encrypting(welcome.encrypts_exchange)
             .expecting(identities)
+            .outlasting_new_disks()
             .giving_up_on_lost_stores(LOST_STORE_PATIENCE);
         let reader = Reader::with_cache(storage.with_priority(Priority::Bulk), worker.cache.clone())
             .with_largest_share(worker.budget.grantable_bytes as usize);
@@ -68,9 +69,12 @@ impl Stores {
         self.clients.clone()
     }
 
-    pub(crate) fn exclude_only(&self, positions: &[usize]) {
+    pub(crate) fn exclude_only(&self, positions: &[usize], identities: &[Option<u64>]) {
         let storage = &self.clients.storage;
         (0..storage.store_count()).for_each(|store| storage.set_excluded(store, positions.contains(&store)));
+        for (position, identity) in identities.iter().enumerate() {
+            identity.inspect(|&identity| storage.accept_disk(position, identity));
+        }
     }
 
     pub(crate) fn unreachable(&self) -> Vec<usize> {

@@ -25,20 +25,26 @@ use crate::garbage::sweep::Chore;
 use crate::other_clients::foreign_files::FileSet;
 use crate::replication::copies::Freshness::{self, Current, GoneBack, WasAbsent};
 use crate::replication::copies::{COPIED_FOLDERS, Listing, MissingCopy, copy_all, list_each, missing_copies};
-use crate::replication::stores::{self, Mark, Marks, Sequence};
+use crate::replication::stores::{self, Absences, Mark, Marks, Progress, Sequence};
 use crate::replication::surplus_copies::{delete_outdated, delete_stand_ins};
 use crate::root::Root;
 use crate::root_driver::root_store::RootStore;
 use crate::{Catalog, Shared};
 
-/// Returns the sequence that every mark has then reached.
-pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
+/// If all that is amiss is a refill that a predecessor had begun, that goes on in the background instead.
+pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Progress> {
     let marks = Marks::read(storage).await?;
     let freshness = freshness_of_stores(&marks, root)?;
     let is_behind = |position: usize| freshness[position] != Current;
     let count = freshness.len();
     let doubts_all =
         marks.in_doubt().iter().zip(&freshness).any(|(&is_in_doubt, &store)| is_in_doubt && store == Current);
+    if let Some((absences, reached)) = marks.refills().zip(root.sequence)
+        && !doubts_all
+        && (0..count).all(|position| !is_behind(position) || absences.contains_key(&position))
+    {
+        return Ok(Progress { reached, absences });
+    }
     let had_absences = !marks.absences().is_empty();
     let mut pending = Vec::new();
     for position in (0..count).filter(|&position| is_behind(position) || doubts_all || had_absences) {
@@ -107,7 +113,7 @@ pub(crate) async fn run(storage: &Storage, root: &Root) -> Result<Sequence> {
     if had_absences {
         delete_stand_ins(storage, COPIED_FOLDERS, |_| true, confirm()).await?;
     }
-    Ok(root.sequence.unwrap_or(caught_up))
+    Ok(Progress { reached: root.sequence.unwrap_or(caught_up), absences: Absences::new() })
 }
 
 /// Says of each store how far it is behind `root`. Fails if some file may be on no store at all.

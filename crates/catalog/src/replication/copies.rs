@@ -157,6 +157,31 @@ pub(crate) fn missing_copies<'a>(
     copies
 }
 
+/// What the new disk of the excluded store at `position` lacks, if it holds the files in `held`.
+pub(crate) fn copies_for_refill<'a>(
+    storage: &Storage,
+    listings: &'a [Listing],
+    position: usize,
+    held: &Listing,
+) -> Vec<MissingCopy<'a>> {
+    let paths: HashSet<_> = listings.iter().flat_map(Listing::keys).collect();
+    let copy = |path: &'a String| {
+        let places = storage.places_of(path);
+        // The other holder comes before the third place, since a stand-in that was left over may be of an earlier file.
+        let (from, bytes) = places.iter().find_map(|&from| Some((from, *listings[from].get(path)?)))?;
+        let is_needed = places[..2].contains(&position) && held.get(path) < Some(&bytes);
+        is_needed.then_some(MissingCopy {
+            from,
+            to: position,
+            path,
+            bytes,
+            may_be_outdated: false,
+            twin: None,
+        })
+    };
+    paths.into_iter().filter_map(copy).collect()
+}
+
 /// Makes all the `copies` that can be made. If a store is full, or a source is damaged, it goes on with the others, and
 /// the inner result says so. Only a coordinator that serves can make room, or drop a damaged table.
 ///

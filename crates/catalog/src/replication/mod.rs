@@ -3,6 +3,7 @@
 pub(crate) mod anti_entropy;
 pub(crate) mod catch_up;
 pub(crate) mod copies;
+pub(crate) mod lag;
 pub(crate) mod readmission;
 pub(crate) mod repair;
 pub(crate) mod soundness;

@@ -8,7 +8,7 @@
 //! sequence has every committed file, and any other is behind. It is put right by [`crate::replication::catch_up`].
 //! The marks are also raised after files have been deleted for good, so a disk that still has those is behind too.
 //!
-//! A store that holds no root, and is away, is *excluded*: files then go to their third place instead. The other marks
+//! A store that holds no root, and is away, slow or empty, is *excluded*: files then go to their third place instead. The other marks
 //! first record its absence, with the sequence that its own had reached. A disk that comes back with that sequence has
 //! all the copies that were ever counted on it, and [`crate::replication::readmission`] gives it the rest.
 //!
@@ -23,8 +23,8 @@ use bytes::Bytes;
 use crossdock_commit::Record;
 use crossdock_commit::errors::{foreign, is_worth_repeating, lost, wrong_stores};
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Error, ErrorKind, Result, Timeline};
-use crossdock_storage::wire::Restart;
-use crossdock_storage::{Copies, MAX_PLACES, Storage, Version};
+use crossdock_storage::wire::{Restart, wrong_identity};
+use crossdock_storage::{Copies, MAX_PLACES, ROOT_STORES, Storage, TABLES_FOLDER, Version, may_be_reused};
 use crossdock_table_format::checksum;
 use crossdock_table_format::errors::unless_gone;
 use futures::future::try_join_all;
@@ -34,18 +34,19 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use uuid::Uuid;
 
+use crate::replication::lag::{Lags, Request, Round};
 use crate::root::Root;
 
 const PATH: &str = "catalog/store.json";
+/// Written only to time a store's disk.
+const PROBE_PATH: &str = "catalog/store-probe.json";
 const CONCURRENT_LOOKUPS: usize = 32;
 const MAX_REPAIRS: u32 = 5;
-/// So many stores, from the first, hold the root. None of them is ever excluded.
-const ROOT_STORES: usize = 2;
-/// A store that answers probes is excluded too if it takes this long over its mark, as when its disk hangs.
+/// A store that answers probes is excluded too if it takes this long over its mark, however slow the others are.
 const MARK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The stores that have been excluded and have yet to catch up, by position, with the sequence that each has reached.
-type Absences = BTreeMap<usize, Sequence>;
+pub(crate) type Absences = BTreeMap<usize, Sequence>;
 
 /// Orders the raisings of the marks. No two have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -67,6 +68,9 @@ pub(crate) struct Mark {
     /// `None` until the store has been given its files.
     #[serde(default)]
     pub sequence: Option<Sequence>,
+    /// Whether the store came back empty, and has since been given only copies of what other stores hold.
+    #[serde(default)]
+    is_refilling: bool,
     /// With `coordinator`, a commit that was durable when the mark was written.
     #[serde(default)]
     pub revision: u64,
@@ -97,6 +101,7 @@ impl Mark {
             position,
             stores: storage.store_count(),
             sequence,
+            is_refilling: false,
             revision,
             coordinator,
             replaced: None,
@@ -222,6 +227,13 @@ impl Marks {
         latest.map(|(mark, _)| mark.absences.clone()).unwrap_or_default()
     }
 
+    /// The absences, if each is that of a store which is being refilled.
+    pub fn refills(&self) -> Option<Absences> {
+        let is_refilling =
+            |&position: &usize| self.0[position].as_ref().is_some_and(|(mark, _)| mark.is_refilling);
+        Some(self.absences()).filter(|absences| !absences.is_empty() && absences.keys().all(is_refilling))
+    }
+
     /// Which life of each store answered.
     pub fn incarnations(&self) -> Vec<Option<u64>> {
         self.0.iter().map(|found| found.as_ref()?.1.incarnation()).collect()
@@ -290,12 +302,27 @@ pub(crate) async fn ask_to_yield(storage: &Storage, root: &Root) -> Result<()> {
     Ok(())
 }
 
+/// How a takeover leaves the marks.
+pub(crate) struct Progress {
+    /// The mark of every store that is not absent has reached this sequence.
+    pub reached: Sequence,
+    pub absences: Absences,
+}
+
+/// What an absent store has come back with.
+pub(crate) enum Comeback {
+    OwnDisk,
+    /// It is being refilled, and its mark has this version.
+    NewDisk(Version),
+}
+
 /// A serving coordinator's hold on the marks.
 pub(crate) struct Stores {
     storage: Storage,
     /// The mark of every store that is not absent has been seen at this sequence or a later one.
     reached: Mutex<Sequence>,
     absences: Mutex<Absences>,
+    lags: Lags,
     /// Set once an excluded store has come back without its data.
     loss: Mutex<Option<Error>>,
     /// Counts the commits that have asked for the marks to be raised.
@@ -316,11 +343,13 @@ pub(crate) struct Stores {
 }
 
 impl Stores {
-    pub fn new(storage: Storage, reached: Sequence) -> Self {
+    pub fn new(storage: Storage, Progress { reached, absences }: Progress) -> Self {
+        absences.keys().for_each(|&position| storage.set_excluded(position, true));
         Self {
-            storage,
+            storage: storage.outlasting_new_disks(),
             reached: Mutex::new(reached),
-            absences: Mutex::default(),
+            absences: Mutex::new(absences),
+            lags: Lags::default(),
             loss: Mutex::default(),
             requests: 0.into(),
             raising: Default::default(),
@@ -342,8 +371,9 @@ impl Stores {
     pub async fn check(&self, ours: Checkpoint) -> Result<()> {
         self.loss.lock().clone().map_or(Ok(()), Err)?;
         let absences = &self.absences.lock().clone();
+        let round = &Round::begin(Request::Read);
         let checks = self.included().into_iter().map(|position| {
-            self.unless_away(position, absences, async move {
+            self.unless_away(position, absences, round, async move {
                 let (mark, version) = self.read_mark(position, ours).await?;
                 self.note_incarnation(position, version.incarnation());
                 mark.complete_addresses(&self.storage, &version).await;
@@ -387,24 +417,77 @@ impl Stores {
         self.absences.lock().contains_key(&position)
     }
 
-    /// Waits for an absent store, and says whether it has its own disk and takes writes. If it has another disk,
-    /// every later [`Self::check`] fails.
-    pub async fn has_returned(&self, position: usize, ours: Checkpoint) -> bool {
-        let rewrite = async {
-            let (mark, version) = self.read_mark(position, ours).await?;
-            mark.write(&self.storage.store(position), Some(&version)).await
+    /// Waits for an absent store, and says whether it is back and takes writes. If its disk is neither its own nor
+    /// empty, every later [`Self::check`] fails.
+    pub async fn comeback(&self, position: usize, ours: Checkpoint) -> Option<Comeback> {
+        let comeback = tokio::select! {
+            biased;
+            () = self.storage.until_disk_is_replaced(position) => self.accept_new_disk(position, ours).await,
+            comeback = self.probe_absent(position, ours) => comeback,
         };
-        match rewrite.await {
-            Ok(_) => !self.storage.unreachable_stores().contains(&position),
+        match comeback {
+            Ok(comeback) => comeback.filter(|_| !self.storage.unreachable_stores().contains(&position)),
             Err(error) if error.kind == ErrorKind::StoreLostData => {
                 *self.loss.lock() = Some(error);
-                false
+                None
             }
             Err(error) => {
                 tracing::warn!(%error, "a store stays excluded");
-                false
+                None
             }
         }
+    }
+
+    async fn probe_absent(&self, position: usize, ours: Checkpoint) -> Result<Option<Comeback>> {
+        let store = self.storage.store(position);
+        if let Some((mark, version)) = Mark::read(&store).await?.filter(|(mark, _)| mark.is_refilling) {
+            mark.check_place(ours.cluster, position, self.storage.store_count())?;
+            return Ok(Some(Comeback::NewDisk(version)));
+        }
+        let (mark, version) = self.read_mark(position, ours).await?;
+        if !self.lags.is_slow(position) || !self.storage.is_excluded(position) {
+            return mark.write(&store, Some(&version)).await.map(|_| Some(Comeback::OwnDisk));
+        }
+        let round = &Round::begin(Request::Write);
+        let probes = self.storage.each_store().take(ROOT_STORES);
+        let probes =
+            probes.map(|store| round.measure(async move { store.put(PROBE_PATH, "{}".into()).await }));
+        let probe = self.lags.unless_slow(position, round, store.put(PROBE_PATH, "{}".into()));
+        let (references, probe) = tokio::join!(try_join_all(probes), probe);
+        // If the store was prompt, the next look takes it back.
+        references.and(probe.transpose()).map(|_| None)
+    }
+
+    /// Returns the identity of the disk that the store at `position` has been given. It fails unless that disk is new: it
+    /// has no mark, and no file that might be an earlier one of its name.
+    async fn check_new_disk(&self, position: usize) -> Result<u64> {
+        let disk = self.storage.present_disk(position)?;
+        let is_new = disk.find(PATH).await?.is_none()
+            && !disk.list(TABLES_FOLDER).await?.iter().any(|file| may_be_reused(&file.path))
+            && disk.own_addresses()[0] == self.storage.own_addresses()[position];
+        disk.identities()[0].filter(|_| is_new).ok_or_else(|| wrong_disk(position))
+    }
+
+    async fn accept_new_disk(&self, position: usize, ours: Checkpoint) -> Result<Option<Comeback>> {
+        if !self.storage.is_excluded(position) {
+            // It was being readmitted. The next check excludes it again.
+            return Ok(None);
+        }
+        self.storage.accept_disk(position, self.check_new_disk(position).await?);
+        let mark = Mark { is_refilling: true, ..Mark::new(&self.storage, position, None, ours) };
+        let version = mark.write_first(&self.storage.store(position)).await?;
+        tracing::warn!(store = position + 1, "a store has a new disk, which is refilled in the background");
+        Ok(Some(Comeback::NewDisk(version)))
+    }
+
+    /// Call it once a new disk has all that its store held when it was excluded. It then counts as that store's own.
+    /// It fails if the store has restarted since its mark had that `version`.
+    pub async fn end_refill(&self, position: usize, version: &Version, ours: Checkpoint) -> Result<()> {
+        let mark =
+            Mark::new(&self.storage, position, Some(self.reached_by(position)), ours).compared(version);
+        mark.write(&self.storage.store(position), Some(version)).await?;
+        self.incarnations.lock().remove(&position);
+        Ok(())
     }
 
     /// Call it once the store at `position` has all its files. If it has been excluded again, it stays absent.
@@ -490,8 +573,9 @@ impl Stores {
             for position in &included {
                 absences.entry(*position).and_modify(|reached| *reached = next);
             }
+            let round = &Round::begin(Request::Write);
             let raisings = included.iter().map(|&position| {
-                self.unless_away(position, &absences, self.raise_mark(position, next, &absences, ours))
+                self.unless_away(position, &absences, round, self.raise_mark(position, next, &absences, ours))
             });
             if let Some(away) = try_join_all(raisings).await?.into_iter().flatten().next() {
                 absences.insert(away, self.reached_by(away));
@@ -508,24 +592,34 @@ impl Stores {
         }
     }
 
-    /// Runs a `request` to the store at `position`. If that store is away and may be excluded, it gives the request up
+    /// Runs a `request` to the store at `position`. If that store is away, slow or empty, and may be excluded, it gives the request up
     /// and returns the position. Every file must be left with two places that have missed nothing.
     async fn unless_away(
         &self,
         position: usize,
         absences: &Absences,
+        round: &Round,
         request: impl Future<Output = Result<()>>,
     ) -> Result<Option<usize>> {
         let shares_files = |other: &usize| {
             let distance = position.abs_diff(*other);
             (1..MAX_PLACES).contains(&distance.min(self.storage.store_count() - distance))
         };
-        if position < ROOT_STORES || absences.keys().any(shares_files) {
-            return request.await.map(|()| None);
+        if position < ROOT_STORES {
+            return round.measure(request).await.map(|()| None);
         }
+        if absences.keys().any(shares_files) {
+            return tokio::select! {
+                biased;
+                outcome = request => outcome.map(|()| None),
+                () = self.storage.until_disk_is_replaced(position) => Err(wrong_disk(position)),
+            };
+        }
+        let request = self.lags.unless_slow(position, round, request);
         let outcome = tokio::select! {
             biased;
-            outcome = crossdock_resources::timeout_unpaused(MARK_TIMEOUT, request) => outcome,
+            outcome = crossdock_resources::timeout_unpaused(MARK_TIMEOUT, request) => outcome.flatten(),
+            () = self.storage.until_disk_is_replaced(position) => None,
             () = self.storage.until_unreachable(position) => None,
         };
         outcome.map_or(Ok(Some(position)), |outcome| outcome.map(|()| None))
@@ -573,6 +667,10 @@ impl Stores {
         }
         Ok((mark, version))
     }
+}
+
+fn wrong_disk(position: usize) -> Error {
+    wrong_identity().context(format_args!("store {}", position + 1))
 }
 
 /// No option excuses this, since the root would name files that are nowhere.

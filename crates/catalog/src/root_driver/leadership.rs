@@ -1,7 +1,7 @@
 //! Runs the commit protocol's [`Leader`] with real stores and a real clock. It decides nothing itself.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossdock_commit::{Command, Event, Landing, Layout, Leader, Notice, Obstacle, PeerEvent, Predecessor};
@@ -23,6 +23,8 @@ const TIMER: Duration = Duration::from_millis(100);
 const PEER_TIMEOUT: Duration = Duration::from_secs(120);
 /// A coordinator that waits looks this often for an operator's command.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A volume that takes longer to sync a commit is reported. One that fails is tried again this often.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_REMINDER: Duration = Duration::from_millis(500);
 const REMINDER_INTERVAL: Duration = Duration::from_secs(10);
 /// The machine makes two requests and sets a timer for each of a few checks, before it needs one of their answers.
@@ -57,6 +59,7 @@ pub struct Leadership {
     pub(crate) needs_refresh: Notify,
     /// Where this node remembers the latest commit.
     file: tokio::sync::Mutex<Option<CheckpointFile>>,
+    is_sync_overdue: AtomicBool,
 }
 
 impl Leadership {
@@ -82,6 +85,7 @@ impl Leadership {
             call_was_answered: Notify::new(),
             needs_refresh: Notify::new(),
             file: file.into(),
+            is_sync_overdue: false.into(),
             machine: Mutex::new(machine),
         }
     }
@@ -123,6 +127,7 @@ impl Leadership {
         machine
             .obstacle()
             .or_else(|| machine.missing_witness().filter(|_| self.lacks_witness.receiver_count() > 0))
+            .or_else(|| self.is_sync_overdue.load(Relaxed).then_some(Obstacle::OwnVolume))
     }
 
     /// That of the latest root that is durable.
@@ -290,12 +295,32 @@ impl Leadership {
             Command::Write { slot, root, incarnation, expected } => {
                 Event::Written(slot, self.roots.write(slot, &root, incarnation, expected.as_ref()).await)
             }
+            Command::Sync(Notice { checkpoint, round, .. }) => {
+                // The file is gone only once this leader is deposed.
+                let file = self.file.lock().await.as_ref().map(|file| file.set(checkpoint).clone());
+                let Some(file) = file else { return std::future::pending().await };
+                self.sync(&file).await;
+                Event::Synced { round }
+            }
             Command::SetTimer { check } => {
                 sleep(TIMER).await;
                 Event::Timer { check }
             }
             _ => unreachable!("the other commands need no waiting"),
         }
+    }
+
+    async fn sync(&self, file: &CheckpointFile) {
+        let mut tries = std::pin::pin!(async {
+            while !file.sync().await {
+                sleep(SYNC_TIMEOUT).await;
+            }
+        });
+        if timeout_unpaused(SYNC_TIMEOUT, &mut tries).await.is_none() {
+            self.is_sync_overdue.store(true, Relaxed);
+            tries.await;
+        }
+        self.is_sync_overdue.store(false, Relaxed);
     }
 
     async fn watch_for_recovery(&self) {

@@ -17,7 +17,7 @@ use crossdock_storage::Storage;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
-use crate::replication::stores::{Sequence, Stores};
+use crate::replication::stores::{Progress, Stores};
 use crate::root::{Pointer, Root};
 use crate::root_driver::leadership::{Finished, Leadership};
 use crate::root_driver::withdrawal::{
@@ -120,15 +120,15 @@ struct Seen {
 }
 
 impl Ledger {
-    /// `root` is that of the takeover, and every store's mark has `reached` that sequence.
-    pub fn new(storage: &Storage, leadership: Leadership, root: Arc<Root>, reached: Sequence) -> Self {
+    /// `root` is that of the takeover, which has left the `marks` so.
+    pub fn new(storage: &Storage, leadership: Leadership, root: Arc<Root>, marks: Progress) -> Self {
         if root.sequence.is_none() {
             // The stores have just been given their second copies.
             leadership.needs_refresh.notify_one();
         }
         Self {
             leadership,
-            stores: Stores::new(storage.clone(), reached),
+            stores: Stores::new(storage.clone(), marks),
             queue: None.into(),
             seen: Mutex::new(Seen { root, retired: Vec::new(), kept: Vec::new() }),
             withdrawn: Withdrawn::default(),

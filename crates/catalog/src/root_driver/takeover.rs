@@ -6,7 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use crossdock_commit::errors::is_worth_repeating;
 use crossdock_commit::{
-    Candidate, Claim, CopyStep, Decision, Leader, Obstacle, Origin, Restore, Slot, Testimony, copy_step,
+    Candidate, Claim, CopyStep, Decision, Leader, Obstacle, Origin, Restore, Slot, Testimony, Volume,
+    copy_step,
 };
 use crossdock_protocol::messages::Registration;
 use crossdock_protocol::{Checkpoint, Epoch, Error, ErrorKind, Result};
@@ -20,7 +21,7 @@ use tokio::time::{Instant, timeout};
 use uuid::Uuid;
 
 use crate::garbage::reused_names;
-use crate::replication::stores::{self, Marks, Sequence};
+use crate::replication::stores::{self, Marks, Progress, Sequence};
 use crate::replication::{catch_up, store_list};
 use crate::root::Root;
 use crate::root_driver::leadership::{POLL_INTERVAL, Reminder};
@@ -57,6 +58,10 @@ pub struct Takeover {
     pub origin: Origin,
     /// Each commit is written here before it is acknowledged, unless the disk hangs.
     pub file: Option<CheckpointFile>,
+    /// The folder that holds the `file`. On a bucket, no commit is acknowledged until it is synced there.
+    pub volume: Option<Volume>,
+    /// The standbys that have answered this coordinator, each with what it remembers.
+    pub standbys: Option<watch::Receiver<Vec<(Volume, Checkpoint)>>>,
     /// Where its successors can reach it, as `host:port`.
     pub address: Option<String>,
     /// The latest revision that is given up, because the stores were put back to a backup.
@@ -71,8 +76,7 @@ pub(crate) struct Taken {
     pub root: Arc<Root>,
     pub leader: Leader<Root, Version>,
     pub roots: RootStore,
-    /// Every store's mark has reached this sequence.
-    pub reached: Sequence,
+    pub marks: Progress,
 }
 
 struct Campaign<'a> {
@@ -82,6 +86,7 @@ struct Campaign<'a> {
     /// When workers were first listened for, unless none can call.
     listening_since: Option<Instant>,
     workers_to_call: watch::Sender<Vec<String>>,
+    file: Option<CheckpointFile>,
     lost_races: u32,
     has_made_second_copies: bool,
 }
@@ -92,10 +97,11 @@ pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<T
     start_clock(storage, &roots).await;
     let Takeover { remembered, origin, address, restore_revision, mut workers, workers_to_call, .. } =
         takeover;
+    let Takeover { file, volume, standbys, .. } = takeover;
     // No catalog commits once a microsecond, so no absent node remembers a revision as high as this.
     let fresh_revision = clock::now().duration_since(UNIX_EPOCH).map_or(0, |time| time.as_micros() as u64);
     let restore = restore_revision.map(|given_up| Restore { given_up, fresh_revision });
-    let candidate = Candidate::new(roots.layout, address, remembered, origin, restore);
+    let candidate = Candidate::new(roots.layout, address, remembered, origin, restore).on_volume(volume);
     let began = Instant::now();
     let listening_since = workers.is_some().then_some(began);
     let mut campaign = Campaign {
@@ -104,6 +110,7 @@ pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<T
         candidate,
         listening_since,
         workers_to_call,
+        file,
         lost_races: 0,
         has_made_second_copies: false,
     };
@@ -112,13 +119,16 @@ pub(crate) async fn take_over(storage: &Storage, takeover: Takeover) -> Result<T
         if workers.is_none() || began.elapsed() > UNLISTED_WORKER_WAIT {
             campaign.candidate.stop_awaiting_unlisted_workers();
         }
+        for (volume, remembered) in standbys.iter().flat_map(|standbys| standbys.borrow().clone()) {
+            campaign.candidate.hear_standby(volume, remembered);
+        }
         match campaign.step().await {
             Ok(Step::Won(root, leader)) => {
                 if root.upgrade_from.is_some() {
                     tokio::time::sleep(EARLIER_FORMATS_LEASE).await;
                 }
-                let reached = catch_up(storage, &root).await?;
-                return Ok(Taken { reached, root, leader: *leader, roots: campaign.roots });
+                let marks = catch_up(storage, &root).await?;
+                return Ok(Taken { marks, root, leader: *leader, roots: campaign.roots });
             }
             Ok(Step::StartOver) => {
                 return Err(ErrorKind::StoreUnavailable.with("a store has restarted during the takeover"));
@@ -160,11 +170,11 @@ async fn start_clock(storage: &Storage, roots: &RootStore) {
     }
 }
 
-async fn catch_up(storage: &Storage, root: &Root) -> Result<Sequence> {
+async fn catch_up(storage: &Storage, root: &Root) -> Result<Progress> {
     loop {
         match catch_up::run(storage, root).await {
             Err(error) => pause_unless_final(error).await?,
-            reached => return reached,
+            marks => return marks,
         }
     }
 }
@@ -250,6 +260,12 @@ impl Campaign<'_> {
         if self.lost_races >= TRIES_BEFORE_ASKING {
             // If this loses a race too, the next try asks again.
             stores::ask_to_yield(storage, last).await.ok();
+        }
+        // An empty volume gets a new id at each start. If this process died now, the root would list one that is gone.
+        if let Some(file) = self.file.as_ref().filter(|file| file.latest().is_none())
+            && !claim.head.volumes().is_empty()
+        {
+            file.set(last.checkpoint()).sync_unless_hung().await;
         }
         clock::catch_up_with(UNIX_EPOCH + Duration::from_millis(last.date_ms));
         let mut root = last.taken_over(claim.head);

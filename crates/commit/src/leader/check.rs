@@ -208,6 +208,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         let head = self.head();
         let is_head_outdated = head.incarnation != self.checks.seen[0]
             || head.workers != self.members.roster
+            || *head.volumes() != self.volumes
             || head.predecessors != self.fence.open;
         if self.write.is_none() && (is_head_outdated || is_copy_outdated) {
             self.commands.push(Command::Refresh);

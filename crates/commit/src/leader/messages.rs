@@ -6,6 +6,7 @@ use crossdock_protocol::{Checkpoint, Result, WorkerId};
 use uuid::Uuid;
 
 use crate::head::{Member, Recovery};
+use crate::lineage::Volumes;
 use crate::stored::{Slot, Stored};
 
 pub enum Event<R, V> {
@@ -31,7 +32,11 @@ pub enum Event<R, V> {
     Timer {
         check: u64,
     },
-    /// A commit that waits for a worker to remember it is to end, with the error that it may have been saved.
+    /// This node's volume would now remember the notice of that round after a loss of power.
+    Synced {
+        round: u64,
+    },
+    /// A commit that waits for a witness to remember it is to end, with the error that it may have been saved.
     WitnessIsOverdue,
     Peer(PeerEvent),
     Recovered(Recovery),
@@ -56,6 +61,8 @@ pub enum PeerEvent {
     },
     /// The predecessor's workers have had time to join. Changing the list is a commit like any other, and so always safe.
     UnlistAbsentWorkers,
+    /// These are the volumes of this coordinator and of the standbys that answer it.
+    VolumesPresent(Volumes),
     /// A worker that has not joined now remembers this leader, and its [`Notice`] of that round.
     WorkerInformed {
         round: u64,
@@ -90,6 +97,8 @@ pub enum Command<R, V> {
     },
     /// Every worker is to get this notice or a later one, including those that join later.
     Notify(Notice),
+    /// Asks for [`Event::Synced`], however many tries that takes.
+    Sync(Notice),
     /// Answers every ticket up to this one.
     Confirmed {
         ticket: u64,

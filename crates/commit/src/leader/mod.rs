@@ -16,6 +16,7 @@ use write::{Doubt, Write};
 use crate::errors::{self, Obstacle};
 use crate::fence::Fence;
 use crate::head::{Head, Predecessor, Recovery};
+use crate::lineage::Volumes;
 use crate::members::Members;
 use crate::stored::{Layout, Slot};
 
@@ -35,6 +36,10 @@ pub struct Leader<R, V> {
     doubt: Doubt,
     checks: Checks<R, V>,
     members: Members,
+    /// What the next root lists. It is empty, and stays so, unless the claim listed this node's own.
+    volumes: Volumes,
+    /// The latest round that this node's volume has synced.
+    synced_round: u64,
     fence: Fence,
     /// The latest notice to the workers.
     notice: Notice,
@@ -62,6 +67,8 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             doubt: Doubt::default(),
             checks: Checks::new([head.incarnation, second_incarnation]),
             members: Members::new(head.workers.clone()),
+            volumes: head.volumes().clone(),
+            synced_round: 0,
             fence: Fence::new(head.predecessors.clone()),
             notice: Notice { checkpoint: head.checkpoint(), round: 0, is_urgent: false },
             has_resigned: false,
@@ -88,6 +95,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             Event::Written(slot, outcome) => self.note_written(slot, outcome),
             Event::Timer { check } => self.retry_check(check),
             Event::Peer(event) => self.note_peer(event),
+            Event::Synced { round } => self.synced_round = self.synced_round.max(round),
             Event::WitnessIsOverdue => self.stop_awaiting_witness(),
             Event::Recovered(recovery) => self.note_recovery(recovery),
         }
@@ -109,6 +117,7 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
             has_resigned: self.has_resigned,
             ..self.head().clone()
         }
+        .with_volumes(&self.volumes)
     }
 
     /// A change that clients can see may be proposed only once this is empty. It then stays so.
@@ -200,6 +209,14 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
                 }
             }
             PeerEvent::UnlistAbsentWorkers => self.change_members(Members::unlist_absent),
+            PeerEvent::VolumesPresent(volumes) => {
+                if !self.volumes.is_empty() && !volumes.is_empty() {
+                    self.volumes = volumes;
+                }
+                if self.volumes != *self.head().volumes() {
+                    self.commands.push(Command::Refresh);
+                }
+            }
             PeerEvent::WorkerAnswered { worker, round } => {
                 if let Some(name) = self.members.note_answer(worker, round) {
                     self.fence.note_informed_worker(name);

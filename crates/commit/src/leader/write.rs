@@ -1,4 +1,4 @@
-//! Takes one proposal to the first store, then to the second, and then to a worker.
+//! Takes one proposal to the first store, then to the second, and then to its witnesses.
 //!
 //! A write that fails may have landed all the same, or may land later. A check then reads what the first store holds.
 //! If that is a proposal of ours, this one or an earlier one, it is made durable and becomes the known root.
@@ -11,7 +11,7 @@ use std::sync::Arc;
 use crossdock_protocol::{Error, ErrorKind, Result};
 
 use super::{Command, Landing, Leader, Read};
-use crate::errors;
+use crate::errors::{self, Obstacle};
 use crate::head::{Head, Roster};
 use crate::stored::{CopyStep, Layout, Slot, Stored, copy_step};
 
@@ -200,18 +200,24 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
     }
 
     pub(super) fn advance_write(&mut self) {
-        let members = &self.members;
-        let is_witnessed = |write: &mut Write<R, V>| matches!(write.stage, Stage::AwaitingWitness { round } if members.is_witnessed(round));
+        let (members, is_synced) = (&self.members, self.obstacle_to_sync().is_none());
+        let is_witnessed = |write: &mut Write<R, V>| matches!(write.stage, Stage::AwaitingWitness { round } if is_synced && members.is_witnessed(round));
         if let Some(write) = self.write.take_if(is_witnessed) {
             self.finish(write);
         }
         self.advance_withdrawal();
     }
 
+    fn obstacle_to_sync(&self) -> Option<Obstacle> {
+        let Stage::AwaitingWitness { round } = self.write.as_ref()?.stage else { return None };
+        (!self.volumes.is_empty() && self.synced_round < round).then_some(Obstacle::OwnVolume)
+    }
+
     pub(super) fn stop_awaiting_witness(&mut self) {
+        let obstacle = self.obstacle_to_sync().unwrap_or_else(|| self.members_as_obstacle());
         if let Some(write) = self.write.take_if(|write| matches!(write.stage, Stage::AwaitingWitness { .. }))
         {
-            let error = errors::landed_unsafely(self.members_as_obstacle().to_error());
+            let error = errors::landed_unsafely(obstacle.to_error());
             self.finish_as(Err(error), write);
         }
     }
@@ -250,11 +256,14 @@ impl<R: AsRef<Head>, V: Clone + PartialEq> Leader<R, V> {
         self.write = Some(write);
     }
 
-    /// If the stores that hold the root go back while this process dies, only a worker can tell. So one must
-    /// remember the commit first, unless no client can see it.
+    /// If the stores that hold the root go back while this process dies, only a witness can tell. So a worker must
+    /// remember the commit first, and so must this node's volume if that is listed, unless no client can see it.
     fn tell_workers(&mut self, write: Write<R, V>) {
         let needs_witness = write.withdrawal.is_none() && (write.is_visible || self.doubt.is_visible);
         let round = self.notify(R::as_ref(&write.root).checkpoint(), needs_witness);
+        if needs_witness && !self.volumes.is_empty() {
+            self.commands.push(Command::Sync(self.notice));
+        }
         match needs_witness {
             true => self.write = Some(Write { stage: Stage::AwaitingWitness { round }, ..write }),
             false => self.finish(write),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crossdock_commit::errors::{is_fatal, may_have_landed};
 use crossdock_commit::{
     Candidate, Command, CopyStep, Decision, Event, Head, Landing, Layout, Leader, Obstacle, Origin,
-    PeerEvent, Slot, Stored, Survey, copy_step,
+    PeerEvent, Slot, Stored, Survey, Volume, copy_step,
 };
 use crossdock_protocol::{Checkpoint, ErrorKind, Result};
 use rand::Rng;
@@ -23,6 +23,11 @@ pub struct Coordinator {
     pub is_paused: bool,
     /// What its folder holds.
     pub remembered: Option<Checkpoint>,
+    /// What a loss of power would leave of that.
+    pub synced: Option<Checkpoint>,
+    pub volume: Option<Volume>,
+    /// A standby starts once the others have stopped renewing the lease.
+    pub standby: Option<Origin>,
 }
 
 #[derive(Default)]
@@ -70,21 +75,27 @@ impl World {
     }
 
     pub fn start_coordinator(&mut self, machine: usize) {
-        let remembered = self.coordinators[machine].remembered;
-        let candidate =
-            Candidate::new(self.layout, Some(address(machine)), remembered, Origin::Folder, self.restore);
+        let volume = self.open_volume(machine);
+        let Coordinator { remembered, synced, standby, .. } = self.coordinators[machine];
+        let origin = standby.unwrap_or_default();
+        let candidate = Candidate::new(self.layout, Some(address(machine)), remembered, origin, self.restore)
+            .on_volume(volume.clone());
         self.coordinators[machine] = Coordinator {
             life: self.fresh_number(),
             role: Role::Starting(Box::new(candidate), Stage::ReadSecond),
             first_store: self.first_store,
             is_paused: false,
             remembered,
+            synced,
+            volume,
+            standby: None,
         };
     }
 
     pub fn stop_coordinator(&mut self, machine: usize) {
         self.coordinators[machine].role = Role::Stopped;
         self.coordinators[machine].is_paused = false;
+        self.coordinators[machine].standby = None;
     }
 
     /// What the operator's command would read.
@@ -127,6 +138,11 @@ impl World {
                     .decide(candidate, Survey { second, first: self.stores[first].read(), ..self.survey() });
             }
             Stage::WriteFirst(root, survey) => {
+                let own = &mut self.coordinators[machine];
+                if own.remembered.is_none() && !root.head.volumes().is_empty() {
+                    own.remembered = survey.latest().map(|last| last.head.checkpoint());
+                    own.synced = own.remembered;
+                }
                 match self.write(first, &root, root.head.incarnation, survey.first.version) {
                     Ok(version) if is_mirrored => Stage::Copy(root, version, survey.second.incarnation, None),
                     Ok(version) => return self.lead(machine, root, version, None),
@@ -170,6 +186,7 @@ impl World {
             Decision::SurveyAgain => {}
             Decision::StartOver => return Role::Stopped,
             Decision::Wait(Obstacle::NoWitness) => candidate.stop_awaiting_unlisted_workers(),
+            Decision::Wait(Obstacle::Volumes { .. }) => _ = self.marks.insert("a wait for volumes"),
             Decision::Wait(_) => _ = self.marks.insert("a wait for listed workers"),
         }
         Role::Starting(candidate, Stage::ReadSecond)
@@ -255,6 +272,7 @@ impl World {
                 }
                 // Each worker fetches the latest notice at its own pace.
                 Command::Notify(_) => {}
+                Command::Sync(notice) => self.messages.push(Message::Sync(life, notice)),
                 Command::Refresh => self.term(life).unwrap().needs_refresh = true,
                 Command::Confirmed { ticket, outcome } => {
                     must_stop |= outcome.as_ref().is_err_and(is_fatal);
@@ -294,6 +312,8 @@ impl World {
                 if has_workers && !self.witnessed.contains(&shown.head.checkpoint()) {
                     self.checker.violation.get_or_insert(Violation::UnwitnessedWrite);
                 }
+                let volume = self.coordinators[life.machine].volume.as_ref();
+                self.acknowledged_on.extend(volume.map(|volume| (write, volume.id)));
                 self.checker.acknowledge(began, write, &shown.writes)
             }
             // A session repeats its statement after any conflict.

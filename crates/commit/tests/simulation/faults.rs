@@ -54,12 +54,13 @@ impl World {
         }
     }
 
-    fn linger(&mut self) {
+    pub fn linger(&mut self) {
         let steps = *[0, 10, 100, 400].choose(&mut self.rng).unwrap();
         self.run(steps);
     }
 
     fn wipe_coordinator(&mut self, machine: usize) {
+        self.stop_coordinator(machine);
         self.coordinators[machine].remembered = None;
         self.start_coordinator(machine);
     }
@@ -88,7 +89,7 @@ impl World {
         self.workers[worker].is_gone_for_good |= worker > 0 && self.rng.random_ratio(1, 3);
     }
 
-    fn cut_off(&mut self, machine: usize) {
+    pub fn cut_off(&mut self, machine: usize) {
         let stores = (0..self.stores.len()).map(Peer::Store);
         let workers = (0..self.workers.len()).map(Peer::Worker);
         for peer in stores.chain(workers).chain((0..COORDINATORS).map(Peer::Coordinator)) {
@@ -96,7 +97,7 @@ impl World {
         }
     }
 
-    fn heal(&mut self) {
+    pub fn heal(&mut self) {
         self.cuts.clear();
         self.stores.iter_mut().for_each(|store| store.is_up = true);
         self.coordinators.iter_mut().for_each(|coordinator| coordinator.is_paused = false);
@@ -247,12 +248,13 @@ impl World {
         }
     }
 
-    /// Every fault is mended. The operator steps in only if a worker is gone for good, or a start was refused.
+    /// Every fault is mended. The operator steps in only if a worker or a volume is gone for good, or a start was refused.
     pub fn calm_down(&mut self) {
         self.heal();
         self.start_workers();
         self.run(1000);
-        (1..COORDINATORS).for_each(|machine| self.stop_coordinator(machine));
+        let leave = if self.has_volumes { Self::stand_by } else { Self::stop_coordinator };
+        (1..COORDINATORS).for_each(|machine| leave(self, machine));
         let has_resigned = self.term(self.life(0)).is_some_and(|term| term.leader.next_head().has_resigned);
         if has_resigned || self.coordinators[0].first_store != self.first_store {
             self.stop_coordinator(0);
@@ -278,7 +280,10 @@ impl World {
         let lacks_workers = term.is_some_and(|term| {
             term.leader.unfenced_predecessors().iter().any(|earlier| earlier.workers.is_empty())
         });
-        if lacks_workers || self.workers.iter().any(|worker| worker.is_gone_for_good) {
+        if lacks_workers
+            || self.has_lost_a_volume()
+            || self.workers.iter().any(|worker| worker.is_gone_for_good)
+        {
             self.marks.insert("a recovery");
             self.recovery = self.survey().accepted();
             self.tell_leader(self.life(0), Event::Recovered(self.recovery.clone().unwrap()));

@@ -7,6 +7,7 @@ mod checker;
 mod coordinator;
 mod drills;
 mod faults;
+mod redeploys;
 mod stores;
 mod workers;
 mod world;
@@ -117,6 +118,47 @@ fn a_bucket_that_is_put_back_loses_no_acknowledged_write_and_calm_brings_progres
     let expected =
         ["a loss of acknowledged writes", "a refused start", "a restore", "a wait for listed workers"];
     assert!(seeds(1000).count() < 1000 || expected.iter().all(|mark| reached.contains(mark)), "{reached:?}");
+}
+
+#[test]
+fn volumes_lose_no_acknowledged_write_in_the_storm_that_workers_outlast() {
+    let worlds = on_buckets(seeds(1000)).map(|(seed, world)| (seed, world.with_volumes()));
+    let reached = run_all(worlds, |world, _| {
+        world.storm();
+        world.calm_down();
+        world.lose_half_of_the_workers();
+    });
+    let expected = ["a loss of acknowledged writes", "a refused start", "a restore", "a wait for volumes"];
+    assert!(seeds(1000).count() < 1000 || expected.iter().all(|mark| reached.contains(mark)), "{reached:?}");
+}
+
+#[test]
+fn volumes_refuse_a_bucket_that_no_worker_could() {
+    let worlds = on_buckets(seeds(1000)).map(|(seed, world)| (seed, world.with_volumes()));
+    let reached = run_all(worlds, |world, _| world.redeploy_and_put_back());
+    let expected = ["a loss that only a volume remembers", "a refused start", "a wait for volumes"];
+    assert!(seeds(1000).count() < 1000 || expected.iter().all(|mark| reached.contains(mark)), "{reached:?}");
+}
+
+#[test]
+fn replacing_every_node_in_any_order_needs_no_operator() {
+    let worlds = on_buckets(seeds(300)).map(|(seed, world)| (seed, world.with_volumes()));
+    let reached = run_all(worlds, |world, _| world.redeploy_without_an_operator());
+    assert!(seeds(300).count() < 300 || reached.contains("a wait for volumes"));
+    assert!(!reached.contains("a refused start"));
+}
+
+#[test]
+fn the_checker_finds_each_planted_defect_of_volumes() {
+    for defect in [Defect::VolumeIsNotSynced, Defect::EmptyVolumeKeepsItsId, Defect::StandbysAreNotListed] {
+        let shows_it = |&seed: &u64| {
+            let mut world = World::new(seed, Some(defect)).on_a_bucket().with_volumes();
+            world.redeploy_and_put_back();
+            matches!(world.checker.violation, Some(Violation::StaleRead | Violation::ForkedWrite))
+        };
+        let seed = seeds(20_000).find(shows_it).unwrap_or_else(|| panic!("{defect:?} went unnoticed"));
+        println!("{defect:?} shows with seed {seed}");
+    }
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! The simulated nodes, and the messages between them, which arrive in any order and after any delay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crossdock_commit::{Command, Event, Head, Layout, Recovery, Restore, Slot};
+use crossdock_commit::{Command, Event, Head, Layout, Notice, Recovery, Restore, Slot};
 use crossdock_protocol::{Checkpoint, ClusterId, ErrorKind, Result, Timeline};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -25,6 +25,9 @@ pub enum Defect {
     SecondStoreIsNotAsked,
     RestartedWorkersCountAsTheSame,
     CopyKeepsTimeline,
+    VolumeIsNotSynced,
+    EmptyVolumeKeepsItsId,
+    StandbysAreNotListed,
     /// This one breaks an assumption instead.
     VolumeGoesBackWithBucket,
 }
@@ -51,6 +54,8 @@ pub enum Message {
         command: Command<Root, Version>,
     },
     Event(Life, Event<Root, Version>),
+    /// A leader's write to its own volume.
+    Sync(Life, Notice),
     Register {
         to: Life,
         worker: usize,
@@ -68,6 +73,8 @@ pub struct World {
     pub resigns: bool,
     /// Whether leaders run several checks at once.
     pub hurries: bool,
+    /// Whether coordinators offer their volumes as witnesses.
+    pub has_volumes: bool,
     pub layout: Layout,
     /// What the stores' marks say.
     pub timeline: Timeline,
@@ -79,6 +86,8 @@ pub struct World {
     pub workers: Vec<Worker>,
     /// The commits that a worker has answered for.
     pub witnessed: Vec<Checkpoint>,
+    /// The volume of the leader that acknowledged each write.
+    pub acknowledged_on: BTreeMap<u64, Uuid>,
     pub messages: Vec<Message>,
     /// The peers that the coordinator on each machine cannot reach.
     pub cuts: BTreeSet<(usize, Peer)>,
@@ -106,6 +115,7 @@ impl World {
             withdraws: false,
             hurries: false,
             resigns: false,
+            has_volumes: false,
             layout: if rng.random() { Layout::OneStore } else { Layout::Mirrored },
             timeline: Timeline::FIRST,
             stores: vec![Store::start(Some(Arc::new(root)), 1), Store::start(None, 2)],
@@ -113,6 +123,7 @@ impl World {
             coordinators: (0..COORDINATORS).map(|_| Coordinator::default()).collect(),
             workers: (0..rng.random_range(1..=5)).map(|_| Worker::default()).collect(),
             witnessed: Vec::new(),
+            acknowledged_on: BTreeMap::new(),
             messages: Vec::new(),
             cuts: BTreeSet::new(),
             snapshots: Vec::new(),
@@ -171,7 +182,10 @@ impl World {
             match self.rng.random_range(0..10) {
                 0..3 => self.step_coordinator(machine),
                 3..5 => self.step_worker(worker, machine),
-                5 => self.fence(machine, worker),
+                5 => {
+                    self.fence(machine, worker);
+                    self.call_the_roll(machine);
+                }
                 _ if self.messages.is_empty() => {}
                 _ => {
                     let chosen = self.rng.random_range(0..self.messages.len());
@@ -185,6 +199,7 @@ impl World {
     fn deliver(&mut self, message: Message) {
         match message {
             Message::Event(to, event) => self.tell_leader(to, event),
+            Message::Sync(life, notice) => self.sync(life, notice),
             Message::Register { to, worker, process, remembered } => {
                 self.register(to, worker, process, remembered)
             }

@@ -32,6 +32,7 @@ pub(super) struct Peer {
     cause_of_leaving: Cause,
     /// As the worker was last told.
     excluded_stores: Vec<usize>,
+    store_identities: Vec<Option<u64>>,
     outbox: mpsc::Sender<Outgoing>,
     reconnect: mpsc::Sender<Reconnection>,
     /// Closes the connection, even in the middle of a write.
@@ -70,6 +71,7 @@ impl Control {
         let spec =
             WorkerSpec { id, home: xxh3_64(registration.host.as_bytes()), machine, cores, grantable_bytes };
         state.directory.add(id, machine, registration.exchange_address);
+        let welcome = welcome(id);
         let peer = Peer {
             registration,
             joined: clock::now(),
@@ -78,13 +80,14 @@ impl Control {
             has_reported: false,
             cause_of_leaving: Cause::Disconnected,
             excluded_stores: Vec::new(),
+            store_identities: welcome.stores.identities.clone(),
             outbox,
             reconnect,
             _expel_on_drop: expelled.clone().drop_guard(),
             expelled,
         };
         state.peers.insert(id, peer);
-        state.send(id, Outgoing::Message(ToWorker::Welcome(welcome(id))));
+        state.send(id, Outgoing::Message(ToWorker::Welcome(welcome)));
         self.apply(state, Event::WorkerJoined(spec), None);
         id
     }
@@ -373,10 +376,12 @@ impl State {
 
     pub(super) fn send_excluded_stores(&mut self, worker: WorkerId, storage: &Storage) {
         let Some(peer) = self.peers.get_mut(&worker) else { return };
-        let excluded = storage.excluded_stores();
-        if peer.excluded_stores != excluded {
-            peer.excluded_stores.clone_from(&excluded);
-            self.send(worker, Outgoing::Message(ToWorker::ExcludedStores(excluded)));
+        // A store is excluded before its new disk is accepted, so the identities are read first.
+        let (identities, positions) = (storage.identities(), storage.excluded_stores());
+        if peer.excluded_stores != positions || peer.store_identities != identities {
+            peer.excluded_stores.clone_from(&positions);
+            peer.store_identities.clone_from(&identities);
+            self.send(worker, Outgoing::Message(ToWorker::ExcludedStores { positions, identities }));
         }
     }
 

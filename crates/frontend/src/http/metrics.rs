@@ -30,9 +30,20 @@ pub(super) async fn render(State(database): State<Database>, LoggedIn(user): Log
         page.bills(&totals.bills);
     }
     page.workers(&coordinator.workers());
+    page.family(
+        "wanted_cores",
+        "gauge",
+        "The workers' cores that the work calls for. Scale workers on this.",
+    );
+    page.sample("", coordinator.wanted_cores());
     page.family("departed_workers_total", "counter", "Workers that have left or been lost.");
     page.sample("", coordinator.load().departures.departed_workers);
     ([(CONTENT_TYPE, "text/plain; version=0.0.4")], page.text)
+}
+
+/// For an autoscaler. Like `/ready`, it needs no login, and so works while the store is away.
+pub(super) async fn demand(State(database): State<Database>) -> impl IntoResponse {
+    axum::Json(serde_json::json!({"wanted_cores": database.coordinator().wanted_cores()}))
 }
 
 #[derive(Default)]
@@ -60,11 +71,7 @@ impl Page {
         for state in [QueryState::Planning, QueryState::Queued, QueryState::Running] {
             self.by_state(state.name(), queries.iter().filter(|query| query.state == state).count());
         }
-        self.family(
-            "unfinished_tasks",
-            "gauge",
-            "Tasks that are running or wait for a worker. Scale workers on this.",
-        );
+        self.family("unfinished_tasks", "gauge", "Tasks that are running or wait for a worker.");
         let in_flight =
             queries.iter().filter(|query| matches!(query.state, QueryState::Queued | QueryState::Running));
         self.sample(

@@ -51,7 +51,7 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How the requests begin that are served during a drain: those by which the console watches and cancels queries, those
 /// of loads that are open, and the checks without which a load balancer would bring none of them here.
-const URGENT_REQUESTS: [&str; 13] = [
+const URGENT_REQUESTS: [&str; 14] = [
     "GET /health",
     "GET /ready",
     "GET / ",
@@ -59,6 +59,7 @@ const URGENT_REQUESTS: [&str; 13] = [
     "GET /api/queries",
     "GET /api/runs/",
     "GET /api/workers",
+    "GET /demand ",
     "GET /api/load ",
     "POST /api/login",
     "POST /api/queries/",
@@ -86,6 +87,7 @@ fn router(database: Database, has_tls: bool) -> Router {
         .merge(provider::routes())
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(ready))
+        .route("/demand", get(metrics::demand))
         .route("/metrics", get(metrics::render))
         .route("/api/login", post(login::issue_token))
         .route("/api/logout", post(login::sign_out))

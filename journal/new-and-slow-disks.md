@@ -1,0 +1,46 @@
+# New and slow disks
+
+**Decision.** A store that holds no root is [excluded](one-lost-store.md) if it comes back empty or its disk is slow, as if it were away. An empty one is refilled while the cluster serves.
+
+## The problem
+
+An empty disk restarted the coordinator, which copied everything before its first answer: by calculation 2.5 hours for 90 TB on 16 stores.
+A slow disk held up every commit, since each raises every store's mark, and a store was given up only after 10 s over one.
+
+## A new disk
+
+A refill turns a new disk into one that was merely absent. The coordinator copies the store's files to it while it is excluded, and then gives its mark the sequence that the old disk had reached.
+The usual readmission does the rest, so no new argument is needed for what was written or deleted meanwhile.
+
+- **Another disk's answer is an outage to readers and writers,** who then use the other places at once. Only the coordinator accepts the new disk, and tells the workers.
+- **Only a disk with no mark and no reusable name counts as new.** Any other may hold an earlier file of a name, or its last sound copy, and a takeover judges those.
+- **The mark says that it is being refilled,** so a successor goes on in the background too. It first deletes the reusable names there, since it cannot know which were written again.
+
+Copies still pass through the coordinator, 16 at a time. Copying from store to store would be faster with many stores, and was not built.
+The first two stores cannot be excluded. Their new disks, any old disk, and an empty one that a starting coordinator finds still stop the cluster.
+
+## A slow disk
+
+| Option | Verdict |
+|---|---|
+| A shorter timeout | Marks that take a second each never reach it, and a cluster that is slow as a whole would lose a store |
+| Compare with the median store | It needs most answers first. Every commit waits for the first two stores anyway, so they are the measure |
+| **Add up the time beyond five times theirs, until the store is prompt again** | It is excluded at 2.5 s, as a silent one is. It returns after one prompt write |
+
+Reads and writes are added up apart. With one sum that only a write clears, a read-only cluster would in the end exclude a healthy store.
+
+## What it gains
+
+Four stores of 0.5 Gbit/s hold about 370 MB each, under scans, short reads and writes. The slow disk moves 2 MB/s and syncs in 0.3 s, for 20 s.
+These are from one run of each development build, on three busy cores. No answer was wrong, and no write was lost.
+
+| The fourth store | Before | After |
+|---|--:|--:|
+| Has a new disk: the longest stop of short reads, and their errors | 10.4 s, 328 | 0.23 s, 0 |
+| … of writes | 11.3 s, 327 | 1.6 s, 0 |
+| … until the cluster is ready | 11 s | 26 s |
+| Has a slow disk: writes in 20 s, and their longest stop | 2, 11.6 s | 54, 4.9 s |
+| … a scan | 6.0 s | 4.3 s |
+| Is dead: writes in 20 s, and their longest stop | 81, 2.3 s | 57, 2.7 s |
+
+The last row's code has not changed, so it shows the noise. The refill takes longer than the stop did, since it shares the links with the scans.
