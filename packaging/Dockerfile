@@ -4,7 +4,7 @@ COPY . .
 RUN cargo build --release --locked
 
 FROM debian:bookworm-slim
-RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates && rm -rf /var/lib/apt/lists/* \
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates curl && rm -rf /var/lib/apt/lists/* \
     && install --directory --owner 10001 --group 10001 /var/lib/crossdock
 COPY --from=build /source/target/release/crossdock /usr/local/bin/crossdock
 USER 10001:10001

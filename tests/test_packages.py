@@ -4,6 +4,7 @@ import sys
 
 import yaml
 from harness import BINARY, ROOT, crossdock
+from harness.kubernetes import CHART, VALUES, run
 
 
 def test_the_wheel_gives_a_cluster_without_rust(start_cluster, tmp_path):
@@ -18,10 +19,10 @@ def test_the_wheel_gives_a_cluster_without_rust(start_cluster, tmp_path):
         path.unlink()
 
 
-def test_the_compose_file_and_the_manifests_use_real_options():
+def test_the_compose_file_and_the_chart_use_real_options(tmp_path):
     services = yaml.safe_load((ROOT / "packaging/compose.yaml").read_text())["services"].values()
-    manifests = yaml.safe_load_all((ROOT / "packaging/kubernetes.yaml").read_text())
-    pods = [manifest["spec"]["template"]["spec"] for manifest in manifests if "template" in manifest["spec"]]
+    manifests = yaml.safe_load_all(run(tmp_path, "helm", "template", CHART, *VALUES, "--set", "tlsSecretName=tls,autoscaling.enabled=true").stdout)
+    pods = [manifest["spec"]["template"]["spec"] for manifest in manifests if "template" in manifest.get("spec", {})]
     commands = [service["command"] for service in services] + [pod["containers"][0]["args"] for pod in pods]
     assert len(commands) == 8
     for command in commands:
