@@ -155,6 +155,8 @@ def test_a_readers_conditions_skip_files_only_by_what_is_no_secret(start_cluster
     # 1501 is a hidden row's, and 5001 is nobody's.
     assert (rows_read("serial = 50"), rows_read("serial = 1501"), rows_read("serial = 5001")) == (1100, 1000, 1000)
     assert rows_read("serial IN (SELECT max(serial) + 3000 FROM t WHERE day = '2026-01-01')") == 2100
+    assert rows_read("day IN (SELECT max(day) FROM t WHERE day < '2026-01-16')") == 200
+    assert rows_read("day = (SELECT min(day) + 14 FROM t)") == 200
     cluster.query("ALTER TABLE t ENABLE ROW LEVEL SECURITY SKIP FILES BY (serial)")
     assert (rows_read("serial = 1501"), rows_read("day = '2026-01-15'")) == (100, 1000)
     cluster.query("ALTER POLICY first ON t USING (depot = 2)")

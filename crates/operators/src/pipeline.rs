@@ -94,7 +94,10 @@ impl Pipeline {
             Relation::Filter { input, predicate } => {
                 filter::open(below.open_filtered(input, filters)?, predicate, resources)
             }
-            Relation::Barrier { input } => below.open(input),
+            Relation::Barrier { input, open } => below.open_filtered(
+                input,
+                move_filters(filters, |column| open.contains(&column).then_some(column)),
+            ),
             Relation::Project { input, columns } => {
                 let filters = move_filters(filters, |column| columns[column].as_column());
                 project::open(below.open_filtered(input, filters)?, columns, schema, resources)

@@ -111,9 +111,11 @@ pub enum Relation {
         input: Box<Relation>,
         target: WriteTarget,
     },
-    /// Passes every row on. What is read below it must not depend on what is above, so no filter or order goes through.
+    /// Passes every row on. What is read below it must not depend on what is above, so no filter or order goes through,
+    /// but on the `open` columns.
     Barrier {
         input: Box<Relation>,
+        open: Vec<usize>,
     },
 }
 
@@ -192,7 +194,7 @@ macro_rules! inputs {
             | Self::Exchange { .. } | Self::PreviousRound { .. } => vec![],
             Self::Filter { input, .. } | Self::Project { input, .. } | Self::Expand { input, .. }
             | Self::Unnest { input, .. } | Self::Sort { input, .. } | Self::Limit { input, .. }
-            | Self::Write { input, .. } | Self::Barrier { input } => vec![& $($mutable)? **input],
+            | Self::Write { input, .. } | Self::Barrier { input, .. } => vec![& $($mutable)? **input],
             Self::Join(join) => vec![& $($mutable)? join.left, & $($mutable)? join.right],
             Self::Aggregate(aggregate) => vec![& $($mutable)? aggregate.input],
             Self::Window(window) => vec![& $($mutable)? window.input],
@@ -251,7 +253,7 @@ impl Relation {
             | Self::Sort { input, .. }
             | Self::Limit { input, .. }
             | Self::LimitBy { input, .. }
-            | Self::Barrier { input } => input.types(),
+            | Self::Barrier { input, .. } => input.types(),
             Self::Project { columns, .. } => types_of(columns),
             Self::Expand { projections, .. } => types_of(&projections[0]),
             Self::Unnest { input, lists, .. } => unnested(input.types(), lists),

@@ -196,8 +196,12 @@ impl Lowering {
             Operator::Sort(keys) => {
                 Relation::Sort { input: Box::new(relation), keys: layout.sort_keys(&keys)?, limit: None }
             }
-            Operator::Barrier(Passage::Opaque | Passage::OfRowPolicy | Passage::OpenColumns) => {
-                Relation::Barrier { input: Box::new(relation) }
+            Operator::Barrier(Passage::Opaque) => {
+                Relation::Barrier { input: Box::new(relation), open: Vec::new() }
+            }
+            Operator::Barrier(Passage::OfRowPolicy | Passage::OpenColumns) => {
+                let open = layout.0.iter().positions(|&column| self.columns.is_open(column)).collect();
+                Relation::Barrier { input: Box::new(relation), open }
             }
             Operator::Barrier(Passage::Free | Passage::OfMasks) => relation,
             Operator::Limit { skip, fetch } => limit(relation, skip, fetch),

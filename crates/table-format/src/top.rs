@@ -48,8 +48,12 @@ impl Top {
     }
 
     fn over(scan: &Scan, mut input: &Relation, mut key: SortKey, rows: u64) -> Option<Self> {
-        while let Relation::Project { input: inner, columns } = input {
-            (input, key.column) = (inner, columns[key.column].as_column()?);
+        loop {
+            (input, key.column) = match input {
+                Relation::Project { input, columns } => (input, columns[key.column].as_column()?),
+                Relation::Barrier { input, open } if open.contains(&key.column) => (input, key.column),
+                _ => break,
+            };
         }
         let is_ours = matches!(input, Relation::Scan(found) if found.source == scan.source);
         is_ours.then(|| Self { key: SortKey { column: scan.output[key.column], ..key }, rows, last: None })

@@ -117,6 +117,10 @@ impl Descent<'_> {
             Relation::Aggregate(aggregate) if !aggregate.keys.is_empty() => {
                 self.visit(&aggregate.input, all_moved(&above, &aggregate.keys, relation.types()))
             }
+            Relation::Barrier { input, open } => {
+                above.retain(|condition| condition.test.columns().iter().all(|column| open.contains(column)));
+                self.visit(input, above);
+            }
             Relation::Union(inputs) => inputs.iter().for_each(|input| self.visit(input, above.clone())),
             Relation::Join(join) => {
                 let above = all_moved(&above, &join.output, relation.types());

@@ -254,7 +254,7 @@ fn origins(relation: &Relation, column: usize) -> Option<Vec<Origin<'_>>> {
             has_buckets.then(|| vec![Origin { source: scan.source, column, scan: Some(scan), key }])
         }
         &Relation::Exchange { source, .. } => Some(vec![Origin { source, column, scan: None, key: None }]),
-        Relation::Filter { input, .. } | Relation::Barrier { input } => origins(input, column),
+        Relation::Filter { input, .. } | Relation::Barrier { input, .. } => origins(input, column),
         Relation::Shortlist(shortlist) => origins(&shortlist.input, column),
         Relation::Project { input, columns } => origins(input, column_with_same_buckets(&columns[column])?),
         Relation::Union(inputs) => {

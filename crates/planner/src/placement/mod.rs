@@ -53,7 +53,7 @@ impl StageGraph {
                 *relation = self.start_shared(id)?;
                 self.place(relation)
             }
-            Relation::Filter { input, .. } | Relation::Barrier { input } => self.place(input),
+            Relation::Filter { input, .. } | Relation::Barrier { input, .. } => self.place(input),
             Relation::Shortlist(shortlist) => self.place(&mut shortlist.input),
             Relation::Project { input, columns } => {
                 Some(self.place(input)?.with_columns(columns.iter().map(Expression::as_column)))

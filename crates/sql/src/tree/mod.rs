@@ -132,7 +132,7 @@ pub enum Passage {
     /// Those that read no masked column.
     OfMasks,
     /// The same, but only a condition on [open](Columns::is_open) columns may skip a file that holds hidden rows.
-    /// Nothing passes while the query runs.
+    /// While the query runs, only filters on those columns pass.
     OfRowPolicy,
     /// What that becomes once the others have been given their way to skip files: only those on open columns.
     OpenColumns,
