@@ -84,6 +84,19 @@ def test_the_iceberg_catalog_and_loads_refuse_a_restricted_writer(start_cluster,
     check_files_are_closed()
 
 
+def test_an_error_is_told_in_full_unless_it_could_quote_a_hidden_value(start_cluster):
+    cluster = start_cluster(workers=1)
+    ask = partial(run, cluster, new_user(cluster, "read"))
+    cluster.query("""CREATE TABLE t AS SELECT 'secret' AS cut, 'secret' AS parsed;
+                     ALTER TABLE t ALTER cut SET MASK (upper(left(cut, 2)) || split_part(substr(cut, 7), '@', 2) || '...');
+                     ALTER TABLE t ALTER parsed SET MASK (parsed::int::text)""")
+    with pytest.raises(errors.InvalidTextRepresentation, match='"SE..."'):
+        ask("SELECT cut::int FROM t")
+    with pytest.raises(errors.InvalidTextRepresentation) as failure:
+        ask("SELECT parsed FROM t")
+    assert "secret" not in f"{failure.value} {ask('SELECT error FROM system.queries WHERE error IS NOT NULL')}"
+
+
 def test_an_external_tables_policy_closes_the_locations(start_cluster, tmp_path):
     cluster = start_cluster(workers=1)
     login, file = new_user(cluster, "write"), tmp_path / "rows.parquet"

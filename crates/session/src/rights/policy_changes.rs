@@ -12,7 +12,7 @@ use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result, UserId};
 use crossdock_sql::{
     Context, PolicyChange, PolicyClauses, PolicyCommand, PolicyStatement, PolicyUse, Restriction, ast,
-    identifier, name_parts, parse_stored_query,
+    identifier, parse_stored_query,
 };
 use uuid::Uuid;
 
@@ -295,11 +295,7 @@ impl Session {
         Ok(StoredExpression {
             text: text.to_owned(),
             table: target.name.name.clone(),
-            columns: if is_used_whole(&query, &target.name.name) {
-                target.columns.0.clone()
-            } else {
-                columns.cloned().collect()
-            },
+            columns: columns.cloned().collect(),
             environment,
             author: (!self.is_administrator()).then_some(self.user.id),
         })
@@ -385,30 +381,14 @@ async fn has_outside_files(table: &Table) -> Result<bool> {
 
 fn mentioned_names(query: &Statement) -> HashSet<String> {
     let mut names = HashSet::new();
-    visit_expressions(query, |value| match value {
-        ast::Expr::Identifier(name) => _ = names.insert(identifier(name)),
-        ast::Expr::CompoundIdentifier(parts) => names.extend(parts.iter().map(identifier)),
-        _ => {}
-    });
+    let mut note = |value: &ast::Expr| {
+        match value {
+            ast::Expr::Identifier(name) => _ = names.insert(identifier(name)),
+            ast::Expr::CompoundIdentifier(parts) => names.extend(parts.iter().map(identifier)),
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    };
+    query.parsed.query().inspect(|query| _ = ast::visit_expressions(*query, &mut note));
     names
-}
-
-fn is_used_whole(query: &Statement, table: &str) -> bool {
-    let mut is_used = false;
-    visit_expressions(query, |value| match value {
-        ast::Expr::Identifier(name) => is_used |= identifier(name) == table,
-        ast::Expr::QualifiedWildcard(name, _) => is_used |= name_parts(name) == [table],
-        ast::Expr::Function(call) => is_used |= call.to_string().contains(".*"),
-        _ => {}
-    });
-    is_used
-}
-
-fn visit_expressions(query: &Statement, mut visit: impl FnMut(&ast::Expr)) {
-    for query in query.parsed.query().into_iter() {
-        let _: ControlFlow<()> = ast::visit_expressions(query, |value| {
-            visit(value);
-            ControlFlow::Continue(())
-        });
-    }
 }

@@ -171,8 +171,9 @@ impl Session {
             let named = crossdock_sql::table_references(&own.parsed, &context);
             for name in named.iter().filter(|name| environment.sources.contains_key(&key_of(name, &named))) {
                 let found = self.table_for_policy(stored, &own, name, pinned).await?;
-                let found = found
-                    .ok_or_else(|| closed(table, "a table that its policy reads is gone, or replaced"))?;
+                let found = found.ok_or_else(|| {
+                    closed(table, "a table that its policy reads is gone, replaced, or closed to its author")
+                })?;
                 context.tables.insert(name.clone(), self.hold(name, found, pinned));
             }
             find_columns(&mut context, None, environment, &named, pinned, &self.catalog)?;
@@ -181,6 +182,11 @@ impl Session {
                 return Err(closed(table, "a column that its policy reads is gone"));
             }
             self.gather_functions(&own, &mut context, &mut ReadRights::default());
+            if let Some(function) =
+                context.functions.values().flatten().find(|it| !self.is_trusted(&it.key, table))
+            {
+                return Err(closed(table, &format!("function {} is not one of its owner's", function.key)));
+            }
         }
         let present = |key: &ColumnKey| Some((key.name.clone(), columns.intact_name_of(key)?.to_owned()));
         let users = self.database.users();
@@ -192,6 +198,13 @@ impl Session {
             roles: roles.iter().filter_map(|&role| users.role_name(role)).collect(),
             context,
         }))
+    }
+
+    /// Whoever owns a function can replace it, and so could meet the hidden rows of `table`, or choose who sees them.
+    fn is_trusted(&self, function: &TableRef, table: &TableRef) -> bool {
+        let owner = self.catalog.acl(&Object::relation(function)).owner;
+        let owner = owner.and_then(|owner| self.database.users().principal(owner));
+        owner.is_none_or(|owner| self.catalog.is_owner(&owner, &Object::relation(table)))
     }
 
     /// `None` unless the policy's author may still read all of it, and nobody has replaced it without a right to.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, new_null_array};
 use arrow::datatypes::{self, DataType, Schema};
 use crossdock_expression::fold;
-use crossdock_plan::{Expression, JoinKind, TableColumn, TableRef};
+use crossdock_plan::{Expression, JoinKind, TableColumn, TableRef, TypeModifier};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use itertools::Itertools;
 use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, SelectItem};
@@ -103,6 +103,8 @@ impl<'a> Binder<'a> {
             let value = self.policy_value(mask, &stored, &mut pending)?;
             let value =
                 zone::within(mask.context.time_zone.as_deref(), || typing::assign(value, &data_type))?;
+            // A mask may be longer than its column allows.
+            rows.modifiers[place].take_if(|modifier| matches!(modifier, TypeModifier::Length(_)));
             rows.output.columns[place] = self.tree.columns.add(data_type);
             masked.push((rows.output.columns[place], typing::settled(value)));
         }

@@ -9,10 +9,11 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use crossdock_plan::{AggregateCall, Expression, Origin};
+use arrow::datatypes::DataType;
+use crossdock_plan::{AggregateCall, BinaryOperator, Expression, ExpressionKind, Origin};
 use crossdock_protocol::{ErrorKind, Result};
 
-use super::safety::cannot_fail;
+use super::safety::{cannot_fail, step_cannot_fail};
 use super::{ColumnSet, Columns, FORBIDDEN_COLUMN, Node, Operator, Passage, Scalar, Source, Tree, scalar};
 
 impl Tree {
@@ -76,7 +77,7 @@ impl Tree {
             {
                 true
             }
-            operator => !operator.expressions().into_iter().all(cannot_fail),
+            operator => !operator.expressions().into_iter().all(cannot_quote),
         })
     }
 
@@ -161,6 +162,24 @@ fn shows_every_row(operator: &Operator) -> bool {
         | Operator::Recursion { .. }
         | Operator::InBlocks(_) => false,
     }
+}
+
+/// Whether no error of `value` can depend on what a row holds. Most masks only cut and join text, and their readers
+/// should still be told what is wrong with their own queries.
+fn cannot_quote(value: &Expression) -> bool {
+    const ON_ANY_TEXT: [&str; 8] =
+        ["left", "length", "lower", "md5", "right", "split_part", "substr", "upper"];
+    let is_text = |operand: &Expression| operand.data_type == DataType::Utf8View;
+    let takes_any_text = match (&value.kind, &value.operands[..]) {
+        (ExpressionKind::Binary(BinaryOperator::Concatenate), operands) => operands.iter().all(is_text),
+        (ExpressionKind::Call { function, .. }, [text, others @ ..]) => {
+            ON_ANY_TEXT.contains(&function.as_str())
+                && is_text(text)
+                && others.iter().all(|other| other.as_literal().is_some())
+        }
+        _ => false,
+    };
+    (takes_any_text || step_cannot_fail(value)) && value.operands.iter().all(cannot_quote)
 }
 
 /// The error for a percentile's fraction that is out of range quotes it.
