@@ -39,14 +39,17 @@ The time of a query tells whether it skipped a file, and so tells the bounds of 
 
 Open columns are dates and times unless the owner names others. With none by default, the first day under a policy would be a full scan, since depots are mixed in every file.
 
-`benchmarks/policies.py` compares a restricted user with an administrator, in turns: 3 million orders, a development build, two workers on three cores of a busy machine, medians of five.
+`benchmarks/policies.py` compares a restricted user with an administrator, in turns. These are ratios of the medians of three runs on 30 million orders, with a development build and two workers on three cores of a busy machine.
 
-| Policy on depots | One day's bytes | The same, if the query itself reads no depot | Main job, nothing hidden: time | CPU |
+| Policy on depots | One day's bytes (4.2 MB) | The same, if the query itself reads no depot (3.7 MB) | Main job, nothing hidden: time | CPU |
 |---|---|---|---|---|
-| `depot_id <= 40` | 1.000 | 1.14 | 0.99 | 1.00 |
-| `depot_id IN (SELECT ...)` | 1.001 | 1.14 | 1.09 | 1.06 |
+| `depot_id <= 40` | 1.000 | 1.14 | 0.98 (38.5 to 41.7 s, against 40.4 to 41.6) | 0.97 |
+| `depot_id IN (SELECT ...)` | 1.000 | 1.14 | 1.07 (44.0 to 46.0 s, against 41.3 to 43.0) | 1.08 |
 
-The 14% are the policy's own column, which must be read.
+The 14% are the policy's own column, which must be read. The 7% are two semi-joins.
+
+At first the barrier was opaque while the query ran, as a view's is. So `ORDER BY day DESC LIMIT 10`, or a join to a few days, read the whole table.
+Scouts and runtime filters now pass it on open columns.
 
 ## What is left
 
@@ -60,3 +63,4 @@ The 14% are the policy's own column, which must be read.
 
 - The first version let `UPDATE` read its own private target by name, and `*` there gave the unmasked copies.
 - A condition that had passed the barrier was pushed again for each join above it, and the test of hidden rows grew each time. The barrier now gives it once.
+- A policy could call anyone's function, whose owner could then replace it. Now it must be an owner's.

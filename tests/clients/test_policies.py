@@ -117,7 +117,7 @@ def test_an_external_tables_policy_closes_the_locations(start_cluster, tmp_path)
 
 def test_an_attached_tables_policy_follows_it_or_closes_it_whatever_another_engine_does(lake):
     cluster, theirs = lake.cluster, lake.theirs
-    ask = partial(run, cluster, new_user(cluster, "write"))
+    ask = partial(run, cluster, login := new_user(cluster, "write"))
     for name in "sales.t", "sales.other":
         theirs.create_table(name, ROWS.schema).append(ROWS)
     cluster.query(PROTECT.format("lake.sales.t"))
@@ -134,7 +134,11 @@ def test_an_attached_tables_policy_follows_it_or_closes_it_whatever_another_engi
     theirs.rename_table("sales.other", "sales.t")
     assert ask("SELECT n, remark FROM lake.sales.moved") == SEEN
     for sql in "TABLE lake.sales.t", "TRUNCATE lake.sales.moved", "INSERT INTO lake.sales.moved VALUES (9)", "INSERT INTO lake.sales.t VALUES (1)":
-        check_refused(ask, sql)
+        check_refused(ask, sql, f"BEGIN; {sql}")
+    assert ask("UPDATE lake.sales.moved SET n = n WHERE remark <> 'hidden' OR n > 2") == 0
+    with cluster.connect(*login) as block:
+        block.execute("BEGIN")
+        assert block.execute("DELETE FROM lake.sales.moved WHERE remark = 'a' OR n = 4").rowcount == 0
     cluster.query("ALTER TABLE lake.sales.t DISABLE ROW LEVEL SECURITY")
     assert len(ask("TABLE lake.sales.t")) == 4
     cluster.query("ALTER TABLE lake.sales.moved RENAME TO back")

@@ -80,6 +80,9 @@ impl Transaction {
     /// Call it with each attached table that is loaded, before any right on it is judged.
     pub fn note_seen(&self, name: &TableRef, table: Uuid) {
         let relation = Object::relation(name);
+        if !relation.is_attached() {
+            return;
+        }
         if self.acl(&relation).protected_table.is_some() || self.policies_of(table).is_some() {
             self.seen_tables.lock().insert(relation, table);
         } else {

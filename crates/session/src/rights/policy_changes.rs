@@ -218,7 +218,11 @@ impl Session {
         let uuid = match table {
             _ if !is_attached => None,
             Some(table) => Some(table.uuid()),
-            None => Some(self.catalog.acl(&relation).protected_table.ok_or_else(missing)?),
+            None => {
+                let last = self.catalog.acl(&relation).protected_table.ok_or_else(missing)?;
+                // The name's owner may have been the owner of a later table.
+                self.catalog.require_ownership(&relation.parent()).map(|()| Some(last))?
+            }
         };
         let has_outside_files = match table {
             Some(table) if !is_attached => Box::pin(has_outside_files(table)).await?,

@@ -494,7 +494,10 @@ impl Session {
     /// The table as this transaction sees it. Anything else under that name is an error.
     pub(crate) async fn table(&self, name: &TableRef) -> Result<Arc<Table>> {
         match self.catalog.pin_anywhere(name, self.is_administrator(), self.time_zone()).await? {
-            Some(table) => self.catalog.require_sight(name).map(|()| table),
+            Some(table) => {
+                self.catalog.note_seen(name, table.uuid());
+                self.catalog.require_sight(name).map(|()| table)
+            }
             None if self.catalog.contains(name) => Err(wrong_kind(name, ObjectType::View, ObjectType::Table)),
             None => Err(missing(name)),
         }
