@@ -161,19 +161,21 @@ def test_a_readers_conditions_skip_files_only_by_what_is_no_secret(start_cluster
     cluster.query("""INSERT INTO t SELECT DATE '2026-01-01' + (n / 100)::int, n, CASE WHEN n >= 1000 AND n % 2 = 1 THEN 2 ELSE 1 END
                      FROM generate_series(0, 1999) s(n)""")
 
-    def rows_read(condition):
-        sql = f"SELECT sum(serial) FROM t WHERE {condition}"
+    def rows_read(condition, query="SELECT sum(serial) FROM t WHERE {}"):
+        sql = query.format(condition)
         run(cluster, login, sql)
-        return cluster.value("""SELECT coalesce(sum(input_rows), 0) FROM system.operators WHERE description LIKE 'Scan%%' AND query_id =
+        return cluster.value("""SELECT coalesce(sum(input_rows), 0) FROM system.operators WHERE description LIKE 'Scan public.t%%' AND query_id =
                                 (SELECT query_id FROM system.queries WHERE sql = %s ORDER BY submitted_at DESC LIMIT 1)""", [sql])
 
     cluster.query("CREATE POLICY first ON t USING (depot = 1)")
     assert rows_read("day = '2026-01-15'") == 100
     # 1501 is a hidden row's, and 5001 is nobody's.
     assert (rows_read("serial = 50"), rows_read("serial = 1501"), rows_read("serial = 5001")) == (1100, 1000, 1000)
-    assert rows_read("serial IN (SELECT max(serial) + 3000 FROM t WHERE day = '2026-01-01')") == 2100
-    assert rows_read("day IN (SELECT max(day) FROM t WHERE day < '2026-01-16')") == 200
-    assert rows_read("day = (SELECT min(day) + 14 FROM t)") == 200
+    cluster.query("CREATE TABLE picked AS SELECT DATE '2026-01-15' AS day, 5001::bigint AS serial, true AS is_wanted")
+    for form in "{0} IN (SELECT {0} FROM picked WHERE is_wanted)", "{0} = (SELECT max({0}) FROM picked)":
+        assert (rows_read(form.format("day")), rows_read(form.format("serial"))) == (100, 2000)
+    assert rows_read("true") == 2000
+    assert rows_read("true", "SELECT min(day) FROM t WHERE {}") == 100
     cluster.query("ALTER TABLE t ENABLE ROW LEVEL SECURITY SKIP FILES BY (serial)")
     assert (rows_read("serial = 1501"), rows_read("day = '2026-01-15'")) == (100, 1000)
     cluster.query("ALTER POLICY first ON t USING (depot = 2)")
