@@ -145,10 +145,9 @@ impl Transaction {
             return self.require(privilege, table);
         };
         actor.touched.lock().insert(table.clone());
-        self.rely_on(
-            Right::UnderPolicies(privilege, self.restriction_digest(&actor.principal, table)),
-            table,
-        );
+        let (digest, seen) =
+            (self.restriction_digest(&actor.principal, table), self.seen_tables.lock().get(table).copied());
+        self.rely_on(Right::UnderPolicies { privilege, digest, seen }, table);
         actor.enforced.lock().extend((privilege != Privilege::Select).then(|| (table.clone(), privilege)));
         Ok(())
     }
@@ -294,9 +293,15 @@ impl Root {
         protected.filter_map(|(table, _)| Some((table, self.policies_for(principal, table)?)))
     }
 
-    /// See [`Transaction::restriction_digest`].
-    pub(crate) fn restriction_digest(&self, principal: &Principal, relation: &Object) -> u64 {
-        self.acls.get(relation).digest_with(self.policies(relation), principal)
+    /// See [`Transaction::restriction_digest`]. `seen` is the UUID of the attached table that was found under the name.
+    pub(crate) fn restriction_digest(
+        &self,
+        principal: &Principal,
+        relation: &Object,
+        seen: Option<Uuid>,
+    ) -> u64 {
+        let own = seen.and_then(|table| self.acls.get(&Object::identity(table)).policies);
+        self.acls.get(relation).digest_with(own.or_else(|| self.policies(relation)), principal)
     }
 
     fn census(&self, census: Census) -> BTreeSet<Object> {

@@ -39,7 +39,11 @@ struct Reliance {
 pub(crate) enum Right {
     OneOf(Vec<Privilege>),
     /// On a table or some of its columns, as far as the policies allow that had this [`Transaction::restriction_digest`].
-    UnderPolicies(Privilege, u64),
+    UnderPolicies {
+        privilege: Privilege,
+        digest: u64,
+        seen: Option<uuid::Uuid>,
+    },
     /// To read the whole catalog, with no policy in the way anywhere.
     EveryTable,
     Ownership,
@@ -62,7 +66,8 @@ impl Transaction {
     /// For an attached table that has lost its name, and the rights that went with it, by a change of our own.
     pub(crate) fn forget_reliances_on(&self, object: &Object) {
         let is_spent = |reliance: &Reliance| {
-            reliance.object == *object && matches!(reliance.right, Right::OneOf(_) | Right::UnderPolicies(..))
+            reliance.object == *object
+                && matches!(reliance.right, Right::OneOf(_) | Right::UnderPolicies { .. })
         };
         self.catalog.reliances.0.lock().retain(|reliance| !is_spent(reliance));
     }
@@ -86,7 +91,7 @@ impl Transaction {
             && (root.has(object) || object.is_attached())
             && right.is_held(&actor.principal, object, &root);
         let (right, object) = match right {
-            Right::Membership(_) | Right::UnderPolicies(..) | Right::EveryTable => (right, object.clone()),
+            Right::Membership(_) | Right::UnderPolicies { .. } | Right::EveryTable => (right, object.clone()),
             _ if is_committed => (right, object.clone()),
             _ => self.source_of(right, object, &actor.principal),
         };
@@ -160,7 +165,11 @@ impl Right {
                 let left = privileges.iter().copied().filter(|right| !right.is_withheld_by(&policies));
                 Self::OneOf(left.collect()).is_granted(principal, object, root)
             }
-            Self::UnderPolicies(_, digest) if *digest != root.restriction_digest(principal, object) => false,
+            Self::UnderPolicies { digest, seen, .. }
+                if *digest != root.restriction_digest(principal, object, *seen) =>
+            {
+                false
+            }
             Self::EveryTable if root.restricted_tables(principal).next().is_some() => false,
             _ => self.is_granted(principal, object, root),
         }
@@ -176,7 +185,7 @@ impl Right {
     pub(crate) fn role_in(&self, acl: &Acl, principal: &Principal) -> Option<UserId> {
         let has_it = |role: &UserId| match self {
             Self::OneOf(privileges) => privileges.iter().any(|&privilege| acl.gives(*role, privilege)),
-            Self::UnderPolicies(privilege, _) => {
+            Self::UnderPolicies { privilege, .. } => {
                 acl.gives(*role, *privilege) || acl.columns_granted_to(principal, *privilege).next().is_some()
             }
             Self::EveryTable => acl.gives(*role, Privilege::Select),
