@@ -105,3 +105,38 @@ The bulk of each stage is now near its limit, and **the tails are about 9 of the
 
 The record of that run showed that both tails came from three to six slow machines among the workers', and not from the stores. Lagging homes are now passed over, a busy link no longer makes a store look silent,
 and duplicates begin sooner and read from the producers. One machine can stage each of those, but not 150 uneven ones. What is left of the tails at full size, and what does [a result from the workers](large-results.md#from-the-workers) gain there?
+
+## After passing over slow homes: 14.0 s, or 2.0 times the limit
+
+Build b6822ac9, on new machines of the same shapes, with seed 44171. One worker on each machine had a result port. Plain TCP was not timed again: the stores together sent at most 25.7 GB/s during these runs,
+which gives the scans 3.6 s and **the job 7.0 s.** The earlier build did not run here. Its plain scan took 6.8 s on its machines and this one's took 9.0, so these are not the luckier ones. The runs are single, in this order, and every answer was exact.
+
+| Seconds | In all | The scans | The join | The final aggregate | The sort and the client |
+|---|--:|--:|--:|--:|--:|
+| The cluster's first query | 23.9 | 12.2 | 3.9 | 1.3 | 6.5 |
+| Calm, through the coordinator | 16.8 | 8.0 | 2.6 | 1.3 | 4.9 |
+| Written to a table | 13.4 | 8.3 | 2.4 | 0.8 | 1.9 |
+| **Calm, from 16 workers** | **14.0** | 8.0 | 1.9 | 0.6 | 3.5 |
+| **… a machine destroyed in the scans, with 18 attempts** | **15.6** | 8.5 | 2.4 | 0.9 | 3.8 |
+
+The result from the workers gains 1.4 s by itself, and the rest of that row's 2.8 s is between two runs. That run, stage by stage:
+
+| Stage | Tasks | Start | Half | 90% | Last | Computing | Tunnels, and stolen | Idle | MB/s in, out | Attempts wait for the network | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Scan orders | 473 | 0.1 | 5.8 | 7.1 | 7.3 | 20% | 30% | 50% | 160, 63 | 89% | A machine of which the host took two fifths, and duplicates that began at 6.3 s |
+| Scan events | 2,400 | 0.1 | 6.8 | 7.2 | 8.0 | 20% | 29% | 51% | 158, 63 | 90% | Duplicates that began at 7.4 s |
+| Join | 2,019 | 8.0 | 8.9 | 9.1 | 9.9 | 49% | 11% | 40% | 40, 40 | 24% | Twice the rows, on machines that were half as fast |
+| Final aggregate | 355 | 9.9 | 10.3 | 10.4 | 10.5 | 9% | 16% | 75% | 48, 47 | 77% | Slower machines |
+| Partition by ranges | 355 | 10.5 | 10.6 | 10.6 | 10.7 | 4% | 6% | 90% | 12, 13 | 56% | |
+| Sort | 156 | 10.7 | 10.8 | 11.7 | 12.0 | 2% | 4% | 94% | 2, 5 | 71% | They start as the client takes rows |
+| The client | | 10.8 | | | 14.0 | | | | | | 141 MB/s, with 5.3 of its 8 cores busy. The coordinator uses 0.8, where it used 3.0 |
+
+No store was found silent. These stand between the 15.6 s and the goal of 12:
+
+| Loss | The measurement |
+|---|---|
+| 4.4 s in the scans | In their first seconds the stores send 25, 23, 19, 15, 9 and 4 GB, and then 8 more for duplicates. So the first two run at the limit, and 90 GB have arrived after five. The rest is waiting for the slowest machines, whose tasks are run again late |
+| 1.3 s in the join, and 0.5 s after it | Each stage ends with a machine that its host starves |
+| 0.8 s in the client | ADBC uses 5.3 of 8 cores, however the rows come |
+| 1.6 s for the destroyed machine | A little in each stage |
+| 7 s more for a cluster's first query | Each machine opens 2,650 connections in the scans, where later runs open 160 |
