@@ -48,7 +48,13 @@ fn comparisons(function: &str, arguments: &[Value], rows: usize) -> usize {
             total(if template.constant { 1 } else { rows }, &|row| length(template, row))
                 * TEMPLATE_BYTE_STEPS
         }
-        ("regexp_extract" | "regexp_extract_all" | "regexp_split", [text, pattern, ..]) => {
+        ("regexp_extract" | "regexp_extract_all" | "regexp_split" | "trino.strpos", [text, pattern, ..]) => {
+            pairs(text, pattern)
+        }
+        ("trino.array_equal", [left, right]) if matches!(left.data_type(), arrow::datatypes::DataType::Map(..)) => {
+            pairs(left, right) / (TRIMMED_AT_ONCE * TRIMMED_AT_ONCE)
+        }
+        (_, [text, pattern, ..]) if function.starts_with("trino.regexp_") => {
             pairs(text, pattern)
         }
         (_, [_, pattern]) if Language::of_function(function).is_some() => {

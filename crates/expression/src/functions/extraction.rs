@@ -70,7 +70,7 @@ fn codepoint(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
-struct Matcher {
+pub(super) struct Matcher {
     regex: Regex,
     cache: Cache,
     backtracker: Backtracker,
@@ -78,7 +78,7 @@ struct Matcher {
 }
 
 impl Matcher {
-    fn new(source: &str) -> Result<Self> {
+    pub fn new(source: &str) -> Result<Self> {
         let too_complex = || ErrorKind::TooComplex.with("the regular expression is too complex");
         if source.len() > MAX_PATTERN_BYTES {
             return Err(too_complex());
@@ -102,34 +102,49 @@ impl Matcher {
         self.regex.memory_usage() + self.cache.memory_usage() + self.backtracker.memory_bytes()
     }
 
-    fn group_numbered(&self, number: i64) -> Result<usize> {
+    pub fn group_numbered(&self, number: i64) -> Result<usize> {
         let group = usize::try_from(number).ok().filter(|&group| group < self.regex.captures_len());
         group.ok_or_else(|| ErrorKind::InvalidArgument.with(format!("the pattern has no group {number}")))
     }
 
-    /// Finds the next match from `start`, which it moves on, and gives the place of its `group` if that took part.
-    fn next(&mut self, text: &str, start: &mut usize, group: usize) -> Result<Option<Option<Range<usize>>>> {
-        stop::check()?;
-        if *start > text.len() {
-            return Ok(None);
-        }
-        let input = Input::new(text).range(*start..);
-        let found = match group {
-            0 => self.regex.search_with(&mut self.cache, &input),
-            _ => {
-                self.backtracker.search(&self.regex, &mut self.cache, &input, &mut self.groups);
-                self.groups.get_match()
-            }
-        };
-        let Some(found) = found else { return Ok(None) };
-        let next_letter = || text[found.end()..].chars().next().map_or(1, char::len_utf8);
-        *start = found.end() + if found.is_empty() { next_letter() } else { 0 };
-        Ok(Some(if group == 0 {
-            Some(found.range())
-        } else {
-            self.groups.get_group(group).map(|span| span.range())
-        }))
+    pub fn group_named(&self, name: &str) -> Option<usize> {
+        self.regex.group_info().to_index(regex_automata::PatternID::ZERO, name)
     }
+
+    /// The place of a group of the last match that was found with its groups, if it took part.
+    pub fn group(&self, group: usize) -> Option<Range<usize>> {
+        self.groups.get_group(group).map(|span| span.range())
+    }
+
+    /// Finds the next match from `start`, which it moves on, and gives the place of its `group` if that took part.
+    pub fn next(&mut self, text: &str, start: &mut usize, group: usize) -> Result<Option<Option<Range<usize>>>> {
+        if group > 0 {
+            return Ok(self.next_with_groups(text, start)?.map(|_| self.group(group)));
+        }
+        Ok(advance(text, start, |input| self.regex.search_with(&mut self.cache, input))?.map(Some))
+    }
+
+    pub fn next_with_groups(&mut self, text: &str, start: &mut usize) -> Result<Option<Range<usize>>> {
+        advance(text, start, |input| {
+            self.backtracker.search(&self.regex, &mut self.cache, input, &mut self.groups);
+            self.groups.get_match()
+        })
+    }
+}
+
+fn advance(
+    text: &str,
+    start: &mut usize,
+    search: impl FnOnce(&Input) -> Option<regex_automata::Match>,
+) -> Result<Option<Range<usize>>> {
+    stop::check()?;
+    if *start > text.len() {
+        return Ok(None);
+    }
+    let Some(found) = search(&Input::new(text).range(*start..)) else { return Ok(None) };
+    let next_letter = || text[found.end()..].chars().next().map_or(1, char::len_utf8);
+    *start = found.end() + if found.is_empty() { next_letter() } else { 0 };
+    Ok(Some(found.range()))
 }
 
 fn extract(arguments: &Arguments) -> Result<ArrayRef> {

@@ -29,6 +29,14 @@ pub(super) fn all() -> Vec<Function> {
     ]
 }
 
+pub(super) fn compile_path(path: &str) -> Result<Vec<Cow<'_, str>>> {
+    steps_of(path).ok_or_else(|| {
+        ErrorKind::Unsupported.with(format!("the JSON path \"{path:.200}\" is not supported")).with_hint(
+            "Here a path has only keys and indices, as in $.a[0][\"b c\"]. jsonb_path_query takes more.",
+        )
+    })
+}
+
 /// The keys of a path. A key of digits is also an index.
 fn steps_of(path: &str) -> Option<Vec<Cow<'_, str>>> {
     let (mut steps, mut rest) = (Vec::new(), path.strip_prefix('$')?);
@@ -89,14 +97,7 @@ fn follow<'a>(text: &'a str, steps: &[Cow<str>]) -> Option<&'a str> {
 /// Gives the part of a row's first argument that its second names.
 fn finder<'a>(arguments: &'a Arguments) -> impl FnMut(usize) -> Result<Option<&'a str>> {
     let ([text, path], mut compiled) = ([0, 1].map(|index| arguments.text(index)), Compiled::new());
-    let compile = |path| {
-        steps_of(path).ok_or_else(|| {
-            ErrorKind::Unsupported.with(format!("the JSON path \"{path:.200}\" is not supported")).with_hint(
-                "Here a path has only keys and indices, as in $.a[0][\"b c\"]. jsonb_path_query takes more.",
-            )
-        })
-    };
-    move |row| Ok(follow(text(row), compiled.get(path(row), compile)?))
+    move |row| Ok(follow(text(row), compiled.get(path(row), compile_path)?))
 }
 
 fn extract_scalar(arguments: &Arguments) -> Result<ArrayRef> {

@@ -47,6 +47,7 @@ mod small_powers;
 mod strings;
 mod structs;
 mod time_tz;
+mod trino;
 mod urls;
 mod words;
 
@@ -98,7 +99,7 @@ const TOPICS: [(&str, &[Module]); 9] = [
     ("Lambdas", &[array_sets::with_lambdas]),
     ("JSON", &[json::all, json_members::all, json_extraction::all, json_queries::all]),
     ("Places", &[geography::all]),
-    ("Only in plans", &[conversions::all, fractions::all, internal::all]),
+    ("Only in plans", &[conversions::all, fractions::all, internal::all, trino::all]),
 ];
 
 pub fn functions() -> &'static Functions {

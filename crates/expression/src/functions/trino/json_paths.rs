@@ -1,0 +1,57 @@
+//! What `json_value`, `json_exists` and `json_query` find.
+
+use arrow::array::{ArrayRef, StringViewArray};
+use arrow::datatypes::DataType;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use std::sync::Arc;
+
+use super::guards::{plain, unsupported};
+use super::json::{Keys, write_value};
+use crate::functions::arguments::{Arguments, Compiled};
+use crate::functions::signature::Function;
+use crate::functions::signature::Parameter::Text;
+use crate::json::path::{Path, Search};
+use crate::kernels::UNRESERVED_BYTES;
+use crate::{is_caused_by_a_value, json};
+
+pub(super) fn all() -> Vec<Function> {
+    vec![plain("trino.json_items", &[Text; 3], DataType::new_list(DataType::Utf8View, true), items)]
+}
+
+/// Trino's paths are the standard's. Those parts are refused in which PostgreSQL's add to them or compute otherwise.
+fn compile(text: &str) -> Result<Path> {
+    if !["lax", "strict"].iter().any(|mode| text.trim_start().starts_with(mode)) {
+        return Err(ErrorKind::Syntax.with("a JSON path must begin with lax or strict"));
+    }
+    let unquoted: String = text.split('"').step_by(2).collect();
+    if let Some(part) = ["**", "like_regex", "/"].iter().find(|part| unquoted.contains(**part)) {
+        return Err(unsupported(&format!("{part} in a JSON path")));
+    }
+    Path::parse(text).map_err(|error| Error { kind: ErrorKind::Unsupported, ..error })
+}
+
+/// The text of each value that the path finds, given an object of variables. It is null where the data cause an error.
+fn items(arguments: &Arguments) -> Result<ArrayRef> {
+    let [text, path, variables] = [0, 1, 2].map(|index| arguments.text(index));
+    let (mut paths, mut excess_bytes) = (Compiled::new(), 0);
+    let find = |row, items: &mut Vec<String>| {
+        let (path, mut found, mut bytes) = (paths.get(path(row), compile)?, Vec::new(), 0);
+        if !json::is_valid(text(row)) {
+            return Ok(false);
+        }
+        match Search::new(path, text(row).trim_ascii(), variables(row), false).find_all(&mut found) {
+            Err(error) if is_caused_by_a_value(&error) => return Ok(false),
+            outcome => outcome?,
+        }
+        for item in found {
+            write_value(&item, Keys::AsWritten, items.push_mut(String::new()))?;
+            bytes += item.len();
+        }
+        excess_bytes += bytes.saturating_sub(text(row).len());
+        if excess_bytes > UNRESERVED_BYTES && arguments.rows > 1 {
+            return Err(ErrorKind::OutOfMemory.with("a JSON path finds too many values"));
+        }
+        Ok(true)
+    };
+    arguments.map_lists(find, |items| Ok(Arc::new(StringViewArray::from_iter_values(items))))
+}
