@@ -37,6 +37,9 @@ pub struct QueryEnvironment {
     /// The zone in which the query's literals are read. If it was not recorded, a literal that depends on it is an error.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time_zone: Option<String>,
+    /// The name of the query's dialect, unless that is PostgreSQL's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dialect: Option<String>,
     /// The relations that the query names, as its author found them.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub sources: BTreeMap<String, ViewSource>,

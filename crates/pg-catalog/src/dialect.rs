@@ -8,7 +8,7 @@ use crossdock_sql::ast::{
     self, ArrayElemTypeDef, BinaryOperator, DataType, Expr, FunctionArguments, Ident, ObjectName, SelectItem,
     TableFactor, Value, VisitMut, VisitorMut,
 };
-use crossdock_sql::{Statement, StatementKind, identifier, table_name};
+use crossdock_sql::{Dialect, Statement, StatementKind, identifier, table_name};
 
 use super::signals::{Signals, signal_of};
 use super::syntax::{arguments, column_name, is_one_of, local_name, parameter_number};
@@ -31,6 +31,10 @@ pub fn restate(statement: &mut Statement) -> Result<Option<CatalogQuery>> {
     let reads_catalog =
         ast::visit_relations(query, |name| if in_catalog(name) { Break(()) } else { Continue(()) })
             .is_break();
+    if statement.dialect == Dialect::Trino {
+        // Its functions are Trino's, even those that have the name of one of the catalog's.
+        return Ok(reads_catalog.then(CatalogQuery::default));
+    }
     let search = |expression: &Expr| if uses_catalog_syntax(expression) { Break(()) } else { Continue(()) };
     if (reads_catalog || ast::visit_expressions(query, search).is_break())
         && let StatementKind::Sql(syntax) = &mut statement.kind

@@ -33,6 +33,7 @@ pub const SERVER_VERSION: &str = concat!("16.0 (Crossdock ", env!("CARGO_PKG_VER
 pub const SCHEMAS: [&str; 2] = ["pg_catalog", "information_schema"];
 
 /// What there is to know of a query that reads the catalog, besides what it has been restated as.
+#[derive(Default)]
 pub struct CatalogQuery {
     pub wire_types: wire_types::WireTypes,
     pub signals: signals::Signals,

@@ -13,7 +13,7 @@ use datafusion_common::ScalarValue;
 
 use crate::references::references_in;
 use crate::typing::zone;
-use crate::{Statement, parse_stored_query};
+use crate::{Dialect, Statement, parse_stored_query};
 
 #[derive(Clone, Debug, Default)]
 pub struct Context {
@@ -156,7 +156,9 @@ impl Table {
                         <= statistics.rows.min(other_statistics.rows)
             }
             (Self::View(view), Self::View(other)) => {
-                view.text == other.text && view.zone_of_literals == other.zone_of_literals
+                view.text == other.text
+                    && view.dialect == other.dialect
+                    && view.zone_of_literals == other.zone_of_literals
             }
             _ => false,
         }
@@ -256,6 +258,7 @@ pub enum Table {
 pub struct View {
     /// One query.
     pub text: String,
+    pub dialect: Dialect,
     /// See [`Context::zone_of_literals`].
     pub zone_of_literals: Option<String>,
     pub is_external_table: bool,
@@ -265,12 +268,18 @@ pub struct View {
 
 impl View {
     pub fn new(text: String) -> Self {
-        Self { text, zone_of_literals: None, is_external_table: false, restate: |_| Ok(()) }
+        Self {
+            text,
+            dialect: Dialect::Postgres,
+            zone_of_literals: None,
+            is_external_table: false,
+            restate: |_| Ok(()),
+        }
     }
 
     /// See [`crate::parse_within`] for `make_room`.
     pub fn parse(&self, make_room: impl FnMut(usize) -> Result<()>) -> Result<Statement> {
-        let mut query = parse_stored_query(&self.text, make_room)?;
+        let mut query = parse_stored_query(&self.text, self.dialect, make_room)?;
         (self.restate)(&mut query).map(|()| query)
     }
 
@@ -287,6 +296,7 @@ pub struct Function {
     pub key: TableRef,
     /// The statement that created it.
     pub text: String,
+    pub dialect: Dialect,
     /// See [`Context::zone_of_literals`].
     pub zone_of_literals: String,
 }

@@ -89,7 +89,7 @@ pub fn calls_of_files(query: &str) -> Result<Vec<(TableRef, Range<u64>)>> {
         }
     }
     let mut calls = Calls(Vec::new());
-    if let Some(query) = crate::parse_stored_query(query, |_| Ok(()))?.query() {
+    if let Some(query) = crate::parse_stored_query(query, crate::Dialect::Postgres, |_| Ok(()))?.query() {
         let ControlFlow::Continue(()) = query.visit(&mut calls);
     }
     let tokens = crate::syntax::tokenize(query)?;

@@ -1,13 +1,15 @@
-//! Turns SQL text, in PostgreSQL's dialect, into an optimised [`Query`].
+//! Turns SQL text, in PostgreSQL's dialect or in Trino's, into an optimised [`Query`].
 //!
 //! Nothing here does I/O or waits. The caller looks up the [`table_references`] of a parsed
 //! statement, puts what it found in a [`Context`], and calls [`bind`].
 //!
 //! The text passes through `syntax`, `bind`, `optimize` and `lower`, in that order. From `bind` on it is
 //! a `tree`. Binding takes types from `typing`, and from `sugar` the constructs that have no operator.
+//! For Trino's dialect it takes them from `trino`.
 
 mod bind;
 mod context;
+mod dialect;
 mod files;
 mod function;
 mod limits;
@@ -19,6 +21,7 @@ mod references;
 mod sugar;
 mod syntax;
 mod tree;
+mod trino;
 mod typing;
 
 use arrow::datatypes::DataType;
@@ -30,6 +33,7 @@ pub use context::{
     ColumnStatistics, Context, Destination, Function, PolicyExpression, PolicyUse, ReadRights,
     ResolvedColumn, Restriction, Table, TableStatistics, View,
 };
+pub use dialect::Dialect;
 pub use files::{READ_FILES, arguments_of_stored_call, calls_of_files};
 pub use function::{FunctionDefinition, FunctionName, FunctionStatement};
 pub use policy::{PolicyChange, PolicyClauses, PolicyCommand, PolicyStatement};
@@ -42,7 +46,7 @@ pub use syntax::{
     job_literal, submission,
 };
 pub use syntax::{
-    Masked, Script, parse_name, split, with_literals_masked, with_numbered_parameters,
+    Masked, Script, names_pg_catalog, parse_name, split, with_literals_masked, with_numbered_parameters,
     with_quoted_names_masked, with_secrets_masked, with_urls_masked, without_comments,
 };
 pub use syntax::{

@@ -35,6 +35,7 @@ pub async fn creation(name: &str, password: Option<&Secret>, role: Role) -> Resu
             role,
             member_of: BTreeSet::new(),
             limits: BTreeMap::new(),
+            dialect: None,
             sign_outs: Default::default(),
             directory_groups: BTreeSet::new(),
             impersonates: BTreeSet::new(),

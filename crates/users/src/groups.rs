@@ -46,6 +46,8 @@ pub(crate) struct Standing {
     /// That role's share of the cluster, if it has a weight or a floor.
     team: Option<Team>,
     impersonates: BTreeSet<UserId>,
+    /// Its own, or else that of the first by name of its roles that have one.
+    dialect: Option<String>,
 }
 
 impl Standing {
@@ -116,6 +118,9 @@ pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<User
                 (share, memberships[&account.id].contains(&role.id), Reverse(names[&role.id]))
             });
         let (payer, team) = (payer.map(|role| names[&role.id].into()), payer.and_then(|role| team_of(role)));
+        let choosers = roles.iter().filter_map(|id| by_id.get(id)).filter(|role| role.dialect.is_some());
+        let chooser = choosers.min_by_key(|role| (role.id != account.id, names[&role.id]));
+        let dialect = chooser.and_then(|role| role.dialect.clone());
         let is_administrator = account.role == Role::Administer;
         let administers = |id: &UserId| by_id.get(id).is_some_and(|role| role.role == Role::Administer);
         let principal = Principal {
@@ -125,7 +130,7 @@ pub(crate) fn standings_of(accounts: &BTreeMap<String, Account>) -> HashMap<User
             roles: Arc::new(roles),
             is_administrator,
         };
-        (account.id, Standing { principal, limits, payer, team, impersonates })
+        (account.id, Standing { principal, limits, payer, team, impersonates, dialect })
     };
     accounts.iter().map(standing).collect()
 }
@@ -157,6 +162,10 @@ impl Users {
     pub fn impersonates_anyone(&self, user: &User) -> bool {
         let may = |it: &Standing| it.principal.is_administrator || !it.impersonates.is_empty();
         self.directory().standings.get(&user.id).is_some_and(may)
+    }
+
+    pub fn dialect_of(&self, user: &User) -> Option<String> {
+        self.directory().standings.get(&user.id)?.dialect.clone()
     }
 
     /// Whose limits hold for `user`. Nobody sheds theirs by acting as one of their own roles.
@@ -305,6 +314,14 @@ pub fn limit_edit(role: &str, name: &str, value: Option<u64>) -> Result<Edit> {
         }
         Ok(())
     }))
+}
+
+pub fn dialect_edit(role: &str, dialect: Option<String>) -> Edit {
+    let role = role.to_owned();
+    Arc::new(move |accounts| {
+        accounts.get_mut(&role).ok_or_else(|| no_user(&role))?.dialect.clone_from(&dialect);
+        Ok(())
+    })
 }
 
 pub fn roles_table(rows: &[RoleRow], cpu_spent_today: impl Fn(UserId) -> Duration) -> Result<RecordBatch> {

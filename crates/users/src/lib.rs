@@ -33,7 +33,7 @@ use crate::claims::{SignIn, SignOuts};
 pub use crate::edits::{Edit, MAX_USERS, alteration, creation, removal, verifier_of};
 use crate::enrolment::Enrolment;
 use crate::groups::{Gates, Limit, Standing, granted_groups, standings_of};
-pub use crate::groups::{RoleRow, limit_edit, roles_table};
+pub use crate::groups::{RoleRow, dialect_edit, limit_edit, roles_table};
 pub use crate::sign_on::{Directories, Proof, SignOn};
 use crate::throttle::Throttle;
 pub use crate::verifier::Verifier;
@@ -251,6 +251,9 @@ pub struct Account {
     member_of: BTreeSet<UserId>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     limits: BTreeMap<Limit, u32>,
+    /// The dialect of SQL in which its members' sessions begin.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    dialect: Option<String>,
     #[serde(default, skip_serializing_if = "SignOuts::is_empty")]
     sign_outs: SignOuts,
     /// The directories' groups whose people are members of this role.

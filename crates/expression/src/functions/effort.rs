@@ -51,12 +51,12 @@ fn comparisons(function: &str, arguments: &[Value], rows: usize) -> usize {
         ("regexp_extract" | "regexp_extract_all" | "regexp_split" | "trino.strpos", [text, pattern, ..]) => {
             pairs(text, pattern)
         }
-        ("trino.array_equal", [left, right]) if matches!(left.data_type(), arrow::datatypes::DataType::Map(..)) => {
+        ("trino.array_equal", [left, right])
+            if matches!(left.data_type(), arrow::datatypes::DataType::Map(..)) =>
+        {
             pairs(left, right) / (TRIMMED_AT_ONCE * TRIMMED_AT_ONCE)
         }
-        (_, [text, pattern, ..]) if function.starts_with("trino.regexp_") => {
-            pairs(text, pattern)
-        }
+        (_, [text, pattern, ..]) if function.starts_with("trino.regexp_") => pairs(text, pattern),
         (_, [_, pattern]) if Language::of_function(function).is_some() => {
             total(if pattern.constant { 1 } else { rows }, &|row| length(pattern, row)) * TEMPLATE_BYTE_STEPS
         }

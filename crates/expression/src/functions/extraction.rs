@@ -117,7 +117,12 @@ impl Matcher {
     }
 
     /// Finds the next match from `start`, which it moves on, and gives the place of its `group` if that took part.
-    pub fn next(&mut self, text: &str, start: &mut usize, group: usize) -> Result<Option<Option<Range<usize>>>> {
+    pub fn next(
+        &mut self,
+        text: &str,
+        start: &mut usize,
+        group: usize,
+    ) -> Result<Option<Option<Range<usize>>>> {
         if group > 0 {
             return Ok(self.next_with_groups(text, start)?.map(|_| self.group(group)));
         }

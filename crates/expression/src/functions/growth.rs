@@ -221,7 +221,9 @@ fn array_bytes(function: &str, arguments: &[Value], rows: usize) -> Result<Optio
             | "array_has_all" | "array_has_any" | "array_bucket" | "array.contains",
             _,
         ) => 0,
-        _ if function.starts_with("array_") || function.starts_with("trino.array") => total_of_arguments(arguments, rows),
+        _ if function.starts_with("array_") || function.starts_with("trino.array") => {
+            total_of_arguments(arguments, rows)
+        }
         _ => return Ok(None),
     }))
 }

@@ -178,7 +178,7 @@ impl Session {
                 .with(format!("a job's statement may have at most {MAX_SQL_BYTES} bytes")));
         }
         // A position would count from the start of the job's statement, and not from that of the client's text.
-        let parsed = self.parse_afresh(sql.to_owned()).await;
+        let parsed = self.parse_afresh(sql.to_owned(), self.settings.dialect()).await;
         let statements = parsed.map_err(|error| crossdock_protocol::Error { position: None, ..error })?;
         for statement in &statements {
             self.check_lasting(statement)?;

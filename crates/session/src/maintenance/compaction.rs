@@ -49,7 +49,7 @@ pub(super) async fn run(database: &Database, folder: &str, aim: Aim, has_lost: b
         return Ok(Step::default());
     }
     let text = format!("OPTIMIZE /* automatic maintenance */ {}", crate::statement::text::full_name(&name));
-    let statement = session.parse_afresh(text).await?.remove(0);
+    let statement = session.parse_afresh(text, crossdock_sql::Dialect::Postgres).await?.remove(0);
     let rewrite = session.compact(&statement, &name, &table, &files);
     let new_files = timeout(REWRITE_TIMEOUT, rewrite).await.map_err(busy)??;
     session.catalog.release_snapshot();

@@ -80,7 +80,7 @@ impl Facts {
     }
 
     pub(super) fn digest(&self) -> Option<Key> {
-        let mut settings = self.settings.chosen();
+        let mut settings = self.settings.chosen_for(self.parsed.dialect);
         // It changes only how the result is reached, and two coordinators may differ in its default.
         settings.remove("result_cache");
         Key::builder("statement").with(self.parsed.text()).with(&self.literals()).with(&settings).finish()
@@ -104,7 +104,7 @@ impl Resumable for Facts {
             digest: self.digest(),
             sql: self.can_resume.then(|| self.parsed.text().to_owned()),
             parameters: if self.can_resume { self.literals() } else { Vec::new() },
-            settings: self.settings.chosen(),
+            settings: self.settings.chosen_for(self.parsed.dialect),
             times: (self.times.0.timestamp_micros(), self.times.1.timestamp_micros()),
             revision: self.revision,
             job: self.job.clone(),

@@ -8,7 +8,7 @@ use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
 use crossdock_sql::{Context, Function, ReadRights, function_references};
 
-use crate::views::sources::authors_zone;
+use crate::views::sources::{authors_zone, dialect_of};
 use crate::{Session, Statement};
 
 impl Session {
@@ -95,6 +95,7 @@ impl Session {
         Ok(Function {
             key: key.clone(),
             text: stored.query.clone(),
+            dialect: dialect_of(&stored.environment)?,
             zone_of_literals: authors_zone(stored.environment.time_zone.as_ref()),
         })
     }

@@ -621,6 +621,7 @@ impl Session {
             check_resolved(name, &view, &self.catalog)?;
             return Ok(Some(Table::View(View {
                 text: view.query.clone(),
+                dialect: crate::views::sources::dialect_of(&view.environment)?,
                 zone_of_literals: (!view.is_external_table)
                     .then(|| authors_zone(view.environment.time_zone.as_ref())),
                 is_external_table: view.is_external_table,

@@ -49,8 +49,12 @@ impl Session {
                 && let Some(view) = self.catalog.view(&name)
             {
                 let mut charge = self.allowance().nothing();
-                let parsed =
-                    crossdock_sql::parse_stored_query(&view.query, |bytes| charge.resize(bytes)).ok()?;
+                let parsed = crossdock_sql::parse_stored_query(
+                    &view.query,
+                    crate::views::sources::dialect_of(&view.environment).ok()?,
+                    |bytes| charge.resize(bytes),
+                )
+                .ok()?;
                 pending.extend(relations_in(parsed.query()?));
             }
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use crossdock_coordinator::{Key, Pinned, QueryHandle, planning};
 use crossdock_plan::{Literal, Origin, Query};
 use crossdock_protocol::Result;
-use crossdock_sql::{Context, Description, StatementKind, Table, ast};
+use crossdock_sql::{Context, Description, Dialect, StatementKind, Table, ast};
 use datafusion_common::ScalarValue;
 
 use crate::statement::ParsedQuery;
@@ -39,16 +39,21 @@ struct Cached<T> {
 }
 
 impl Session {
+    /// For text in PostgreSQL's dialect, as our own is. A client's goes to [`Self::parse_request`].
     pub async fn parse(&self, text: String) -> Result<Vec<Statement>> {
+        self.parse_in(Dialect::Postgres, text).await
+    }
+
+    pub(crate) async fn parse_in(&self, dialect: Dialect, text: String) -> Result<Vec<Statement>> {
         let cache = self.database.coordinator().cache();
-        let key = || Key::builder("syntax").with(&self.user.id).with(&text).finish();
+        let key = || Key::builder("syntax").with(&self.user.id).with(dialect.name()).with(&text).finish();
         let Some(key) = (text.len() <= MAX_TEXT_BYTES).then(key).flatten() else {
-            return self.parse_and_resolve(text).await;
+            return self.parse_and_resolve(text, dialect).await;
         };
         if let Some(query) = cache.get::<ParsedQuery>(&key) {
             return Ok(vec![query.statement(&self.allowance())?]);
         }
-        let statements = self.parse_and_resolve(text).await?;
+        let statements = self.parse_and_resolve(text, dialect).await?;
         if let Some(query) = ParsedQuery::of(&statements).filter(|query| query.bytes <= MAX_PLAN_BYTES) {
             let bytes = query.bytes;
             cache.insert(key, Arc::new(query), bytes);
@@ -151,7 +156,7 @@ fn key_of(kind: &str, statement: &Statement, context: &Context) -> Option<Key> {
         return None;
     }
     let parameters: Vec<_> = context.parameters.iter().cloned().map(Literal).collect();
-    let key = Key::builder(kind).with(text).with(&parameters);
+    let key = Key::builder(kind).with(statement.parsed.dialect.name()).with(text).with(&parameters);
     key.with(&(&context.user, &context.search_path, &context.time_zone)).finish()
 }
 

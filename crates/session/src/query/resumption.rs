@@ -12,19 +12,21 @@ use crossdock_catalog::{ReadSet, StatementScope, may_have_landed};
 use crossdock_coordinator::{Orphan, Resumable};
 use crossdock_protocol::messages::GRACE_PERIOD;
 use crossdock_protocol::{ErrorKind, QueryId, Result};
+use crossdock_sql::Dialect;
 use crossdock_sql::StatementKind;
 use datafusion_common::ScalarValue;
 use futures::FutureExt;
 
 use super::execution::{Execution, Facts, Resumption, Source, StoredStatement, job_of, stored_statement};
+use crate::settings::Settings;
 use crate::{Purpose, Session, Statement, TransactionState};
 
 const LOOK_FIRST: &str = "If it is a write, it may have committed. Look before you send it again.";
 
 impl Session {
     /// Puts in the place of each `RESUME QUERY` the statement that it stands for, so that every protocol can treat it as that.
-    pub(crate) async fn parse_and_resolve(&self, text: String) -> Result<Vec<Statement>> {
-        let mut statements = self.parse_afresh(text).await?;
+    pub(crate) async fn parse_and_resolve(&self, text: String, dialect: Dialect) -> Result<Vec<Statement>> {
+        let mut statements = self.parse_afresh(text, dialect).await?;
         for statement in &mut statements {
             if let StatementKind::ResumeQuery(id) = &statement.parsed.kind {
                 *statement = self.statement_to_resume(id.parse()?).await?;
@@ -79,7 +81,7 @@ impl Session {
     }
 
     pub(crate) async fn parse_resumed(&self, sql: String, resumption: Resumption) -> Result<Statement> {
-        let statement = self.parse_afresh(sql).await?.pop();
+        let statement = self.parse_afresh(sql, Settings::dialect_among(&resumption.settings)?).await?.pop();
         Ok(statement
             .ok_or_else(|| ErrorKind::Corrupt.with("the stored statement is empty"))?
             .resumed(resumption))

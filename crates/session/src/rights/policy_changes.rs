@@ -11,8 +11,8 @@ use crossdock_coordinator::{Pinned, planning};
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result, UserId};
 use crossdock_sql::{
-    Context, PolicyChange, PolicyClauses, PolicyCommand, PolicyStatement, PolicyUse, Restriction, ast,
-    identifier, parse_stored_query,
+    Context, Dialect, PolicyChange, PolicyClauses, PolicyCommand, PolicyStatement, PolicyUse, Restriction,
+    ast, identifier, parse_stored_query,
 };
 use uuid::Uuid;
 
@@ -209,7 +209,7 @@ impl Session {
             return Err(missing());
         }
         self.catalog.require_ownership(&relation)?;
-        let query = self.parse_view(&format!("TABLE {}", full_name(&name))).await?;
+        let query = self.parse_view(&format!("TABLE {}", full_name(&name)), Dialect::Postgres).await?;
         let (context, pinned, _) = self.pin_tables(&query, Vec::new(), Facts::without_relations()).await?;
         // Another engine may have put a table of its own in the place of the user's.
         self.catalog.require_ownership(&relation)?;
@@ -274,7 +274,7 @@ impl Session {
         let qualified = self.with_literals_settled(&qualified)?;
         let text = qualified.strip_prefix("SELECT (").and_then(|rest| rest.strip_suffix("\n)"));
         let text = text.ok_or_else(|| ErrorKind::Internal.with("a policy's text has lost its brackets"))?;
-        query.parsed = parse_stored_query(&qualified, |_| Ok(()))?;
+        query.parsed = parse_stored_query(&qualified, Dialect::Postgres, |_| Ok(()))?;
 
         let (context, pinned, _) = self.pin_tables(&query, Vec::new(), Facts::without_relations()).await?;
         let named = crossdock_sql::table_references(&query.parsed, &context);

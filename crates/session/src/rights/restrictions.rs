@@ -14,7 +14,8 @@ use crossdock_coordinator::Pinned;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{
-    Context, PolicyExpression, PolicyUse, ReadRights, Restriction, TableStatistics, parse_stored_query,
+    Context, Dialect, PolicyExpression, PolicyUse, ReadRights, Restriction, TableStatistics,
+    parse_stored_query,
 };
 
 use super::column_keys::{Columns, query_of};
@@ -166,7 +167,7 @@ impl Session {
         let query = query_of(&stored.text);
         if !environment.sources.is_empty() || !environment.functions.is_empty() {
             let mut own = statement.clone();
-            own.parsed = parse_stored_query(&query, |_| Ok(()))?;
+            own.parsed = parse_stored_query(&query, Dialect::Postgres, |_| Ok(()))?;
             own.environment = Some(Arc::new(environment.clone()));
             let named = crossdock_sql::table_references(&own.parsed, &context);
             for name in named.iter().filter(|name| environment.sources.contains_key(&key_of(name, &named))) {

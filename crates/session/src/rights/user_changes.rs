@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use crossdock_catalog::commit_unless;
 use crossdock_protocol::{ErrorKind, Result, Secret};
-use crossdock_sql::{MembershipKind, UserChange};
+use crossdock_sql::{Dialect, MembershipKind, UserChange};
 use crossdock_users::{
-    Accounts, Edit, MAX_USERS, Role, Users, alteration, creation, limit_edit, removal, verifier_of,
+    Accounts, Edit, MAX_USERS, Role, Users, alteration, creation, dialect_edit, limit_edit, removal,
+    verifier_of,
 };
 
 use crate::transaction::block::AccountChange;
@@ -46,6 +47,10 @@ impl Session {
                 ("ALTER ROLE", alteration(name.to_owned(), verifier, role))
             }
             UserChange::Limit { name: limit, value } => ("ALTER ROLE", limit_edit(name, limit, *value)?),
+            UserChange::Dialect(dialect) => {
+                let dialect = dialect.as_deref().map(Dialect::named).transpose()?;
+                ("ALTER ROLE", dialect_edit(name, dialect.map(|dialect| dialect.name().to_owned())))
+            }
             UserChange::Drop { if_exists } => ("DROP ROLE", removal(name.to_owned(), *if_exists)),
         };
         self.change_accounts(&[name.to_owned()], AccountChange { edit, needs, own_verifier }).await?;

@@ -22,7 +22,7 @@ impl Session {
     pub fn parse_request(&self, text: String) -> BoxFuture<'_, Result<Vec<Statement>>> {
         Box::pin(async move {
             let opening = first_words(&text);
-            let parsed = self.parse(text).await;
+            let parsed = self.parse_in_own_dialect(text).await;
             if let Err(error) = &parsed {
                 self.database.audit().wait_for_room(&self.user).await;
                 self.database.audit().begin("statement", &self.user).withhold(&opening, error);

@@ -128,6 +128,7 @@ impl Session {
         let _executing = self.canceller.executing();
         self.warnings.clear();
         self.file_notices.lock().clear();
+        self.check_dialect_of(statement)?;
         self.stores_rows =
             statement.changes_tables() || matches!(statement.parsed.kind, StatementKind::Export(_));
         // Statements that are ours alone may hold a password or a key.

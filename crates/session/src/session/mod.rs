@@ -1,6 +1,7 @@
 //! One client's state. `execute` is the way in for its statements.
 
 mod audited;
+mod dialect;
 mod epoch;
 mod execute;
 
@@ -14,6 +15,7 @@ use crossdock_catalog::Transaction;
 use crossdock_coordinator::{Allowance, HandoutRequest, QueryHandle, Seat};
 use crossdock_plan::TableRef;
 use crossdock_protocol::{Result, UserId};
+use crossdock_sql::Dialect;
 use parking_lot::Mutex;
 
 use crate::activity::canceller::Deadline;
@@ -82,7 +84,8 @@ pub struct Session {
 
 impl Session {
     pub(crate) fn new(database: Database, user: User, wanted_pid: Option<i32>) -> Self {
-        let settings = Settings::new(&user, database.coordinator().reuses_results());
+        let settings = Settings::new(&user, database.coordinator().reuses_results())
+            .with_dialect(database.users().dialect_of(&user));
         let canceller = Canceller::default();
         Self {
             catalog: database.transaction(&user),
@@ -175,12 +178,12 @@ impl Session {
         std::mem::take(&mut self.warnings)
     }
 
-    pub(crate) async fn parse_afresh(&self, text: String) -> Result<Vec<Statement>> {
+    pub(crate) async fn parse_afresh(&self, text: String, dialect: Dialect) -> Result<Vec<Statement>> {
         if text.len() <= INLINE_PARSE_BYTES {
-            return Statement::parse_all(&text, &self.allowance());
+            return Statement::parse_all(&text, dialect, &self.allowance());
         }
         let (allowance, _text) = (self.allowance(), self.allowance().charge(text.len())?);
-        blocking(move || Statement::parse_all(&text, &allowance)).await
+        blocking(move || Statement::parse_all(&text, dialect, &allowance)).await
     }
 }
 

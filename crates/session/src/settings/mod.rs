@@ -11,7 +11,7 @@ use crossdock_coordinator::Tuning;
 use crossdock_expression::{zone_abbreviation, zone_label, zone_spelling};
 use crossdock_pg_catalog::SERVER_VERSION;
 use crossdock_protocol::{Error, ErrorKind, Result};
-use crossdock_sql::{DATABASE_NAME, ast, identifier};
+use crossdock_sql::{DATABASE_NAME, Dialect, ast, identifier};
 
 use crate::User;
 
@@ -22,6 +22,7 @@ const MAX_PATH_BYTES: usize = 1024;
 const DATABASE: &str = "crossdock.database";
 
 const ROLE: &str = "role";
+const DIALECT: &str = "dialect";
 
 /// Units, largest first, and what each is worth.
 type Units = &'static [(&'static str, u64)];
@@ -37,6 +38,7 @@ enum Accepts {
     Anything,
     Switch,
     Isolation,
+    Dialect,
     Amount(Units),
 }
 
@@ -64,6 +66,7 @@ const DEFINITIONS: &[Definition] = &[
     // Guards against writing by mistake, which is no gain to measure. Off as in PostgreSQL. Turn it on in
     // sessions that should only read. See journal/bugs/modes-and-clauses-were-accepted-and-ignored.md.
     define("default_transaction_read_only", "off", Accepts::Switch),
+    define(DIALECT, "postgresql", Accepts::Dialect),
     // Any of these asks PostgreSQL for the shortest text that reads back exactly.
     define("extra_float_digits", "1", Accepts::Only(&["1", "2", "3"])),
     define("in_hot_standby", "off", Accepts::Nothing),
@@ -175,6 +178,28 @@ impl Settings {
             settings.set(name, Some(value), false).ok();
         }
         settings
+    }
+
+    pub fn dialect(&self) -> Dialect {
+        Dialect::named(self.get(DIALECT)).unwrap_or_default()
+    }
+
+    /// As [`Self::chosen`], for a statement that may have been prepared in another dialect than the present one.
+    pub fn chosen_for(&self, dialect: Dialect) -> BTreeMap<String, String> {
+        let mut chosen = self.chosen();
+        chosen.remove(DIALECT);
+        chosen.extend(dialect.to_stored().map(|name| (DIALECT.to_owned(), name)));
+        chosen
+    }
+
+    pub fn dialect_among(chosen: &BTreeMap<String, String>) -> Result<Dialect> {
+        Dialect::of_stored(chosen.get(DIALECT).map(String::as_str))
+    }
+
+    /// Takes the default of the user's roles.
+    pub fn with_dialect(mut self, dialect: Option<String>) -> Self {
+        self.at_login.extend(dialect.map(|name| (DIALECT, name)));
+        self
     }
 
     pub fn reuses_results(&self) -> bool {
@@ -290,6 +315,7 @@ impl Definition {
                 }
                 _ => None,
             },
+            Accepts::Dialect => Some(Dialect::named(&plain)?.name().to_owned()),
             Accepts::Amount(_) if plain == self.default => Some(plain),
             Accepts::Amount(units) => {
                 parse_amount(value.trim(), units).map(|amount| format_amount(amount, units))

@@ -15,7 +15,7 @@ use crossdock_coordinator::{Allowance, Charge, Meter};
 use crossdock_pg_catalog::parameter_number;
 use crossdock_plan::{Expression, TableColumn, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::{ConnectionChange, Context, StatementKind, UserChange, ast};
+use crossdock_sql::{ConnectionChange, Context, Dialect, StatementKind, UserChange, ast};
 
 use crate::pg_catalog::CatalogQuery;
 use crate::query::execution::Resumption;
@@ -50,6 +50,8 @@ pub struct Statement {
     pub(crate) resumption: Option<Arc<Resumption>>,
     /// Present if it stands for many executions of the statement whose text it has.
     pub(crate) batch: Option<Arc<batch::Batch>>,
+    /// Whether it may run only while the session has the dialect that it was parsed in. A prepared one keeps its own.
+    pub(crate) follows_session: bool,
 }
 
 /// What a statement is for, as far as a coordinator that is handing over needs to know. Of several, the greatest counts.
@@ -142,9 +144,9 @@ impl PrivateTable {
 }
 
 impl Statement {
-    pub(crate) fn parse_all(text: &str, allowance: &Allowance) -> Result<Vec<Self>> {
+    pub(crate) fn parse_all(text: &str, dialect: Dialect, allowance: &Allowance) -> Result<Vec<Self>> {
         let (meter, mut charge) = (Meter::start(), allowance.nothing());
-        let mut parsed = crossdock_sql::parse_within(text, |bytes| charge.resize(bytes))?;
+        let mut parsed = crossdock_sql::parse_within(text, dialect, |bytes| charge.resize(bytes))?;
         let findings: Vec<_> = parsed.iter_mut().map(Self::prepare).collect::<Result<_>>()?;
         charge.resize(meter.held_bytes())?;
         let charge = Arc::new(charge);
@@ -168,6 +170,7 @@ impl Statement {
             environment: None,
             resumption: None,
             batch: None,
+            follows_session: false,
             unqualified: None,
         }
     }

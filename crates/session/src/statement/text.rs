@@ -3,11 +3,16 @@
 use crossdock_plan::{Origin, TableRef, always_quoted, quoted};
 use crossdock_protocol::{ErrorKind, Result};
 pub(crate) use crossdock_sql::bare_select;
-use crossdock_sql::{DATABASE_NAME, ast, identifier};
+use crossdock_sql::{DATABASE_NAME, Dialect, ast, identifier};
 
 /// For text that we wrote or stored ourselves.
 pub(crate) fn parse_query(text: &str) -> Result<ast::Query> {
-    let statement = crossdock_sql::parse_stored_query(text, |_| Ok(()))?;
+    parse_query_in(Dialect::Postgres, text)
+}
+
+/// The query remembers its dialect, whatever statement it becomes a part of.
+pub(crate) fn parse_query_in(dialect: Dialect, text: &str) -> Result<ast::Query> {
+    let statement = crossdock_sql::parse_stored_query(text, dialect, |_| Ok(()))?;
     statement.query().cloned().ok_or_else(|| ErrorKind::Internal.with(format!("not a query: {text}")))
 }
 

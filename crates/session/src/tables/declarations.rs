@@ -12,12 +12,13 @@ use crossdock_catalog::{
 use crossdock_plan::TableColumn;
 pub(crate) use crossdock_plan::{always_quoted, quoted};
 use crossdock_protocol::{ErrorKind, Result};
+use crossdock_sql::Dialect;
 use crossdock_sql::{ast, identifier};
 use serde::{Deserialize, Serialize};
 
 use super::errors::unsupported;
 use super::layout::{PARTITIONING, SORTED_BY};
-use crate::statement::text::{literal, parse_expression, parse_query, quoted_list};
+use crate::statement::text::{literal, parse_expression, parse_query_in, quoted_list};
 
 /// The property that Spark and Trino use too.
 pub(crate) const COMMENT: &str = "comment";
@@ -215,7 +216,14 @@ pub(crate) fn default_to_show<'a>(table: &'a Table, column: &TableColumn) -> Opt
 
 /// A materialized view's query, to be shown likewise. It is left out unless it is exactly one query.
 pub(crate) fn query_to_show(table: &Table) -> Option<&str> {
-    table.properties().get(QUERY).map(String::as_str).filter(|text| parse_query(text).is_ok())
+    let is_query = |text: &&str| parse_query_in(dialect_of_table(table), text).is_ok();
+    table.properties().get(QUERY).map(String::as_str).filter(is_query)
+}
+
+/// That of a materialized view's query. The definition of any other table is shown in PostgreSQL's.
+pub(crate) fn dialect_of_table(table: &Table) -> Dialect {
+    let view = crossdock_catalog::View::materialized(table.properties()).ok().flatten();
+    view.and_then(|view| Dialect::of_stored(view.environment.dialect.as_deref()).ok()).unwrap_or_default()
 }
 
 /// The properties that the options of `WITH (...)` or `SET (...)` stand for.

@@ -3,6 +3,7 @@
 use crossdock_catalog::{FunctionCall, QueryEnvironment, Transaction, View};
 use crossdock_plan::{TableRef, always_quoted};
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_sql::Dialect;
 use crossdock_sql::{
     FunctionDefinition, FunctionName, FunctionStatement, function_definition, function_references,
     is_built_in, name_parts, parse_stored_query,
@@ -21,7 +22,7 @@ impl Session {
     ) -> Result<String> {
         match change {
             FunctionStatement::Create { or_replace, definition } => {
-                let created = self.create_function(statement.parsed.text(), definition, *or_replace).await;
+                let created = self.create_function(&statement.parsed, definition, *or_replace).await;
                 // A position would count from the start of another text.
                 created.map(|()| "CREATE FUNCTION".into()).map_err(|error| Error { position: None, ..error })
             }
@@ -33,20 +34,21 @@ impl Session {
 
     async fn create_function(
         &mut self,
-        text: &str,
+        statement: &crossdock_sql::Statement,
         definition: &FunctionDefinition,
         replaces: bool,
     ) -> Result<()> {
         let name = self.place(&definition.name, false)?;
         let key = Transaction::function_key(&name);
         match self.catalog.function(&key) {
-            Some(old) => check_same_signature(&name, &function_definition(&old.query)?, definition)?,
+            Some(old) => check_same_signature(&name, &definition_of(&old)?, definition)?,
             None => self.check_is_not_built_in(&name.name, definition).await?,
         }
         let id = self.catalog.function_id_for(&key);
+        let (time_zone, dialect) = (Some(self.time_zone_to_store()), statement.dialect);
         let mut environment =
-            QueryEnvironment { time_zone: Some(self.time_zone_to_store()), ..Default::default() };
-        for written in function_references(&parse_stored_query(&definition.body, |_| Ok(()))?) {
+            QueryEnvironment { time_zone, dialect: dialect.to_stored(), ..Default::default() };
+        for written in function_references(&parse_stored_query(&definition.body, dialect, |_| Ok(()))?) {
             let id_at = |place: &TableRef| {
                 if *place == key { Some(id) } else { self.catalog.function(place)?.function_id }
             };
@@ -54,7 +56,12 @@ impl Session {
             let found = places.find_map(|place| Some((id_at(&place)?, place)));
             environment.functions.extend(found.map(|(id, place)| FunctionCall::new(written, &place, id)));
         }
-        let function = View { query: text.to_owned(), environment, function_id: Some(id), ..View::default() };
+        let function = View {
+            query: statement.text().to_owned(),
+            environment,
+            function_id: Some(id),
+            ..View::default()
+        };
         self.catalog.create_function(&key, function, replaces)?;
         // This finds whatever is wrong with the body, and any recursion that it completes.
         self.bind_call(&full_name(&name), definition).await
@@ -75,7 +82,7 @@ impl Session {
 
     async fn bind_call(&self, name: &str, definition: &FunctionDefinition) -> Result<()> {
         let arguments = vec!["NULL"; definition.parameters.len()].join(", ");
-        let call = self.parse_view(&format!("SELECT {name}({arguments})")).await?;
+        let call = self.parse_view(&format!("SELECT {name}({arguments})"), Dialect::Postgres).await?;
         self.describe_query(&call, Vec::new(), None).await.map(drop)
     }
 
@@ -126,7 +133,7 @@ impl Session {
         let FunctionName { name, parameter_types } = function;
         for key in self.places_of_function(&name_parts(name)) {
             if let Some(stored) = self.catalog.function(&key) {
-                let found = function_definition(&stored.query)?.parameter_types();
+                let found = definition_of(&stored)?.parameter_types();
                 if parameter_types.as_ref().is_none_or(|wanted| *wanted == found) {
                     return Ok(key);
                 }
@@ -135,6 +142,10 @@ impl Session {
         let types = if parameter_types.is_some() { " with these parameters" } else { "" };
         Err(ErrorKind::UndefinedFunction.with(format!("function {name} does not exist{types}")))
     }
+}
+
+fn definition_of(stored: &View) -> Result<FunctionDefinition> {
+    function_definition(&stored.query, crate::views::sources::dialect_of(&stored.environment)?)
 }
 
 /// What calls the function was written for these types.

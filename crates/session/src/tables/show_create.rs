@@ -22,10 +22,21 @@ impl Session {
     /// One row, whose statements end in semicolons.
     pub(crate) async fn show_create(&self, name: &ast::ObjectName) -> Result<RecordBatch> {
         let name = self.resolve(name);
-        let statements = match self.catalog.view(&name) {
-            Some(view) => self.catalog.require_sight(&name).and_then(|()| view_statements(&name, &view))?,
-            None => table_statements(&name, &*self.table(&name).await?),
+        let (mut statements, dialect) = match self.catalog.view(&name) {
+            Some(view) => {
+                self.catalog.require_sight(&name)?;
+                (view_statements(&name, &view)?, crate::views::sources::dialect_of(&view.environment)?)
+            }
+            None => {
+                let table = self.table(&name).await?;
+                (table_statements(&name, &table), super::declarations::dialect_of_table(&table))
+            }
         };
+        if dialect != self.settings.dialect() {
+            let [before, after] =
+                [dialect, self.settings.dialect()].map(|it| format!("SET dialect = '{}'", it.name()));
+            statements = [vec![before], statements, vec![after]].concat();
+        }
         let statements: Vec<_> = statements.into_iter().map(with_semicolon).collect();
         TableBuilder::new(&[statements.join("\n")]).text("create_statement", String::clone).finish()
     }

@@ -15,6 +15,7 @@ use crossdock_plan::{
     has_part, innermost, is_row, with_strings_as,
 };
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_sql::Dialect;
 use crossdock_sql::{ast, identifier};
 use crossdock_storage::with_outage_patience;
 
@@ -27,9 +28,9 @@ use super::replace::urls_of;
 use crate::activity::canceller::OUTAGE_PATIENCE;
 use crate::activity::canceller::unless;
 use crate::pg_catalog::Facts;
-use crate::statement::text::parse_query;
+use crate::statement::text::parse_query_in;
 use crate::views::column_names::first_field_id;
-use crate::views::sources::check_resolved;
+use crate::views::sources::{check_resolved, dialect_of};
 use crate::{Session, Statement};
 
 /// Marks a materialized view whose columns of quotients have been declared from its start. Earlier builds' views lack it.
@@ -50,11 +51,14 @@ impl Session {
         }
         let name = self.place_of_view(statement, create)?;
         let query = statement.parsed.view_text().ok_or_else(|| unsupported("this form of CREATE VIEW"))?;
-        let mut query = self.with_literals_settled(&query)?;
+        let dialect = statement.parsed.dialect;
+        // Trino has no literal whose meaning depends on when or where it is read.
+        let mut query =
+            if dialect == Dialect::Postgres { self.with_literals_settled(&query)? } else { query };
         if !create.columns.is_empty() {
             query = with_columns_renamed(&query, &create.columns);
         }
-        let (environment, column_names) = self.check_view(&name, &query, create.or_replace).await?;
+        let (environment, column_names) = self.check_view(&name, &query, dialect, create.or_replace).await?;
         let mut names = HashSet::new();
         if let Some(name) = column_names.iter().find(|name| !names.insert(*name)) {
             return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
@@ -88,9 +92,10 @@ impl Session {
         &self,
         name: &TableRef,
         query: &str,
+        dialect: Dialect,
         replaces: bool,
     ) -> Result<(QueryEnvironment, Vec<String>)> {
-        let stored = self.parse_view(query).await?;
+        let stored = self.parse_view(query, dialect).await?;
         let pin = Box::pin(self.pin_tables(&stored, Vec::new(), Facts::default()));
         let (context, pinned, _rows_charge) =
             unless(self.interruption(), with_outage_patience(OUTAGE_PATIENCE, pin)).await?;
@@ -111,7 +116,8 @@ impl Session {
         query: String,
         environment: &QueryEnvironment,
     ) -> Result<u64> {
-        let mut definition = self.table_for(&statement.with_query(parse_query(&query)?)?).await?;
+        let mut definition =
+            self.table_for(&statement.with_query(parse_query_in(dialect_of(environment)?, &query)?)?).await?;
         let environment = serde_json::json!(environment).to_string();
         definition.properties = HashMap::from([
             (QUERY.to_owned(), query),
@@ -161,7 +167,7 @@ impl Session {
             .ok_or_else(|| wrong_kind(name, ast::ObjectType::Table, ast::ObjectType::MaterializedView))?;
         check_resolved(name, &view, &self.catalog)?;
         let View { query, environment, .. } = view;
-        let mut source = statement.with_query(parse_query(&query)?)?;
+        let mut source = statement.with_query(parse_query_in(dialect_of(&environment)?, &query)?)?;
         source.environment = Some(environment.into());
         let (handle, _deadline) = self.begin_query(statement)?;
         if self.settings.reuses_results() {

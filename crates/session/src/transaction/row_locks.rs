@@ -37,9 +37,11 @@ impl Session {
             if let Some(view) = self.catalog.view(&name) {
                 let mut charge = self.allowance().nothing();
                 // Whatever is wrong with the view is for binding to report, to those who may know.
-                if let Ok(query) =
-                    crossdock_sql::parse_stored_query(&view.query, |bytes| charge.resize(bytes))
-                {
+                if let Ok(query) = crossdock_sql::parse_stored_query(
+                    &view.query,
+                    crate::views::sources::dialect_of(&view.environment).unwrap_or_default(),
+                    |bytes| charge.resize(bytes),
+                ) {
                     pending.extend(relations_with_lock(&query, lock));
                 }
             } else if lock.is_some() && name.origin != Origin::Cluster {

@@ -195,7 +195,7 @@ impl From<Error> for Failure {
 }
 
 async fn resolve(session: &Session, name: &TableRef, mut view: View, format: u32) -> Result<View, Failure> {
-    let mut query = session.parse_view(&view.query).await?;
+    let mut query = session.parse_view(&view.query, crossdock_sql::Dialect::Postgres).await?;
     let notes = Notes::of(&view, &query)?;
     // Format 2 stored a zone with each view that it wrote itself.
     let format = if notes.time_zone.is_some() {
@@ -212,7 +212,7 @@ async fn resolve(session: &Session, name: &TableRef, mut view: View, format: u32
         })?;
     if text != view.query {
         tracing::info!(view = %name, "a view is given options or columns, to read its files as before");
-        query = session.parse_view(&text).await?;
+        query = session.parse_view(&text, crossdock_sql::Dialect::Postgres).await?;
         view.query = text;
     }
     // Any error from looking a source up may pass: a bucket may answer again, or a folder be mounted again.

@@ -7,7 +7,10 @@ use crossdock_plan::{Origin, TableRef};
 use crossdock_sql::Context;
 
 pub(crate) fn names_in(query: &str) -> Vec<TableRef> {
-    let Ok(query) = crossdock_sql::parse_stored_query(query, |_| Ok(())) else { return Vec::new() };
+    let Ok(query) = crossdock_sql::parse_stored_query(query, crossdock_sql::Dialect::Postgres, |_| Ok(()))
+    else {
+        return Vec::new();
+    };
     crossdock_sql::table_references(&query, &Context::default())
 }
 

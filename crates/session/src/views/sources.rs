@@ -13,6 +13,7 @@ use crossdock_catalog::{
 use crossdock_coordinator::{Pinned, planning};
 use crossdock_plan::{AsOf, Origin, Relation, TableColumn, TableRef, type_name};
 use crossdock_protocol::{Error, ErrorKind, Result};
+use crossdock_sql::Dialect;
 use crossdock_sql::{Context, ResolvedColumn, compares_like};
 use serde_json::json;
 
@@ -27,8 +28,9 @@ use crate::{Session, Statement, pg_catalog};
 pub(crate) type Sources = Vec<(TableRef, ViewSource)>;
 
 impl Session {
-    pub(crate) async fn parse_view(&self, query: &str) -> Result<Statement> {
-        let statements: Result<[Statement; 1], _> = self.parse(query.to_owned()).await?.try_into();
+    pub(crate) async fn parse_view(&self, query: &str, dialect: Dialect) -> Result<Statement> {
+        let statements: Result<[Statement; 1], _> =
+            self.parse_in(dialect, query.to_owned()).await?.try_into();
         let [statement] =
             statements.map_err(|_| ErrorKind::Syntax.with("a view must be exactly one query"))?;
         statement.catalog_query.iter().try_for_each(|query| query.signals.refuse())?;
@@ -44,6 +46,7 @@ impl Session {
     ) -> QueryEnvironment {
         let mut environment = self.trust_in(named, pinned);
         environment.time_zone = Some(self.time_zone_to_store());
+        environment.dialect = query.parsed.dialect.to_stored();
         for written in crossdock_sql::function_references(&query.parsed) {
             if let Some(Ok(function)) = context.functions.get(&(None, written.clone())) {
                 let id = self.catalog.function(&function.key).and_then(|stored| stored.function_id);
@@ -280,4 +283,8 @@ pub(crate) fn looks_for_column(view: &View, name: &TableRef, column: &str) -> bo
         .sources
         .get(&key_of(name, &[]))
         .is_some_and(|source| source.columns.iter().any(|read| read.is_read && read.name == column))
+}
+
+pub(crate) fn dialect_of(environment: &QueryEnvironment) -> Result<Dialect> {
+    Dialect::of_stored(environment.dialect.as_deref())
 }

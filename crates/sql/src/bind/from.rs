@@ -18,7 +18,7 @@ use crate::typing::numeric::{read_quotients, read_stored};
 
 use crate::files::table_of_call;
 use crate::tree::{Source, StoredTable};
-use crate::{DATABASE_NAME, Table, View, any_table_name, identifier, typing};
+use crate::{DATABASE_NAME, Dialect, Table, View, any_table_name, identifier, typing};
 
 /// Throughout, `lateral` holds the fields of the items to the left.
 impl Binder<'_> {
@@ -54,6 +54,13 @@ impl Binder<'_> {
                 } if let Some(files) = table_of_call(name, &call.args)? => {
                     let table = binder.defined_table(name, files)?;
                     (binder.sampled(table, sample)?, alias)
+                }
+                TableFactor::Table { name, args: Some(_), .. } if binder.is_trino() => {
+                    return Err(unsupported(format!("in Trino's dialect, the function {name} in FROM")));
+                }
+                TableFactor::UNNEST { array_exprs, with_ordinality, alias, .. } => {
+                    let unnest = |binder: &mut Self| binder.unnest(array_exprs, *with_ordinality, beside());
+                    (binder.under(Dialect::Trino.into(), unnest)?, alias)
                 }
                 TableFactor::Table { name, alias, args: Some(call), with_ordinality, .. } => {
                     (binder.table_function(name, &call.args, *with_ordinality, alias, beside())?, alias)
@@ -182,13 +189,20 @@ impl Binder<'_> {
             }
             Table::View(view) => self.view(&reference, view)?,
         };
-        let result = self.restricted(result, &reference)?;
-        let item = self.as_from_item(result, None);
+        let result = match self.is_trino() {
+            true => self.adopted(result, &reference)?,
+            false => self.restricted(result, &reference)?,
+        };
+        // A view has recorded its sources' columns by their own names.
+        let item = self.under(Dialect::Postgres.into(), |binder| binder.as_from_item(result, None));
         let mut item = self.with_resolved_columns(item, &reference)?;
         for field in &mut item.fields {
             field.table.clone_from(&label);
             field.schema = schema.clone();
             field.defined_name = keeps_names.then(|| field.name.clone());
+            if self.is_trino() {
+                field.name = field.name.to_lowercase();
+            }
         }
         Ok(item)
     }
@@ -239,6 +253,9 @@ impl Binder<'_> {
         self.enclosing_views.pop();
         (self.view, self.levels, self.common_tables, self.parameters) = outer;
         let mut result = result?;
+        if view.dialect == Dialect::Trino {
+            result.names.iter_mut().for_each(|name| *name = name.to_lowercase());
+        }
         if let Some(rights) =
             self.context.rights.as_ref().filter(|rights| rights.guarded_views.contains(name))
         {
@@ -262,6 +279,12 @@ impl Binder<'_> {
 
     fn aliased(&mut self, mut item: FromItem, alias: &Option<ast::TableAlias>) -> Result<FromItem> {
         if let Some(alias) = alias {
+            let (available, given) =
+                (item.fields.iter().filter(|field| !field.is_merged).count(), alias.columns.len());
+            if self.is_trino() && (1..available).contains(&given) {
+                return Err(ErrorKind::Syntax
+                    .with(format!("{} has {available} columns, and its alias names {given}", alias.name)));
+            }
             item.fields.retain(|field| !field.is_merged);
             for field in &mut item.fields {
                 let table = field.table.replace(identifier(&alias.name));

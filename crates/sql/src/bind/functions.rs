@@ -38,7 +38,12 @@ impl Binder<'_> {
         }
     }
 
-    fn inline(&mut self, name: &str, function: &Function, arguments: Vec<Expression>) -> Result<Expression> {
+    pub(super) fn inline(
+        &mut self,
+        name: &str,
+        function: &Function,
+        arguments: Vec<Expression>,
+    ) -> Result<Expression> {
         if self.inlined.contains(&function.key) {
             return Err(unsupported(format!("recursion in function {name}")));
         }
@@ -46,13 +51,13 @@ impl Binder<'_> {
         if !self.inlined.is_empty() {
             self.count_clause()?;
         }
-        let definition = crate::function_definition(&function.text)?;
+        let definition = crate::function_definition(&function.text, function.dialect)?;
         let arguments = passed(name, &definition, arguments)?;
         if self.untyped.is_some() {
             self.consumed.extend(arguments.clone());
         }
         let arguments = self.repeatable(arguments);
-        let body = parse_stored_query(&definition.body, |_| Ok(()))?;
+        let body = parse_stored_query(&definition.body, function.dialect, |_| Ok(()))?;
         let body = only_value(body.query())?;
         let fields = definition
             .parameters
@@ -64,7 +69,8 @@ impl Binder<'_> {
         self.inlined.push(function.key.clone());
         let outer = (replace(&mut self.parameters, arguments.clone()), take(&mut self.declared_types));
         let value = zone::reading_literals_in(Some(&function.zone_of_literals), || {
-            typing::assign(self.value_among(fields, body)?, &zone::local_type(&definition.result))
+            let value = self.under(function.dialect.into(), |binder| binder.value_among(fields, body))?;
+            typing::assign(value, &zone::local_type(&definition.result))
         });
         (self.parameters, self.declared_types) = outer;
         self.inlined.pop();
@@ -80,13 +86,14 @@ impl Binder<'_> {
 
     /// Binds a value that sees only `fields`. What it has to compute beforehand is left to the caller's level.
     fn value_among(&mut self, fields: Vec<Field>, syntax: &Expr) -> Result<Expression> {
-        let hidden: Vec<_> = self.levels.iter_mut().map(|level| take(&mut level.fields)).collect();
+        let hide = |level: &mut Level| (take(&mut level.fields), take(&mut level.outputs));
+        let hidden: Vec<_> = self.levels.iter_mut().map(hide).collect();
         let pending = take(&mut self.level().pending);
         self.levels.push(Level { pending, ..Level::new(fields, Clause::Plain("a function's body")) });
         let value = self.value(syntax);
         let own = self.levels.pop().unwrap_or_default();
         self.level().pending = own.pending;
-        self.levels.iter_mut().zip(hidden).for_each(|(level, fields)| level.fields = fields);
+        self.levels.iter_mut().zip(hidden).for_each(|(level, names)| (level.fields, level.outputs) = names);
         value
     }
 }

@@ -189,7 +189,9 @@ impl Binder<'_> {
 
     /// A bare name means a column of the input if there is one, and an output column otherwise.
     fn grouping_value(&mut self, key: &ast::Expr, items: &[Item]) -> Result<(Expression, Option<usize>)> {
-        let selected = if self.is_input(key) { None } else { selected_item(items, key, "GROUP BY")? };
+        let is_value =
+            self.is_input(key) || self.is_trino() && matches!(unbracketed(key), ast::Expr::Identifier(_));
+        let selected = if is_value { None } else { selected_item(items, key, "GROUP BY")? };
         let Some(index) = selected else {
             return Ok((self.in_clause(Clause::GROUP_BY, |binder| binder.value(key))?, None));
         };

@@ -11,7 +11,7 @@ use crate::references::name_parts;
 use crate::sugar::{as_of, pending::Pending};
 use crate::syntax::Modifier;
 use crate::tree::{Columns, Node, Operator, scalar};
-use crate::typing::{self, operators};
+use crate::typing::operators;
 
 impl Binder<'_> {
     pub(super) fn join(
@@ -29,8 +29,9 @@ impl Binder<'_> {
         let (shared_names, alias) = shared_names(constraint, &left.fields, &right.fields);
         // The times of an `ASOF JOIN` differ, and the left one is shown.
         let shown = if nearest.is_some() { JoinKind::Left } else { kind };
-        let merged =
-            shared_names.into_iter().map(|name| merge(name, &mut left.fields, shown, &mut right.fields));
+        let merged = shared_names
+            .into_iter()
+            .map(|name| merge(self, name, &mut left.fields, shown, &mut right.fields));
         let (mut merged, mut conditions): (Vec<Field>, Vec<Expression>) =
             merged.collect::<Result<Vec<_>>>()?.into_iter().unzip();
         left.fields.append(&mut right.fields);
@@ -140,6 +141,7 @@ fn shared_names(
 
 /// The one field that `USING (name)` makes of two, and the condition that they be equal.
 fn merge(
+    binder: &Binder,
     name: String,
     left: &mut [Field],
     kind: JoinKind,
@@ -158,7 +160,7 @@ fn merge(
     let types = sides.each_ref().map(Field::sql_type);
     let inferred_scans = super::stars::scans_of(&sides);
     let [left, right] = sides.map(|field| field.value);
-    let mut merged = typing::unify(vec![left.clone(), right.clone()], "JOIN/USING")?;
+    let mut merged = binder.unify(vec![left.clone(), right.clone()], "JOIN/USING")?;
     let value = match kind {
         JoinKind::Right => merged.remove(1),
         JoinKind::Full => scalar::coalesce(merged.remove(0), merged.remove(0)),

@@ -22,7 +22,7 @@ use crate::tree::{Column, Scalar, scalar};
 use crate::typing::arrays::element_type;
 use crate::typing::calls::{scalar_call, undefined};
 use crate::typing::{self, TEXT, list_of};
-use crate::{identifier, limits};
+use crate::{identifier, limits, trino};
 
 /// An element query hides its body from the limits on expressions, so bodies have limits of their own.
 const MAX_BODY_SIZE: usize = 10_000;
@@ -51,8 +51,10 @@ impl Binder<'_> {
         };
         let lambdas: Vec<_> = lambdas.iter().copied().map(as_lambda).try_collect()?;
         let values = self.values(values.iter().copied())?;
+        let is_trino = self.is_trino();
         let list = |index: usize| match &values[index] {
             list if matches!(list.data_type, DataType::List(_)) => Ok(list.clone()),
+            list if list.data_type == TEXT && is_trino => Err(undefined(name, &values)),
             list if typing::is_untyped(list) => typing::convert(list.clone(), &list_of(TEXT)),
             _ => Err(undefined(name, &values)),
         };
@@ -87,8 +89,15 @@ impl Binder<'_> {
         }
     }
 
-    fn transform(&mut self, lists: Vec<Expression>, syntax: &ast::LambdaFunction) -> Result<Expression> {
+    pub(super) fn transform(
+        &mut self,
+        lists: Vec<Expression>,
+        syntax: &ast::LambdaFunction,
+    ) -> Result<Expression> {
         let lambda = self.lambda_over(&lists, syntax)?;
+        if !matches!(self.rules, super::rules::Rules::Postgres) {
+            return Ok(lambda.transform(lists));
+        }
         Ok(Lambda { body: typed(lambda.body)?, ..lambda }.transform(lists))
     }
 
@@ -119,10 +128,14 @@ impl Binder<'_> {
         syntax: &ast::LambdaFunction,
     ) -> Result<Expression> {
         let mut state = first.data_type.clone();
+        let (common_type, unbounded): (fn(&_, &_) -> _, fn(&_) -> _) = match self.is_trino() {
+            true => (trino::types::common, trino::types::widest),
+            false => (typing::common_type, unbounded),
+        };
         for _ in 0..MAX_STATE_TYPES {
             let Lambda { mut parameters, body } =
                 self.lambda(syntax, vec![state.clone(), element_type(&list)])?;
-            let Some(wider) = typing::common_type(&state, &body.data_type) else {
+            let Some(wider) = common_type(&state, &body.data_type) else {
                 let (state, next) = (type_name(&state), type_name(&body.data_type));
                 return Err(ErrorKind::TypeMismatch
                     .with(format!("the state of reduce is {state}, but its lambda gives {next}")));
@@ -155,7 +168,7 @@ impl Binder<'_> {
     }
 
     /// Binds a lambda's body, in which its parameters stand for `arguments`.
-    fn lambda_body(
+    pub(super) fn lambda_body(
         &mut self,
         syntax: &ast::LambdaFunction,
         arguments: Vec<Expression>,

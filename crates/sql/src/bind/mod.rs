@@ -25,12 +25,14 @@ mod policies;
 mod predicates;
 mod query;
 mod resolved_columns;
+mod rules;
 mod scope;
 mod select;
 mod spellings;
 mod stars;
 mod strings;
 mod table_functions;
+mod trino;
 mod value;
 mod whole_rows;
 mod windows;
@@ -50,9 +52,10 @@ use crate::sugar::sets::literal_behind;
 use crate::tree::{Column, ColumnSet, Output, Tree, scalar};
 use crate::typing::numeric::with_fixed_scales;
 use crate::typing::{self, TEXT};
-use crate::{Context, Description, Statement, StatementKind, limits, syntax};
+use crate::{Context, Description, Dialect, Statement, StatementKind, limits, syntax};
 use parameters::FirstCasts;
 pub use resolved_columns::refuse_lost_columns;
+use rules::Rules;
 use scope::Level;
 
 /// As in PostgreSQL's protocol.
@@ -105,6 +108,7 @@ struct Binder<'a> {
     enclosing_views: Vec<TableRef>,
     /// The keys of the functions whose bodies are being bound, innermost last.
     inlined: Vec<TableRef>,
+    rules: Rules,
     tree: Tree,
     levels: Vec<Level>,
     /// The common table expressions in scope, innermost last.
@@ -174,6 +178,7 @@ impl<'a> Binder<'a> {
             view: None,
             enclosing_views: Vec::new(),
             inlined: Vec::new(),
+            rules: Rules::Postgres,
             tree: Tree::new(),
             levels: Vec::new(),
             common_tables: Vec::new(),
@@ -203,10 +208,14 @@ impl<'a> Binder<'a> {
         self.note_row_names(query);
         let creates_table = matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, sqlparser::ast::Statement::CreateTable(_)));
         let wanted = self.context.result_types.as_deref();
-        let result = match wanted {
+        self.rules = Dialect::of(query).into();
+        let mut result = match wanted {
             Some(wanted) => self.inserted(query, wanted)?,
             None => self.query(query)?,
         };
+        if self.is_trino() {
+            result = self.in_level(Level::default(), |binder| binder.trino_result(result, creates_table))?.0;
+        }
         let mut sql_types = self.types_of(&result);
         for sql_type in &mut sql_types {
             let data_type = &mut sql_type.data_type;

@@ -27,7 +27,10 @@ impl Binder<'_> {
         let value = self.spelled_value(syntax);
         let operands = std::mem::replace(&mut self.operand_types, siblings).unwrap_or_default();
         let value = value?;
-        let modifier = modifier_of(syntax, &operands, &value.data_type);
+        let modifier = match self.is_trino() {
+            true => Self::trino_modifier(&operands, &value.data_type),
+            false => modifier_of(syntax, &operands, &value.data_type),
+        };
         self.note_operand(SqlType { data_type: value.data_type.clone(), modifier });
         Ok((value, modifier))
     }
@@ -45,10 +48,20 @@ impl Binder<'_> {
     }
 }
 
-/// The modifiers of a set operation, given the types of each input and of its result.
-pub fn of_columns(inputs: &[Vec<SqlType>], results: &[DataType]) -> Modifiers {
-    let of_column = |(position, result)| shared(inputs.iter().map(|input| &input[position]), result);
-    results.iter().enumerate().map(of_column).collect()
+impl Binder<'_> {
+    /// The modifiers of a set operation, given the types of each input and of its result.
+    pub(super) fn modifiers_of_columns(&self, inputs: &[Vec<SqlType>], results: &[DataType]) -> Modifiers {
+        let sides = |position: usize| inputs.iter().map(|input| input[position].clone()).collect::<Vec<_>>();
+        results
+            .iter()
+            .enumerate()
+            .map(|(position, result)| self.modifier_of_column(&sides(position), result))
+            .collect()
+    }
+
+    pub(super) fn modifier_of_column(&self, sides: &[SqlType], result: &DataType) -> Option<TypeModifier> {
+        if self.is_trino() { Self::trino_modifier(sides, result) } else { shared(sides, result) }
+    }
 }
 
 /// The modifier of a `result` that takes each of its values, or of its elements, from one of `sides`.

@@ -91,7 +91,10 @@ impl Binder<'_> {
 
     /// Gives the inputs of a set operation the same types.
     pub(super) fn align(&mut self, inputs: Vec<Output>, construct: &str) -> Result<Vec<Output>> {
-        let inputs = sets::align(&mut self.tree.columns, inputs, construct)?;
+        let inputs = match self.is_trino() {
+            true => self.trino_align(inputs, construct)?,
+            false => sets::align(&mut self.tree.columns, inputs, construct)?,
+        };
         inputs.iter().for_each(|input| self.note_texts_in(input));
         Ok(inputs)
     }

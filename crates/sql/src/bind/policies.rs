@@ -25,7 +25,7 @@ use crate::tree::{
     Column, ColumnSet, FORBIDDEN_COLUMN, Node, Operator, Output, Passage, Scalar, Source, scalar,
 };
 use crate::typing::{self, zone};
-use crate::{StatementKind, parse_stored_query};
+use crate::{Dialect, StatementKind, parse_stored_query};
 
 impl<'a> Binder<'a> {
     /// What the statement's user, and the owner of each view on the way, may all see of `table`.
@@ -124,7 +124,7 @@ impl<'a> Binder<'a> {
         stored: &HashMap<String, Column>,
         pending: &mut Pending,
     ) -> Result<Expression> {
-        let mut statement = parse_stored_query(&policy.query, |_| Ok(()))?;
+        let mut statement = parse_stored_query(&policy.query, Dialect::Postgres, |_| Ok(()))?;
         if let StatementKind::Sql(syntax) = &mut statement.kind
             && let ControlFlow::Break(error) = ast::visit_expressions_mut(Arc::make_mut(syntax), |value| {
                 restate_role_test(value, &policy.roles).map_or_else(ControlFlow::Break, ControlFlow::Continue)

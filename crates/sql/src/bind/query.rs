@@ -7,10 +7,10 @@ use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::scope::{Clause, Level};
-use super::{Binder, Named, given_digits, modifiers, parameters, stars, unsupported};
+use super::{Binder, Named, given_digits, parameters, stars, unsupported};
 use crate::sugar::sets;
 use crate::tree::{Node, Output, Source, ascending, scalar};
-use crate::typing;
+use crate::{Dialect, typing};
 
 /// Whether a query gives all the rows of its body, as they come.
 pub fn is_unordered(query: &ast::Query) -> bool {
@@ -19,19 +19,20 @@ pub fn is_unordered(query: &ast::Query) -> bool {
 
 impl Binder<'_> {
     pub(super) fn query(&mut self, query: &ast::Query) -> Result<Named> {
-        self.within(query, |binder| {
+        let bind = |binder: &mut Self| {
             let outer_tables = binder.common_tables.len();
             query.with.iter().try_for_each(|with| binder.with(with, query))?;
             let (mut result, keys) = binder.ordered(&query.body, order_of(query))?;
             result.output.node = binder.limited(result.output.node.take(), keys, query)?;
             binder.common_tables.truncate(outer_tables);
             Ok(result)
-        })
+        };
+        self.under(Dialect::of(query).into(), |binder| binder.within(query, bind))
     }
 
     /// The query of an `INSERT`. If it is only `VALUES`, each value is converted to its column by itself.
     pub(super) fn inserted(&mut self, query: &ast::Query, wanted: &[Assignment]) -> Result<Named> {
-        if !is_unordered(query) {
+        if !is_unordered(query) || self.is_trino() {
             return self.query(query);
         }
         match &*query.body {
@@ -81,7 +82,8 @@ impl Binder<'_> {
                     sides.remove(0),
                     *set_quantifier == SetQuantifier::All,
                 );
-                let modifiers = modifiers::of_columns(&types, &binder.tree.columns.types_of(&output.columns));
+                let modifiers =
+                    binder.modifiers_of_columns(&types, &binder.tree.columns.types_of(&output.columns));
                 Ok(Named { output, modifiers, ..first })
             }
 
@@ -118,7 +120,7 @@ impl Binder<'_> {
             let Output { node, columns } = self.tree.columns.union(inputs);
             Output { node: node.distinct(&columns), columns }
         };
-        let modifiers = modifiers::of_columns(&types, &self.tree.columns.types_of(&output.columns));
+        let modifiers = self.modifiers_of_columns(&types, &self.tree.columns.types_of(&output.columns));
         Ok(Named { output, names, modifiers, inferred_scans })
     }
 
@@ -149,8 +151,8 @@ impl Binder<'_> {
                                 modifier,
                             });
                             let types = types.dedup().collect_vec();
-                            let values = typing::unify(values, "VALUES")?;
-                            modifiers[position] = modifiers::shared(&types, &values[0].data_type);
+                            let values = binder.unify(values, "VALUES")?;
+                            modifiers[position] = binder.modifier_of_column(&types, &values[0].data_type);
                             values.iter().for_each(|value| binder.note_text(value));
                             Ok(values)
                         }
@@ -174,7 +176,14 @@ impl Binder<'_> {
             self.tree.columns.union(rows)
         };
         output.node = output.node.sort(output.columns.drain(width..).map(ascending).collect());
-        let names = (1..=width).map(|number| format!("column{number}")).collect();
+        let name = |place| {
+            if self.is_trino() {
+                Self::trino_column_name(None, place)
+            } else {
+                format!("column{}", place + 1)
+            }
+        };
+        let names = (0..width).map(name).collect();
         Ok(Named { output, names, modifiers, inferred_scans: stars::Scans::default() })
     }
 

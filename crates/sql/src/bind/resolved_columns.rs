@@ -68,7 +68,9 @@ fn has_like_type(field: &Field, column: &ResolvedColumn) -> bool {
 
 /// `None` for a type that no cast can name, such as `record`.
 fn type_named(name: &str) -> Option<DataType> {
-    let cast = crate::parse_stored_query(&format!("SELECT NULL::{name}"), |_| Ok(())).ok()?;
+    let cast =
+        crate::parse_stored_query(&format!("SELECT NULL::{name}"), crate::Dialect::Postgres, |_| Ok(()))
+            .ok()?;
     match cast.query()?.body.as_select()?.projection.first()? {
         SelectItem::UnnamedExpr(Expr::Cast { data_type, .. }) => crate::data_type(data_type).ok(),
         _ => None,

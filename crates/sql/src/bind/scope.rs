@@ -57,6 +57,8 @@ pub struct Level {
     pub bound_keys: Vec<(ast::Expr, Expression)>,
     /// The items of the select list so far that have an alias, which later items, `HAVING` and `QUALIFY` may name.
     pub aliases: Vec<(String, Expression)>,
+    /// While `ORDER BY` is bound in Trino's dialect: the output columns, which hide the fields outside aggregates.
+    pub outputs: Vec<Field>,
     pub aggregates: Vec<(Column, AggregateCall)>,
     /// The arguments of `rank(..) WITHIN GROUP` and its kin.
     pub hypothetical_values: Vec<Expression>,
@@ -224,15 +226,21 @@ impl Binder<'_> {
         };
         value.add_reads(&mut self.named_columns);
         self.note_operand(SqlType { data_type: value.data_type.clone(), modifier });
-        rest[1..].iter().try_fold(value, |value, field| typing::member(value, field))
+        let member = if self.is_trino() { Self::trino_member } else { typing::member };
+        rest[1..].iter().try_fold(value, |value, field| member(value, field))
     }
 
     /// A column of the nearest query that has one of this name, or else an alias in the innermost select list.
     fn unqualified(&self, name: &str) -> Result<Option<(Expression, Option<TypeModifier>)>> {
         for level in self.levels.iter().rev() {
-            if let Some(field) = find(&level.fields, name)? {
-                return Ok(Some((field.value.clone(), field.modifier)));
+            for fields in [&level.outputs, &level.fields] {
+                if let Some(field) = find(fields, name)? {
+                    return Ok(Some((field.value.clone(), field.modifier)));
+                }
             }
+        }
+        if self.is_trino() {
+            return Ok(None);
         }
         let Some(level) = self.levels.last().filter(|level| !matches!(level.clause, Clause::Plain(_))) else {
             return Ok(None);
@@ -299,11 +307,12 @@ impl Binder<'_> {
         let mut node = output.node;
         let columns = self.tree.columns.separate(&mut node, output.columns);
         self.tree.columns.from_items.extend(&columns);
+        let folded = |name: String| if self.is_trino() { name.to_lowercase() } else { name };
         let field = |((name, value), modifier)| Field {
             table: table.clone(),
             modifier,
             inferred_scans: inferred_scans.clone(),
-            ..Field::new(name, value)
+            ..Field::new(folded(name), value)
         };
         FromItem {
             node,

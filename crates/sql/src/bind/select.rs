@@ -10,7 +10,7 @@ use super::casts::unit_or_alias;
 use super::column_names::column_name;
 use super::grouping::{GroupBy, may_have_sets};
 use super::parameters::place_of_first;
-use super::scope::{Clause, FromItem, Level};
+use super::scope::{Clause, Field, FromItem, Level};
 use super::{Binder, FirstCasts, Named, refuse, stars, unsupported};
 use crate::references::name_parts;
 use crate::sugar::sets;
@@ -206,6 +206,9 @@ impl Binder<'_> {
 
     fn select_item<'a>(&mut self, item: &'a SelectItem, items: &mut Vec<Item<'a>>) -> Result<()> {
         match item {
+            SelectItem::UnnamedExpr(syntax) if self.is_trino() => {
+                items.push(self.item(Self::trino_column_name(Some(syntax), items.len()), syntax)?)
+            }
             SelectItem::UnnamedExpr(syntax) if let Some(unit) = unit_or_alias(syntax) => {
                 let hint = "PostgreSQL would take the unit for the column's name. Put it inside the quotes.";
                 return Err(unsupported(format!("{unit} after an interval, at the end of a select item"))
@@ -286,6 +289,13 @@ impl Binder<'_> {
     }
 
     fn order<'a>(&mut self, clauses: &mut Clauses<'a>, order: &'a [ast::OrderByExpr]) -> Result<()> {
+        if self.is_trino() && !order.is_empty() {
+            let output = |item: &Item| Field {
+                modifier: item.modifier,
+                ..Field::new(item.name.to_lowercase(), item.value.clone())
+            };
+            self.level().outputs = clauses.items.iter().map(output).dedup().collect();
+        }
         for key in order {
             let index = self.find_item(clauses, &key.expr, "ORDER BY")?;
             clauses.order.push((index, Direction::of(key)));
@@ -300,15 +310,19 @@ impl Binder<'_> {
         key: &'a ast::Expr,
         clause: &str,
     ) -> Result<usize> {
-        let value =
-            match self.within(key, |_| selected_item(&clauses.items[..clauses.selected], key, clause))? {
-                Some(index) => return Ok(index),
-                // Bound again, a subquery would be another value.
-                None if let Some(index) = clauses.items.iter().position(|item| item.syntax == Some(key)) => {
-                    return Ok(index);
-                }
-                None => self.value(key)?,
-            };
+        // In Trino's dialect a name in a key means an output column first, so only a position stands for an item.
+        let is_by_value = self.is_trino() && !is_position(key) && !has_subquery(key);
+        let value = match self.within(key, |_| selected_item(&clauses.items[..clauses.selected], key, clause))
+        {
+            _ if is_by_value => self.value(key)?,
+            Err(error) => return Err(error),
+            Ok(Some(index)) => return Ok(index),
+            // Bound again, a subquery would be another value.
+            Ok(None) if let Some(index) = clauses.items.iter().position(|item| item.syntax == Some(key)) => {
+                return Ok(index);
+            }
+            Ok(None) => self.value(key)?,
+        };
         Ok(clauses.items.iter().position(|item| item.value == value).unwrap_or_else(|| {
             clauses.items.push(Item::unselected(value, key));
             clauses.items.len() - 1
@@ -417,8 +431,22 @@ impl Binder<'_> {
     }
 
     pub(super) fn condition(&mut self, syntax: &ast::Expr, construct: &str) -> Result<Expression> {
-        self.within(syntax, |binder| typing::condition(binder.value(syntax)?, construct))
+        let check = if self.is_trino() { Self::trino_condition } else { typing::condition };
+        self.within(syntax, |binder| check(binder.value(syntax)?, construct))
     }
+}
+
+fn is_position(key: &ast::Expr) -> bool {
+    matches!(key, ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(..), .. }))
+}
+
+fn has_subquery(value: &ast::Expr) -> bool {
+    use ast::Expr::{Exists, InSubquery, Subquery};
+    use std::ops::ControlFlow::{Break, Continue};
+    ast::visit_expressions(value, |part| {
+        if matches!(part, Subquery(_) | Exists { .. } | InSubquery { .. }) { Break(()) } else { Continue(()) }
+    })
+    .is_break()
 }
 
 /// The item that `key` names by its position, by its name, or by repeating it.

@@ -9,6 +9,7 @@ use sqlparser::ast::{self, Expr};
 
 use super::patterns::Matching;
 use super::predicates::comparison;
+use super::rules::Rules;
 use super::{Binder, unsupported};
 use crate::references::name_parts;
 use crate::sugar::{pending::Pending, subqueries};
@@ -50,6 +51,13 @@ impl Binder<'_> {
     }
 
     fn any_value(&mut self, syntax: &Expr) -> Result<Expression> {
+        match self.rules.clone() {
+            Rules::Trino => return self.trino_value(syntax),
+            Rules::Declaration(call) if let Some(value) = self.value_in_body(syntax, &call)? => {
+                return Ok(value);
+            }
+            _ => {}
+        }
         match syntax {
             Expr::Identifier(_) if let Some(table) = self.table_named_by(syntax) => self.whole_row(&table),
             Expr::Identifier(name) => self.column(std::slice::from_ref(name)),
@@ -100,11 +108,14 @@ impl Binder<'_> {
             Expr::Function(call) => self.call(call),
             _ if let Some(value) = Modifier::OnlyTarget.strip(syntax) => self.on_one_side(value, true),
             _ if let Some(value) = Modifier::OnlySource.strip(syntax) => self.on_one_side(value, false),
+            _ if let Some(value) = Modifier::Trino.strip(syntax) => {
+                self.under(Rules::Trino, |binder| binder.value(value).map(typing::settled))
+            }
             _ => self.test(syntax),
         }
     }
 
-    fn literal(&mut self, value: &ast::Value) -> Result<Expression> {
+    pub(super) fn literal(&mut self, value: &ast::Value) -> Result<Expression> {
         use ast::Value::*;
         match value {
             Number(digits, _) => literals::number(digits),
@@ -242,7 +253,7 @@ impl Binder<'_> {
     }
 
     /// Reads `a OR b OR c` without recursion, since programs write very long ones.
-    fn chain(
+    pub(super) fn chain(
         &mut self,
         mut left: &Expr,
         written: &ast::BinaryOperator,

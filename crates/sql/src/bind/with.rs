@@ -10,7 +10,7 @@ use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr, SetOperator};
 
 use super::from::rename_columns;
-use super::modifiers::{self, Modifiers};
+use super::modifiers::Modifiers;
 use super::query::is_unordered;
 use super::stars::Scans;
 use super::{Binder, Named, unsupported};
@@ -201,7 +201,7 @@ impl Binder<'_> {
             rows = self.step(alias, &seed, &types, step)?.0;
         }
         // The step was bound with the seed's modifiers, so none holds unless it gives them all back.
-        let mut modifiers = modifiers::of_columns(&[self.types_of(&seed), self.types_of(&rows)], &types);
+        let mut modifiers = self.modifiers_of_columns(&[self.types_of(&seed), self.types_of(&rows)], &types);
         if modifiers != seed.modifiers {
             modifiers.fill(None);
         }

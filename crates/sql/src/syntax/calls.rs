@@ -52,6 +52,11 @@ impl Grammar {
         let mut call = function(name, FunctionArguments::List(arguments));
         let within_group = self.after("within group", |grammar| grammar.bracketed(Self::order_by))?;
         call.within_group = within_group.unwrap_or_default();
+        self.clauses_of_call(&mut call).map(|()| call)
+    }
+
+    /// `FILTER`, `IGNORE NULLS` and `OVER`.
+    pub(super) fn clauses_of_call(&mut self, call: &mut ast::Function) -> Result<()> {
         if self.eat("filter (") {
             self.expect("where")?;
             call.filter = Some(Box::new(self.expression()?));
@@ -65,7 +70,7 @@ impl Grammar {
             true => grammar.window().map(ast::WindowType::WindowSpec),
             false => grammar.name().map(ast::WindowType::NamedWindow),
         })?;
-        Ok(call)
+        Ok(())
     }
 
     fn arguments(&mut self, first_lambda: Option<usize>) -> Result<ast::FunctionArgumentList> {
@@ -101,11 +106,11 @@ impl Grammar {
         }))
     }
 
-    fn at_lambda(&self) -> bool {
+    pub(super) fn at_lambda(&self) -> bool {
         self.at_offset(if self.at("(") { self.after_bracket(0) } else { 1 }, "->")
     }
 
-    fn lambda(&mut self) -> Result<Expr> {
+    pub(super) fn lambda(&mut self) -> Result<Expr> {
         let parameter =
             |grammar: &mut Self| Ok(ast::LambdaFunctionParameter { name: grammar.name()?, data_type: None });
         let params = match self.at("(") {
@@ -204,6 +209,7 @@ impl Grammar {
         ]);
         let window_frame = units.map(|units| self.frame(units)).transpose()?;
         if window_frame.is_some() {
+            self.refuse_in_trino("exclude")?;
             let exclusion = self.choose([
                 ("exclude current row", Some(Modifier::ExcludeCurrentRow)),
                 ("exclude group", Some(Modifier::ExcludeGroup)),

@@ -47,6 +47,9 @@ impl Grammar {
 
     fn function_definition(&mut self) -> Result<FunctionDefinition> {
         let name = self.qualified_name()?;
+        if self.is_trino() {
+            return self.trino_function_definition(name);
+        }
         let parameters = self.function_parameters()?;
         self.expect("returns")?;
         self.refuse("setof", "RETURNS SETOF")?;
@@ -76,6 +79,20 @@ impl Grammar {
         }
         let body = body.ok_or_else(|| self.expected("RETURN or AS"))?;
         Ok(FunctionDefinition { name, parameters, result, is_strict, body })
+    }
+
+    /// Its body is a query that defines the same function inline, and calls it.
+    fn trino_function_definition(&mut self, name: ast::ObjectName) -> Result<FunctionDefinition> {
+        let start = self.offsets.advance_to(self.span().start);
+        let routine = self.routine(String::new())?;
+        let end = self.offsets.advance_to(self.library.get_current_token().span.end);
+        let arguments = (1..=routine.parameter_types.len()).map(|number| format!("${number}")).join(", ");
+        let body =
+            format!("WITH FUNCTION \"$own\"{} SELECT \"$own\"({arguments})", &self.offsets.text[start..end]);
+        let parameter = |name| crate::trino::types::named(name).map(|data_type| (None, data_type));
+        let parameters = routine.parameter_types.iter().map(parameter).try_collect()?;
+        let result = crate::trino::types::named(&routine.result)?;
+        Ok(FunctionDefinition { name, parameters, result, is_strict: false, body })
     }
 
     fn quoted_body(&mut self) -> Result<String> {

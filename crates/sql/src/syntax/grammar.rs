@@ -15,18 +15,43 @@ use sqlparser::tokenizer::{Span, Token, TokenWithSpan, Word};
 
 use super::ByteOffsets;
 use super::lexer::SYMBOLS;
+use crate::dialect::Dialect;
 use crate::limits::{MAX_SELECTED_COLUMNS, too_deep};
 use crossdock_expression::keywords;
 
 /// Brackets, subqueries and joins inside each other.
 pub const MAX_NESTING: usize = 200;
 
+/// Each call of an inline function has a copy of its body, which may call another twice.
+const MAX_COPIED_TOKENS: usize = 20_000;
+
+const RESERVED_IN_TRINO: &str = "alter and as between by case cast constraint create cross cube current_catalog \
+    current_date current_path current_role current_schema current_time current_timestamp current_user deallocate delete \
+    describe distinct drop else end escape except exists extract false for from full group grouping having in inner \
+    insert intersect into is join json_array json_exists json_object json_query json_table json_value left like listagg \
+    localtime localtimestamp natural normalize not null on or order outer prepare recursive right rollup select skip \
+    table then trim true uescape union unnest using values when where with";
+
+/// A function that a statement defines for itself.
+pub struct InlineFunction {
+    pub name: String,
+    pub parameter_types: Vec<sqlparser::ast::DataType>,
+    pub result: sqlparser::ast::DataType,
+    pub lambda: Expr,
+    /// How large its body is, with those of the functions that it calls.
+    pub tokens: usize,
+}
+
 pub struct Grammar {
+    pub dialect: Dialect,
+    pub(super) inline_functions: Vec<InlineFunction>,
+    copied_tokens: usize,
     /// Holds the tokens and the position. It also parses the statements that have no query in them.
     pub library: Parser<'static>,
     /// For each opening bracket, the index of the token that closes it.
     closers: Vec<usize>,
     depth: usize,
+    open_queries: usize,
     pub(super) offsets: ByteOffsets,
     /// The position of an error at the end of the input.
     end: u32,
@@ -57,7 +82,7 @@ pub fn is(token: &Token, text: &str) -> bool {
 }
 
 impl Grammar {
-    pub fn new(tokens: Vec<TokenWithSpan>, source: Arc<str>) -> Self {
+    pub fn new(tokens: Vec<TokenWithSpan>, source: Arc<str>, dialect: Dialect) -> Self {
         let mut closers = vec![tokens.len(); tokens.len()];
         let mut open = Vec::new();
         for (index, token) in tokens.iter().enumerate() {
@@ -68,7 +93,51 @@ impl Grammar {
             }
         }
         let end = source.chars().count() as u32 + 1;
-        Self { library: library_parser(tokens), closers, depth: 0, offsets: ByteOffsets::new(source), end }
+        Self {
+            dialect,
+            inline_functions: Vec::new(),
+            copied_tokens: 0,
+            library: library_parser(tokens),
+            closers,
+            depth: 0,
+            open_queries: 0,
+            offsets: ByteOffsets::new(source),
+            end,
+        }
+    }
+
+    pub fn is_trino(&self) -> bool {
+        self.dialect == Dialect::Trino
+    }
+
+    /// Whether the next token is inside a query or an expression.
+    pub fn is_in_a_query(&self) -> bool {
+        self.open_queries > 0
+    }
+
+    /// Applies a rule for a query or an expression.
+    pub fn in_a_query<T>(&mut self, rule: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.open_queries += 1;
+        let result = rule(self);
+        self.open_queries -= 1;
+        result
+    }
+
+    /// How many tokens have been read, or have had their trees copied.
+    pub fn tokens_so_far(&self) -> usize {
+        self.library.index() + self.copied_tokens
+    }
+
+    pub fn count_copied(&mut self, tokens: usize) -> Result<()> {
+        self.copied_tokens += tokens;
+        if self.copied_tokens > MAX_COPIED_TOKENS { Err(crate::limits::too_large()) } else { Ok(()) }
+    }
+
+    /// The next word in its own case, which Trino's lexer has folded.
+    pub fn name_as_written(&mut self) -> Result<String> {
+        let span = self.label()?.span;
+        let [start, end] = [span.start, span.end].map(|location| self.offsets.advance_to(location));
+        Ok(self.offsets.text[start..end].trim_matches('"').replace("\"\"", "\""))
     }
 
     /// The token that is `ahead` places after the next one.
@@ -192,7 +261,11 @@ impl Grammar {
     /// Whether a word that can name a column or a table is `ahead` places from here.
     pub fn at_name(&self, ahead: usize) -> bool {
         let token = self.peek(ahead);
-        matches!(token, Token::Word(_)) && !spelling(token).is_some_and(keywords::is_reserved)
+        let is_reserved = |word: &str| match self.dialect {
+            Dialect::Postgres => keywords::is_reserved(word),
+            Dialect::Trino => RESERVED_IN_TRINO.split(' ').any(|reserved| reserved == word),
+        };
+        matches!(token, Token::Word(_)) && !spelling(token).is_some_and(is_reserved)
     }
 
     pub fn name(&mut self) -> Result<Ident> {
@@ -217,6 +290,9 @@ impl Grammar {
 
     /// See [`super::written_text`].
     pub fn expression_as_written(&mut self) -> Result<Expr> {
+        if self.is_trino() {
+            return Err(self.unsupported("in Trino's dialect, a column's default or a policy"));
+        }
         let start = self.offsets.advance_to(self.span().start);
         self.expression()?;
         let end = self.offsets.advance_to(self.library.get_current_token().span.end);

@@ -4,8 +4,11 @@
 //! count is the position which PostgreSQL's protocol reports with an error.
 
 use crossdock_protocol::{Error, ErrorKind, Result};
+use itertools::Itertools;
 use sqlparser::ast::{Ident, ObjectName};
 use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
+
+use crate::dialect::Dialect;
 
 /// The binder copies a table's name for each of its columns, so a name must be short.
 const MAX_NAME_BYTES: usize = 255;
@@ -40,7 +43,13 @@ pub static SYMBOLS: [(&str, Token); 24] = [
 ];
 
 pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
-    let mut lexer = Lexer { rest: text, column: 1 };
+    tokenize_from(text, 0, Dialect::Postgres)
+}
+
+/// The tokens from the byte `start` on.
+pub fn tokenize_from(text: &str, start: usize, dialect: Dialect) -> Result<Vec<TokenWithSpan>> {
+    let mut lexer = Lexer { dialect, ..Lexer::new(text) };
+    lexer.take(start);
     let mut tokens = Vec::new();
     loop {
         lexer.skip_blanks()?;
@@ -52,13 +61,29 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     }
 }
 
-/// Each token with its place in `text`, up to the first that is malformed.
+/// Whether `text` has the word `pg_catalog` before a dot. Trino has no such schema.
+pub fn names_pg_catalog(text: &str) -> bool {
+    let is_schema =
+        |token: &Token| matches!(token, Token::Word(word) if word.value.eq_ignore_ascii_case("pg_catalog"));
+    tokens_with_bytes(text)
+        .tuple_windows()
+        .any(|((name, _), (next, _))| is_schema(&name) && next == Token::Period)
+}
+
+/// Each token with its place in `text`, up to the first that is malformed in both dialects.
 pub fn tokens_with_bytes(text: &str) -> impl Iterator<Item = (Token, std::ops::Range<usize>)> {
-    let mut lexer = Lexer { rest: text, column: 1 };
+    let mut lexer = Lexer::new(text);
     std::iter::from_fn(move || {
-        lexer.skip_blanks().ok()?;
-        let start = text.len() - lexer.rest.len();
-        let token = lexer.token(lexer.rest.chars().next()?).ok()?;
+        let read = |dialect| {
+            let mut ahead = Lexer { dialect, ..lexer.clone() };
+            ahead.skip_blanks().ok()?;
+            let start = text.len() - ahead.rest.len();
+            let token = ahead.token(ahead.rest.chars().next()?).ok()?;
+            Some((token, start, ahead))
+        };
+        // Text that only Trino's lexer can read is in that dialect from there on.
+        let (token, start, ahead) = read(lexer.dialect).or_else(|| read(Dialect::Trino))?;
+        lexer = ahead;
         Some((token, start..text.len() - lexer.rest.len()))
     })
 }
@@ -90,7 +115,7 @@ pub struct Script<'a> {
 
 /// Nothing after a malformed token can be cut with certainty, so all the rest is one statement, which will not parse.
 pub fn split(text: &str) -> Script<'_> {
-    let mut lexer = Lexer { rest: text, column: 1 };
+    let mut lexer = Lexer::new(text);
     let mut statements = Vec::new();
     let mut start = None;
     loop {
@@ -144,7 +169,7 @@ pub fn parse_name(text: &str) -> Result<ObjectName> {
 /// `text`, with `$1`, `$2` and so on for the question marks that JDBC writes for parameters. What does not tokenize
 /// is left as it is, for the parser to report.
 pub fn with_numbered_parameters(text: &str) -> String {
-    let mut lexer = Lexer { rest: text, column: 1 };
+    let mut lexer = Lexer::new(text);
     let mut numbered = String::new();
     let mut copied = 0;
     let mut count = 0;
@@ -172,9 +197,13 @@ pub fn with_numbered_parameters(text: &str) -> String {
     numbered + &text[copied..]
 }
 
+#[derive(Clone)]
 struct Lexer<'a> {
     rest: &'a str,
     column: u64,
+    dialect: Dialect,
+    /// In Trino's dialect, each is a parameter.
+    question_marks: usize,
 }
 
 fn starts_word(character: char) -> bool {
@@ -194,6 +223,10 @@ fn invalid(message: impl Into<String>) -> Error {
 }
 
 impl<'a> Lexer<'a> {
+    fn new(text: &'a str) -> Self {
+        Self { rest: text, column: 1, dialect: Dialect::Postgres, question_marks: 0 }
+    }
+
     fn take(&mut self, bytes: usize) -> &'a str {
         let (taken, rest) = self.rest.split_at(bytes);
         self.rest = rest;
@@ -236,7 +269,7 @@ impl<'a> Lexer<'a> {
         let position = Some(self.column as u32);
         let mut depth = 0_usize;
         loop {
-            if self.eat("/*") {
+            if (depth == 0 || self.dialect == Dialect::Postgres) && self.eat("/*") {
                 depth += 1;
             } else if self.eat("*/") {
                 depth -= 1;
@@ -249,7 +282,42 @@ impl<'a> Lexer<'a> {
         }
     }
 
+    /// Trino folds every name, quoted or not, and has a fixed set of operators.
+    fn trino_token(&mut self, first: char) -> Result<Token> {
+        const LONG_SYMBOLS: [&str; 7] = ["<>", "!=", "<=", ">=", "||", "->", "=>"];
+        let rest = self.rest;
+        let begins =
+            |prefix: &str| rest.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix));
+        let is_parameter = first == '$' && self.rest[1..].starts_with(|next: char| next.is_ascii_digit());
+        match first {
+            _ if begins("u&'") || is_parameter => self.postgres_token(first),
+            '\'' | '0'..='9' | '.' => self.postgres_token(first),
+            _ if self.eat("x'") => self.string(false).map(Token::HexStringLiteral),
+            _ if self.eat("\"") => name(&self.quoted_name()?.to_lowercase(), Some('"')),
+            'a'..='z' | 'A'..='Z' | '_' => name(
+                &self.take_while(|next| next.is_ascii_alphanumeric() || next == '_').to_ascii_lowercase(),
+                None,
+            ),
+            _ if self.eat("?") => {
+                self.question_marks += 1;
+                Ok(Token::Placeholder(format!("${}", self.question_marks)))
+            }
+            _ => match self.take(if LONG_SYMBOLS.into_iter().any(begins) { 2 } else { first.len_utf8() }) {
+                "!=" => Ok(Token::Neq),
+                text @ ("||" | "->" | "|" | "^") => Ok(Token::CustomBinaryOperator(text.to_owned())),
+                text => symbol(text).ok_or_else(|| invalid(format!("syntax error at or near \"{text}\""))),
+            },
+        }
+    }
+
     fn token(&mut self, first: char) -> Result<Token> {
+        match self.dialect {
+            Dialect::Postgres => self.postgres_token(first),
+            Dialect::Trino => self.trino_token(first),
+        }
+    }
+
+    fn postgres_token(&mut self, first: char) -> Result<Token> {
         let digit_follows = self.rest[first.len_utf8()..].starts_with(|next: char| next.is_ascii_digit());
         match first {
             _ if self.eat("'") => self.string(false).map(Token::SingleQuotedString),
@@ -387,7 +455,8 @@ impl<'a> Lexer<'a> {
                 .trim_start_matches(is_blank);
         }
         let gap = &self.rest[..self.rest.len() - ahead.len()];
-        let continues = ahead.starts_with('\'') && gap.contains(['\n', '\r']);
+        let continues =
+            ahead.starts_with('\'') && gap.contains(['\n', '\r']) && self.dialect == Dialect::Postgres;
         if continues {
             self.take(gap.len() + 1);
         }
@@ -450,7 +519,7 @@ impl<'a> Lexer<'a> {
 
     /// Reads the `UESCAPE` that may follow `U&'text'`, and replaces the escapes in `text`.
     fn unicode_escapes(&mut self, text: &str) -> Result<String> {
-        let mut ahead = Lexer { rest: self.rest, column: self.column };
+        let mut ahead = self.clone();
         let mut escape = "\\".to_owned();
         if ahead.skip_blanks().is_ok() && ahead.eat("uescape") {
             *self = ahead;
@@ -460,7 +529,7 @@ impl<'a> Lexer<'a> {
         if !matches!(escape.as_bytes(), [mark] if !mark.is_ascii_hexdigit() && !b"+'\" ".contains(mark)) {
             return Err(invalid("invalid Unicode escape character"));
         }
-        let mut inner = Lexer { rest: text, column: 0 };
+        let mut inner = Lexer::new(text);
         let mut result = String::new();
         while let Some(character) = inner.take_character() {
             let is_escape = escape.starts_with(character) && !inner.eat(&escape);

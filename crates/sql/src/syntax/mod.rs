@@ -21,16 +21,18 @@ mod rights;
 mod secrets;
 mod statements;
 mod tables;
+mod trino;
 mod users;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use crossdock_protocol::{ErrorKind, Result};
+use crossdock_protocol::{Error, ErrorKind, Result};
 use sqlparser::ast::{self, Visit, Visitor};
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 
+use crate::dialect::Dialect;
 use crate::function::{FunctionDefinition, FunctionStatement};
 use crate::limits::too_deep;
 pub use calls::first_lambda;
@@ -38,7 +40,7 @@ use grammar::{Grammar, MAX_NESTING, is};
 pub use jobs::{JobStatement, job_literal, submission};
 pub use lake::{ConnectionChange, ConnectionStatement, Export};
 pub(crate) use lexer::tokenize;
-pub use lexer::{Script, parse_name, split, with_numbered_parameters, without_comments};
+pub use lexer::{Script, names_pg_catalog, parse_name, split, with_numbered_parameters, without_comments};
 pub use masking::{Masked, with_literals_masked, with_quoted_names_masked};
 pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
@@ -49,6 +51,7 @@ const MAX_TEXT_BYTES: usize = 4 << 20;
 /// The height of a syntax tree. Chains such as `a OR b OR c` add to it without any nesting.
 const MAX_HEIGHT: usize = 2000;
 const MAX_DIMENSIONS: usize = 32;
+const MAX_DIALECTS: usize = 8;
 const MAX_JOINS: usize = 1000;
 /// For each byte of text, since each may be a token.
 const TOKENIZING_BYTES: usize = 160;
@@ -60,6 +63,7 @@ const STACK_BYTES_PER_NESTING: usize = 48 << 10;
 #[derive(Clone, Debug)]
 pub struct Statement {
     pub kind: StatementKind,
+    pub dialect: Dialect,
     /// All that was given to [`parse`].
     source: Arc<str>,
     text: std::ops::Range<usize>,
@@ -137,7 +141,7 @@ impl Statement {
         added.sort();
         // A catalog function's argument is copied to each place that uses it.
         added.dedup();
-        let tokens = lexer::tokenize(self.text()).ok()?;
+        let tokens = lexer::tokenize_from(self.text(), 0, self.dialect).ok()?;
         // After a dot, even this word is a name.
         let [_, keyword] = tokens
             .array_windows()
@@ -152,6 +156,16 @@ impl Statement {
         }
         text.push_str(self.source.get(start..self.text.end)?);
         Some(text.trim().to_owned())
+    }
+
+    /// The dialect that a `SET dialect` chooses.
+    fn dialect_set(&self) -> Option<Dialect> {
+        let StatementKind::Sql(statement) = &self.kind else { return None };
+        let ast::Statement::Set(ast::Set::SingleAssignment { variable, values, .. }) = &**statement else {
+            return None;
+        };
+        let is_dialect = crate::references::name_parts(variable) == ["dialect"];
+        Dialect::named(values.first().filter(|_| is_dialect)?.to_string().trim_matches(['\'', '"'])).ok()
     }
 
     /// The query that this statement is, explains, stores or inserts.
@@ -177,14 +191,18 @@ fn query_of(statement: &ast::Statement) -> Option<&ast::Query> {
     }
 }
 
-/// Parses any number of statements, separated by semicolons.
+/// Parses any number of statements in PostgreSQL's dialect, separated by semicolons.
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
-    parse_within(text, |_| Ok(()))
+    parse_within(text, Dialect::Postgres, |_| Ok(()))
 }
 
 /// Parses the text of a view, or any other that must be exactly one query.
-pub fn parse_stored_query(text: &str, make_room: impl FnMut(usize) -> Result<()>) -> Result<Statement> {
-    match <[Statement; 1]>::try_from(parse_within(text, make_room)?) {
+pub fn parse_stored_query(
+    text: &str,
+    dialect: Dialect,
+    mut make_room: impl FnMut(usize) -> Result<()>,
+) -> Result<Statement> {
+    match <[Statement; 1]>::try_from(parse_from(text, 0, dialect, &mut make_room)?.0) {
         Ok([statement]) if matches!(&statement.kind, StatementKind::Sql(syntax) if matches!(**syntax, ast::Statement::Query(_))) => {
             Ok(statement)
         }
@@ -193,8 +211,9 @@ pub fn parse_stored_query(text: &str, make_room: impl FnMut(usize) -> Result<()>
 }
 
 /// Parses the statement that created a function.
-pub fn function_definition(text: &str) -> Result<FunctionDefinition> {
-    if let [Statement { kind: StatementKind::Function(statement), .. }] = &parse(text)?[..]
+pub fn function_definition(text: &str, dialect: Dialect) -> Result<FunctionDefinition> {
+    if let [Statement { kind: StatementKind::Function(statement), .. }] =
+        &parse_from(text, 0, dialect, &mut |_| Ok(()))?.0[..]
         && let FunctionStatement::Create { definition, .. } = &**statement
     {
         return Ok(definition.clone());
@@ -224,8 +243,31 @@ pub(crate) fn default_named(placeholder: &str) -> Option<usize> {
     placeholder.strip_prefix("DEFAULT ")?.parse().ok()
 }
 
-/// Tells `make_room`, before each step, the most bytes that it may then hold.
-pub fn parse_within(text: &str, mut make_room: impl FnMut(usize) -> Result<()>) -> Result<Vec<Statement>> {
+/// Tells `make_room`, before each step, the most bytes that it may then hold. What follows a `SET dialect` is in that dialect.
+pub fn parse_within(
+    text: &str,
+    mut dialect: Dialect,
+    mut make_room: impl FnMut(usize) -> Result<()>,
+) -> Result<Vec<Statement>> {
+    let (mut statements, mut start) = (Vec::new(), 0);
+    for round in 1..=MAX_DIALECTS {
+        let (more, change) = parse_from(text, start, dialect, &mut |bytes| make_room(round * bytes))?;
+        statements.extend(more);
+        let Some(change) = change else { return Ok(statements) };
+        (start, dialect) = change;
+    }
+    Err(ErrorKind::TooComplex.with(format!("one text may set its dialect at most {MAX_DIALECTS} times")))
+}
+
+/// The statements that have been parsed, and where the text goes on in another dialect.
+type Parsed = (Vec<Statement>, Option<(usize, Dialect)>);
+
+fn parse_from(
+    text: &str,
+    start: usize,
+    dialect: Dialect,
+    make_room: &mut dyn FnMut(usize) -> Result<()>,
+) -> Result<Parsed> {
     if text.len() > MAX_TEXT_BYTES {
         return Err(ErrorKind::TooComplex.with(format!("statement is longer than {MAX_TEXT_BYTES} bytes")));
     }
@@ -233,8 +275,13 @@ pub fn parse_within(text: &str, mut make_room: impl FnMut(usize) -> Result<()>) 
         return Err(ErrorKind::InvalidText.with("a statement cannot hold a zero byte"));
     }
     make_room(text.len() * TOKENIZING_BYTES)?;
-    let tokens = lexer::tokenize(text)?;
-    make_room(4 * text.len() + tokens.iter().map(|token| most_tree_bytes(&token.token)).sum::<usize>())?;
+    let tokens = lexer::tokenize_from(text, start, dialect)?;
+    let mut held = 4 * text.len() + tokens.iter().map(|token| most_tree_bytes(&token.token)).sum::<usize>();
+    make_room(held)?;
+    let mut make_more_room = |bytes| {
+        held += bytes;
+        make_room(held)
+    };
 
     // `a JOIN b JOIN c ON .. ON ..` nests without brackets, and the library's parser does not count it.
     let joins = tokens.iter().filter(|token| is(&token.token, "join")).count();
@@ -243,7 +290,9 @@ pub fn parse_within(text: &str, mut make_room: impl FnMut(usize) -> Result<()>) 
     }
     let nesting = tokens.len().min(MAX_NESTING) + joins;
     let stack_bytes = (256 << 10) + tokens.len() * STACK_BYTES_PER_TOKEN + nesting * STACK_BYTES_PER_NESTING;
-    stacker::maybe_grow(stack_bytes, stack_bytes, || parse_tokens(text.into(), tokens))
+    stacker::maybe_grow(stack_bytes, stack_bytes, || {
+        parse_tokens(text.into(), tokens, dialect, &mut make_more_room)
+    })
 }
 
 /// As measured. The library's nodes are large, and a query's or a statement's much larger.
@@ -280,21 +329,42 @@ fn has_too_many_dimensions(tokens: &[TokenWithSpan]) -> bool {
     runs.any(|run| run.iter().filter(|token| opens(&token.token)).count() > MAX_DIMENSIONS)
 }
 
-fn parse_tokens(source: Arc<str>, tokens: Vec<TokenWithSpan>) -> Result<Vec<Statement>> {
-    let mut grammar = Grammar::new(tokens, source.clone());
+fn parse_tokens(
+    source: Arc<str>,
+    tokens: Vec<TokenWithSpan>,
+    dialect: Dialect,
+    make_room: &mut dyn FnMut(usize) -> Result<()>,
+) -> Result<Parsed> {
+    let mut grammar = Grammar::new(tokens, source.clone(), dialect);
     let mut statements = Vec::new();
     loop {
         while grammar.eat(";") {}
         if grammar.at_end(0) {
-            return Ok(statements);
+            return Ok((statements, None));
         }
         let start = grammar.offsets.advance_to(grammar.span().start);
+        if let Some(chosen) =
+            statements.last().and_then(Statement::dialect_set).filter(|&chosen| chosen != dialect)
+        {
+            return Ok((statements, Some((start, chosen))));
+        }
+        grammar.inline_functions.clear();
+        if let Some(text) = grammar.immediate_text()? {
+            // A position would count from the start of that text.
+            let parsed = parse_from(&text, 0, dialect, make_room)
+                .map_err(|error| Error { position: None, ..error })?;
+            let ([statement], None) = (&parsed.0[..], parsed.1) else {
+                return Err(ErrorKind::Syntax.with("EXECUTE IMMEDIATE takes exactly one statement"));
+            };
+            statements.push(statement.clone());
+            continue;
+        }
         let kind = grammar.statement()?;
         if Height(0).measure(&kind).is_break() {
             return Err(too_deep());
         }
         let end = grammar.offsets.advance_to(grammar.span().start);
-        statements.push(Statement { kind, source: source.clone(), text: start..end });
+        statements.push(Statement { kind, dialect, source: source.clone(), text: start..end });
     }
 }
 

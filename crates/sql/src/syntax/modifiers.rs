@@ -20,6 +20,8 @@ pub enum Modifier {
     /// On a value in a clause of `MERGE` that has a row of only one side, and so sees only that side's columns.
     OnlyTarget,
     OnlySource,
+    /// On an expression in Trino's dialect that no query around it says so of.
+    Trino,
 }
 
 impl Modifier {
@@ -33,6 +35,7 @@ impl Modifier {
             Self::Inner => "INNER",
             Self::OnlyTarget => "ONLY TARGET",
             Self::OnlySource => "ONLY SOURCE",
+            Self::Trino => "TRINO",
         }
     }
 

@@ -40,6 +40,10 @@ impl Grammar {
 
     /// An expression whose operators all bind more tightly than `floor`.
     pub fn operand(&mut self, floor: Precedence) -> Result<Expr> {
+        if self.is_trino() {
+            let rule = if floor == Precedence::Lowest { Self::trino_expression } else { Self::trino_value };
+            return self.in_a_query(rule).map(|value| self.in_own_dialect(value));
+        }
         self.nested(|grammar| {
             let mut left = grammar.prefixed()?;
             while let Some(precedence) = grammar.next_precedence().filter(|&next| next > floor) {
@@ -193,7 +197,7 @@ impl Grammar {
         self.at_one_of(0, "any some all")
     }
 
-    fn quantified(&mut self, left: Box<Expr>, compare_op: BinaryOperator) -> Result<Expr> {
+    pub(super) fn quantified(&mut self, left: Box<Expr>, compare_op: BinaryOperator) -> Result<Expr> {
         let is_all = self.at("all");
         self.advance();
         let right = Box::new(match self.at_subquery(0) {

@@ -167,7 +167,7 @@ impl Grammar {
         Ok(name)
     }
 
-    fn case(&mut self) -> Result<Expr> {
+    pub(super) fn case(&mut self) -> Result<Expr> {
         let case_token = self.attached();
         self.expect("case")?;
         let operand = (!self.at("when")).then(|| self.expression()).transpose()?.map(Box::new);
@@ -184,7 +184,7 @@ impl Grammar {
         Ok(Expr::Case { case_token, end_token, operand, conditions, else_result })
     }
 
-    fn at_string(&self, ahead: usize) -> bool {
+    pub(super) fn at_string(&self, ahead: usize) -> bool {
         matches!(self.peek(ahead), Token::SingleQuotedString(_))
     }
 
@@ -244,6 +244,9 @@ impl Grammar {
 
     /// The library reads the names of PostgreSQL's types. `STRUCT(..)` and `MAP(..)` are DuckDB's.
     pub fn type_name(&mut self) -> Result<DataType> {
+        if self.is_trino() {
+            return self.trino_column_type();
+        }
         let mut data_type = if self.eat("struct (") {
             let fields = self.nested(|grammar| grammar.list(Self::struct_field))?;
             self.expect(")")?;

@@ -8,6 +8,7 @@ use sqlparser::tokenizer::Token;
 use super::grammar::{Grammar, MAX_NESTING, spelling};
 use super::modifiers::Modifier;
 use super::operators::Precedence;
+use crate::dialect::Dialect;
 use crossdock_expression::keywords;
 
 /// What can follow a query in brackets, if the brackets around both hold a query too.
@@ -18,12 +19,13 @@ impl Grammar {
     /// Whether the bracket `ahead` places from here holds a query, and not a value or a join that begins
     /// with one. `((SELECT 1) UNION SELECT 2)` does, and `((SELECT 1) + 2)` does not.
     pub fn at_subquery(&self, mut ahead: usize) -> bool {
+        let values = if self.is_trino() { "values" } else { "values (" };
         for _ in 0..MAX_NESTING {
             if !self.at_offset(ahead, "(") {
                 return false;
             }
             ahead += 1;
-            if self.at_one_of(ahead, "select with table") || self.at_offset(ahead, "values (") {
+            if self.at_one_of(ahead, "select with table") || self.at_offset(ahead, values) {
                 return true;
             }
             if !self.at_offset(ahead, "(") || !self.at_one_of(self.after_bracket(ahead), AFTER_A_QUERY) {
@@ -46,6 +48,15 @@ impl Grammar {
 
     /// Brackets around a whole query mean nothing, so `(SELECT a FROM t) ORDER BY b` can sort by any column.
     pub fn query_after(&mut self, with: Option<ast::With>) -> Result<Box<Query>> {
+        let mut query = self.in_a_query(|grammar| grammar.clauses_after(with))?;
+        self.dialect.record_in(&mut query);
+        if self.is_trino() {
+            self.check_trino_query(&query)?;
+        }
+        Ok(query)
+    }
+
+    fn clauses_after(&mut self, with: Option<ast::With>) -> Result<Box<Query>> {
         let mut query = match *self.set_operations()? {
             SetExpr::Query(inner) => inner,
             body => Box::new(Query {
@@ -99,6 +110,9 @@ impl Grammar {
     }
 
     pub fn with(&mut self) -> Result<Option<ast::With>> {
+        if self.is_trino() {
+            self.define_inline_functions()?;
+        }
         let with_token = self.attached();
         self.after("with", |grammar| {
             let recursive = grammar.at_name(1) && grammar.eat("recursive");
@@ -165,6 +179,9 @@ impl Grammar {
     pub fn values(&mut self) -> Result<ast::Values> {
         self.expect("values")?;
         let rows = self.list(|grammar| {
+            if grammar.is_trino() {
+                return grammar.trino_row();
+            }
             let opening_token = grammar.attached();
             let content = grammar.bracketed_list(Self::value_or_default)?;
             Ok(ast::Parens { opening_token, content, closing_token: AttachedToken::empty() })
@@ -174,17 +191,22 @@ impl Grammar {
 
     /// `DEFAULT` is kept as a name that is not quoted, which no column can be.
     pub fn value_or_default(&mut self) -> Result<Expr> {
-        if self.at("default") { self.label().map(Expr::Identifier) } else { self.expression() }
+        if self.at("default") && !self.is_trino() {
+            self.label().map(Expr::Identifier)
+        } else {
+            self.expression()
+        }
     }
 
     fn select(&mut self, select: &mut Select) -> Result<()> {
+        self.refuse_in_trino("distinct on")?;
         select.distinct = match self
             .after("distinct on", |grammar| grammar.bracketed(|list| list.keys(Self::expression)))?
         {
             Some(keys) => Some(ast::Distinct::On(keys)),
             None => self.choose([("distinct", Some(ast::Distinct::Distinct)), ("all", None)]).flatten(),
         };
-        let is_empty = self.at_end(0) || self.at_one_of(0, AFTER_A_SELECT_LIST);
+        let is_empty = !self.is_trino() && (self.at_end(0) || self.at_one_of(0, AFTER_A_SELECT_LIST));
         if !is_empty || select.distinct.is_some() {
             select.projection = self.list(Self::select_item)?;
         }
@@ -197,6 +219,7 @@ impl Grammar {
         select.having = self.after("having", Self::expression)?;
         select.named_window =
             self.after("window", |grammar| grammar.list(Self::named_window))?.unwrap_or_default();
+        self.refuse_in_trino("qualify")?;
         select.qualify = self.after("qualify", Self::expression)?;
         Ok(())
     }
@@ -232,6 +255,9 @@ impl Grammar {
     /// `EXCLUDE` and `REPLACE`, as in DuckDB. `EXCEPT` is BigQuery's and Spark's word for the first.
     fn wildcard_options(&mut self, wildcard_token: AttachedToken) -> Result<ast::WildcardAdditionalOptions> {
         let mut options = ast::WildcardAdditionalOptions { wildcard_token, ..Default::default() };
+        if self.is_trino() {
+            return Ok(options);
+        }
         if self.at("exclude") || self.at("except (") && !self.at_subquery(1) {
             self.advance();
             let names = match self.at("(") {
@@ -253,16 +279,28 @@ impl Grammar {
     pub fn column_alias(&mut self) -> Result<Option<Ident>> {
         let is_last = self.at_end(1) || self.at_offset(1, ",") || self.at_one_of(1, AFTER_A_SELECT_LIST);
         let is_bare = match self.peek(0) {
+            _ if self.is_trino() => self.at_name(0) && !self.at_trino_clause(),
             word @ Token::Word(_) if is_last => !spelling(word).is_some_and(keywords::needs_as),
             _ => self.at_name(0) && !self.at("qualify"),
         };
+        if self.is_trino() {
+            // The result's column keeps the case of its name, though Trino's names are the same in any case.
+            let (is_named, span) = (is_bare || self.eat("as"), self.span());
+            return is_named
+                .then(|| Ok(Ident::with_quote_and_span('"', span, self.name_as_written()?)))
+                .transpose();
+        }
         if is_bare { self.label().map(Some) } else { self.after("as", Self::label) }
     }
 
     fn group_by(&mut self) -> Result<ast::GroupByExpr> {
         let quantifier = self.choose([("all", SetQuantifier::All), ("distinct", SetQuantifier::Distinct)]);
         let is_over = self.at_end(0) || self.at_one_of(0, AFTER_A_SELECT_LIST) || self.at("qualify");
-        if quantifier == Some(SetQuantifier::All) && is_over {
+        let is_automatic = match self.dialect {
+            Dialect::Postgres => quantifier == Some(SetQuantifier::All) && is_over,
+            Dialect::Trino => self.eat("auto"),
+        };
+        if is_automatic {
             return Ok(ast::GroupByExpr::All(Vec::new()));
         }
         let mut elements = self.keys(Self::grouping_element)?;
@@ -302,6 +340,7 @@ impl Grammar {
             ]);
             grammar.refuse("using", "ORDER BY USING an operator other than < and >")?;
             let nulls_first = grammar.choose([("nulls first", true), ("nulls last", false)]);
+            let nulls_first = nulls_first.or(grammar.is_trino().then_some(false));
             Ok(ast::OrderByExpr { expr, options: ast::OrderByOptions { sort, nulls_first }, with_fill: None })
         })
     }
@@ -316,6 +355,7 @@ impl Grammar {
             if self.eat("limit") {
                 let count = if self.eat("all") { Expr::value(ast::Value::Null) } else { self.expression()? };
                 self.set_once(&mut limit, Some(count), "LIMIT")?;
+                self.refuse_in_trino("offset")?;
             } else if let Some(value) = self.after("offset", Self::expression)? {
                 self.choose([("rows", ()), ("row", ())]);
                 self.set_once(

@@ -43,6 +43,8 @@ impl Grammar {
         if let Some(relation) = self.after("cross join", Self::table)? {
             return Ok(joined(relation, JoinOperator::CrossJoin(JoinConstraint::None)));
         }
+        self.refuse_in_trino("asof")?;
+        self.refuse_in_trino("natural")?;
         let is_as_of = self.eat("asof");
         if is_as_of && self.at_one_of(0, "right full") {
             return Err(self.unsupported("a RIGHT or FULL ASOF JOIN"));
@@ -97,7 +99,10 @@ impl Grammar {
 
     pub fn table(&mut self) -> Result<TableFactor> {
         let table = self.primary_table()?;
-        match self.at_pivot() {
+        if self.is_trino() {
+            self.refuse("match_recognize", "MATCH_RECOGNIZE")?;
+        }
+        match self.at_pivot() && !self.is_trino() {
             true if self.eat("pivot") => self.pivot(Box::new(table)),
             true => self.unpivot(Box::new(table)),
             false => Ok(table),
@@ -155,11 +160,18 @@ impl Grammar {
     }
 
     fn primary_table(&mut self) -> Result<TableFactor> {
+        if self.is_trino()
+            && let Some(relation) = self.trino_relation()?
+        {
+            return Ok(relation);
+        }
         let lateral = self.eat("lateral");
         self.refuse("rows from", "ROWS FROM")?;
         if self.at_subquery(0) {
             let subquery = self.subquery()?;
-            return Ok(TableFactor::Derived { lateral, subquery, alias: self.table_alias()?, sample: None });
+            let alias = self.table_alias()?;
+            let sample = if self.is_trino() { self.after("tablesample", Self::sample)? } else { None };
+            return Ok(TableFactor::Derived { lateral, subquery, alias, sample });
         }
         if self.at("(") {
             let table_with_joins = Box::new(self.bracketed(Self::joined_table)?);
@@ -204,7 +216,13 @@ impl Grammar {
             ("timestamp as of", TableVersion::TimestampAsOf),
             ("for system_time as of", TableVersion::TimestampAsOf),
         ]);
-        kind.map(|kind| self.operand(Precedence::Other).map(kind)).transpose()
+        // A version is bound by itself, outside its query.
+        let is_trino = self.is_trino();
+        let marked = |value| {
+            if is_trino && !matches!(value, Expr::Value(_)) { Modifier::Trino.on(value) } else { value }
+        };
+        kind.map(|kind| self.in_a_query(|grammar| grammar.operand(Precedence::Other)).map(marked).map(kind))
+            .transpose()
     }
 
     fn sample(&mut self) -> Result<ast::TableSampleKind> {
@@ -232,7 +250,7 @@ impl Grammar {
         let is_last = self.at_end(1) || self.at_one_of(1, AFTER_AN_ALIAS) || self.at_one_of(1, STARTS_A_JOIN);
         let is_clause =
             self.at_join() || self.at_pivot() || self.at_one_of(0, "qualify match_condition set") && !is_last;
-        (self.at_name(0) && !is_clause).then(|| self.alias(false)).transpose()
+        (self.at_name(0) && !is_clause && !self.at_trino_clause()).then(|| self.alias(false)).transpose()
     }
 
     /// A table's name, and perhaps names for its columns.

@@ -24,6 +24,8 @@ pub enum UserChange {
         name: String,
         value: Option<u64>,
     },
+    /// `SET dialect = 'name'`, or with no name, `RESET dialect`.
+    Dialect(Option<String>),
     Drop {
         if_exists: bool,
     },
@@ -77,11 +79,17 @@ pub(crate) fn parse_user_statement(parser: &mut Parser) -> Result<Option<Stateme
 fn parse_limit(parser: &mut Parser) -> Result<Option<UserChange>, ParserError> {
     let Some(verb) = parser.parse_one_of_keywords(&[Keyword::SET, Keyword::RESET]) else { return Ok(None) };
     let name = identifier(&parser.parse_identifier()?);
+    if verb == Keyword::RESET && name == "dialect" {
+        return Ok(Some(UserChange::Dialect(None)));
+    }
     if verb == Keyword::RESET {
         return Ok(Some(UserChange::Limit { name, value: None }));
     }
     if !parser.parse_keyword(Keyword::TO) {
         parser.expect_token(&Token::Eq)?;
+    }
+    if name == "dialect" {
+        return Ok(Some(UserChange::Dialect(Some(parser.parse_literal_string()?))));
     }
     Ok(Some(UserChange::Limit { name, value: Some(parser.parse_literal_uint()?) }))
 }

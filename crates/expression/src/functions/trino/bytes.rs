@@ -23,7 +23,7 @@ pub(super) fn all() -> Vec<Function> {
         plain("trino.xxhash64", &[Bytes], BYTES, |inputs| {
             map(inputs, |bytes| Ok(twox_hash::XxHash64::oneshot(0, bytes).to_be_bytes()))
         }),
-        plain("trino.reverse", &[Bytes], BYTES, |inputs| {
+        plain("trino.reverse_bytes", &[Bytes], BYTES, |inputs| {
             map(inputs, |bytes| Ok(bytes.iter().rev().copied().collect::<Vec<_>>()))
         }),
         plain("trino.crc32", &[Bytes], DataType::Int64, |inputs| {
@@ -32,7 +32,9 @@ pub(super) fn all() -> Vec<Function> {
         }),
         plain("trino.from_big_endian", &[Bytes], DataType::Int64, from_big_endian),
         plain("trino.from_base64", &[Text], BYTES, |texts| from_base64(texts, &base64::alphabet::STANDARD)),
-        plain("trino.from_base64url", &[Text], BYTES, |texts| from_base64(texts, &base64::alphabet::URL_SAFE)),
+        plain("trino.from_base64url", &[Text], BYTES, |texts| {
+            from_base64(texts, &base64::alphabet::URL_SAFE)
+        }),
         signer("trino.hmac_sha1", |inputs| sign(inputs, hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY)),
         signer("trino.hmac_sha256", |inputs| sign(inputs, hmac::HMAC_SHA256)),
         signer("trino.hmac_sha512", |inputs| sign(inputs, hmac::HMAC_SHA512)),

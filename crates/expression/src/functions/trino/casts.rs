@@ -44,7 +44,9 @@ fn convert(array: &ArrayRef, to: &DataType, digits: i64) -> Result<ArrayRef> {
         (from, _) if from == to || from.is_null() => cast(array, to)?,
         (from, _) if is_json(from) => {
             let texts = unwrapped(array)?;
-            from_json(&texts.as_string_view().iter().collect::<Vec<_>>(), to, &|array, to| convert(array, to, digits))?
+            from_json(&texts.as_string_view().iter().collect::<Vec<_>>(), to, &|array, to| {
+                convert(array, to, digits)
+            })?
         }
         _ if is_json(to) => {
             let texts = to_json(array, &|array| to_text(array, digits))?;
@@ -57,7 +59,8 @@ fn convert(array: &ArrayRef, to: &DataType, digits: i64) -> Result<ArrayRef> {
         }
         (DataType::Map(..), DataType::Map(entry, _)) => {
             let maps = array.as_map();
-            let entries = convert(&(Arc::new(maps.entries().clone()) as ArrayRef), entry.data_type(), digits)?;
+            let entries =
+                convert(&(Arc::new(maps.entries().clone()) as ArrayRef), entry.data_type(), digits)?;
             let entries = entries.as_struct().clone();
             check_map_keys(entries.column(0), maps.offsets())?;
             Arc::new(MapArray::try_new(entry.clone(), maps.offsets().clone(), entries, nulls, false)?)
@@ -93,7 +96,9 @@ fn try_scalars(array: &ArrayRef, to: &DataType, digits: i64) -> Result<ArrayRef>
         (Boolean, _) => try_cast(&cast(array, &Int32)?, to),
         (_, Boolean) => {
             let numbers = cast(array, &Float64)?;
-            Ok(Arc::new(BooleanArray::from_unary(numbers.as_primitive::<Float64Type>(), |number| number != 0.0)))
+            Ok(Arc::new(BooleanArray::from_unary(numbers.as_primitive::<Float64Type>(), |number| {
+                number != 0.0
+            })))
         }
         (Float64, Float32) => {
             Ok(Arc::new(array.as_primitive::<Float64Type>().unary::<_, Float32Type>(|number| number as f32)))
@@ -101,7 +106,8 @@ fn try_scalars(array: &ArrayRef, to: &DataType, digits: i64) -> Result<ArrayRef>
         (Float32 | Float64, Decimal128(..)) => try_cast(&(Arc::new(to_text(array, digits)?) as ArrayRef), to),
         (Float32 | Float64, _) if to.is_integer() => {
             let whole = |number: f64| (number.abs() <= i64::MAX as f64).then_some(number.round() as i64);
-            let numbers = cast(array, &Float64)?.as_primitive::<Float64Type>().unary_opt::<_, Int64Type>(whole);
+            let numbers =
+                cast(array, &Float64)?.as_primitive::<Float64Type>().unary_opt::<_, Int64Type>(whole);
             try_cast(&(Arc::new(numbers) as ArrayRef), to)
         }
         _ => try_cast(array, to),
@@ -109,7 +115,10 @@ fn try_scalars(array: &ArrayRef, to: &DataType, digits: i64) -> Result<ArrayRef>
 }
 
 fn from_text(texts: &StringViewArray, to: &DataType, digits: i64) -> Result<ArrayRef> {
-    fn read<T: ArrowPrimitiveType>(texts: &StringViewArray, parse: impl Fn(&str) -> Option<T::Native>) -> ArrayRef {
+    fn read<T: ArrowPrimitiveType>(
+        texts: &StringViewArray,
+        parse: impl Fn(&str) -> Option<T::Native>,
+    ) -> ArrayRef {
         Arc::new(texts.iter().map(|text| parse(text?)).collect::<PrimitiveArray<T>>())
     }
     let only = |is_kept: fn(&str) -> bool| -> ArrayRef {
@@ -126,7 +135,9 @@ fn from_text(texts: &StringViewArray, to: &DataType, digits: i64) -> Result<Arra
         DataType::Decimal128(..) => try_cast(&only(spelling::is_numeral), to)?,
         DataType::Boolean => Arc::new(texts.iter().map(|text| truth(text?)).collect::<BooleanArray>()),
         DataType::Date32 => read::<Date32Type>(texts, |text| moment_text::parse_date(text).map(days_of)),
-        DataType::Time64(_) => read::<Time64MicrosecondType>(texts, |text| moment_text::parse_time(text, digits)),
+        DataType::Time64(_) => {
+            read::<Time64MicrosecondType>(texts, |text| moment_text::parse_time(text, digits))
+        }
         DataType::Timestamp(..) => read::<TimestampMicrosecondType>(texts, |text| {
             let (local, zone) = moment_text::parse_timestamp(text, digits)?;
             (zone == NO_ZONE || moment_text::zone_named(zone).is_ok()).then_some(local)
@@ -156,7 +167,8 @@ fn to_text(array: &ArrayRef, digits: i64) -> Result<StringViewArray> {
         DataType::Float32 => write::<Float32Type>(array, float),
         DataType::Float64 => write::<Float64Type>(array, float),
         DataType::Date32 => write::<Date32Type>(array, |days, out| {
-            date_of(i64::from(days).saturating_mul(DAY_MICROSECONDS)).map(|date| moment_text::write_date(date, out))
+            date_of(i64::from(days).saturating_mul(DAY_MICROSECONDS))
+                .map(|date| moment_text::write_date(date, out))
         }),
         DataType::Time64(_) => write::<Time64MicrosecondType>(array, |time, out| {
             moment_text::write_time(time, digits, out);

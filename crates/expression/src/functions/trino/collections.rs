@@ -27,9 +27,10 @@ pub(super) fn all() -> Vec<Function> {
     });
     let lists_of_places = DataType::new_list(DataType::new_list(DataType::Int64, true), true);
     vec![
-        builtin("trino.array", [overload(&[Rest], list_of_first, make)]),
+        builtin("trino.array", [overload(&[Rest], list_of_first.clone(), make)]),
         builtin("trino.array_concat", [overload(&[List, List], Returns::SameAs(0), concatenate)]),
         builtin("trino.array_pick", [overload(&[List, List], Returns::SameAs(0), pick)]),
+        builtin("trino.array_split", [overload(&[List, List], list_of_first, split)]),
         builtin("trino.without_nulls", [overload(&[Any], Returns::SameAs(0), without_nulls)]),
         plain("trino.array_equal", &[Any, Any], DataType::Boolean, equal),
         plain("trino.array_groups", &[List], lists_of_places.clone(), groups),
@@ -69,10 +70,38 @@ fn pick(arguments: &Arguments) -> Result<ArrayRef> {
     })
 }
 
+/// As [`pick`], for each of the lists of places that [`groups`] found in an array of the same length.
+fn split(arguments: &Arguments) -> Result<ArrayRef> {
+    let (source, groups) = (&arguments.values[0], elements(&arguments.values[1]).as_list::<i32>());
+    let (places, places_of) = (groups.values().as_primitive::<Int64Type>().values(), spans(groups.offsets()));
+    let find = |row, all: &mut Vec<Vec<u32>>| {
+        let index = |&place: &i64| span(source, row).nth(place as usize - 1).map(|index| index as u32);
+        let indices = span(&arguments.values[1], row)
+            .map(|group| places[places_of(group)].iter().filter_map(index).collect());
+        all.extend(indices);
+        Ok(true)
+    };
+    arguments.map_lists(find, |all| {
+        let picked = crate::take(elements(source), &arrow::array::UInt32Array::from(all.concat()))?;
+        let field = Arc::new(Field::new_list_field(picked.data_type().clone(), true));
+        Ok(Arc::new(ListArray::try_new(
+            field,
+            OffsetBuffer::from_lengths(all.iter().map(Vec::len)),
+            picked,
+            None,
+        )?))
+    })
+}
+
 fn lists_of_places(lists: Vec<Vec<i64>>) -> Result<ArrayRef> {
     let offsets = OffsetBuffer::from_lengths(lists.iter().map(Vec::len));
     let places = Arc::new(Int64Array::from(lists.concat()));
-    Ok(Arc::new(ListArray::try_new(Arc::new(Field::new_list_field(DataType::Int64, true)), offsets, places, None)?))
+    Ok(Arc::new(ListArray::try_new(
+        Arc::new(Field::new_list_field(DataType::Int64, true)),
+        offsets,
+        places,
+        None,
+    )?))
 }
 
 /// For each value that is not null, in the order of their first places, all its places.
@@ -81,7 +110,10 @@ fn groups(arguments: &Arguments) -> Result<ArrayRef> {
     let (compare, nulls) = (order(values, values)?, values.logical_nulls());
     let find = |row, groups: &mut Vec<Vec<i64>>| {
         let own = span(&arguments.values[0], row);
-        let mut indices = own.clone().filter(|&index| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(index))).collect_vec();
+        let mut indices = own
+            .clone()
+            .filter(|&index| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(index)))
+            .collect_vec();
         stop::sort_by(&mut indices, |&left, &right| compare(left, right).then(left.cmp(&right)));
         stop::check()?;
         let places = |run: &[usize]| run.iter().map(|index| (index - own.start + 1) as i64).collect_vec();
@@ -117,7 +149,9 @@ fn order_by_verdicts(arguments: &Arguments) -> Result<ArrayRef> {
         let own = span(&arguments.values[0], row);
         let count = own.len().isqrt();
         let verdict = |left: usize, right: usize| match own.start + left * count + right {
-            index if verdicts.is_valid(index) && verdicts.value(index).unsigned_abs() <= 1 => Ok(verdicts.value(index)),
+            index if verdicts.is_valid(index) && verdicts.value(index).unsigned_abs() <= 1 => {
+                Ok(verdicts.value(index))
+            }
             _ => Err(invalid("a comparator must give -1, 0 or 1")),
         };
         // An insertion sort gives some order even if the verdicts contradict each other.
@@ -137,7 +171,8 @@ fn order_by_verdicts(arguments: &Arguments) -> Result<ArrayRef> {
 
 /// The sum of the powers of the elements' distances from their mean.
 fn central_moment(arguments: &Arguments) -> Result<ArrayRef> {
-    let (numbers, power) = (elements(&arguments.values[0]).as_primitive::<Float64Type>(), arguments.read::<Int64Type>(1));
+    let (numbers, power) =
+        (elements(&arguments.values[0]).as_primitive::<Float64Type>(), arguments.read::<Int64Type>(1));
     arguments.collect::<_, Float64Array>(|row| {
         let own = &numbers.values()[span(&arguments.values[0], row)];
         let mean = own.iter().sum::<f64>() / own.len() as f64;
@@ -169,7 +204,8 @@ fn equality(left: &ArrayRef, right: &ArrayRef) -> Result<Equality> {
     let of_values: Equality = match left.data_type() {
         DataType::List(_) => {
             let [left, right] = [left, right].map(|lists| lists.as_list::<i32>());
-            let (equal, [left, right]) = (equality(left.values(), right.values())?, [left, right].map(|lists| spans(lists.offsets())));
+            let (equal, [left, right]) =
+                (equality(left.values(), right.values())?, [left, right].map(|lists| spans(lists.offsets())));
             Box::new(move |ours, theirs| match left(ours).len() == right(theirs).len() {
                 true => all_true(left(ours).zip(right(theirs)).map(|(ours, theirs)| equal(ours, theirs))),
                 false => Some(false),
@@ -177,14 +213,19 @@ fn equality(left: &ArrayRef, right: &ArrayRef) -> Result<Equality> {
         }
         DataType::Map(..) => {
             let [left, right] = [left, right].map(|maps| maps.as_map());
-            let (keys, values) = (order(left.keys(), right.keys())?, equality(left.values(), right.values())?);
+            let (keys, values) =
+                (order(left.keys(), right.keys())?, equality(left.values(), right.values())?);
             let [left, right] = [left, right].map(|maps| spans(maps.offsets()));
             Box::new(move |ours, theirs| {
                 let entry = |ours| match right(theirs).find(|&theirs| keys(ours, theirs).is_eq()) {
                     Some(theirs) => values(ours, theirs),
                     None => Some(false),
                 };
-                if left(ours).len() == right(theirs).len() { all_true(left(ours).map(entry)) } else { Some(false) }
+                if left(ours).len() == right(theirs).len() {
+                    all_true(left(ours).map(entry))
+                } else {
+                    Some(false)
+                }
             })
         }
         row @ DataType::Struct(_) if Extension::of(row).is_none() => {
@@ -193,7 +234,9 @@ fn equality(left: &ArrayRef, right: &ArrayRef) -> Result<Equality> {
             Box::new(move |ours, theirs| all_true(members.iter().map(|equal| equal(ours, theirs))))
         }
         float if float.is_floating() => {
-            let doubles = |floats| crate::cast(floats, &DataType::Float64).map(|all| all.as_primitive::<Float64Type>().clone());
+            let doubles = |floats| {
+                crate::cast(floats, &DataType::Float64).map(|all| all.as_primitive::<Float64Type>().clone())
+            };
             let (left, right) = (doubles(left)?, doubles(right)?);
             Box::new(move |ours, theirs| Some(left.value(ours) == right.value(theirs)))
         }

@@ -1,7 +1,9 @@
 //! Trino's `format`, whose templates are those of Java's `Formatter`.
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, Int64Type, TimestampMicrosecondType};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Float32Type, Float64Type, Int64Type, TimestampMicrosecondType,
+};
 use chrono::{DateTime, Timelike};
 use crossdock_protocol::{ErrorKind, Result};
 use itertools::Itertools;
@@ -47,12 +49,20 @@ impl<'a> Field<'a> {
             *text = &ahead[1..];
         }
         let (flags, width) = (take(text, |letter| "-#+ 0,(<".contains(letter)), digits(text).unwrap_or(0));
-        let precision = if take(text, |letter| letter == '.').is_empty() { None } else { Some(digits(text)?) };
+        let precision =
+            if take(text, |letter| letter == '.').is_empty() { None } else { Some(digits(text)?) };
         let mut letters = text.chars();
         let conversion = letters.next()?;
         let part = if "tT".contains(conversion) { Some(letters.next()?) } else { None };
         *text = letters.as_str();
-        (width > 0 || !flags.contains(['-', '0'])).then_some(Self { index, flags, width, precision, conversion, part })
+        (width > 0 || !flags.contains(['-', '0'])).then_some(Self {
+            index,
+            flags,
+            width,
+            precision,
+            conversion,
+            part,
+        })
     }
 
     fn text(&self, value: &ArrayRef, index: usize) -> Result<String> {
@@ -61,10 +71,16 @@ impl<'a> Field<'a> {
         let is_null = data_type.is_null() || value.is_null(index);
         let plain = |text: String| Ok(text.chars().take(self.precision.unwrap_or(usize::MAX)).collect());
         let value = &value.slice(index, 1);
-        let whole = || Ok::<_, crossdock_protocol::Error>(cast(value, &DataType::Int64)?.as_primitive::<Int64Type>().value(0));
+        let whole = || {
+            Ok::<_, crossdock_protocol::Error>(
+                cast(value, &DataType::Int64)?.as_primitive::<Int64Type>().value(0),
+            )
+        };
         match conversion {
             'b' | 's' if self.flags.contains(|flag| flag != '-') => Err(mismatch()),
-            'b' => plain((!is_null && value.as_boolean_opt().is_none_or(|truths| truths.value(0))).to_string()),
+            'b' => {
+                plain((!is_null && value.as_boolean_opt().is_none_or(|truths| truths.value(0))).to_string())
+            }
             's' | 'd' | 'x' | 'o' | 'f' | 'e' | 't' if is_null => plain("null".to_owned()),
             's' => plain(string_of(value)?),
             'd' | 'x' | 'o' if !data_type.is_integer() || self.precision.is_some() => Err(mismatch()),
@@ -80,11 +96,15 @@ impl<'a> Field<'a> {
 
     fn fraction(&self, value: &ArrayRef) -> Result<Option<String>> {
         let digits = match *value.data_type() {
-            DataType::Decimal128(_, scale) => Digits::of_decimal(value.as_primitive::<Decimal128Type>().value(0), scale),
+            DataType::Decimal128(_, scale) => {
+                Digits::of_decimal(value.as_primitive::<Decimal128Type>().value(0), scale)
+            }
             DataType::Float32 | DataType::Float64 => {
                 match cast(value, &DataType::Float64)?.as_primitive::<Float64Type>().value(0) {
                     number if number.is_finite() => Digits::of(number),
-                    _ if self.flags.contains(['+', ' ', '(']) => return Err(unsupported("this sign in format")),
+                    _ if self.flags.contains(['+', ' ', '(']) => {
+                        return Err(unsupported("this sign in format"));
+                    }
                     _ => return string_of(value).map(Some),
                 }
             }
@@ -116,7 +136,9 @@ impl<'a> Field<'a> {
 
     fn part_of(&self, value: &ArrayRef) -> Result<String> {
         let code = match self.part.unwrap_or_default() {
-            letter @ ('Y' | 'y' | 'm' | 'd' | 'j' | 'B' | 'b' | 'A' | 'a' | 'F' | 'D') => format!("%{letter}"),
+            letter @ ('Y' | 'y' | 'm' | 'd' | 'j' | 'B' | 'b' | 'A' | 'a' | 'F' | 'D') => {
+                format!("%{letter}")
+            }
             'e' => "%-d".to_owned(),
             _ if *value.data_type() == DataType::Date32 => return Err(invalid("a date has no such part")),
             letter @ ('H' | 'I' | 'M' | 'S' | 'R' | 'T' | 'r') => format!("%{letter}"),

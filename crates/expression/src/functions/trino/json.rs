@@ -38,6 +38,8 @@ pub(super) enum Keys {
     AsWritten,
     /// Of equal keys, the last is kept.
     Sorted,
+    /// Of equal keys, the last is kept in the place of the first.
+    Unique,
 }
 
 pub(super) fn is_whole(number: &str) -> bool {
@@ -49,7 +51,9 @@ pub(super) fn write_string(text: &str, out: &mut String) {
     for letter in text.chars() {
         match letter {
             '"' | '\\' => out.extend(['\\', letter]),
-            _ if let Some(place) = "\x08\t\n\x0c\r".find(letter) => out.extend(['\\', b"btnfr"[place].into()]),
+            _ if let Some(place) = "\x08\t\n\x0c\r".find(letter) => {
+                out.extend(['\\', b"btnfr"[place].into()])
+            }
             ..' ' | '\u{10000}'.. => {
                 letter.encode_utf16(&mut [0; 2]).iter().for_each(|unit| _ = write!(out, "\\u{unit:04X}"))
             }
@@ -74,7 +78,18 @@ pub(super) fn write_value(value: &str, keys: Keys, out: &mut String) -> Result<(
         let element = |element, out: &mut String| write(element, keys, depth + 1, out);
         match Kind::of(value) {
             Kind::Object if keys == Keys::Sorted => {
-                return json::write_all(BTreeMap::from_iter(json::members(value)), ["{", ",", "}"], out, member);
+                return json::write_all(
+                    BTreeMap::from_iter(json::members(value)),
+                    ["{", ",", "}"],
+                    out,
+                    member,
+                );
+            }
+            Kind::Object if keys == Keys::Unique => {
+                let last: BTreeMap<_, _> = json::members(value).collect();
+                let members =
+                    json::members(value).map(|(key, _)| key).unique().map(|key| (key.clone(), last[&key]));
+                return json::write_all(members, ["{", ",", "}"], out, member);
             }
             Kind::Object => return json::write_all(json::members(value), ["{", ",", "}"], out, member),
             Kind::Array => return json::write_all(json::elements(value), ["[", ",", "]"], out, element),
@@ -125,7 +140,8 @@ fn enter<'a>(text: &'a str, step: &str) -> Option<&'a str> {
 fn finder<'a>(arguments: &'a Arguments) -> impl FnMut(usize) -> Result<Option<&'a str>> {
     let ([text, path], mut compiled) = ([0, 1].map(|index| arguments.text(index)), Compiled::new());
     move |row| {
-        let start = compiled.get(path(row), compile_path)?.iter().try_fold(text(row), |rest, step| enter(rest, step));
+        let start =
+            compiled.get(path(row), compile_path)?.iter().try_fold(text(row), |rest, step| enter(rest, step));
         Ok(start.and_then(split_value).map(|(value, _)| value))
     }
 }
@@ -154,7 +170,8 @@ fn size(arguments: &Arguments) -> Result<ArrayRef> {
 fn elements(arguments: &Arguments) -> Result<ArrayRef> {
     let text = arguments.text(0);
     lists_of_text(arguments, |row, elements| {
-        let array = split_value(text(row)).map(|(value, _)| value).filter(|value| Kind::of(value) == Kind::Array);
+        let array =
+            split_value(text(row)).map(|(value, _)| value).filter(|value| Kind::of(value) == Kind::Array);
         crate::stop::extend(elements, array.into_iter().flat_map(json::elements).map(Some))?;
         Ok(array.is_some())
     })
@@ -162,7 +179,8 @@ fn elements(arguments: &Arguments) -> Result<ArrayRef> {
 
 /// From keys and JSON texts in turn. A member whose text is null is left out.
 fn object(arguments: &Arguments) -> Result<ArrayRef> {
-    let texts: Vec<_> = (0..arguments.values.len()).map(|index| arguments.nullable_text(index)).try_collect()?;
+    let texts: Vec<_> =
+        (0..arguments.values.len()).map(|index| arguments.nullable_text(index)).try_collect()?;
     arguments.map_text(|row, out| {
         let mut members = Vec::new();
         for (key, value) in texts.iter().tuples() {
@@ -175,7 +193,8 @@ fn object(arguments: &Arguments) -> Result<ArrayRef> {
         // Trino gives them in the order of a Java `HashMap`.
         let slots = (members.len() * 4).div_ceil(3).next_power_of_two().max(16) as u32;
         members.sort_by_key(|(key, _)| {
-            let hash = key.encode_utf16().fold(0_u32, |hash, unit| hash.wrapping_mul(31).wrapping_add(unit.into()));
+            let hash =
+                key.encode_utf16().fold(0_u32, |hash, unit| hash.wrapping_mul(31).wrapping_add(unit.into()));
             (hash ^ hash >> 16) % slots
         });
         json::write_all(members, ["{", ",", "}"], out, |(key, value), out| {

@@ -3,7 +3,9 @@
 use std::fmt::Write;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, ListArray, MapArray, StringViewArray, StructArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Float64Array, ListArray, MapArray, StringViewArray, StructArray,
+};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Fields, Float32Type, Float64Type};
@@ -53,7 +55,8 @@ pub(super) fn from_json(values: &[Option<&str>], to: &DataType, convert: Convert
             let offsets = OffsetBuffer::from_lengths(texts().map(|object| json::members(object).count()));
             let (keys, members): (Vec<_>, Vec<_>) =
                 texts().flat_map(json::members).map(|(key, member)| (Some(key), Some(member))).unzip();
-            let keys = convert(&(Arc::new(StringViewArray::from_iter(keys)) as ArrayRef), pair[0].data_type())?;
+            let keys =
+                convert(&(Arc::new(StringViewArray::from_iter(keys)) as ArrayRef), pair[0].data_type())?;
             check_map_keys(&keys, &offsets)?;
             let columns = vec![keys, from_json(&members, pair[1].data_type(), convert)?];
             let entries = StructArray::try_new(pair.clone(), columns, None)?;
@@ -136,7 +139,11 @@ pub(super) fn to_json(array: &ArrayRef, to_text: ToText) -> Result<StringViewArr
         }
         DataType::Map(..) => {
             let maps = array.as_map();
-            let keys = if maps.keys().data_type().is_floating() { to_json(maps.keys(), to_text) } else { to_text(maps.keys()) }?;
+            let keys = if maps.keys().data_type().is_floating() {
+                to_json(maps.keys(), to_text)
+            } else {
+                to_text(maps.keys())
+            }?;
             let (values, offsets) = (to_json(maps.values(), to_text)?, maps.offsets());
             each(&|row, out| {
                 let span = offsets[row] as usize..offsets[row + 1] as usize;
@@ -147,13 +154,21 @@ pub(super) fn to_json(array: &ArrayRef, to_text: ToText) -> Result<StringViewArr
         row @ DataType::Struct(members) if Extension::of(row).is_none() => {
             let columns = array.as_struct().columns().iter().map(|column| to_json(column, to_text));
             let columns: Vec<_> = columns.try_collect()?;
-            let names = members.iter().map(|member| if is_row(row) { "" } else { member.name() }).collect_vec();
+            let names =
+                members.iter().map(|member| if is_row(row) { "" } else { member.name() }).collect_vec();
             each(&|row, out| {
-                write_members(&mut names.iter().copied().zip(columns.iter().map(|column| part(column, row))), out)
+                write_members(
+                    &mut names.iter().copied().zip(columns.iter().map(|column| part(column, row))),
+                    out,
+                )
             })
         }
-        DataType::Float32 => each(&|row, out| write_float(array.as_primitive::<Float32Type>().value(row), out)),
-        DataType::Float64 => each(&|row, out| write_float(array.as_primitive::<Float64Type>().value(row), out)),
+        DataType::Float32 => {
+            each(&|row, out| write_float(array.as_primitive::<Float32Type>().value(row), out))
+        }
+        DataType::Float64 => {
+            each(&|row, out| write_float(array.as_primitive::<Float64Type>().value(row), out))
+        }
         bare if bare.is_numeric() || matches!(bare, DataType::Boolean | DataType::Null) => to_text(array),
         _ => {
             let texts = to_text(array)?;

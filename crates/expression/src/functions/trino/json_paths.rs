@@ -35,11 +35,13 @@ fn items(arguments: &Arguments) -> Result<ArrayRef> {
     let [text, path, variables] = [0, 1, 2].map(|index| arguments.text(index));
     let (mut paths, mut excess_bytes) = (Compiled::new(), 0);
     let find = |row, items: &mut Vec<String>| {
-        let (path, mut found, mut bytes) = (paths.get(path(row), compile)?, Vec::new(), 0);
+        let (path, mut root) = (paths.get(path(row), compile)?, String::new());
+        let (mut found, mut bytes) = (Vec::new(), 0);
         if !json::is_valid(text(row)) {
             return Ok(false);
         }
-        match Search::new(path, text(row).trim_ascii(), variables(row), false).find_all(&mut found) {
+        write_value(text(row), Keys::Unique, &mut root)?;
+        match Search::new(path, &root, variables(row), false).find_all(&mut found) {
             Err(error) if is_caused_by_a_value(&error) => return Ok(false),
             outcome => outcome?,
         }

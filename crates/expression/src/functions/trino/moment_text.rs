@@ -83,7 +83,8 @@ pub(super) fn parse_time(text: &str, digits: i64) -> Option<i64> {
 pub(super) fn parse_timestamp(text: &str, digits: i64) -> Option<(i64, &str)> {
     let mut rest = trimmed(text);
     let day = midnight(date(&mut rest, 4)?);
-    let mut clock = rest.strip_prefix(' ').filter(|next| next.starts_with(|first: char| first.is_ascii_digit()));
+    let mut clock =
+        rest.strip_prefix(' ').filter(|next| next.starts_with(|first: char| first.is_ascii_digit()));
     let time = clock.as_mut().map_or(Some(0), |clock| time(clock, digits))?;
     Some((day + time, clock.unwrap_or(rest).trim_start()))
 }
@@ -112,7 +113,9 @@ pub(super) fn parse_iso_timestamp(mut text: &str) -> Option<(i64, &str)> {
     let mut parts = [0; 3];
     let mut unit = 0;
     for (place, part) in parts.iter_mut().enumerate() {
-        if place == 0 && text.starts_with(|first: char| first.is_ascii_digit()) || place > 0 && eat(&mut text, ':') {
+        if place == 0 && text.starts_with(|first: char| first.is_ascii_digit())
+            || place > 0 && eat(&mut text, ':')
+        {
             (*part, unit) = (number(&mut text, 1, 2)?, [3600, 60, 1][place]);
         }
     }
@@ -142,9 +145,11 @@ pub(super) fn zone_named(name: &str) -> Result<(Zone, String)> {
     } else if offset.starts_with(['+', '-']) {
         let is_west = (!eat(&mut offset, '+') && eat(&mut offset, '-')) != lower.starts_with("etc/gmt");
         let hours = number(&mut offset, 1, 2).ok_or_else(unknown)?;
-        let minutes = if eat(&mut offset, ':') || !offset.is_empty() { number(&mut offset, 2, 2) } else { Some(0) };
+        let minutes =
+            if eat(&mut offset, ':') || !offset.is_empty() { number(&mut offset, 2, 2) } else { Some(0) };
         let minutes = minutes.filter(|&minutes| minutes < 60 && offset.is_empty()).ok_or_else(unknown)?;
-        Some(hours * 60 + minutes).filter(|&all| all <= 14 * 60).ok_or_else(unknown)? * if is_west { -1 } else { 1 }
+        Some(hours * 60 + minutes).filter(|&all| all <= 14 * 60).ok_or_else(unknown)?
+            * if is_west { -1 } else { 1 }
     } else {
         let place: chrono_tz::Tz = name.parse().map_err(|_| unknown())?;
         return Ok((Zone::Place(place), place.name().to_owned()));

@@ -79,7 +79,8 @@ fn instant(arguments: &Arguments) -> Result<ArrayRef> {
     let mut zone = zones(arguments);
     arguments.map::<TimestampMicrosecondType>(|row| {
         let (zone, local) = (zone(row)?, local(row));
-        let like = if arguments.values.len() > 2 { like(row) } else { local.saturating_sub(DAY_MICROSECONDS) };
+        let like =
+            if arguments.values.len() > 2 { like(row) } else { local.saturating_sub(DAY_MICROSECONDS) };
         let preferred = local.saturating_sub(zone.local(like) - like);
         Ok(if zone.local(preferred) == local { preferred } else { zone.instant(local) })
     })
@@ -150,7 +151,8 @@ fn difference(arguments: &Arguments) -> Result<ArrayRef> {
     let [start, end] = [1, 2].map(|index| arguments.read::<TimestampMicrosecondType>(index));
     let (name, mut units) = (arguments.text(0), Compiled::new());
     arguments.map::<Int64Type>(|row| {
-        let [start, end] = [start(row), end(row)].map(|moment| moment.saturating_sub(moment.rem_euclid(1000)));
+        let [start, end] =
+            [start(row), end(row)].map(|moment| moment.saturating_sub(moment.rem_euclid(1000)));
         match *units.get(name(row), unit_named)? {
             Unit::Microseconds(length) => Ok(end.checked_sub(start).ok_or_else(overflow)? / length),
             Unit::Months(length) if end < start => Ok(-whole_months(end, start)? / length),

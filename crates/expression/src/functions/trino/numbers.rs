@@ -19,7 +19,10 @@ unsafe extern "C" {
 
 pub(super) fn all() -> Vec<Function> {
     let operator = |name, kernel: Kernel| {
-        builtin(name, [&[Real, Real], &[Float, Float]].map(|sides| overload(sides, Returns::SameAs(0), kernel)))
+        builtin(
+            name,
+            [&[Real, Real], &[Float, Float]].map(|sides| overload(sides, Returns::SameAs(0), kernel)),
+        )
     };
     let of_one = |name, kernel| plain(name, &[Float], DataType::Float64, kernel);
     vec![

@@ -44,7 +44,8 @@ fn restated(source: &str, end: Option<&str>) -> Result<String> {
     let (mut out, mut rest, mut classes, mut follows_quantifier) = (String::new(), source, 0, false);
     while let Some(letter) = rest.chars().next() {
         rest = &rest[letter.len_utf8()..];
-        let was_quantified = std::mem::replace(&mut follows_quantifier, classes == 0 && "*+?}".contains(letter));
+        let was_quantified =
+            std::mem::replace(&mut follows_quantifier, classes == 0 && "*+?}".contains(letter));
         match letter {
             '\\' => rest = restate_escape(rest, &mut out)?,
             '+' if was_quantified => return refusal("a possessive quantifier"),
@@ -106,11 +107,19 @@ fn replace(arguments: &Arguments) -> Result<ArrayRef> {
         let (matcher, text) = (compiled.get(source(row), Matcher::new)?, text(row));
         let (mut start, mut copied, has_groups) = (0, 0, replacement(row).contains(['$', '\\']));
         loop {
-            let found = if has_groups { matcher.next_with_groups(text, &mut start)? } else { matcher.next(text, &mut start, 0)?.flatten() };
+            let found = if has_groups {
+                matcher.next_with_groups(text, &mut start)?
+            } else {
+                matcher.next(text, &mut start, 0)?.flatten()
+            };
             let Some(found) = found else { break };
             out.push_str(&text[copied..found.start]);
             copied = found.end;
-            if has_groups { expand(replacement(row), matcher, text, out)? } else { out.push_str(replacement(row)) }
+            if has_groups {
+                expand(replacement(row), matcher, text, out)?
+            } else {
+                out.push_str(replacement(row))
+            }
             check_growth(excess_bytes + out.len().saturating_sub(text.len()))?;
         }
         out.push_str(&text[copied..]);
@@ -142,7 +151,8 @@ fn expand(replacement: &str, matcher: &Matcher, text: &str, out: &mut String) ->
             None => {
                 // As many digits as name a group.
                 let digits = rest.bytes().take(2).take_while(u8::is_ascii_digit).count();
-                let group = |count| Some((matcher.group_numbered(rest[..count].parse().ok()?).ok()?, &rest[count..]));
+                let group =
+                    |count| Some((matcher.group_numbered(rest[..count].parse().ok()?).ok()?, &rest[count..]));
                 (1..=digits).rev().find_map(group).ok_or_else(illegal)?
             }
         };

@@ -15,8 +15,14 @@ const TEXT: DataType = DataType::Utf8View;
 
 pub(super) fn all() -> Vec<Function> {
     vec![
-        builtin("trino.substr", [overload(&[Text, Integer, Integer], Returns::Always(TEXT), substring).optional(1)]),
-        builtin("trino.like_pattern", [overload(&[Text, Text], Returns::Always(TEXT), like_pattern).optional(1)]),
+        builtin(
+            "trino.substr",
+            [overload(&[Text, Integer, Integer], Returns::Always(TEXT), substring).optional(1)],
+        ),
+        builtin(
+            "trino.like_pattern",
+            [overload(&[Text, Text], Returns::Always(TEXT), like_pattern).optional(1)],
+        ),
         plain("trino.strpos", &[Text, Text, Integer], DataType::Int64, position),
         plain("trino.split_part", &[Text, Text, Integer], TEXT, split_part),
         plain("trino.hamming_distance", &[Text, Text], DataType::Int64, hamming_distance),
@@ -60,7 +66,8 @@ fn like_pattern(arguments: &Arguments) -> Result<ArrayRef> {
             let is_escaped = Some(letter) == escape;
             if is_escaped {
                 let next = letters.next().filter(|&next| ['%', '_', letter].contains(&next));
-                letter = next.ok_or_else(|| invalid("the escape of LIKE must be followed by %, _ or itself"))?;
+                letter =
+                    next.ok_or_else(|| invalid("the escape of LIKE must be followed by %, _ or itself"))?;
             }
             out.extend((is_escaped || letter == '\\').then_some('\\').into_iter().chain([letter]));
         }
@@ -70,12 +77,14 @@ fn like_pattern(arguments: &Arguments) -> Result<ArrayRef> {
 
 /// Occurrences may overlap.
 fn position(arguments: &Arguments) -> Result<ArrayRef> {
-    let ([text, part], instance) = ([0, 1].map(|index| arguments.text(index)), arguments.read::<Int64Type>(2));
+    let ([text, part], instance) =
+        ([0, 1].map(|index| arguments.text(index)), arguments.read::<Int64Type>(2));
     arguments.map::<Int64Type>(|row| {
         let (text, part) = (text(row), part(row));
         let skipped = instance(row).unsigned_abs().checked_sub(1);
         let skipped = skipped.ok_or_else(|| invalid("the instance of strpos must not be zero"))? as usize;
-        let mut starts = text.char_indices().map(|(start, _)| start).filter(|&start| text[start..].starts_with(part));
+        let mut starts =
+            text.char_indices().map(|(start, _)| start).filter(|&start| text[start..].starts_with(part));
         let found = match instance(row) {
             _ if part.is_empty() => Some(0),
             1.. => starts.nth(skipped),
@@ -86,7 +95,8 @@ fn position(arguments: &Arguments) -> Result<ArrayRef> {
 }
 
 fn split_part(arguments: &Arguments) -> Result<ArrayRef> {
-    let ([text, delimiter], place) = ([0, 1].map(|index| arguments.text(index)), arguments.read::<Int64Type>(2));
+    let ([text, delimiter], place) =
+        ([0, 1].map(|index| arguments.text(index)), arguments.read::<Int64Type>(2));
     arguments.collect::<_, StringViewArray>(|row| match (place(row), delimiter(row).as_bytes()) {
         (..=0, _) => Err(invalid("the index of split_part must be positive")),
         (place, []) => Ok(text(row).split_inclusive(|_| true).nth(place as usize - 1)),
@@ -133,7 +143,9 @@ fn soundex(arguments: &Arguments) -> Result<ArrayRef> {
             match *code.ok_or_else(|| invalid(&format!("soundex has no code for {letter}")))? {
                 code if out.is_empty() => (last, _) = (code, out.push(letter)),
                 b'-' => {}
-                code => (_, last) = (out.extend((code != b'0' && code != last).then_some(char::from(code))), code),
+                code => {
+                    (_, last) = (out.extend((code != b'0' && code != last).then_some(char::from(code))), code)
+                }
             }
         }
         if !out.is_empty() {

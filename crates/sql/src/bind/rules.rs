@@ -1,0 +1,45 @@
+//! Whose rules the binder is following.
+
+use std::rc::Rc;
+
+use crossdock_plan::Expression;
+use sqlparser::ast;
+
+use crate::dialect::Dialect;
+
+#[derive(Clone)]
+pub enum Rules {
+    Postgres,
+    Trino,
+    /// Inside the body of one of Trino's functions. These are PostgreSQL's rules, with a few more functions.
+    Declaration(Rc<Invocation>),
+}
+
+/// The call for which a declaration's body is being bound.
+pub struct Invocation {
+    pub arguments: Vec<Argument>,
+    /// The call of an aggregate or a window function, whose clauses go to each such call in the body.
+    pub clauses: Option<ast::Function>,
+}
+
+#[derive(Clone)]
+pub enum Argument {
+    /// With the precision of its times, if that is known.
+    Value(Expression, Option<u8>),
+    Lambda(ast::LambdaFunction),
+}
+
+impl Argument {
+    pub fn value(&self) -> Option<&Expression> {
+        if let Self::Value(value, _) = self { Some(value) } else { None }
+    }
+}
+
+impl From<Dialect> for Rules {
+    fn from(dialect: Dialect) -> Self {
+        match dialect {
+            Dialect::Postgres => Self::Postgres,
+            Dialect::Trino => Self::Trino,
+        }
+    }
+}

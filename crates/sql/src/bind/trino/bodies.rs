@@ -1,0 +1,162 @@
+//! What the body of a declaration may use besides PostgreSQL's SQL. The head of `trino/functions.sql` lists it.
+
+use arrow::datatypes::DataType;
+use crossdock_expression::{fold, functions};
+use crossdock_plan::Expression;
+use crossdock_protocol::{Error, ErrorKind, Result};
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use super::values::{field, row};
+use crate::bind::Binder;
+use crate::bind::calls::plain_arguments;
+use crate::bind::rules::{Argument, Invocation, Rules};
+use crate::references::name_parts;
+use crate::tree::scalar;
+use crate::trino::casts::OnFailure;
+use crate::trino::{operators, types, zones};
+use crate::typing::{self, calls, extensions};
+
+fn malformed(syntax: impl std::fmt::Display) -> Error {
+    ErrorKind::Internal.with(format!("malformed declaration: {syntax}"))
+}
+
+/// The argument that `$1` or one of its kin stands for.
+fn argument_named<'a>(syntax: &Expr, invocation: &'a Invocation) -> Option<&'a Argument> {
+    let number: usize = crate::written_text(syntax)?.strip_prefix('$')?.parse().ok()?;
+    invocation.arguments.get(number.checked_sub(1)?)
+}
+
+impl Binder<'_> {
+    /// `None` if PostgreSQL's rules apply.
+    pub(in crate::bind) fn value_in_body(
+        &mut self,
+        syntax: &Expr,
+        invocation: &Invocation,
+    ) -> Result<Option<Expression>> {
+        if let Some(argument) = argument_named(syntax, invocation) {
+            return Ok(argument.value().cloned());
+        }
+        let Expr::Function(call @ ast::Function { args: FunctionArguments::List(list), .. }) = syntax else {
+            return Ok(None);
+        };
+        let parts = name_parts(&call.name);
+        let [family, name] = &parts[..] else { return Ok(None) };
+        let mut arguments = Vec::new();
+        for written in plain_arguments(&list.args)? {
+            arguments.push(match argument_named(written, invocation) {
+                Some(argument) => argument.clone(),
+                None => Argument::Value(self.value(written)?, None),
+            });
+        }
+        let values = || arguments.iter().filter_map(Argument::value).cloned().collect::<Vec<_>>();
+        match family.as_str() {
+            "kernel" => kernel_call(name, values()),
+            "trino" => self.unnoted(|binder| binder.declared(name, arguments, invocation.clauses.as_ref())),
+            "over" => self.with_clauses(name, values(), call.filter.as_deref(), invocation),
+            _ => self.helper(name, &arguments),
+        }
+        .map(Some)
+    }
+
+    /// Calls one of the engine's aggregate or window functions, with the clauses that the user wrote.
+    fn with_clauses(
+        &mut self,
+        name: &str,
+        values: Vec<Expression>,
+        filter: Option<&Expr>,
+        invocation: &Invocation,
+    ) -> Result<Expression> {
+        let mut call = invocation.clauses.clone().ok_or_else(|| malformed(name))?;
+        let filter = filter.map(|filter| self.value(filter)).transpose()?;
+        // No text parses to these placeholders.
+        let known = self.level().bound_keys.len();
+        let mut bound = |value| {
+            let keys = &mut self.level().bound_keys;
+            let placeholder = Expr::value(ast::Value::Placeholder(format!("BOUND {}", keys.len())));
+            keys.push((placeholder.clone(), value));
+            placeholder
+        };
+        call.name = vec![ast::Ident::new(name)].into();
+        if let FunctionArguments::List(list) = &mut call.args {
+            list.args = values
+                .into_iter()
+                .map(|value| FunctionArg::Unnamed(FunctionArgExpr::Expr(bound(typing::settled(value)))))
+                .collect();
+            if list.args.is_empty() && name == "count" {
+                list.args.push(FunctionArg::Unnamed(FunctionArgExpr::Wildcard));
+            }
+        }
+        let both = |left, right| Box::new(Expr::BinaryOp { left, op: ast::BinaryOperator::And, right });
+        call.filter =
+            call.filter.into_iter().chain(filter.map(|filter| Box::new(bound(filter)))).reduce(both);
+        let value = self.under(Rules::Trino, |binder| binder.call(&call));
+        self.level().bound_keys.truncate(known);
+        value
+    }
+
+    fn helper(&mut self, name: &str, arguments: &[Argument]) -> Result<Expression> {
+        use Argument::{Lambda, Value};
+        let values: Vec<_> = arguments.iter().filter_map(Argument::value).cloned().collect();
+        Ok(match (name, arguments) {
+            ("each", [Lambda(lambda), ..]) => {
+                self.under(Rules::Trino, |binder| binder.transform(values, lambda))?
+            }
+            ("zone", []) => zones::session_zone(),
+            ("zone", [Value(instant, _)]) => zones::zone_of(instant)?,
+            ("any_zone", [Value(instant, _)]) => zones::zone_of(instant).unwrap_or(scalar::text("?")),
+            ("local", [Value(instant, _)]) => zones::local(instant.clone())?,
+            ("in_zone", [Value(instant, _), Value(zone, _)]) => zones::in_zone(instant.clone(), zone.clone()),
+            ("labelled", [Value(instant, _)]) => {
+                let is_labelled = scalar::boolean(zones::label_of(&instant.data_type).is_some());
+                let what = scalar::text("formatting a zone that may differ from row to row");
+                kernel_call("supported", vec![instant.clone(), is_labelled, what])?
+            }
+            ("digits", [Value(_, digits)]) => scalar::bigint(digits.unwrap_or(6).into()),
+            ("json", [Value(text, _)]) => extensions::wrap(text.clone(), crossdock_plan::Extension::Json),
+            ("text", [Value(json, _)]) => extensions::unwrap(json.clone()),
+            ("row", _) => row(values)?,
+            ("field", [Value(whole, _), Value(number, _)]) => {
+                match (types::members(&whole.data_type), number.as_literal()) {
+                    (Some(members), Some(&datafusion_common::ScalarValue::Int32(Some(number))))
+                        if number as usize <= members.len() =>
+                    {
+                        field(whole.clone(), number as usize - 1)
+                    }
+                    _ => return Err(ErrorKind::TypeMismatch.with("the rows have too few fields")),
+                }
+            }
+            ("equal", [Value(left, _), Value(right, _)]) => {
+                operators::compare(left.clone(), crossdock_plan::BinaryOperator::Equal, right.clone())?
+            }
+            ("ordered", [Value(value, _)]) if types::has_order(&value.data_type) => value.clone(),
+            ("ordered", [Value(value, _)]) => {
+                return Err(ErrorKind::TypeMismatch
+                    .with(format!("{} has no order", types::name_of(&value.data_type, None))));
+            }
+            ("cast" | "try_cast", [first @ Value(value, _), Value(like, _), precise @ ..]) => {
+                // A third argument gives the first its precision.
+                let Value(_, digits) = precise.first().unwrap_or(first) else { return Err(malformed(name)) };
+                let on_failure = if name == "cast" { OnFailure::Error } else { OnFailure::Null };
+                let cast = self.converted(value.clone(), &like.data_type, [*digits, None], on_failure)?;
+                if name == "cast" { cast } else { super::special_forms::tried(cast)? }
+            }
+            _ => return Err(malformed(name)),
+        })
+    }
+}
+
+/// Calls a kernel by its signature alone, without the cases by which PostgreSQL's functions treat arrays and zones.
+pub(super) fn kernel_call(name: &str, arguments: Vec<Expression>) -> Result<Expression> {
+    let all = &functions().scalar;
+    let function =
+        all.get(&format!("trino.{name}")).or_else(|| all.get(name)).ok_or_else(|| malformed(name))?;
+    let types: Vec<DataType> = arguments.iter().map(|argument| argument.data_type.clone()).collect();
+    let resolved = function.resolve(&types).ok_or_else(|| calls::undefined(name, &arguments))?;
+    let operands: Vec<_> = arguments
+        .into_iter()
+        .zip(&resolved.parameters)
+        .map(|(value, to)| fold(&scalar::cast(value, to)))
+        .collect();
+    let data_type = resolved.result(&operands.iter().map(Expression::as_literal).collect::<Vec<_>>());
+    Ok(scalar::call(function.name(), operands, data_type))
+}

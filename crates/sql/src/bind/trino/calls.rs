@@ -1,0 +1,223 @@
+//! Calls of the functions and operators that `trino/functions.sql` declares.
+
+use std::rc::Rc;
+
+use crossdock_plan::{BinaryOperator, Expression, TypeModifier};
+use crossdock_protocol::{Error, ErrorKind, Result};
+use itertools::Itertools;
+use sqlparser::ast::{self, Expr, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use crate::bind::Binder;
+use crate::bind::calls::{Call, plain_arguments};
+use crate::bind::rules::{Argument, Invocation, Rules};
+use crate::bind::scope::Clause;
+use crate::dialect::Dialect;
+use crate::references::{bare_select, name_parts};
+use crate::tree::{safety, scalar};
+use crate::trino::declarations::{Choice, Kind, choose, declarations};
+use crate::trino::operators;
+use crate::trino::types::{self, coerced, name_of, unsupported};
+use crate::typing;
+
+impl Binder<'_> {
+    pub(super) fn argument(&mut self, syntax: &Expr) -> Result<Argument> {
+        if let Expr::Lambda(lambda) = syntax {
+            return Ok(Argument::Lambda(lambda.clone()));
+        }
+        Ok(match self.modified_value(syntax)? {
+            (value, Some(TypeModifier::SecondDigits(digits))) => Argument::Value(value, Some(digits)),
+            (value, _)
+                if value.data_type.is_null() || value.data_type == arrow::datatypes::DataType::Date32 =>
+            {
+                Argument::Value(value, Some(0))
+            }
+            (value, _) => Argument::Value(value, None),
+        })
+    }
+
+    pub(super) fn arguments<'a>(
+        &mut self,
+        syntax: impl IntoIterator<Item = &'a Expr>,
+    ) -> Result<Vec<Argument>> {
+        syntax.into_iter().map(|argument| self.argument(argument)).collect()
+    }
+
+    pub(super) fn declared_over<'a>(
+        &mut self,
+        name: &str,
+        syntax: impl IntoIterator<Item = &'a Expr>,
+    ) -> Result<Expression> {
+        let arguments = self.arguments(syntax)?;
+        self.declared(name, arguments, None)
+    }
+
+    pub(super) fn trino_call(&mut self, syntax: &ast::Function) -> Result<Expression> {
+        let parts = name_parts(&syntax.name);
+        let name = parts.join(".");
+        let written = match &syntax.args {
+            FunctionArguments::List(list)
+                if name == "count" && list.args == [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] =>
+            {
+                Vec::new()
+            }
+            FunctionArguments::List(list) => plain_arguments(&list.args)?,
+            _ => return self.declared(&format!("${name}"), Vec::new(), None),
+        };
+        let kind = declarations().get(&name).map_or(Kind::Scalar, |overloads| overloads[0].kind);
+        if kind != Kind::Scalar {
+            return self.trino_aggregate(&name, &written, syntax);
+        }
+        if syntax.over.is_some() {
+            return Err(unsupported(format_args!("the window function {name}")));
+        }
+        if let Some(value) = self.special_form(&name, &written)? {
+            return Call::new(syntax)?.check_is_plain().map(|()| value);
+        }
+        let (context, caller) = (self.context, self.inlined.last().or(self.view.as_ref()).cloned());
+        let own = context.functions.get(&(caller, parts));
+        let value = match own {
+            _ if declarations().contains_key(&name) => self.declared_over(&name, written)?,
+            Some(function) => {
+                let arguments = self.values(written)?.into_iter().map(typing::settled).collect();
+                let value = self.inline(&name, function.as_ref().map_err(Error::clone)?, arguments);
+                types::adopted(value.map_err(|error| Error { position: None, ..error })?)
+            }
+            None => {
+                let error = Error {
+                    kind: ErrorKind::UndefinedFunction,
+                    ..unsupported(format_args!("function {name}"))
+                };
+                return Err(typing::suggest(
+                    error,
+                    "function",
+                    &name,
+                    declarations().keys().map(String::as_str),
+                ));
+            }
+        };
+        Call::new(syntax)?.check_is_plain().map(|()| value)
+    }
+
+    fn trino_aggregate(
+        &mut self,
+        name: &str,
+        written: &[&Expr],
+        syntax: &ast::Function,
+    ) -> Result<Expression> {
+        if !syntax.within_group.is_empty() {
+            return Err(unsupported(format_args!("WITHIN GROUP after {name}")));
+        }
+        if let ("lag" | "lead", Some(ast::WindowType::WindowSpec(window))) = (name, &syntax.over)
+            && window.window_name.is_none()
+            && window.order_by.is_empty()
+        {
+            return Err(ErrorKind::Syntax.with(format!("{name} needs an ORDER BY in its window")));
+        }
+        let clause = match syntax.over {
+            Some(_) => Clause::Grouped("window functions"),
+            None => Clause::Plain("the arguments of an aggregate"),
+        };
+        let first_step = self.level().pending.count();
+        let outputs =
+            if syntax.over.is_none() { std::mem::take(&mut self.level().outputs) } else { Vec::new() };
+        let value = self.in_clause(clause, |binder| binder.arguments(written.iter().copied())).and_then(
+            |arguments| {
+                self.level().pending.make_unconditional(first_step);
+                self.declared(name, arguments, Some(syntax))
+            },
+        );
+        self.level().outputs.extend(outputs);
+        value
+    }
+
+    /// `clauses` is the call of an aggregate or a window function.
+    pub(super) fn declared(
+        &mut self,
+        name: &str,
+        arguments: Vec<Argument>,
+        clauses: Option<&ast::Function>,
+    ) -> Result<Expression> {
+        let operator = match name {
+            "+" => Some(BinaryOperator::Add),
+            "-" => Some(BinaryOperator::Subtract),
+            "*" => Some(BinaryOperator::Multiply),
+            "/" => Some(BinaryOperator::Divide),
+            "%" => Some(BinaryOperator::Remainder),
+            _ => None,
+        };
+        let values = arguments.iter().map(|argument| match argument {
+            Argument::Value(value, digits) => Some((value, *digits)),
+            Argument::Lambda(_) => None,
+        });
+        let values = values.collect_vec();
+        if let (Some(operator), &[Some((left, _)), Some((right, _))]) = (operator, &values[..])
+            && let Some(result) = operators::arithmetic(left, operator, right)?
+        {
+            return Ok(result);
+        }
+        let Some(choice) = choose(name, &values) else {
+            let mut types = values.iter().map(|value| {
+                value.map_or("a lambda".to_owned(), |(value, digits)| name_of(&value.data_type, digits))
+            });
+            let error = unsupported(format_args!("{}({})", name.trim_start_matches('$'), types.join(", ")));
+            return Err(Error { kind: ErrorKind::UndefinedFunction, ..error });
+        };
+        let value = self.invoke(&choice, arguments, clauses)?;
+        if choice.declaration.digits.is_some() {
+            self.operand_types.iter_mut().for_each(Vec::clear);
+            self.note_digits(&value.data_type, choice.declaration.digits);
+        }
+        Ok(value)
+    }
+
+    fn invoke(
+        &mut self,
+        choice: &Choice,
+        mut arguments: Vec<Argument>,
+        clauses: Option<&ast::Function>,
+    ) -> Result<Expression> {
+        let (declaration, mut nulls) = (choice.declaration, Vec::new());
+        for (number, (argument, to)) in (1..).zip(arguments.iter_mut().zip(&choice.parameters)) {
+            let Argument::Value(value, _) = argument else { continue };
+            *value = coerced(value.clone(), to);
+            if declaration.body.matches(&format!("${number}")).count() + usize::from(declaration.is_strict)
+                > 1
+            {
+                *value = self.repeatable(vec![value.clone()]).remove(0);
+            }
+            // An argument that the body does not need still says what type a parameter has.
+            if self.untyped.is_some() {
+                self.consumed.push(value.clone());
+            }
+            nulls.extend(declaration.is_strict.then(|| scalar::is_null(value.clone())));
+        }
+        let body = crate::parse_stored_query(
+            &format!("SELECT {}", declaration.body),
+            Dialect::Postgres,
+            |_| Ok(()),
+        )?;
+        let Some([ast::SelectItem::UnnamedExpr(body)]) =
+            body.query().and_then(bare_select).map(|select| &select.projection[..])
+        else {
+            return Err(ErrorKind::Internal.with(format!("malformed declaration: {}", declaration.body)));
+        };
+        let rules = Rules::Declaration(Rc::new(Invocation { arguments, clauses: clauses.cloned() }));
+        // Grouping sets go by how the user wrote a value, and a position would count from the start of the body.
+        let spellings = self.level().spellings.take();
+        let value = self.unnoted(|binder| binder.under(rules, |binder| binder.value(body)));
+        self.level().spellings = spellings;
+        let mut value = value.map_err(|error| Error { position: None, ..error })?;
+        if let Some(result) = &choice.result {
+            value = scalar::cast(value, result);
+        }
+        if !nulls.is_empty() {
+            value = scalar::when(scalar::any(nulls), scalar::null(&value.data_type), value);
+        }
+        // A body may read an argument several times, so constants would otherwise grow with each call around them.
+        Ok(if typing::is_constant(&value) && !safety::cannot_fail(&value) {
+            crossdock_expression::fold(&value)
+        } else {
+            value
+        })
+    }
+}

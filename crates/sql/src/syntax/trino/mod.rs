@@ -1,0 +1,9 @@
+//! Where Trino's grammar differs from PostgreSQL's. The two share the rules for clauses and statements.
+//!
+//! A construct that the library's tree has no node for becomes a call, whose name begins with `$`.
+
+mod calls;
+mod expressions;
+mod prepared;
+mod queries;
+mod types;

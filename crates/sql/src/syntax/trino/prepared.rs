@@ -1,0 +1,50 @@
+//! `EXECUTE IMMEDIATE`, which stands for the statement that it is given.
+
+use crossdock_protocol::{ErrorKind, Result};
+use sqlparser::tokenizer::Token;
+
+use crate::dialect::Dialect;
+use crate::syntax::grammar::Grammar;
+use crate::syntax::lexer::tokenize_from;
+
+/// `text` with each `?` replaced by the text of an argument.
+pub fn with_arguments(text: &str, arguments: &[String]) -> Result<String> {
+    let tokens = tokenize_from(text, 0, Dialect::Trino)?;
+    let marks = tokens.iter().filter(|token| matches!(token.token, Token::Placeholder(_)));
+    let marks: Vec<_> = marks.map(|mark| mark.span.start.column).collect();
+    if marks.len() != arguments.len() {
+        let message =
+            format!("the statement has {} parameters, but {} were given", marks.len(), arguments.len());
+        return Err(ErrorKind::Syntax.with(message));
+    }
+    let (mut filled, mut pending) = (String::new(), marks.iter().zip(arguments).peekable());
+    for (letter, column) in text.chars().zip(1..) {
+        match pending.next_if(|(mark, _)| **mark == column) {
+            Some((_, argument)) => filled.extend(["(", argument, ")"]),
+            None => filled.push(letter),
+        }
+    }
+    Ok(filled)
+}
+
+impl Grammar {
+    /// The text that an `EXECUTE IMMEDIATE` stands for, if one comes next.
+    pub fn immediate_text(&mut self) -> Result<Option<String>> {
+        if !(self.is_trino() && self.at_string(2) && self.eat("execute immediate")) {
+            return Ok(None);
+        }
+        let (text, arguments) = (self.text()?, self.arguments_of_execute()?);
+        with_arguments(&text, &arguments).map(Some)
+    }
+
+    fn arguments_of_execute(&mut self) -> Result<Vec<String>> {
+        let argument = |grammar: &mut Self| {
+            let start = grammar.offsets.advance_to(grammar.span().start);
+            grammar.trino_expression()?;
+            let end = grammar.offsets.advance_to(grammar.library.get_current_token().span.end);
+            Ok(grammar.offsets.text[start..end].to_owned())
+        };
+        let arguments = self.after("using", |grammar| grammar.list(argument))?.unwrap_or_default();
+        if self.at_end(0) { Ok(arguments) } else { Err(self.expected("the end of the statement")) }
+    }
+}

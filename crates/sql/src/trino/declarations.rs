@@ -1,0 +1,265 @@
+//! Reads `functions.sql`, and chooses the declaration that a call means.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use crossdock_plan::{Expression, Extension, map_of, map_parts};
+use itertools::Itertools;
+
+use super::types::{self, coerces, common, is_in_months, members};
+use crate::typing::{self, INTERVAL, TEXT, TIME, TIMESTAMP, list_of, strings};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Scalar,
+    Aggregate,
+    Window,
+}
+
+/// One overload of one function.
+pub struct Declaration {
+    pub kind: Kind,
+    parameters: Vec<Pattern>,
+    result: Pattern,
+    /// The precision of the result, unless it is that of the arguments.
+    pub digits: Option<u8>,
+    /// Whether the result is null if any argument is, whatever the body gives.
+    pub is_strict: bool,
+    /// An expression in PostgreSQL's dialect.
+    pub body: String,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Pattern {
+    Exact(DataType),
+    /// Of any width.
+    Integer,
+    Decimal,
+    Char,
+    Zoned,
+    Days,
+    Months,
+    Row,
+    /// A letter, which stands for the same type wherever it is.
+    Variable(u8),
+    Array(Box<Self>),
+    Map(Box<[Self; 2]>),
+    Lambda,
+    /// As a result: whatever the body gives.
+    Any,
+    /// As a result: the type of the first argument, and three types that follow from a decimal one.
+    First,
+    Whole,
+    Wider,
+    Widest,
+}
+
+/// An argument with the precision of its times, or `None` for a lambda.
+pub type Given<'a> = Option<(&'a Expression, Option<u8>)>;
+
+type Variables = HashMap<u8, DataType>;
+
+/// The overloads of each name, in the order in which they are tried.
+pub fn declarations() -> &'static HashMap<String, Vec<Declaration>> {
+    static ALL: LazyLock<HashMap<String, Vec<Declaration>>> = LazyLock::new(|| {
+        let (mut all, mut kind) = (HashMap::<_, Vec<_>>::new(), Kind::Scalar);
+        let mut lines =
+            include_str!("functions.sql").lines().filter(|line| !line.is_empty() && !line.starts_with("--"));
+        for entry in lines.join("\n").replace("\n ", " ").lines() {
+            match entry {
+                "[aggregates]" => kind = Kind::Aggregate,
+                "[windows]" => kind = Kind::Window,
+                _ => {
+                    let declared =
+                        parse(entry, kind).unwrap_or_else(|| panic!("malformed declaration: {entry}"));
+                    declared
+                        .into_iter()
+                        .for_each(|(name, overload)| all.entry(name).or_default().push(overload));
+                }
+            }
+        }
+        all
+    });
+    &ALL
+}
+
+/// The parts of `text` between the `separator`s that are outside all brackets.
+fn split(text: &str, separator: char) -> impl Iterator<Item = &str> {
+    let mut depth = 0;
+    let parts = text.split(move |letter| {
+        depth += i32::from(letter == '(') - i32::from(letter == ')');
+        letter == separator && depth == 0
+    });
+    parts.map(str::trim).filter(|part| !part.is_empty())
+}
+
+fn parse(entry: &str, kind: Kind) -> Option<Vec<(String, Declaration)>> {
+    let (head, body) = entry.split_once("= ")?;
+    let (head, is_strict) = head.strip_suffix('?').map_or((head, false), |head| (head, true));
+    let (names, rest) = head.split_once('(')?;
+    let (parameters, result) = rest.trim_end().rsplit_once(") ")?;
+    let (result, digits) = result.strip_suffix("(3)").map_or((result, None), |result| (result, Some(3)));
+    let choices = split(parameters, ',').map(|choices| split(choices, '|').map(Pattern::parse).collect());
+    let overloads =
+        choices.collect::<Option<Vec<Vec<_>>>>()?.into_iter().multi_cartesian_product().collect_vec();
+    let result = Pattern::parse(result)?;
+    let digits = match result {
+        Pattern::Days => Some(types::DIGITS_OF_DAYS),
+        Pattern::Months => Some(types::DIGITS_OF_MONTHS),
+        _ => digits,
+    };
+    let declare = |(name, parameters): (&str, &Vec<Pattern>)| {
+        let all = (1..=parameters.len()).map(|number| format!("${number}")).join(", ");
+        let body = body.replace("(..)", &format!("({all})")).replace("same(", &format!("\"{name}\"("));
+        let (parameters, result) = (parameters.clone(), result.clone());
+        (name.to_owned(), Declaration { kind, parameters, result, digits, is_strict, body })
+    };
+    Some(names.split_whitespace().cartesian_product(&overloads).map(declare).collect())
+}
+
+impl Pattern {
+    fn parse(text: &str) -> Option<Self> {
+        use DataType::*;
+        let inside = |prefix: &str| text.strip_prefix(prefix)?.strip_suffix(')');
+        Some(match text {
+            "boolean" => Self::Exact(Boolean),
+            "tinyint" => Self::Exact(Int8),
+            "smallint" => Self::Exact(Int16),
+            "integer" => Self::Exact(Int32),
+            "bigint" => Self::Exact(Int64),
+            "real" => Self::Exact(Float32),
+            "double" => Self::Exact(Float64),
+            "varchar" => Self::Exact(TEXT),
+            "varbinary" => Self::Exact(BinaryView),
+            "date" => Self::Exact(Date32),
+            "time" => Self::Exact(TIME),
+            "timestamp" => Self::Exact(TIMESTAMP),
+            "json" => Self::Exact(types::json()),
+            "uuid" => Self::Exact(Extension::Uuid.data_type()),
+            "int" => Self::Integer,
+            "decimal" => Self::Decimal,
+            "char" => Self::Char,
+            "zoned" => Self::Zoned,
+            "days" => Self::Days,
+            "months" => Self::Months,
+            "row" => Self::Row,
+            "lambda" => Self::Lambda,
+            "any" => Self::Any,
+            "$1" => Self::First,
+            "whole" => Self::Whole,
+            "wider" => Self::Wider,
+            "widest" => Self::Widest,
+            _ if let &[letter @ b'A'..=b'Z'] = text.as_bytes() => Self::Variable(letter),
+            _ if let Some(element) = inside("array(") => Self::Array(Box::new(Self::parse(element)?)),
+            _ => {
+                let (key, value) = split(inside("map(")?, ',').collect_tuple()?;
+                Self::Map(Box::new([Self::parse(key)?, Self::parse(value)?]))
+            }
+        })
+    }
+
+    /// Widens the variables to hold the parts of `given` at which they stand.
+    fn learn(&self, given: &DataType, variables: &mut Variables) -> Option<()> {
+        match (self, given) {
+            (Self::Variable(letter), _) => {
+                let known = variables.entry(*letter).or_insert(DataType::Null);
+                *known = common(known, given)?;
+            }
+            (Self::Array(element), DataType::List(given)) => element.learn(given.data_type(), variables)?,
+            (Self::Map(parts), _) if let Some(given) = map_parts(given) => {
+                parts.iter().zip(given).try_for_each(|(part, given)| part.learn(given, variables))?
+            }
+            _ => {}
+        }
+        Some(())
+    }
+
+    /// The type of this pattern that is nearest to `given`.
+    fn nearest(&self, given: &DataType, variables: &Variables) -> Option<DataType> {
+        use DataType::*;
+        Some(match (self, given) {
+            (Self::Exact(data_type), _) => data_type.clone(),
+            (Self::Variable(letter), _) => variables.get(letter).cloned().unwrap_or(Null),
+            (Self::Integer, _) => {
+                if given.is_integer() {
+                    given.clone()
+                } else {
+                    Int32
+                }
+            }
+            (Self::Decimal, _) => {
+                typing::digits(given).map_or(Decimal128(1, 0), |(digits, scale)| Decimal128(digits, scale))
+            }
+            (Self::Zoned, Timestamp(_, Some(_))) | (Self::Any, _) => given.clone(),
+            (Self::Zoned, _) => typing::timestamp_with_zone(),
+            (Self::Days | Self::Months, _) => INTERVAL,
+            (Self::Char, _) if strings::is_char(given) => given.clone(),
+            (Self::Row, _) if members(given).is_some() => given.clone(),
+            (Self::Array(element), List(given)) => list_of(element.nearest(given.data_type(), variables)?),
+            (Self::Array(element), _) => list_of(element.nearest(&Null, variables)?),
+            (Self::Map(parts), _) => {
+                let [key, value] = map_parts(given).unwrap_or([&Null; 2]);
+                map_of(parts[0].nearest(key, variables)?, parts[1].nearest(value, variables)?)
+            }
+            _ => return None,
+        })
+    }
+}
+
+/// The declaration that a call means, with the types to which its arguments and its result are converted.
+pub struct Choice {
+    pub declaration: &'static Declaration,
+    /// Null for a lambda.
+    pub parameters: Vec<DataType>,
+    pub result: Option<DataType>,
+}
+
+impl Declaration {
+    fn accept(&'static self, arguments: &[Given]) -> Option<Choice> {
+        (self.parameters.len() == arguments.len()).then_some(())?;
+        let (mut variables, pairs) = (Variables::new(), || self.parameters.iter().zip(arguments));
+        for (pattern, value) in pairs() {
+            value.map_or(Some(()), |(value, _)| pattern.learn(&value.data_type, &mut variables))?;
+        }
+        let parameter = |(pattern, value): (&Pattern, &Given)| match (pattern, value) {
+            (_, None) => (*pattern == Pattern::Lambda).then_some(DataType::Null),
+            (Pattern::Days | Pattern::Months, Some((value, digits)))
+                if value.data_type == INTERVAL
+                    && is_in_months(value, *digits) != (*pattern == Pattern::Months) =>
+            {
+                None
+            }
+            (_, Some((value, _))) => {
+                pattern.nearest(&value.data_type, &variables).filter(|to| coerces(&value.data_type, to))
+            }
+        };
+        let parameters: Vec<_> = pairs().map(parameter).collect::<Option<_>>()?;
+        let result = match (&self.result, parameters.first()) {
+            (Pattern::Any | Pattern::Zoned, _) => None,
+            (Pattern::First, first) => first.cloned(),
+            (Pattern::Whole, Some(&DataType::Decimal128(digits, scale))) => {
+                Some(typing::decimal(typing::whole_digits((digits, scale)) + i32::from(scale.min(1)), 0))
+            }
+            (Pattern::Wider, Some(&DataType::Decimal128(digits, scale))) => {
+                Some(DataType::Decimal128((digits + 1).min(DECIMAL128_MAX_PRECISION), scale))
+            }
+            (Pattern::Widest, first) => first.map(types::widest),
+            (pattern, _) => pattern.nearest(&DataType::Null, &variables),
+        };
+        Some(Choice { declaration: self, parameters, result })
+    }
+}
+
+/// Of the overloads that take the arguments, the first that converts the fewest.
+pub fn choose(name: &str, arguments: &[Given]) -> Option<Choice> {
+    let conversions = |choice: &Choice| {
+        let pairs = arguments.iter().zip(&choice.parameters);
+        pairs
+            .filter(|(value, to)| {
+                value.is_some_and(|(value, _)| !value.data_type.is_null() && value.data_type != **to)
+            })
+            .count()
+    };
+    declarations().get(name)?.iter().filter_map(|overload| overload.accept(arguments)).min_by_key(conversions)
+}

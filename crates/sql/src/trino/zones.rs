@@ -1,0 +1,88 @@
+//! Each of Trino's timestamps has a zone of its own, and the engine's are only instants. So the zone must follow from
+//! the expression. It is the label of its type, or else an operand of `trino.zoned`. Failing both, the instant can
+//! still be compared and stored, and whatever needs its zone is refused.
+
+use arrow::datatypes::{DataType, TimeUnit};
+use crossdock_expression::fold;
+use crossdock_plan::{Expression, ExpressionKind};
+use crossdock_protocol::{ErrorKind, Result};
+
+use crate::tree::{Scalar, scalar};
+use crate::typing::{self, TEXT, TIMESTAMP, timestamp_with_zone};
+
+/// The label of timestamps whose zones differ. To a kernel it is one more name of UTC.
+const MIXED: &str = "Etc/UCT";
+const ZONED: &str = "trino.zoned";
+
+fn labelled(zone: &str) -> DataType {
+    DataType::Timestamp(TimeUnit::Microsecond, Some(zone.into()))
+}
+
+/// The type for values of two types, of which one has a zone. The other's are given the session's.
+pub fn common(left: &DataType, right: &DataType) -> DataType {
+    let [left, right] = [left, right].map(|side| match side {
+        DataType::Timestamp(_, Some(_)) => side.clone(),
+        _ => timestamp_with_zone(),
+    });
+    if left == right { left } else { labelled(MIXED) }
+}
+
+/// The zone, if it is the same in every row.
+pub fn label_of(data_type: &DataType) -> Option<&str> {
+    if let DataType::Timestamp(_, Some(label)) = data_type {
+        Some(&**label).filter(|label| *label != MIXED)
+    } else {
+        None
+    }
+}
+
+pub fn session_zone() -> Expression {
+    scalar::text(label_of(&timestamp_with_zone()).unwrap_or("UTC"))
+}
+
+/// The name of each row's zone.
+pub fn zone_of(instant: &Expression) -> Result<Expression> {
+    let case = |operands| Expression { kind: ExpressionKind::Case, operands, data_type: TEXT };
+    let operands = &instant.operands;
+    match (label_of(&instant.data_type), &instant.kind) {
+        (Some(label), _) => Ok(scalar::text(label)),
+        _ if instant.is_null_literal() => Ok(scalar::null(&TEXT)),
+        (_, ExpressionKind::Call { function, .. }) if function == ZONED => Ok(operands[1].clone()),
+        (_, ExpressionKind::Cast { .. }) if matches!(operands[0].data_type, DataType::Timestamp(_, Some(_))) => zone_of(&operands[0]),
+        (_, ExpressionKind::Case) if !instant.is_volatile() => {
+            let is_condition = |place: usize| place.is_multiple_of(2) && place + 1 < operands.len();
+            let part = |(place, operand): (usize, &Expression)| if is_condition(place) { Ok(operand.clone()) } else { zone_of(operand) };
+            operands.iter().enumerate().map(part).collect::<Result<_>>().map(case)
+        }
+        (_, ExpressionKind::Call { function, .. }) if function == "coalesce" && !instant.is_volatile() => {
+            let branch = |operand: &Expression| Ok([scalar::is_not_null(operand.clone()), zone_of(operand)?]);
+            let branches = operands.iter().map(branch).collect::<Result<Vec<_>>>()?;
+            Ok(case(branches.into_iter().flatten().chain([scalar::null(&TEXT)]).collect()))
+        }
+        _ => Err(ErrorKind::Unsupported
+            .with("reading the local time of timestamps whose zones may differ from row to row is not supported here")
+            .with_hint("Give them a zone with AT TIME ZONE, in the same expression.")),
+    }
+}
+
+/// What clocks show in the timestamp's own zone.
+pub fn local(instant: Expression) -> Result<Expression> {
+    match label_of(&instant.data_type) {
+        Some(_) => Ok(scalar::cast(instant, &TIMESTAMP)),
+        None => zone_of(&instant).map(|zone| scalar::call("trino.local", vec![instant, zone], TIMESTAMP)),
+    }
+}
+
+/// The same instant, in the zone that has the name `zone`.
+pub fn in_zone(instant: Expression, zone: Expression) -> Expression {
+    let zone = fold(&scalar::cast(zone, &TEXT));
+    match typing::untyped_text(&fold(&scalar::call("trino.zone_name", vec![zone.clone()], TEXT))) {
+        Some(label) => scalar::cast(instant, &labelled(label)),
+        None => scalar::call(ZONED, vec![scalar::cast(instant, &labelled(MIXED)), zone], labelled(MIXED)),
+    }
+}
+
+/// The instant at which the session's clocks show a date or a time.
+pub fn in_session_zone(local: Expression) -> Expression {
+    scalar::cast(local, &timestamp_with_zone())
+}

@@ -1,0 +1,1 @@
+"""Compares Trino's dialect with a real Trino. `python -m trino_dialect --help`, from `tests/`, says how."""
