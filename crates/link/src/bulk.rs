@@ -86,8 +86,8 @@ impl BulkLinks {
                 Ok(BulkStream::plain(socket))
             }
             Security::Encrypted { connector, .. } => {
-                let mut stream = handshake::introduce(socket, connector).await?;
-                handshake::in_time(ask_for(&mut stream, name)).await?;
+                let mut stream = handshake::introduce(socket, connector, &name.to_be_bytes()).await?;
+                handshake::in_time(async { expect_right_node(stream.read_u8().await? == ACCEPTED) }).await?;
                 Ok(BulkStream::encrypted(stream))
             }
         }
@@ -108,12 +108,6 @@ impl BulkLinks {
             }
         }
     }
-}
-
-async fn ask_for(stream: &mut Stream, name: u128) -> Result<()> {
-    stream.write_u128(name).await?;
-    stream.flush().await?;
-    expect_right_node(stream.read_u8().await? == ACCEPTED)
 }
 
 async fn answer_to(stream: &mut Stream, name: u128) -> Result<()> {

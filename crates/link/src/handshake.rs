@@ -20,7 +20,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) async fn open(address: &str, connector: &TlsConnector) -> Result<(Stream, SocketAddr)> {
     let socket = connect_in_time(TcpStream::connect(address)).await?;
     let peer = socket.peer_addr()?;
-    Ok((introduce(socket, connector).await?, peer))
+    Ok((introduce(socket, connector, &[]).await?, peer))
 }
 
 pub(crate) async fn connect_in_time(
@@ -29,17 +29,23 @@ pub(crate) async fn connect_in_time(
     Ok(timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| silence())??)
 }
 
-/// The caller's side.
-pub(crate) async fn introduce(socket: TcpStream, connector: &TlsConnector) -> Result<Stream> {
+/// The caller's side. Its `first_words` go out with its build, which saves them a round trip.
+pub(crate) async fn introduce(
+    socket: TcpStream,
+    connector: &TlsConnector,
+    first_words: &[u8],
+) -> Result<Stream> {
     let name = ServerName::from(socket.peer_addr()?.ip());
     socket.set_nodelay(true)?;
-    in_time(async { compare_builds(connector.connect(name, socket).await.map_err(explain)?.into()).await })
-        .await
+    in_time(async {
+        compare_builds(connector.connect(name, socket).await.map_err(explain)?.into(), first_words).await
+    })
+    .await
 }
 
 pub(crate) async fn answer(socket: TcpStream, acceptor: &TlsAcceptor) -> Result<Stream> {
     socket.set_nodelay(true)?;
-    in_time(async { compare_builds(acceptor.accept(socket).await.map_err(explain)?.into()).await }).await
+    in_time(async { compare_builds(acceptor.accept(socket).await.map_err(explain)?.into(), &[]).await }).await
 }
 
 pub(crate) async fn in_time<T>(handshake: impl Future<Output = Result<T>>) -> Result<T> {
@@ -47,9 +53,9 @@ pub(crate) async fn in_time<T>(handshake: impl Future<Output = Result<T>>) -> Re
 }
 
 /// Each end sends a length byte and its fingerprint. This much must never change between releases.
-async fn compare_builds(mut stream: Stream) -> Result<Stream> {
+async fn compare_builds(mut stream: Stream, first_words: &[u8]) -> Result<Stream> {
     let ours = build_fingerprint()?;
-    stream.write_all(&[&[ours.len() as u8], ours.as_bytes()].concat()).await?;
+    stream.write_all(&[&[ours.len() as u8], ours.as_bytes(), first_words].concat()).await?;
     stream.flush().await?;
     let mut theirs = vec![0; stream.read_u8().await.map_err(explain)?.into()];
     stream.read_exact(&mut theirs).await?;

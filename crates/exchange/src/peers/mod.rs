@@ -321,9 +321,12 @@ impl Peers {
         let contacts: Vec<_> =
             self.in_own_order(contacts.collect()).map(|(_, contact)| contact.clone()).collect();
         let call = |contact: Contact| async move {
-            if self.idle_streams.available_permits() > 0 && contact.claim_first_call() {
-                // If it fails, so will the push, which deals with that.
-                let _ = self.ping(&contact).await;
+            // If it fails, so will the push, which deals with that.
+            if self.idle_streams.available_permits() > 0
+                && contact.claim_first_call()
+                && let Ok(stream) = self.open(&contact).await
+            {
+                self.record_success(&contact, Some(stream));
             }
         };
         stream::iter(contacts).for_each_concurrent(CONNECTIONS_OPENED_AT_ONCE, call).await;
