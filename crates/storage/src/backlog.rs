@@ -46,6 +46,7 @@ struct State {
 pub(crate) struct Claim {
     backlog: Backlog,
     number: u64,
+    last_received: Mutex<Option<Instant>>,
 }
 
 impl Backlog {
@@ -65,7 +66,7 @@ impl Backlog {
         state.claims += 1;
         let number = state.claims;
         state.owed.insert(number, bytes);
-        Arc::new(Claim { backlog: self.clone(), number })
+        Arc::new(Claim { backlog: self.clone(), number, last_received: Mutex::default() })
     }
 
     /// How long a new read of `bytes` would take.
@@ -89,11 +90,13 @@ impl Claim {
         FOLLOWED.scope(self, read)
     }
 
-    /// Older claims are taken to be served first.
+    /// Older claims are taken to be served first. A read that has stalled, however small its rest, is taken to stay so
+    /// for half as long again.
     pub fn time_left(&self, now: Instant) -> Duration {
         let mut state = self.backlog.0.lock();
         if state.owed.contains_key(&self.number) {
-            state.time_for(self.number, 0, now)
+            let stalled = self.last_received.lock().map_or(Duration::ZERO, |last| now - last);
+            state.time_for(self.number, 0, now).max(stalled / 2)
         } else {
             Duration::ZERO
         }
@@ -104,6 +107,7 @@ impl Claim {
         state.update(now);
         let Some(owed) = state.owed.get_mut(&self.number) else { return };
         *owed = owed.saturating_sub(bytes);
+        *self.last_received.lock() = Some(now);
         let is_whole = *owed == 0;
         state.received_bytes += bytes as f64;
         if is_whole {
@@ -190,6 +194,15 @@ mod tests {
         let (first, second, mut now) = two_stores();
         (0..100).for_each(|_| assert_eq!(steps_until_move(&first, &second, 90e6, &mut now), None));
         assert!(steps_until_move(&first, &second, 0.0, &mut now).is_some_and(|steps| steps <= 20));
+    }
+
+    #[test]
+    fn a_read_that_stalls_just_before_its_end_moves() {
+        let (here, there, now) = two_stores();
+        let claim = here.claim(READ_BYTES, now);
+        claim.note_received(READ_BYTES - 100, now + STEP);
+        let moves_at = |now| is_worth_moving(claim.time_left(now), there.time_for(READ_BYTES, now));
+        assert_eq!([3, 10].map(|steps| moves_at(now + steps * STEP)), [false, true]);
     }
 
     #[test]
