@@ -201,6 +201,22 @@ def test_workers_relay_a_large_log_of_winners_to_each_other(start_cluster):
     assert "a log of winners was relayed" in logs, Running(cluster, "SELECT stage, tasks, output_bytes FROM system.stages").rows()
 
 
+def test_the_other_side_of_a_hot_key_reaches_its_parts_through_forwarders(start_cluster):
+    """That side needs over 48 producers, and which workers get its tasks is left to chance."""
+    cluster = start_cluster(workers=60, cores=1, environment={"CROSSDOCK_LOG": "info,crossdock_exchange::requests=debug"})
+    rows = 3_000_000
+    sql = f"""SELECT count(*), sum(n), count(digest || label)
+              FROM (SELECT CASE WHEN m % 2 = 0 THEN 1 ELSE m END AS k, md5(m::text) AS label
+                    FROM generate_series(1, {rows}) s(m)) skewed
+              JOIN (SELECT n, md5(n::text) AS digest FROM generate_series(1, {rows}) s(n)) other ON k = n"""
+
+    def is_forwarded():
+        assert Running(cluster, sql, {"crossdock.broadcast_bytes": 0}).rows() == [(rows, rows // 2 + (rows // 2) ** 2, rows)]
+        return any(re.search(r"forwarded a request.* bytes=[1-9]", worker.log()) for worker in cluster.workers)
+
+    wait_until(is_forwarded, "a forwarder to serve some rows", timeout_s=180)
+
+
 def test_a_narrow_exchange_on_a_wide_cluster_outlasts_the_loss_of_homes(start_cluster):
     """Of 40 workers, 32 are homes. So some of the ten that are killed are, and the others must take over."""
     cluster = start_cluster(workers=40, cores=1)

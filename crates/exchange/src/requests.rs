@@ -259,6 +259,7 @@ impl Service for CopyService {
                 let request = Request { stage, verb: Verb::List { parts, detail, eager_bytes } };
                 let forwarded = self.forward(home, request, most_bytes).await;
                 let (answer, body) = forwarded.unwrap_or((Answer::Parts(Vec::new()), Bytes::new()));
+                tracing::debug!(%stage, %home, bytes = body.len(), "forwarded a request");
                 regions.push(body.into());
                 answer
             }
