@@ -54,6 +54,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Leases and failure detection](leases-and-failure-detection.md): duplicate soon, and give up late.
 - [Noticing a dead worker](noticing-a-dead-worker.md): a connection that closes before the memory is freed.
 - [Stragglers and poison tasks](stragglers-and-poison-tasks.md): telling a bad task from bad luck.
+- [Slow machines](slow-machines.md): what the tails at full size were, and why nobody waits for a lagging home.
 - [Slow workers](slow-workers.md): compared with the median, left out, and probed.
 - [Clean-up](clean-up.md): a sweeper deletes whatever belongs to no live query.
 - [A standby coordinator](the-standby.md): a lease says when, and the epoch makes it safe.

@@ -77,6 +77,19 @@ Forwarders need more producers than these tables have, so their gain is only cal
 
 With 30 million orders, 300 workers on five cores gave no usable figure for either build: leases lapsed, and requests timed out.
 
+## Where a worker's CPU goes
+
+These are `perf` samples of the release build of 8cf62db8, on a busy machine. **We changed nothing for them.**
+
+| Profile | What it shows |
+|---|---|
+| 150 idle workers: 4.3 ms a second each | It is wake-ups, and no function has a twentieth. Heartbeats take half, and the threads for copies, the cache and I/O an eighth each. Those guard the memory ceiling and the disk, so we left their intervals |
+| Their first job | Key exchange and signatures take about a fifth of the network threads, and waking threads about as much |
+| The job on 30 million orders, three workers, loopback | **Encryption is not the eighth that the job had lost:** its ciphers take 1.1%, and its copies 1.6%. The attempts' threads take 85%. Zstandard has about a tenth, and no other function over 2.6% |
+| Its `memset` and `memmove`, 9.5% together | The largest callers are the exchange's encoder, which clears records (1.3%), Zstandard (1.3%) and growing allocations (0.9%) |
+
+So a sixth of the job's CPU would take a dozen separate changes, each of about 1%.
+
 ## Not done
 
 - **Partitioning in two levels.** Collectors are a second level for requests, but blocks stay as small as they were written.
