@@ -51,6 +51,12 @@ The 14% are the policy's own column, which must be read. The 7% are two semi-joi
 At first the barrier was opaque while the query ran, as a view's is. So `ORDER BY day DESC LIMIT 10`, or a join to a few days, read the whole table.
 Scouts and runtime filters now pass it on open columns.
 
+## Two clusters
+
+`tests/fuzz/twins.py` gives two clusters the same visible rows, and different hidden rows and masked values. It sends both the fuzzer's queries, on every protocol and with reuse on,
+and statements that would fail on a hidden value. Rows, errors, outlines and counts must agree, and the rows of queries in SQL must equal those of plain copies.
+Three rounds of 500 seeds found one difference, which was the tool's: HTTP cuts a long result short. It does not yet speak Trino's dialect.
+
 ## What is left
 
 - A lookup by a column that is not open reads that column in every mixed file. Under a policy with a subquery, every file counts as mixed.
