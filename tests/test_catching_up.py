@@ -4,12 +4,12 @@ import json
 import os
 import random
 import re
-import re
 import shutil
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from http.client import HTTPException
 
 import psycopg
 import pyarrow.parquet
@@ -436,6 +436,13 @@ def test_disks_that_go_back_at_random_under_writes_and_failovers_lose_nothing(st
             time.sleep(rng.random())
             backups[store].append(store.copy_disk(tmp_path / f"{number}.{relapse}"))
             go_back(store)
+        if store in cluster.stores[2:]:
+            # Writes go on without it while it is refilled, so only /ready says that the next disk may go.
+            wait_until(lambda: any(map(is_ready, coordinators)), "the store to catch up", timeout_s=180)
+
+    def is_ready(coordinator):
+        with suppress(OSError, HTTPException):
+            return http(f"http://{coordinator.host}:{cluster.http_port}/ready")[0] == 200
 
     clients.run_through(harm)
     assert any("copying files" in node.log() for node in coordinators), "no store ever fell behind"

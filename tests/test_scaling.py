@@ -81,7 +81,12 @@ def test_workers_follow_the_wanted_cores_and_then_every_node_is_replaced_in_each
 def with_no_worker_left(start_cluster, how, **environment):
     cluster = start_cluster(workers=1, environment=SHORT_HORIZON | environment)
     cluster.query("CREATE TABLE t AS SELECT n FROM generate_series(1, 10) AS s(n)")
-    wait_until(lambda: wanted_cores(cluster), "the write to count")
+
+    def samples():
+        return len(http(f"{cluster.http_url}/api/load", ("admin", cluster.password))[1]["samples"])
+
+    before = samples()
+    wait_until(lambda: samples() > before + 1, "the write to be counted", interval_s=0.5)
     wait_until(lambda: not wanted_cores(cluster), "the demand to end")
     end(cluster.workers, how)
     cluster.wait_for_workers(0)
