@@ -32,6 +32,8 @@ pub struct BatchReader {
     /// For JSON, the keys of the columns.
     keys: Keys,
     refuses_other_keys: bool,
+    /// The place of each column among an object's members, while the objects have the same keys.
+    member_places: Option<Vec<Option<usize>>>,
     leaves: Leaves,
     is_load: bool,
     time_zone: Option<String>,
@@ -121,6 +123,7 @@ impl BatchReader {
             rows,
             keys: Keys::of(&columns),
             refuses_other_keys: is_load,
+            member_places: None,
             leaves: Leaves::of(&columns),
             columns,
             is_load,
@@ -185,11 +188,23 @@ impl BatchReader {
                 }
             }
             Source::Json(objects) => {
-                let values = self.keys.values_in(objects.members(), self.refuses_other_keys);
+                if !objects.has_same_keys {
+                    self.member_places = None;
+                } else if self.member_places.is_none() {
+                    self.member_places = self.keys.places_among(objects.members(), self.refuses_other_keys);
+                }
+                let values = match self.member_places {
+                    Some(_) => Ok(Vec::new()),
+                    None => self.keys.values_in(objects.members(), self.refuses_other_keys),
+                };
                 let values = values.map_err(|error| self.hinted(error.context(self.rows.position())))?;
-                for (column, value) in values.into_iter().enumerate() {
+                for (column, texts) in texts.iter_mut().enumerate() {
                     if !self.columns[column].stored_names.is_empty() {
-                        texts[column].append_option(value);
+                        let value = match &self.member_places {
+                            Some(places) => places[column].map(|place| objects.member(place)),
+                            None => values[column],
+                        };
+                        texts.append_option(value);
                         self.leaves.add_value(column, value.unwrap_or_default());
                     }
                 }

@@ -19,6 +19,8 @@ pub(super) struct ObjectReader<R> {
     pub position: Position,
     /// Where its keys and their members are, if the pass that checked it has found them. Otherwise it is empty.
     members: Vec<[Range<usize>; 2]>,
+    /// Whether only the values of its members differ from those of the object before.
+    pub has_same_keys: bool,
     /// Whether the current object has only one line, and is in no array.
     pub is_splittable: bool,
     array: Array,
@@ -44,6 +46,7 @@ impl<R: BufRead> ObjectReader<R> {
             object: String::new(),
             position,
             members: Vec::new(),
+            has_same_keys: false,
             is_splittable: true,
             array: Array::Outside,
             lines: 0,
@@ -59,7 +62,7 @@ impl<R: BufRead> ObjectReader<R> {
     pub fn advance(&mut self) -> Result<Option<bool>, Fault> {
         let found = self.find_object()?;
         if found == Some(true) && !self.take_ordinary_object()? {
-            self.members.clear();
+            self.has_same_keys = false;
             let mut text = std::mem::take(&mut self.object).into_bytes();
             text.clear();
             self.take_object(|bytes| text.extend_from_slice(bytes))?;
@@ -75,13 +78,20 @@ impl<R: BufRead> ObjectReader<R> {
     /// taken, if it is unusual or not all buffered.
     fn take_ordinary_object(&mut self) -> Result<bool, Fault> {
         let buffer = self.input.fill_buf()?;
-        self.members.clear();
-        let length = json::visit_leading_object(buffer, |key, member| self.members.push([key, member]));
+        let length = json::follow_object(buffer, self.object.as_bytes(), &mut self.members);
+        self.has_same_keys = length.is_some();
+        let length = length.or_else(|| {
+            self.members.clear();
+            json::visit_leading_object(buffer, |key, member| self.members.push([key, member]))
+        });
         let Some(length) = length.filter(|&length| copy_text(&buffer[..length], &mut self.object).is_some())
         else {
             return Ok(false);
         };
-        self.lines += memchr::memchr_iter(b'\n', &buffer[..length]).count() as u64;
+        let is_nested = |[_, member]: &[Range<usize>; 2]| matches!(buffer[member.start], b'{' | b'[');
+        if !(self.has_same_keys && self.is_splittable) || self.members.iter().any(is_nested) {
+            self.lines += memchr::memchr_iter(b'\n', &buffer[..length]).count() as u64;
+        }
         self.input.consume(length);
         self.bytes += length as u64;
         self.end_object();
@@ -96,6 +106,12 @@ impl<R: BufRead> ObjectReader<R> {
             .iter()
             .map(move |[key, member]| (text(key).into(), text(member)))
             .chain(others.into_iter().flatten())
+    }
+
+    /// One of the [`Self::members`] of an object that `has_same_keys`.
+    #[inline]
+    pub fn member(&self, place: usize) -> &str {
+        &self.object[self.members[place][1].clone()]
     }
 
     /// As [`Self::advance`], but this stops before the object's opening brace.
@@ -122,6 +138,7 @@ impl<R: BufRead> ObjectReader<R> {
 
     /// Gives the bytes from an opening brace to the one that closes it. Nothing else about them is checked.
     pub fn take_object(&mut self, mut keep: impl FnMut(&[u8])) -> Result<(), Fault> {
+        self.members.clear();
         let mut depth = 0_usize;
         let mut is_quoted = false;
         let mut is_escaped = false;

@@ -112,6 +112,25 @@ impl Keys {
         Ok(values)
     }
 
+    /// Where [`Self::values_in`] has found each column among `members` with these keys. `None` if that also depends on
+    /// their values.
+    pub fn places_among<'a>(
+        &mut self,
+        members: impl Iterator<Item = (Cow<'a, str>, &'a str)>,
+        refuses_others: bool,
+    ) -> Option<Vec<Option<usize>>> {
+        let mut places = vec![None; self.spellings.len()];
+        for (position, (key, _)) in members.enumerate() {
+            match self.role_at(position, &key) {
+                Role::Exact(column) => places[column] = Some(position),
+                Role::Tolerated => {}
+                Role::Unknown if !refuses_others => {}
+                Role::OtherCase(_) | Role::Unknown => return None,
+            }
+        }
+        Some(places)
+    }
+
     #[inline]
     fn role_at(&mut self, position: usize, key: &str) -> Role {
         match self.recent.get(position) {

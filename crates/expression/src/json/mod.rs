@@ -17,7 +17,7 @@ use crossdock_protocol::{ErrorKind, Result};
 pub(crate) use self::canonical::{most_canonical_bytes, write_canonical};
 use self::scanner::plain_text_end;
 pub(crate) use self::scanner::visit_if_ordinary;
-pub use self::scanner::visit_leading_object;
+pub use self::scanner::{follow_object, visit_leading_object};
 use crate::stop;
 
 /// Arrays and objects inside each other, which are walked by recursion.

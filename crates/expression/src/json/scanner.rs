@@ -41,6 +41,40 @@ pub fn visit_leading_object(
     end.filter(|_| !has_escaped_key)
 }
 
+/// Like [`visit_leading_object`], for an object that differs from the `last` only in its members' values. It moves the
+/// spans of the last one's keys and `members`, which mean nothing after `None`.
+#[inline]
+pub fn follow_object(bytes: &[u8], last: &[u8], members: &mut [[Range<usize>; 2]]) -> Option<usize> {
+    let (mut at, mut last_at) = (0, 0);
+    for [key, member] in members.iter_mut() {
+        let start = after(bytes, at, last.get(last_at..member.start)?)?;
+        let end = value(bytes, *bytes.get(start)?, start, 1)?;
+        *key = key.start - last_at + at..key.end - last_at + at;
+        (at, last_at) = (end, member.end);
+        *member = start..end;
+    }
+    after(bytes, at, last.get(last_at..).filter(|_| !members.is_empty())?)
+}
+
+/// Where `expected` ends, if `bytes` have it there. What lies between two values is too short to pay for a call.
+#[inline(always)]
+fn after(bytes: &[u8], at: usize, expected: &[u8]) -> Option<usize> {
+    #[inline(always)]
+    fn same_ends<const BYTES: usize>(left: &[u8], right: &[u8]) -> bool {
+        (left.first_chunk::<BYTES>() == right.first_chunk())
+            & (left.last_chunk::<BYTES>() == right.last_chunk())
+    }
+    let found = bytes.get(at..at + expected.len())?;
+    let is_same = match expected.len() {
+        1 => same_ends::<1>(found, expected),
+        4..8 => same_ends::<4>(found, expected),
+        8..16 => same_ends::<8>(found, expected),
+        16..32 => same_ends::<16>(found, expected),
+        _ => found == expected,
+    };
+    is_same.then_some(at + expected.len())
+}
+
 /// The next byte that is not white space, and its position.
 #[inline(always)]
 fn token(bytes: &[u8], mut at: usize) -> Option<(u8, usize)> {
@@ -244,6 +278,38 @@ mod tests {
             1 => format!("[{}]", items(|_| String::new())),
             2 => format!("{{{} }}", items(|random| format!("{}:", KEYS.choose(random).unwrap()))),
             _ => SCALARS.choose(random).unwrap().to_string(),
+        }
+    }
+
+    #[test]
+    fn following_an_object_finds_what_reading_it_does() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let read = |text: &[u8]| {
+            let mut spans = Vec::new();
+            visit_leading_object(text, |key, member| spans.push([key, member])).map(|end| (end, spans))
+        };
+        for _ in 0..20_000 {
+            let keys: Vec<_> = (0..3).map(|_| "k".repeat(random.random_range(0..40))).collect();
+            let [last, mut next] = [(); 2].map(|()| {
+                let members: Vec<_> =
+                    keys.iter().map(|key| format!("\"{key}\":{}", draw(random, 2))).collect();
+                format!("{{{}}}", members.join(",")).into_bytes()
+            });
+            let is_damaged = random.random();
+            if is_damaged {
+                let place = random.random_range(0..next.len());
+                next[place] = *b"\"\\{}[],:0-.e \n".choose(random).unwrap();
+            }
+            let (_, mut spans) = read(&last).unwrap();
+            match follow_object(&next, &last, &mut spans) {
+                Some(end) => {
+                    assert!(
+                        spans.iter().zip(&keys).all(|([span, _], key)| next[span.clone()] == *key.as_bytes())
+                    );
+                    assert_eq!(Some((end, spans)), read(&next));
+                }
+                None => assert!(is_damaged),
+            }
         }
     }
 
