@@ -73,3 +73,15 @@ def test_any_groups_that_a_limit_keeps_are_whole(cluster, sales):
     assert "Shortlist" in plan_of(cluster, f"{sql} LIMIT 50")
     rows = cluster.query(f"{sql} LIMIT 50 OFFSET 10")
     assert len(set(rows)) == 50 and set(rows) <= set(sales.rows(sql))
+
+
+def test_distinct_values_are_grouped_before_they_are_collected(cluster, sales):
+    calls = ["string_agg(DISTINCT zone, ',' ORDER BY zone DESC)", "array_agg(DISTINCT zone ORDER BY zone NULLS FIRST)",
+             "array_agg(DISTINCT zone ORDER BY zone NULLS LAST) FILTER (WHERE buyer = 7 AND shop < 9)",
+             "array_agg(DISTINCT day ORDER BY day) FILTER (WHERE zone IS NOT NULL)"]
+    for draw in map(random.Random, range(8)):
+        chosen = draw.sample(calls, draw.randint(1, 2)) + draw.sample([*PLAIN_CALLS, "count(DISTINCT buyer % 9)"], 2)
+        keys, grouping = draw.choice([("shop", "GROUP BY 1"), ("0", ""), ("0", "WHERE token % 1000 < 0")])
+        sql = f"SELECT {keys}, {', '.join(chosen)} FROM large_sales {grouping}"
+        sales.check(sql, cluster.query(sql), ordered=False)
+    assert "aggregate by shop, zone" in plan_of(cluster, f"SELECT {calls[0]} FROM large_sales GROUP BY shop")

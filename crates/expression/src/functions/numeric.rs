@@ -52,7 +52,7 @@ pub(super) fn round(arguments: &Arguments, rounding: Rounding) -> Result<ArrayRe
         arguments.rows,
         arguments.nulls.clone(),
         &arguments.result,
-        |row| numbers.small(value.index(row))?.rounded(places(row), rounding),
+        |row| numbers.small(value.index(row))?.rounded_anywhere(places(row), rounding),
         |row| Ok(numbers.get(value.index(row)).rounded(places(row), rounding)),
     )?;
     marks::inherit(rounded, &value.array)

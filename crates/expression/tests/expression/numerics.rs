@@ -30,7 +30,7 @@ fn array(numbers: &[Number]) -> ArrayRef {
 #[test]
 fn a_kernel_of_128_bits_gives_up_or_agrees_with_the_general_one() {
     let random = &mut StdRng::seed_from_u64(1);
-    let mut answered = [0; 7];
+    let mut answered = [0; 8];
     for _ in 0..100_000 {
         let [left, right] = [draw(random), draw(random)];
         let [ours, theirs] = [left, right].map(Number::from);
@@ -50,6 +50,7 @@ fn a_kernel_of_128_bits_gives_up_or_agrees_with_the_general_one() {
             ),
             (left.rounded(places, rounding), ours.rounded(places, rounding)),
             (left.trimmed(), ours.clone().trimmed()),
+            (left.rounded_anywhere(-places, rounding), ours.rounded(-places, rounding)),
         ];
         for (kernel, (quick, general)) in pairs.into_iter().enumerate() {
             let Some(quick) = quick else { continue };

@@ -185,6 +185,17 @@ impl Small {
         Some(Self { units: magnitude as i128 * self.units.signum(), scale })
     }
 
+    /// Like [`Self::rounded`], but `places` may also lie before the point.
+    #[inline]
+    pub fn rounded_anywhere(self, places: i64, rounding: Rounding) -> Option<Self> {
+        if places >= 0 {
+            return self.rounded(places, rounding);
+        }
+        let zeros = i8::try_from(places.unsigned_abs()).ok()?;
+        let multiple = Self { scale: self.scale + zeros as u32, ..self }.rounded(0, rounding)?;
+        Some(Self { units: checked_product(multiple.units, power_of_ten(zeros.into())?)?, scale: 0 })
+    }
+
     /// Drops the zeros that end the fraction. Every value of a plain `numeric` column comes here, so nothing is divided.
     #[inline]
     pub fn trimmed(self) -> Option<Self> {

@@ -18,7 +18,7 @@ use crate::sugar::partial::{
 };
 use crate::sugar::sets::side_by_side;
 use crate::tree::scalar::Scalar;
-use crate::tree::{Column, Columns, Node, Operator, Source, Tree, scalar};
+use crate::tree::{Column, Columns, Node, Operator, Source, Tree, depends_on_order, scalar};
 
 /// With more rows in a group, a partial aggregation absorbs the copies of a row for less than another scan costs.
 const MAX_ROWS_FOR_EACH_GROUP: f64 = 100.0;
@@ -37,12 +37,53 @@ pub fn split_distinct_medians(tree: &mut Tree) {
 }
 
 pub fn split_distinct_calls(tree: &mut Tree) {
+    two_passes::rewrite(
+        tree,
+        |operator| has_call(operator, collects_distinct_values),
+        |node, rewriter| node.rewrite(&mut |node| group_before_collecting(node, rewriter)),
+    );
     let is_concerned = |operator: &Operator| has_call(operator, |call| call.distinct);
     two_passes::rewrite(tree, is_concerned, |node, rewriter| node.rewrite(&mut |node| split(node, rewriter)));
 }
 
 fn has_call(operator: &Operator, test: fn(&AggregateCall) -> bool) -> bool {
     matches!(operator, Operator::Aggregate { calls, .. } if calls.iter().any(|(_, call)| test(call)))
+}
+
+fn collects_distinct_values(call: &AggregateCall) -> bool {
+    call.distinct && depends_on_order(call)
+}
+
+/// A call that collects distinct values sorts every row that it is given. So the rows are first grouped by all that
+/// the `DISTINCT` calls read, which otherwise stay as they are.
+fn group_before_collecting(mut node: Node, rewriter: &mut Rewriter) -> Node {
+    let is_concerned = has_call(&node.operator, collects_distinct_values);
+    let Operator::Aggregate { keys, calls } = &mut node.operator else { return node };
+    let ignores_repeats = |call: &AggregateCall| {
+        call.distinct
+            && !call.arguments.is_empty()
+            && !call.arguments.iter().chain(&call.filter).any(Expression::is_volatile)
+    };
+    if !is_concerned
+        || !calls.iter().all(|(_, call)| ignores_repeats(call) || can_combine(call))
+        || rewriter.measure(&node.inputs[0], keys).is_none_or(|(rows, _)| rows < MIN_ROWS)
+    {
+        return node;
+    }
+    let (mut input, columns) = (node.inputs.remove(0), &mut rewriter.tree.columns);
+    let (distinct, plain): (Calls, Calls) = calls.drain(..).partition(|(_, call)| call.distinct);
+    let (mut levels, mut all_keys) = (Levels::of(plain, columns), keys.clone());
+    for (result, mut call) in distinct {
+        let values = columns.compute(&mut input, distinct_values(&call));
+        let filter = columns.compute(&mut input, call.filter.take());
+        call.arguments.splice(..values.len(), columns.values(&values));
+        call.filter = columns.values(&filter).pop();
+        all_keys
+            .extend(values.into_iter().chain(filter).chain(call.order.iter().map(|key| Column(key.column))));
+        levels.totals.push((result, call));
+    }
+    let all_keys = all_keys.into_iter().unique().collect_vec();
+    input.aggregate(&all_keys, levels.parts).aggregate(keys, levels.totals).map(levels.results)
 }
 
 fn split(mut node: Node, rewriter: &mut Rewriter) -> Node {
