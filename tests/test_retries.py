@@ -1,6 +1,7 @@
 """Queries whose answers would show it if two attempts of one task were ever mixed, run while attempts are lost.
 The traps are those of journal/fencing.md."""
 import random
+from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import pytest
@@ -109,3 +110,27 @@ def test_an_attempt_lost_between_two_exchanges_changes_nothing(harmed):
     plan = harmed.value("SELECT DISTINCT ON (stage) plan FROM system.stages JOIN system.queries q USING (query_id)"
                         " WHERE q.sql = %s AND stage = 2", [sql])
     assert "hashed into" in plan and "Stage 1" in plan
+
+
+def test_an_export_that_loses_a_part_has_each_row_once(harmed, tmp_path):
+    harmed.restore().query(f"CREATE LOCATION parts '{tmp_path}' WITH (writable)")
+    sql = f"COPY (SELECT n, md5(repeat(n::text, 20)) FROM {NUMBERS} ORDER BY random()) TO '{tmp_path}/rows.parquet'"
+
+    def writers(condition):
+        return harmed.value("SELECT count(*) FROM system.tasks t JOIN system.stages s USING (query_id, stage) JOIN system.queries q"
+                            f" USING (query_id) WHERE q.sql = %s AND s.plan ~ 'Write.*Sort' AND {condition}", [sql])
+
+    def has_lost_an_attempt():
+        with harmed.restore().connect() as connection, ThreadPoolExecutor() as pool:
+            connection.execute(f"SET crossdock.task_bytes = {TASK_BYTES}")
+            job = pool.submit(connection.execute, sql)
+            wait_until(lambda: writers("q.state = 'running' AND t.state = 'committed'") or job.done(), "a part")
+            for victim in random.sample(harmed.workers, 2):
+                victim.kill(wipe_disk=True)
+            assert job.result().rowcount == ROWS
+        found = harmed.query(f"SELECT count(*), count(DISTINCT n), sum(n) FROM '{tmp_path}/rows.parquet'")
+        assert found == [(ROWS, ROWS, TOTAL)]
+        return writers("cause = 'worker lost'")
+
+    wait_until(has_lost_an_attempt, "a kill to hit an attempt that writes a part")
+    wait_until(lambda: [file.name for file in tmp_path.iterdir()] == ["rows.parquet"], "the parts to be deleted")

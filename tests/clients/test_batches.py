@@ -6,6 +6,7 @@ from decimal import Decimal
 
 import psycopg
 import pytest
+from harness.clients import new_user
 
 COLUMNS = "id bigint NOT NULL, version int DEFAULT 3, code varchar(4), price numeric(6, 2), day date, note text"
 ROWS = "SELECT n, n % 3, 'c' || n % 7, n, DATE '2025-01-01' + n::int, NULL FROM generate_series(1000, 1039) s(n)"
@@ -108,3 +109,15 @@ def test_a_batch_takes_few_statements(cluster):
         assert connection.execute(f"SELECT count(*) FROM {table} WHERE note = 'new'").fetchone() == (20,)
     queries = cluster.value(f"SELECT count(*) FROM system.queries WHERE sql LIKE '%{table}%' AND sql NOT LIKE 'SELECT%'")
     assert queries < 20
+
+
+def test_a_batch_obeys_policies(start_cluster):
+    cluster = start_cluster(workers=1)
+    cluster.query("CREATE TABLE t AS SELECT n::bigint AS id, 'old' AS note FROM generate_series(0, 9) s(n)")
+    cluster.query("CREATE POLICY low ON t USING (id < 5)")
+    with cluster.connect(*new_user(cluster, "write")) as connection:
+        assert run_together(connection, "UPDATE t SET note = $1 WHERE id = $2", [("new", n) for n in range(10)]) == [1] * 5 + [0] * 5
+        assert run_together(connection, "INSERT INTO t VALUES ($1, $2)", [(n, "added") for n in range(5)]) == [1] * 5
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.cursor().executemany("INSERT INTO t VALUES (%s, 'refused')", [(n,) for n in range(10)])
+    assert cluster.query("SELECT note, count(*) FROM t GROUP BY 1 ORDER BY 1") == [("added", 5), ("new", 5), ("old", 5)]
