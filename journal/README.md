@@ -116,6 +116,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Fetching ahead in scans](fetching-ahead.md): few large requests, many row groups at once.
 - [The spilling hash join](the-spilling-hash-join.md): one operator for every kind of join.
 - [Large groupings](large-groupings.md): rollups by levels, several `DISTINCT`s, and set operations that count.
+- [Grouping once](grouping-once.md): no work for groups that a limit drops, and distinct values that travel once.
 - [Joins and aggregates on encoded columns](encoded-joins-and-aggregates.md): a row-major build side, fused updates, and why the join does not partition itself to the cache.
 - [Joins without equal keys](joins-without-equal-keys.md): ranges are searched in the hash join, and an `OR` is split.
 - [The first rows of each group](first-rows-of-each-group.md): a shortlist before the exchange, and percentiles over counted values.
@@ -129,6 +130,8 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Operator profiles](operator-profiles.md): who is charged for what, and a progress bar by work.
 - [Timing every function](timing-every-function.md): a million rows of each, beside DuckDB.
 - [JSON in one pass](json-in-one-pass.md): all of a value's members are found together.
+- [Cliffs](cliffs.md): patterns and zones from a column, captures, quotients and `jsonb`.
+- [Text in one pass](text-in-one-pass.md): quick paths for CSV and JSON, and an export to one file from many tasks.
 - [The worst kind first](the-worst-kind-first.md): days, quotients, sliding totals and duplicates in joins, beside the fastest peers.
 - [Subqueries within a row](subqueries-within-a-row.md): no join for a row's own arrays.
 - [Lambdas](lambdas.md): the same closed queries, built by the binder.
@@ -168,6 +171,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 
 - [Client protocols](client-protocols.md): PostgreSQL's for every tool, and Flight SQL for large results.
 - [What tools ask of the catalog](what-tools-ask.md): views over a few true facts, and where that stops.
+- [A driver's batch as one statement](batches-as-one.md): a shortcut that falls back to the executions in turn.
 - [Large results](large-results.md): compression, and ordered parts over several connections.
 - [The console says only what it knows](console-outcomes.md): cancels that wait for the answer, and buttons that stay in place.
 - [A console to work in](console-workbench.md): where drafts are kept, downloads that run again, and an editor without a library.

@@ -1,7 +1,7 @@
 # Large groupings
 
 **Decision.** A large rollup computes its coarser sets from its finest. Several `DISTINCT` calls with many values each read their input.
-`INTERSECT ALL` and `EXCEPT ALL` count rows. A join does not give its text as codes.
+`INTERSECT ALL` and `EXCEPT ALL` count rows. A join does not give its text as codes. [Grouping once](grouping-once.md) goes on from here.
 
 ## The problem
 

@@ -37,7 +37,7 @@ const PARTITIONS_PER_CORE: u64 = 2;
 
 /// A table of groups that is estimated at this size stays close to the core, where a new key takes a third as long.
 const CACHED_TABLE_BYTES: u64 = 12 * MIB;
-/// More partitions than this make an exchange's blocks too small to be worth the cache (`journal/large-groupings.md`).
+/// More partitions than this make an exchange's blocks too small to be worth the cache (`journal/grouping-once.md`).
 const MAX_CACHED_TABLES: u64 = 128;
 
 const USUAL_HELD_DIVISOR: u64 = 3;

@@ -1,0 +1,33 @@
+# A driver's batch as one statement
+
+**Decision.** Many executions of one `INSERT`, `UPDATE` or `DELETE` are restated as one statement. That is only a shortcut: if
+it fails, or might mean something else, they run in turn. So an error is always that of its own execution.
+
+| Option | Verdict |
+|---|---|
+| Keep the bound plan, and put each row's parameters in | Not built. The binder folds parameters and types by their values, and an `UPDATE` would still write files for each row |
+| Answer at once, and run the rows at the commit | Not built. Counts and errors would come too late |
+| Restate what has already arrived, up to 1,024 executions | Chosen. Nothing waits for a message, and the usual code binds and runs it |
+
+An `INSERT` gets all the `VALUES`. An `UPDATE` or a `DELETE` is joined to a list of its parameters, and one more query counts each execution's rows.
+
+## When executions run in turn
+
+- The statement reads another table, or its own in a subquery.
+- One execution could make a row match a later one, or two match the same row.
+- The condition calls a function.
+- A policy, a mask or a column grant restricts what the user may change, or the table is attached.
+
+`tests/clients/test_batches.py` compares the counts, errors and rows of random batches with those of their executions in turn.
+
+## The gain
+
+`executemany` by psycopg, with development builds on a busy machine, from one run each. The client's own time is included.
+
+| | Before | After |
+|---|--:|--:|
+| 5,000 inserts | 12.3 s | 0.24 s |
+| 100 updates by id | 5.8 s | 0.16 s |
+
+A batch is not recorded execution by execution, in `system.queries` or in the audit trail. One that passes `statement_timeout` starts again in turn.
+A lone `INSERT` or `UPDATE` is no quicker.
