@@ -22,12 +22,16 @@ An `INSERT` gets all the `VALUES`. An `UPDATE` or a `DELETE` is joined to a list
 
 ## The gain
 
-`executemany` by psycopg, with development builds on a busy machine, from one run each. The client's own time is included.
+Development builds on a busy machine, from one or two runs each. The client's own time is included.
 
 | | Before | After |
 |---|--:|--:|
-| 5,000 inserts | 12.3 s | 0.24 s |
-| 100 updates by id | 5.8 s | 0.16 s |
+| psycopg, 5,000 inserts | 12.3 s | 0.24 s |
+| psycopg, 100 updates by id | 5.8 s | 0.16 s |
+| JDBC, 20,000 inserts | 62 s | 2.5 s |
+| JDBC, 200 updates by id | 20 s | 0.23 s |
+
+What is left of the inserts is spread thinly, since each row's values are still bound. Release builds have not been timed.
 
 A batch is not recorded execution by execution, in `system.queries` or in the audit trail. One that passes `statement_timeout` starts again in turn.
 A lone `INSERT` or `UPDATE` is no quicker.
