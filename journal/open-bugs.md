@@ -187,7 +187,6 @@ Earlier:
 - `test_values_past_limits.py` no longer covers our own tables. Two tests of tokens have a store confirm the clock's jump. In the check of the promises, a replacement lasts until the old coordinator stands by.
 - The judge has two narrow excuses that dbe78dcf lacked, which a checker found justified. The expected failure of ci1 would also hide a job that always starts over in two failovers.
 - Unchecked: the cases of st1 and st2 lost their controls, and `test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved` has another fault.
-- `no_node_exits_by_itself` gives false alarms when the watcher [takes over 5 s for one look](checking-the-promises.md#after-sharing-admission-slow-workers-overflow-and-narrow-shuffles-changed), as on S3 with starved cores.
 
 ## Untried leads
 

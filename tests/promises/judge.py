@@ -405,9 +405,11 @@ def long_statements_go_on(history):
 
 def no_node_exits_by_itself(history):
     end, last = history.events["seen"][-1].at, {(seen.node, seen.process): seen for seen in history.events["seen"]}
-    # A node is seen a few times a second, or less often on a busy machine.
-    for seen in (seen for seen in last.values() if seen.at < end - STOP_S):
-        if not overlaps(history.faults_on(seen.node, FATAL), seen.at, seen.at + STOP_S):
+    missed_at = {(missed.node, missed.process): missed.at for missed in history.events["missed"]}
+    for process, seen in last.items():
+        # It ended between these two looks. One that was never missed may have been on a machine that went with its watcher.
+        ended_by = max(missed_at.get(process, 0), seen.at + STOP_S)
+        if seen.at < end - STOP_S and not overlaps(history.faults_on(seen.node, FATAL), seen.at, ended_by):
             yield f"{seen.node} exited by itself after {seen.at:.2f}"
 
 
