@@ -116,12 +116,6 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 | tl5 | If only earlier versions have served a cluster and its copy, and snapshots hide the copy, a coordinator cannot tell a list that mixes them from an upgrade. `recover` demands a choice, and believes it | Open |
 | qu1 | An old table whose quotients were all short, or inside structs, refuses longer ones with 22003 until it is altered | Open |
 
-## Found as roles were tried
-
-| Id | What happens | State |
-|---|---|---|
-| sr1 | A member who sets one of their roles keeps their limits, but gets that role's part of `--client-memory`, and without a team its share of the cluster | Open, and only read in the code |
-
 ## No fix is asked for
 
 | Id | What happens | State |

@@ -42,7 +42,7 @@ and channel binding for the administrator. So local names keep SCRAM, and a stra
 
 PostgreSQL's rule, that a member may set its role, would need a grant for each of 450 people, and gives the server all their rights at once. It works,
 but `IMPERSONATE` covers a role's members and gives no right by itself. The user then carries the login with it, so each statement, commit and job checks both, with no new call.
-A member who sets one of their own roles keeps their own limits, or that would be a way to shed them.
+A member who sets one of their own roles keeps their own limits and shares, or that would be a way to shed them.
 At first, one person's temporary table or held cursor could be read by the next on a pooled connection. Now no other role can be set while there is one.
 
 ## Libraries

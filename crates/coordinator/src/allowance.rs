@@ -84,10 +84,6 @@ impl Pool {
 }
 
 impl Allowance {
-    pub(crate) fn user(&self) -> UserId {
-        self.user
-    }
-
     /// What one result may ask for ahead. It then fits once its user's others have ended.
     pub(crate) fn most_in_turn(&self) -> usize {
         self.pool.limit_bytes / 8

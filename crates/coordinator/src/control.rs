@@ -215,7 +215,7 @@ impl Control {
     }
 
     fn is_full(&self, state: &State, record: &Record) -> bool {
-        let mut own = state.runs.values().filter(|run| run.record.user_id == record.user_id);
+        let mut own = state.runs.values().filter(|run| run.record.member() == record.member());
         state.runs.len() >= self.max_queries && own.nth(FEW_QUERIES - 1).is_some()
     }
 
@@ -235,7 +235,7 @@ impl Control {
         state.held_bytes += run.held_bytes();
         let query = record.run_id();
         state.runs.insert(query, run);
-        let user = record.user_id;
+        let user = record.member();
         let team = record.team().unwrap_or(Team::of_one(user));
         self.apply(state, Event::QueryStarted { query, user, team }, None);
         let terms = Terms {

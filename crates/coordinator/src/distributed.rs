@@ -83,7 +83,7 @@ pub(crate) async fn pass_gates(handle: &QueryHandle) -> Result<Option<Permits>> 
     record.wait_for(Wait::RoleQueries);
     tokio::select! {
         biased;
-        permits = limits.pass_gates(record.user_id) => Ok(Some(permits)),
+        permits = limits.pass_gates(record.member()) => Ok(Some(permits)),
         refusal = until_too_late(handle, &limits.gates) => Err(refusal),
     }
 }
@@ -113,5 +113,5 @@ async fn wait_for_turn(handle: &QueryHandle, query: &Query, tables: &Pinned) -> 
         return Ok(None);
     }
     handle.record.wait_for(Wait::ManyFiles);
-    Ok(Some(handle.coordinator.0.admission.wait_for_turn(handle.record.user_id, files).await))
+    Ok(Some(handle.coordinator.0.admission.wait_for_turn(handle.record.member(), files).await))
 }

@@ -512,12 +512,18 @@ impl Coordinator {
 
     /// Makes a statement visible and cancellable.
     pub fn begin(&self, user: &str, user_id: UserId, sql: &str) -> Result<QueryHandle> {
-        self.begin_in_session(user, self.allowance(user_id), sql)
+        self.begin_in_session(user, user_id, self.allowance(user_id), sql)
     }
 
     /// The same for a session whose earlier results may still hold some of its `allowance`.
-    pub fn begin_in_session(&self, user: &str, allowance: Allowance, sql: &str) -> Result<QueryHandle> {
-        let record = self.0.control.registry.begin(user, allowance.user(), sql)?;
+    pub fn begin_in_session(
+        &self,
+        user: &str,
+        user_id: UserId,
+        allowance: Allowance,
+        sql: &str,
+    ) -> Result<QueryHandle> {
+        let record = self.0.control.registry.begin(user, user_id, sql)?;
         Ok(QueryHandle::new(self.clone(), record, allowance))
     }
 

@@ -21,6 +21,8 @@ pub struct Limits {
     pub payer: Payer,
     /// Who has logged in, if they act as the query's user.
     pub acted_by: Option<UserId>,
+    /// Whose share of the cluster and of its queues the query uses, if not its user's.
+    pub member: Option<UserId>,
     /// By role, for the attempts of all its members together.
     pub memory_bytes: Vec<(UserId, u64)>,
     pub budgets: Vec<Budget>,

@@ -215,6 +215,11 @@ impl Record {
         self.check().expect_err("only a failure cancels the token")
     }
 
+    /// See [`Limits::member`].
+    pub(crate) fn member(&self) -> UserId {
+        self.limits.get().and_then(|limits| limits.member).unwrap_or(self.user_id)
+    }
+
     pub(crate) fn team(&self) -> Option<Team> {
         self.limits.get()?.team
     }

@@ -224,6 +224,7 @@ impl Users {
         Limits {
             refusable: Default::default(),
             acted_by: None,
+            member: Some(user.id),
             time_left: least(Limit::MaxSeconds).map(Duration::from_secs),
             max_scanned_bytes: least(Limit::MaxScannedMib).map(|mib| mib << 20),
             team: standing.and_then(|standing| standing.team),

@@ -101,7 +101,7 @@ impl<T> Member<T> {
     fn may_lead(&self, follower: &Record) -> bool {
         let leader = &self.query;
         // Until it has started, another user's run waits behind that user's other queries.
-        let is_queued_elsewhere = leader.user_id != follower.user_id && !leader.has_attempts();
+        let is_queued_elsewhere = leader.member() != follower.member() && !leader.has_attempts();
         let would_lose_share = follower.team().is_some_and(|team| leader.team() != Some(team));
         !leader.has_ended() && !is_queued_elsewhere && !would_lose_share
     }

@@ -87,7 +87,7 @@ impl Database {
     }
 
     pub fn allowance(&self, user: &User) -> Allowance {
-        self.coordinator.allowance(user.id)
+        self.coordinator.allowance(self.users().limited_as(user).id)
     }
 
     pub fn taking_remote_passwords(self, takes_remote_passwords: bool) -> Self {

@@ -261,8 +261,12 @@ impl Session {
         if let Some(begun) = self.early_query.lock().take() {
             return Ok(begun);
         }
-        let mut handle =
-            self.database.coordinator().begin_in_session(&self.user.name, self.allowance(), sql)?;
+        let mut handle = self.database.coordinator().begin_in_session(
+            &self.user.name,
+            self.user.id,
+            self.allowance(),
+            sql,
+        )?;
         if let Some(probation) = self.probation.as_ref().filter(|probation| probation.is_pending()) {
             handle.put_on(probation);
         }
