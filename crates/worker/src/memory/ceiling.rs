@@ -2,6 +2,9 @@
 //!
 //! This runs inside the allocator, under whatever locks its caller holds. So it takes no lock but
 //! its own, does not log, and leaves stopping an attempt to the watchdog.
+//!
+//! Giving free pages back can take a tenth of a second. So the watchdog does it while allocations go on, and they
+//! do it themselves only at the wait line.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -34,6 +37,8 @@ struct Ceiling {
     /// Admitted, but perhaps not yet seen by the allocator.
     pending_bytes: AtomicU64,
     state: Mutex<State>,
+    /// Held during a purge, since jemalloc skips an arena that is being purged. It is taken after `state`.
+    purging: Mutex<()>,
     watchdog: Thread,
 }
 
@@ -53,6 +58,7 @@ pub(crate) fn enforce(budget: &Budget, watchdog: Thread) {
         wait_line_bytes: budget.wait_line_bytes,
         pending_bytes: AtomicU64::new(0),
         state: Mutex::default(),
+        purging: Mutex::default(),
         watchdog,
     });
 }
@@ -79,7 +85,7 @@ pub(super) fn admit(bytes: u64) -> Option<Admission> {
             state.headroom_bytes -= bytes;
             true
         } else {
-            ceiling.measure(&mut state, bytes) <= ceiling.wait_line_bytes
+            ceiling.measure(&mut state, bytes, ceiling.wait_line_bytes) <= ceiling.wait_line_bytes
         };
         account::declare_wanted(if fits { 0 } else { bytes });
         if state.is_short || !fits {
@@ -99,9 +105,14 @@ pub(super) fn admit(bytes: u64) -> Option<Admission> {
 /// accounts have just been brought up to date.
 pub(crate) fn is_short(wanted_bytes: u64) -> bool {
     let Some(ceiling) = CEILING.get() else { return false };
+    if !ceiling.lock_unless_crashed().is_some_and(|state| state.is_short || wanted_bytes > 0) {
+        return false;
+    }
+    if let Ok(_purging) = ceiling.purging.try_lock() {
+        ceiling.purge_excess(ceiling.total_with(wanted_bytes));
+    }
     let Some(mut state) = ceiling.lock_unless_crashed() else { return false };
-    (state.is_short || wanted_bytes > 0)
-        && ceiling.measure(&mut state, wanted_bytes) > ceiling.stop_line_bytes
+    ceiling.measure(&mut state, wanted_bytes, ceiling.stop_line_bytes) > ceiling.stop_line_bytes
 }
 
 impl Ceiling {
@@ -122,18 +133,27 @@ impl Ceiling {
         None
     }
 
-    /// The footprint with `bytes` more, after giving free pages back if that is needed.
-    fn measure(&self, state: &mut State, bytes: u64) -> u64 {
-        let total =
-            || self.pending_bytes.load(SeqCst).saturating_add(bytes).saturating_add(footprint_bytes());
-        let mut total_bytes = total();
-        // Each page that goes back costs a fault when it is needed again, so at first only a few more go than must.
-        let wanted_bytes =
-            total_bytes.saturating_sub(self.stop_line_bytes - self.stop_line_bytes / PURGE_DIVISOR);
-        for purged_bytes in [wanted_bytes, u64::MAX] {
+    fn total_with(&self, bytes: u64) -> u64 {
+        self.pending_bytes.load(SeqCst).saturating_add(bytes).saturating_add(footprint_bytes())
+    }
+
+    /// Each page that goes back costs a fault when it is needed again, so only a few more go than must.
+    fn purge_excess(&self, total_bytes: u64) {
+        if total_bytes > self.stop_line_bytes {
+            jemalloc::purge(total_bytes - self.stop_line_bytes + self.stop_line_bytes / PURGE_DIVISOR);
+        }
+    }
+
+    /// The footprint with `bytes` more, after giving free pages back if it is over `line_bytes`.
+    fn measure(&self, state: &mut State, bytes: u64, line_bytes: u64) -> u64 {
+        let mut total_bytes = self.total_with(bytes);
+        if total_bytes > line_bytes {
+            let _purging = self.purging.lock().unwrap_or_else(PoisonError::into_inner);
+            self.purge_excess(self.total_with(bytes));
+            total_bytes = self.total_with(bytes);
             if total_bytes > self.stop_line_bytes {
-                jemalloc::purge(purged_bytes);
-                total_bytes = total();
+                jemalloc::purge(u64::MAX);
+                total_bytes = self.total_with(bytes);
             }
         }
         state.is_short = total_bytes > self.stop_line_bytes;
