@@ -13,8 +13,8 @@ Passing, seniority, widening and the detection of floods each mended one thing t
 
 | What | Who gets it | The floor |
 |---|---|---|
-| Slots and memory | Whoever holds the fewest bytes for their weight. Nothing is billed, so nothing is refunded | A user's least weight is owed half of that user's attempts. Small grants leave one slot |
-| The reserve, a fifth of the memory | Short queries, and a quarter of it for each step of weight above the least | |
+| Slots and memory | Whoever holds the fewest bytes for their weight. Nothing is billed, so nothing is refunded | A user's least weight is owed half of what that user holds. Small grants leave one slot |
+| The reserve, a fifth of the memory | Short queries, and half of it for each step of weight above the least. [Grants are fitted](fitted-grants.md) to their tasks | |
 | Cores | The greatest weight. Others pause between batches, and are nicer | A quarter of the cores, after a second without |
 | Downloads and pushes | A request counts those of a lower weight only in proportion | A quarter of the window |
 
@@ -48,7 +48,7 @@ The middle rows are drafts without commits. Stopping waits for a tick, gets only
 | To 100 | 5 | 2.5, 2.6, 1.7 | 5.1, 3.5, 2.5 | 4.9, 4.8, 3.6 | 5.4, 5.5, 3.3 |
 | The job, over its time alone | | 1.8, 1.9, 1.5 | 1.6, 1.9, 2.2 | | |
 
-Only the second class has clearly gained. The largest class and the job may have lost. These are the likely causes, of which none is confirmed on a quiet machine:
+Only the second class has clearly gained. The largest class and the job may have lost. We suspected these causes, and [measured them later](fitted-grants.md):
 
 - This job takes 50 CPU s in short tasks. It weighs as much as the largest class, and is the case in which the lanes did best.
 - A worker loses its disk every four seconds, and the job empties the cache of columns. On a busy machine, queries used 1.1 to 1.5 times their CPU alone.
@@ -74,4 +74,4 @@ So stopping was no worse there, and the default rests on the model. Beside 15, 1
 - **A floor of 100% was never unmet,** since it was taken of what is held.
 - We had meant to drop niceness. But a pause does nothing for the threads that move bytes, or between workers that share cores. We did not measure either alone.
 - **Three tests were loosened to fit, and are strict again.** A long task beside endless ones [lost its luck](taking-turns.md#fewer-tasks-sooner). A heavy query got 0.40 of its user's
-  time in a storm of cancels, since its floor counted bytes and the storm's grants were small. And a worker without a reserve made a short query wait for 3 s of standstill, which is now 250 ms.
+  time in a storm of cancels, since the storm's grants were small. They now count as slots. And a worker without a reserve made a short query wait for 3 s of standstill, which is now 250 ms.

@@ -22,7 +22,7 @@ use crossdock_protocol::{
 use crossdock_resources::EssentialMutex;
 use crossdock_scheduler::{
     AttemptState, Capacity, Command, Event, Failure, MakingRoom, Obstacle, Output, Scheduler, StageSpec,
-    Team, Terms,
+    TaskMemory, Team, Terms,
 };
 use crossdock_storage::Storage;
 use tokio::sync::watch;
@@ -419,11 +419,13 @@ impl Control {
 }
 
 fn spec_of(stage: &Stage, horizon: Option<u32>) -> StageSpec {
+    let tasks = u64::from(stage.task_count());
     StageSpec {
         id: stage.id,
         tasks: stage.task_count(),
         // About a nanosecond for each decoded byte.
-        task_cpu: Duration::from_nanos(stage.work_bytes / u64::from(stage.task_count().max(1))),
+        task_cpu: Duration::from_nanos(stage.work_bytes.saturating_add(stage.compute_cost) / tasks),
+        task_memory: TaskMemory::expected(stage.work_bytes / tasks, stage.task_held_bytes),
         inputs: stage.inputs.iter().map(|input| input.number).collect(),
         partitions_read: stage.partitions_read(),
         enough_rows: stage.enough_rows,

@@ -369,6 +369,8 @@ impl StageGraph {
             output,
             notes: flow.notes,
             work_bytes: flow.work_bytes,
+            compute_cost: flow.compute_cost,
+            task_held_bytes: (flow.held_bytes / portions.len() as u64).saturating_add(flow.broadcast_bytes),
             leaves,
             portions,
         }

@@ -27,6 +27,10 @@ pub struct Stage {
     pub notes: Vec<String>,
     /// Roughly what all the tasks together will read, once decoded.
     pub work_bytes: u64,
+    /// What its costlier operators add to that, in the same unit.
+    pub compute_cost: u64,
+    /// Roughly what one task holds in memory, if nothing spills.
+    pub task_held_bytes: u64,
     pub(crate) leaves: BTreeMap<SourceId, Leaf>,
     pub(crate) portions: Vec<Slices>,
     pub(crate) size: Estimate,

@@ -8,13 +8,19 @@ use itertools::Itertools;
 
 use crate::affinity::Choice;
 use crate::locality;
-use crate::preemption::LONG_ATTEMPT;
+use crate::preemption::{LONG_ATTEMPT, STANDSTILL};
 use crate::stage::Stage;
 use crate::worker::{Attempt, Grant, Need, Place, Worker};
 use crate::{AttemptCause, Command, Scheduler};
 
 /// A wide stage begins over several steps, so that leases are renewed in between. Each may issue this many commands.
 const STARTS_PER_STEP: usize = 2048;
+
+/// This many of the least crowded workers are considered for a task that needs more than the usual grant.
+const ROOMY_CANDIDATES: usize = 32;
+
+/// Slots leave over what they can spare for this long after a query has used the reserve beside another.
+const SHARING_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
 impl Scheduler {
     pub(crate) fn dispatch(&mut self) {
@@ -29,13 +35,11 @@ impl Scheduler {
             let query = &self.queries[&id];
             // The reserve is lent only to attempts that should give it back soon.
             let weight = if query.task_cpu() < LONG_ATTEMPT { query.weight } else { Weight::LEAST };
-            let Some(task) = self.pool.has_room(weight).then(|| self.take_work(id, weight)).flatten() else {
+            let task = self.pool.has_room(weight).then(|| self.take_work(id, weight)).flatten();
+            if task.is_none_or(|task| self.may_start(task) && !self.place(task, weight)) {
                 self.shares.set_waiting(id, self.queries[&id].weight, None);
                 passed_over.push(id);
                 continue;
-            };
-            if self.may_start(task) {
-                self.place(task, weight);
             }
             self.requeue(id);
             self.release_queries();
@@ -78,8 +82,8 @@ impl Scheduler {
     fn start_or_enqueue(&mut self, id: TaskId, worker: WorkerId) {
         let weight = self.queries[&id.stage.query].weight;
         match self.pool.open_worker(worker, weight) {
-            Some(open) if weight.is_short() => self.start(id, worker, open.grant_for(Need::Usual(weight))),
-            None if weight.is_short() && self.pool.has_room(weight) => self.place(id, weight),
+            Some(_) if weight.is_short() => _ = self.start_near(id, worker, weight),
+            None if weight.is_short() && self.pool.has_room(weight) => _ = self.place(id, weight),
             _ => self.enqueue(id),
         }
     }
@@ -155,13 +159,14 @@ impl Scheduler {
         task.wanted.is_some()
     }
 
-    /// There is room for `weight`.
-    fn place(&mut self, id: TaskId, weight: Weight) {
+    /// There is room for `weight`. Returns false if the task has gone back in line to wait for more memory.
+    fn place(&mut self, id: TaskId, weight: Weight) -> bool {
         self.ask_for_winning_memory(id, weight);
         let stage = &self.queries[&id.stage.query].stages[&id.stage.number];
         let task = &stage.unsettled[&id.number];
         if !task.is_plain() {
-            return self.place_with_care(id, task.need(weight));
+            self.place_with_care(id, task.need(weight));
+            return true;
         }
         let mut home = stage.home(id.number).and_then(|home| self.pool.open_worker(home, weight));
         if self.is_download_bound && stage.is_cold_scan(weight) {
@@ -174,10 +179,34 @@ impl Scheduler {
         };
         let worker = match choice {
             Choice::Start(worker) => worker,
-            Choice::WaitFor(worker) => return self.wait_for(worker, id),
+            Choice::WaitFor(worker) => {
+                self.wait_for(worker, id);
+                return true;
+            }
             Choice::Anywhere => self.pool.open(weight).next().expect("some worker has room"),
         };
-        self.start(id, worker.spec.id, worker.grant_for(Need::Usual(weight)));
+        self.start_near(id, worker.spec.id, weight)
+    }
+
+    /// Starts the task on `worker`, which has room for `weight`, or on another if it would spill there. If it would spill
+    /// everywhere, and memory should come free soon, it goes back in line and this returns false.
+    fn start_near(&mut self, id: TaskId, worker: WorkerId, weight: Weight) -> bool {
+        let query = &self.queries[&id.stage.query];
+        let stage = &query.stages[&id.stage.number];
+        let host = self.pool.get(worker).expect("the worker has room");
+        let is_shared = self.last_shared.is_some_and(|at| self.now - at < SHARING_REMEMBERED_FOR);
+        let fit = |host: &Worker| {
+            Some((host.spec.id, host.fitted_grant(weight, stage.spec.task_memory, is_shared)?))
+        };
+        let fitted = fit(host).or_else(|| self.pool.open(weight).take(ROOMY_CANDIDATES).find_map(fit));
+        let may_wait = self.now - self.last_room[Weight::LEAST.index()] < STANDSTILL.1
+            || (query.running > 0 && stage.unsettled[&id.number].wanted == Some(AttemptCause::First));
+        match fitted {
+            Some((worker, grant)) => self.start(id, worker, grant),
+            None if may_wait => self.enqueue(id),
+            None => self.start(id, worker, host.grant_for(Need::Usual(weight))),
+        }
+        fitted.is_some() || !may_wait
     }
 
     fn wait_for(&mut self, worker: WorkerId, id: TaskId) {
@@ -201,8 +230,15 @@ impl Scheduler {
         // Room in a slot could have gone to any query, and room in the reserve to any of greater weight.
         let least = if grant.place == Place::Reserve { grant.weight } else { Weight::LEAST };
         self.last_room[least.index()..].fill(self.now);
-        self.shares.grant(id.stage.query, grant.bytes);
         let weight = query.weight;
+        if grant.place == Place::Reserve && self.queries.len() > 1 {
+            self.last_shared = Some(self.now);
+        }
+        // However little memory it has, an attempt that is not short keeps a core from others as a slot's does.
+        let slot_bytes =
+            self.pool.get(worker).filter(|_| !weight.is_short()).map_or(0, Worker::bulk_share_bytes);
+        let counted_bytes = grant.bytes.max(slot_bytes);
+        self.shares.grant(id.stage.query, counted_bytes);
         self.pool.change(worker, |worker| {
             assert!(worker.has_room(grant), "{attempt} does not fit on {}", worker.spec.id);
             worker.attempts.push(Attempt {
@@ -210,7 +246,7 @@ impl Scheduler {
                 grant: Grant { weight, ..grant },
                 started: self.now,
                 weighed: Duration::ZERO,
-                counted_bytes: grant.bytes,
+                counted_bytes,
                 stopped: None,
                 preempted: false,
                 is_flushing: false,

@@ -4,8 +4,8 @@
 //! is the memory of running attempts, so nothing is billed and nothing refunded. Those that hold equally little take
 //! turns by self-clocked fair queueing, in which a turn costs the CPU of its task over the weight of its query.
 //!
-//! There are two floors. A team may have one. And a user's queries of the least weight are owed half of that user's
-//! attempts, since a newcomer holds nothing, and a stream of them would otherwise take every turn.
+//! There are two floors. A team may have one. And a user's queries of the least weight are owed half of what that user
+//! holds, since a newcomer holds nothing, and a stream of them would otherwise take every turn.
 //! See journal/one-rule-for-sharing.md.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,9 +52,9 @@ pub(crate) struct Shares {
 #[derive(Default)]
 struct UsersQueries {
     line: Line<QueryId>,
-    /// By weight: how many wait, and how many attempts they all have.
+    /// By weight: how many wait, and what they all hold.
     waiting: [u32; Weight::COUNT],
-    attempts: [u32; Weight::COUNT],
+    held_bytes: [u64; Weight::COUNT],
 }
 
 impl Shares {
@@ -93,18 +93,11 @@ impl Shares {
 
     /// The query takes its turn.
     pub(crate) fn grant(&mut self, query: QueryId, bytes: u64) {
-        self.change(query, true, |member| {
-            member.held_bytes += bytes;
-            member.attempts += 1;
-        });
+        self.change(query, true, |member| member.held_bytes += bytes);
     }
 
-    /// `bytes` is a whole grant, or 0 if that has been given back before.
     pub(crate) fn give_back(&mut self, query: QueryId, bytes: u64) {
-        self.change(query, false, |member| {
-            member.held_bytes -= bytes;
-            member.attempts -= u32::from(bytes > 0);
-        });
+        self.change(query, false, |member| member.held_bytes -= bytes);
     }
 
     fn change(&mut self, query: QueryId, takes_turn: bool, change: impl FnOnce(&mut Member)) {
@@ -119,8 +112,8 @@ impl Shares {
         if before == after {
             return;
         }
-        own.attempts[before.index()] -= before.attempts;
-        own.attempts[after.index()] += after.attempts;
+        own.held_bytes[before.index()] -= before.held_bytes;
+        own.held_bytes[after.index()] += after.held_bytes;
         for waiting in [&mut own.waiting, &mut self.waiting] {
             waiting[before.index()] -= u32::from(before.cost.is_some());
             waiting[after.index()] += u32::from(after.cost.is_some());
@@ -177,7 +170,7 @@ impl Shares {
 impl UsersQueries {
     fn next(&self, open: [bool; Weight::COUNT]) -> Option<QueryId> {
         let least = (0..Weight::COUNT).find(|&index| open[index] && self.waiting[index] > 0)?;
-        let is_owed = 2 * self.attempts[..=least].iter().sum::<u32>() < self.attempts.iter().sum();
+        let is_owed = 2 * self.held_bytes[..=least].iter().sum::<u64>() < self.line.held_bytes;
         self.line.in_order().find(|query| {
             let index = self.line.members[query].index();
             if is_owed { index == least } else { open[index] }
@@ -195,12 +188,10 @@ struct Line<Id> {
     clock: u64,
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 struct Member {
     weight: u32,
     held_bytes: u64,
-    /// Counted only for a query.
-    attempts: u32,
     /// Of its next turn. `None` unless it has a task to start.
     cost: Option<u64>,
     /// The line's clock when it began to wait, or last took a turn.
@@ -240,7 +231,8 @@ impl<Id: Copy + Ord> Line<Id> {
 
     /// Returns the member as it was before and after.
     fn change(&mut self, id: Id, change: impl FnOnce(&mut Member)) -> [Member; 2] {
-        let member = self.members.entry(id).or_insert(Member { weight: 1, ..Member::default() });
+        let member =
+            self.members.entry(id).or_insert(Member { weight: 1, held_bytes: 0, cost: None, since: 0 });
         let before = *member;
         change(member);
         if before.cost.is_none() && member.cost.is_some() {

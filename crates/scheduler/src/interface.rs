@@ -14,6 +14,7 @@ use serde::{Serialize, Serializer};
 
 use crate::fairness::Team;
 use crate::health::Symptom;
+use crate::task_memory::TaskMemory;
 use crate::{AdoptedStage, Terms};
 
 #[derive(Clone, Debug)]
@@ -256,6 +257,7 @@ pub struct StageSpec {
     pub tasks: u32,
     /// A guess at what a task costs, used until one has finished.
     pub task_cpu: Duration,
+    pub task_memory: TaskMemory,
     /// The numbers of the stages that it reads.
     pub inputs: Vec<u32>,
     /// By input and then by task: a range with all the partitions that it reads. An input that is left out is read whole.

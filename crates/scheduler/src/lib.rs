@@ -59,6 +59,7 @@ mod risk;
 mod stage;
 mod stragglers;
 mod task;
+mod task_memory;
 mod timers;
 mod transfer;
 mod worker;
@@ -96,6 +97,7 @@ use risk::Losses;
 use stage::Stage;
 pub use stage::image::StageImage;
 use task::Task;
+pub use task_memory::TaskMemory;
 pub use timers::{STORE_PATIENCE, TICK};
 
 pub struct Scheduler {
@@ -128,6 +130,8 @@ pub struct Scheduler {
     /// By weight: when there was last room for it, and when some was last looked for.
     last_room: [Instant; Weight::COUNT],
     last_preemption: [Instant; Weight::COUNT],
+    /// When a query last began an attempt in the reserve beside another query.
+    last_shared: Option<Instant>,
     losses: Losses,
     save_speed: SaveSpeed,
     /// Whether any worker was short of room for copies at the last tick.
@@ -167,6 +171,7 @@ impl Scheduler {
             most_sound_bytes: 0,
             last_room: [now; Weight::COUNT],
             last_preemption: [now; Weight::COUNT],
+            last_shared: None,
             losses: Losses::default(),
             save_speed: SaveSpeed::default(),
             is_short_of_room: false,

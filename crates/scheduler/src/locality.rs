@@ -12,7 +12,7 @@ use crossdock_protocol::{QueryId, Weight};
 
 use crate::pool::Pool;
 use crate::stage::Stage;
-use crate::worker::Worker;
+use crate::worker::{Attempt, Worker};
 
 /// A task that would wait longer than this for its home runs on an idle core elsewhere.
 const LOCALITY_WAIT: Duration = Duration::from_millis(300);
@@ -81,7 +81,12 @@ pub(crate) fn next_task(stage: &Stage, pool: &Pool, weight: Weight, now: Instant
         return Some(task);
     }
     let has_idle_core = pool.open(weight).next().is_some_and(|worker| worker.has_idle_core(weight));
-    if has_idle_core && home.is_some_and(|home| is_slow_cache(stage, home, waiting, now)) {
+    // A larger query's slots come free at its own pace, which is far too slow for a smaller one.
+    let is_larger =
+        |attempt: &Attempt| attempt.grant.weight < weight && attempt.id.query() != stage.spec.id.query;
+    let is_slow =
+        |home: &Worker| home.attempts.iter().any(is_larger) || is_slow_cache(stage, home, waiting, now);
+    if has_idle_core && home.is_some_and(is_slow) {
         return Some(task);
     }
     let cores = home.map_or(1, |worker| worker.spec.cores.max(1));

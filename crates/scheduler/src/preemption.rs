@@ -19,7 +19,7 @@ use crate::{MakingRoom, Scheduler, WorkerState};
 pub(crate) const LONG_ATTEMPT: Duration = Duration::from_secs(2);
 
 /// With no room for a weight coming free for this long, some is taken back. A short query waits for the second time.
-const STANDSTILL: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(250));
+pub(crate) const STANDSTILL: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(250));
 
 /// After this long, a query that has no slot is overdue. And a query that is this old gets its share from attempts
 /// that are this old, even if a few other slots do come free.

@@ -3,7 +3,8 @@
 //! Most of the memory is cut into *slots*, a few more than there are cores. The rest is a *reserve* of smaller grants,
 //! so that a query need not wait for the end of an attempt that it outweighs: that one pauses instead. Short queries
 //! always take the small grants, and may fill all but one slot with them. Any other query borrows from the reserve only
-//! when the slots are full, and the less it weighs, the less it may borrow.
+//! when the slots are full, and the less it weighs, the less it may borrow. While queries share the worker, their grants
+//! are fitted to what their tasks want, and what the slots then leave over adds to the reserve.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use crossdock_protocol::{AttemptId, TaskId, Weight, WorkerId};
 use crate::affinity::Warmth;
 use crate::health::Symptom;
 use crate::transfer::Orders;
-use crate::{Health, MakingRoom, WorkerLoad, WorkerSpec, WorkerState};
+use crate::{Health, MakingRoom, TaskMemory, WorkerLoad, WorkerSpec, WorkerState};
 
 /// Operators are built to work in this much, spilling if they must.
 const MIN_SHARE_BYTES: u64 = 48 << 20;
@@ -74,7 +75,7 @@ pub(crate) struct Attempt {
     pub(crate) started: Instant,
     /// How much of its time has been counted as its query's service.
     pub(crate) weighed: Duration,
-    /// What it adds to its query's share. That is its grant, until it has returned that or has ceased to be of use.
+    /// What it adds to its query's share, until it has returned its grant or has ceased to be of use.
     pub(crate) counted_bytes: u64,
     /// When it was first told to stop.
     pub(crate) stopped: Option<Instant>,
@@ -312,16 +313,36 @@ impl Worker {
         }
     }
 
+    /// The usual grant, fitted to what the task wants. `None` if there is no room for that.
+    pub(crate) fn fitted_grant(&self, weight: Weight, wanted: TaskMemory, is_shared: bool) -> Option<Grant> {
+        let (usage, slot_bytes) = (self.usage(|_| true), self.layout.slot_bytes);
+        let usual = self.usual_grant(weight, &usage);
+        // A guess may be too low, so it cuts a grant only while others need the memory.
+        let most_bytes = match usual.place {
+            Place::Reserve if usage.slots > 0 => wanted.most_bytes,
+            Place::Slot if is_shared => (wanted.most_bytes.max(slot_bytes) / 2).max(self.layout.least_bytes),
+            _ => u64::MAX,
+        };
+        let bytes = usual.bytes.min(most_bytes).max(wanted.least_bytes).min(slot_bytes);
+        let mut places = [usual.place].into_iter().chain(self.claim.is_none().then_some(Place::Slot));
+        places
+            .find_map(|place| Some(Grant { place, bytes, weight }).filter(|&grant| self.fits(grant, &usage)))
+    }
+
     fn usual_grant(&self, weight: Weight, usage: &Usage) -> Grant {
+        let (small, slot) = (
+            Grant { place: Place::Reserve, bytes: self.small_bytes(usage), weight },
+            Grant { place: Place::Slot, bytes: self.layout.slot_bytes, weight },
+        );
+        if weight.is_short() || (!self.fits(slot, usage) && self.fits(small, usage)) { small } else { slot }
+    }
+
+    /// The usual size of a grant in the reserve.
+    fn small_bytes(&self, usage: &Usage) -> u64 {
         let Layout { slot_bytes, reserve_bytes, least_bytes, .. } = self.layout;
         // Memory is short only beside slots' attempts. Otherwise a smaller grant would spill for nothing.
         let parts = if usage.slots > 0 { self.reserve_parts() } else { self.spec.cores.max(1) as usize };
-        let bytes = (reserve_bytes / parts as u64).clamp(least_bytes, slot_bytes);
-        let (small, slot) = (
-            Grant { place: Place::Reserve, bytes, weight },
-            Grant { place: Place::Slot, bytes: slot_bytes, weight },
-        );
-        if weight.is_short() || (!self.fits(slot, usage) && self.fits(small, usage)) { small } else { slot }
+        (reserve_bytes / parts as u64).clamp(least_bytes, slot_bytes)
     }
 
     /// Short queries' attempts mostly wait for the store, so they need more places than there are cores.
@@ -359,9 +380,9 @@ impl Worker {
                 usage.slots < self.layout.slots && usage.slot_bytes + grant.bytes <= self.all_slots_bytes()
             }
             Place::Reserve => {
-                let places = 1 + self.places_to_leave(grant.weight, usage);
-                let bytes = grant.bytes * places as u64;
-                usage.small_grants + places <= 2 * self.reserve_parts()
+                let left = self.places_to_leave(grant.weight, usage);
+                let bytes = grant.bytes + self.small_bytes(usage) * left as u64;
+                usage.small_grants + left < 2 * self.reserve_parts()
                     && usage.bytes() + bytes <= self.spec.grantable_bytes
                     && usage.small_bytes + bytes + self.layout.slot_bytes <= self.spec.grantable_bytes
                     && (grant.weight.is_short() || self.may_borrow(grant, usage))
@@ -378,14 +399,17 @@ impl Worker {
         if rivals < cores { 0 } else { steps.min(cores - 1).saturating_sub(greater) }
     }
 
-    /// It must gain a core by it, and leave room for a short query. Each doubling of weight adds a quarter of the reserve.
+    /// It must gain a core by it, and leave room for a short query. Each doubling of weight adds half of the reserve.
+    /// What the slots' attempts have not taken is lent too.
     fn may_borrow(&self, Grant { bytes, weight, .. }: Grant, usage: &Usage) -> bool {
-        let reserve_bytes = self.layout.reserve_bytes;
-        let lent_bytes = (reserve_bytes * weight.index() as u64 / 4).min(reserve_bytes.saturating_sub(bytes));
-        self.layout.lends_reserve
-            && usage.rivals(weight) < usage.rivals(Weight::LEAST).min(self.spec.cores as usize)
-            && usage.slot_bytes.max(self.all_slots_bytes()) + usage.borrowed_bytes + bytes
-                <= self.all_slots_bytes() + lent_bytes
+        let Layout { slots, slot_bytes, reserve_bytes, lends_reserve, .. } = self.layout;
+        let lent_bytes = (reserve_bytes * weight.index() as u64 / 2)
+            .min(reserve_bytes.saturating_sub(self.small_bytes(usage)));
+        let slots_bytes = usage.slot_bytes + slots.saturating_sub(usage.slots) as u64 * slot_bytes;
+        lends_reserve
+            && weight > Weight::LEAST
+            && usage.rivals(weight) < usage.rivals(Weight::LEAST).min(slots)
+            && slots_bytes + usage.borrowed_bytes + bytes <= self.all_slots_bytes() + lent_bytes
     }
 
     fn usage(&self, stays: impl Fn(&Attempt) -> bool) -> Usage {

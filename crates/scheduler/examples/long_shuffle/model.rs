@@ -13,7 +13,7 @@ use crossdock_protocol::{
 };
 use crossdock_scheduler::{
     AttemptState, CatchUp, Command, Event, Health, LogCursors, Near, Output, Scheduler, StageSpec, TICK,
-    Team, WorkerSpec,
+    TaskMemory, Team, WorkerSpec,
 };
 use itertools::Itertools;
 use rand::rngs::StdRng;
@@ -211,6 +211,7 @@ impl Model {
             id: QUERY.stage(number),
             tasks: stage.tasks,
             task_cpu: stage.task_time,
+            task_memory: TaskMemory::UNKNOWN,
             inputs: Vec::from_iter(input),
             partitions_read: BTreeMap::from_iter(
                 input.map(|input| (input, (0..stage.tasks).map(|task| task..task + 1).collect())),

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, UserId, Weight, WorkerId};
 use crossdock_scheduler::{
-    Command, Event, Failure, Health, MakingRoom, Output, Scheduler, StageSpec, TICK, Team, WorkerSpec,
+    Command, Event, Failure, Health, MakingRoom, Output, Scheduler, StageSpec, TICK, TaskMemory, Team,
+    WorkerSpec,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -85,6 +86,7 @@ impl Model {
             id: query.stage(number),
             tasks,
             task_cpu,
+            task_memory: TaskMemory::UNKNOWN,
             inputs: Vec::new(),
             partitions_read: Default::default(),
             enough_rows: None,

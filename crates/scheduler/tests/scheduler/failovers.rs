@@ -12,8 +12,8 @@ use crossdock_protocol::{
     AttemptId, Epoch, Fingerprint, Location, QueryId, Stray, UserId, WinnerSet, WorkerId,
 };
 use crossdock_scheduler::{
-    AdoptedStage, AttemptState, Command, Event, Health, Output, Scheduler, StageImage, StageSpec, TICK, Team,
-    WorkerSpec,
+    AdoptedStage, AttemptState, Command, Event, Health, Output, Scheduler, StageImage, StageSpec, TICK,
+    TaskMemory, Team, WorkerSpec,
 };
 use rand::prelude::*;
 
@@ -79,6 +79,7 @@ fn random_stages(random: &mut StdRng) -> Vec<StageSpec> {
         id: QUERY.stage(number),
         tasks: random.random_range(1..12),
         task_cpu: Duration::from_millis(20),
+        task_memory: TaskMemory::UNKNOWN,
         inputs: (0..number).filter(|input| input + 1 == number || random.random()).collect(),
         partitions_read: Default::default(),
         enough_rows: (number + 1 < count && random.random_ratio(1, 3)).then(|| random.random_range(0..30)),

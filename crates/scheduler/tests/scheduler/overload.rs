@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, UserId, WorkerId};
 use crossdock_scheduler::{
-    Command, Event, Failure, Health, Output, Scheduler, StageSpec, TICK, Team, Terms, WorkerSpec,
+    Command, Event, Failure, Health, Output, Scheduler, StageSpec, TICK, TaskMemory, Team, Terms, WorkerSpec,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -192,6 +192,7 @@ impl Cluster {
             id: query.stage(number),
             tasks: request.tasks,
             task_cpu: request.task_cpu() / GUESS_RATIO,
+            task_memory: TaskMemory::UNKNOWN,
             inputs: Vec::new(),
             partitions_read: Default::default(),
             enough_rows: None,

@@ -20,8 +20,8 @@ use crossdock_protocol::{
     WinnerSet, WorkerId,
 };
 use crossdock_scheduler::{
-    AttemptCause, AttemptState, Command, Event, Failure, Near, Output, Scheduler, StageSpec, TICK, Team,
-    WorkerSpec,
+    AttemptCause, AttemptState, Command, Event, Failure, Near, Output, Scheduler, StageSpec, TICK,
+    TaskMemory, Team, WorkerSpec,
 };
 use itertools::Itertools;
 
@@ -392,6 +392,7 @@ impl Player {
                     id: stage(name),
                     tasks: number("tasks").unwrap_or(1) as u32,
                     task_cpu: Duration::from_millis(number("cpu").unwrap_or(20)),
+                    task_memory: TaskMemory::UNKNOWN,
                     inputs: numbers("reads").collect(),
                     partitions_read: BTreeMap::from_iter(option("near").map(|_| {
                         (1, numbers("near").map(|partition: u32| partition..partition + 1).collect())

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use crossdock_protocol::{AttemptId, Epoch, ErrorKind, QueryId, UserId, Weight, WorkerId};
 use crossdock_scheduler::{
-    Command, Event, Failure, Health, MakingRoom, Output, Scheduler, StageSpec, TICK, Team, WorkerSpec,
+    Command, Event, Failure, Health, MakingRoom, Output, Scheduler, StageSpec, TICK, TaskMemory, Team,
+    WorkerSpec,
 };
 
 struct Cluster {
@@ -18,6 +19,7 @@ struct Cluster {
     /// Of each query's latest attempt.
     weights: BTreeMap<QueryId, Weight>,
     guessed_task_ms: u64,
+    task_memory: TaskMemory,
     /// By user. Any other is a team of one.
     teams: BTreeMap<u32, Team>,
     affinity: BTreeMap<QueryId, Vec<Option<u64>>>,
@@ -48,6 +50,7 @@ impl Cluster {
             served: BTreeMap::new(),
             weights: BTreeMap::new(),
             guessed_task_ms: 20,
+            task_memory: TaskMemory::UNKNOWN,
             teams: BTreeMap::new(),
             affinity: BTreeMap::new(),
             cached: BTreeSet::new(),
@@ -123,6 +126,7 @@ impl Cluster {
             id,
             tasks,
             task_cpu: Duration::from_millis(self.guessed_task_ms),
+            task_memory: self.task_memory,
             inputs: Vec::new(),
             partitions_read: Default::default(),
             enough_rows: None,
@@ -236,7 +240,7 @@ fn a_misjudged_query_leaves_room_for_a_smaller_one() {
 #[test]
 fn the_more_a_query_weighs_the_more_of_the_reserve_it_borrows() {
     // The job has the five slots. The others need 2, 8, 40 and 200 s.
-    for (tasks, weight, borrowed) in [(100, 16, 4), (400, 8, 4), (2000, 4, 3), (10_000, 2, 1)] {
+    for (tasks, weight, borrowed) in [(100, 16, 4), (400, 8, 4), (2000, 4, 4), (10_000, 2, 3)] {
         let mut cluster = Cluster::new(1, 4, 6400);
         cluster.submit(1, 100_000, 600_000, Vec::new());
         cluster.tick_for(60_000);
@@ -247,6 +251,62 @@ fn the_more_a_query_weighs_the_more_of_the_reserve_it_borrows() {
         let short = cluster.submit(3, 1, 10, Vec::new());
         assert_eq!(cluster.hosts(short).len(), 1, "some is always left");
     }
+}
+
+/// A worker of four cores whose five slots of 256 MiB the job has, and how much more is granted after `submit`.
+fn granted_mib_beside_a_job(submit: impl FnOnce(&mut Cluster)) -> u64 {
+    let mut cluster = Cluster::new(1, 4, 1600);
+    cluster.submit(1, 100_000, 60_000, Vec::new());
+    submit(&mut cluster);
+    cluster.scheduler.workers().map(|load| load.granted_bytes >> 20).sum::<u64>() - 5 * 256
+}
+
+#[test]
+fn tiny_tasks_get_tiny_grants_and_so_more_places() {
+    let granted_mib = granted_mib_beside_a_job(|cluster| {
+        cluster.task_memory = TaskMemory::expected(1 << 20, 0);
+        let queries: Vec<_> = (0..14).map(|_| cluster.submit(2, 1, 10, Vec::new())).collect();
+        assert!(queries.iter().all(|&query| cluster.hosts(query).len() == 1));
+    });
+    assert_eq!(granted_mib, 14 * 18);
+}
+
+#[test]
+fn a_join_gets_what_it_holds_and_its_other_tasks_wait_for_that_rather_than_spill() {
+    let granted_mib = granted_mib_beside_a_job(|cluster| {
+        cluster.task_memory = TaskMemory::expected(0, 50 << 20);
+        let join = cluster.submit(2, 4, 20, Vec::new());
+        assert_eq!(cluster.hosts(join).len(), 2);
+        cluster.run_for(20);
+        assert_eq!(cluster.hosts(join).len(), 4);
+    });
+    assert_eq!(granted_mib, 2 * 116);
+}
+
+#[test]
+fn a_task_that_fits_nowhere_takes_less_once_no_slot_comes_free() {
+    let granted_mib = granted_mib_beside_a_job(|cluster| {
+        cluster.task_memory = TaskMemory::expected(0, 500 << 20);
+        let [first, second] = [2, 3].map(|user| cluster.submit(user, 1, 900, Vec::new()));
+        assert_eq!([first, second].map(|query| cluster.hosts(query).len()), [1, 0]);
+        cluster.tick_for(250);
+    });
+    assert_eq!(granted_mib, 256 + 48);
+}
+
+#[test]
+fn slots_spare_memory_only_while_others_use_the_reserve() {
+    let mut cluster = Cluster { task_memory: TaskMemory::expected(96 << 20, 0), ..Cluster::new(1, 4, 1600) };
+    let granted_mib =
+        |cluster: &Cluster| cluster.scheduler.workers().map(|load| load.granted_bytes >> 20).sum::<u64>();
+    cluster.submit(1, 100_000, 100, Vec::new());
+    cluster.tick_for(1000);
+    assert_eq!(granted_mib(&cluster), 5 * 256);
+    cluster.submit(2, 1, 10, Vec::new());
+    cluster.tick_for(1000);
+    assert_eq!(granted_mib(&cluster), 5 * 128);
+    cluster.tick_for(10_000);
+    assert_eq!(granted_mib(&cluster), 5 * 256);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use crossdock_protocol::{ErrorKind, QueryId, Selection};
-use crossdock_scheduler::{Event, StageSpec};
+use crossdock_scheduler::{Event, StageSpec, TaskMemory};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -66,6 +66,11 @@ impl Query {
                 id: id.stage(number),
                 tasks,
                 task_cpu: Duration::from_millis(20),
+                task_memory: match tasks % 4 {
+                    0 => TaskMemory::expected(1 << 20, 0),
+                    1 => TaskMemory::expected(8 << 20, u64::from(number) * (40 << 20)),
+                    _ => TaskMemory::UNKNOWN,
+                },
                 inputs: inputs_of(number, is_last, &mut unread, random),
                 partitions_read: BTreeMap::new(),
                 enough_rows: (!is_last && random.random_ratio(1, 6)).then(|| random.random_range(0..50)),
