@@ -29,6 +29,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Keeping the links full](keeping-the-links-full.md): the next task starts while the last one sends.
 - [Overflow](overflow.md): saves that keep up, and compaction where workers have no room or no peers.
 - [Keeping what will be read](keeping-what-will-be-read.md): saved copies fill the disk, and are evicted by partition.
+- [Saving only what will not fit](saving-only-what-will-not-fit.md): unsaved copies borrow the spills' half of the disk.
 - [Probing during the scan](probing-during-the-scan.md): it tied or lost, so the barrier stays.
 - [The tail on S3](the-tail-on-s3.md): the round trips that a cold short query waits for.
 - [Relaying the log](relaying-the-log.md): workers pass a stage's winners on to each other.

@@ -40,3 +40,19 @@ A table with `trust_statistics` is not checked, and nor are our own manifests, e
 ## When it is chosen
 
 The planner lays out the tasks that it would make, and gives them to the cores, longest first. The busiest core's work, plus what must be moved, is compared with the even work of a shuffle, a broadcast or a filtered shuffle.
+An exchanged byte is priced at 1.5 times a scanned one. That is a guess, and was not measured.
+
+## Figures
+
+`benchmarks/network.py`, on 3 million orders and eight workers of one core, with a dev build on five cores of a machine whose load was 50 to 140. Every answer was exact.
+The bucketed files are ours, and their columns are 10 to 13% smaller, so each row has its own wire. The times are medians.
+
+| Store's link | Tables | Wire, s | Calm, s | A worker killed, s | Killed over the wire | Into the workers, calm, GB |
+|---|---|--:|--:|--:|--:|--:|
+| 300 Mbit/s, two runs | As loaded | 14.5 | 19.4 | 20.7 | 1.43 | 0.80 |
+| | 64 buckets | 12.5 | 15.4 | 15.5 | 1.24 | 0.51 |
+| 125 Mbit/s, three runs | As loaded | 34.7 | 46.2 | 50.1 | 1.44 | 0.80 |
+| | 128 buckets | 31.2 | 38.8 | 40.1 | 1.28 | 0.53 |
+
+**The goal of 1.15 is missed.** The store sends 6 to 11% more than the columns in a calm run. We infer that the footers of these small files explain the difference between the two.
+The run on 30 million orders gave no figure: with and without buckets, the script needed more than the 215 s that it was given.

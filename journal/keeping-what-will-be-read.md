@@ -38,7 +38,7 @@ Only the chosen ones were built.
 |---|---|---|
 | A run for each shard? | No. A run's data is ordered by partition, so holes are punched in it | Eight times the runs would outgrow the index's memory |
 | May a reader keep evicted bytes alive? | No. It gets an error, and turns to the store | A spill needs the room at once, perhaps for the very task that holds them |
-| May unsaved copies pass half of the disk? | No | The run with 1000 MiB would then upload nothing. But a spill would have to wait for the store, and would fail while that is away |
+| May unsaved copies pass half of the disk? | No | The run with 1000 MiB would then upload nothing. But a spill would have to wait for the store, and would fail while that is away. [We have since accepted that](saving-only-what-will-not-fit.md) |
 | May backups fill the upper half? | No | That half is taken from the table cache |
 | Are both sides of a shard evicted together? | No. The stage that holds most gives first | The bytes are the same, the larger side takes fewer requests for them, and the rule also divides the disk among queries |
 | Do tasks run in the order of their shards, with evicted ones fetched ahead? | No | Tasks start by size, which mixes resident and evicted ones. The store's link then carried 78 to 81 of its 82 MB/s from the join's start to its end, so there is nothing to fetch ahead with |

@@ -100,6 +100,22 @@ fn losing_half_of_the_workers_in_a_deep_shuffle_costs_less_than_starting_over_wh
 }
 
 #[test]
+fn a_quarter_of_32_workers_hand_over_an_unsaved_shuffle_of_ten_gigabytes_each() {
+    let mut setup = Setup { worker_bytes_per_second: 200e6, ..Setup::new(32) };
+    setup.stages[0].tasks *= 2;
+    for second in [60.0, 110.0] {
+        let fault = Fault { notice: std::time::Duration::from_secs(25), ..Fault::reclaim(8, second) };
+        let run = Model::run(setup, &[fault]);
+        assert_eq!(run.lost_machines, 8);
+        assert_eq!(
+            run.winners,
+            setup.stages.iter().map(|stage| stage.tasks).sum::<u32>(),
+            "{second} {run:?}"
+        );
+    }
+}
+
+#[test]
 fn an_overflowing_shuffle_computes_nothing_twice_through_single_crashes_and_a_reclaimed_quarter() {
     let setup = Setup::deep(16, 10e9);
     let run = Model::run(setup, &[Fault::crash(1, 30.0).every(240), Fault::reclaim(4, 400.0)]);
