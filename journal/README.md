@@ -182,6 +182,7 @@ open with the decision. [The architecture](../docs/architecture.md) defines the 
 - [Locks on the doors](locks-on-the-doors.md): one secret for a cluster, and no cookies.
 - [Single sign-on](single-sign-on.md): a directory's word counts for a stated time, and is kept in the catalog.
 - [Rights, and a record of their use](rights.md): checked by the transaction, lent by views, and written to plain files.
+- [Trino's dialect](trinos-dialect.md): a list of what is known to match, over the same kernels.
 - [Row policies and masks](policies.md): applied where tables are bound, and refused by every other path.
 - [A full audit backlog](full-audit-backlog.md): changes are refused, but for those that free space or shut someone out.
 - [What one user can do to the others](one-user-too-many.md): calls that would not stop, the coordinator's memory, and clients that vanish.

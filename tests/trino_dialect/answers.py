@@ -52,7 +52,7 @@ def connect(cluster, zone):
     connection.execute(f"SET TIME ZONE '{zone}'; SET dialect = 'trino'")
     connection.prepare_threshold = None
     # Python cannot hold every date, and takes a month for 30 days.
-    for name in "date", "time", "timestamp", "timestamptz", "interval", "uuid":
+    for name in "date", "time", "timestamp", "timestamptz", "interval", "uuid", "json":
         connection.adapters.register_loader(name, psycopg.types.string.TextLoader)
     return connection
 
@@ -91,11 +91,11 @@ def inner_types(name):
 
 
 def same(got, want, name):
-    """`got` is what PostgreSQL's protocol gave, which sends maps and rows as JSON."""
+    """`got` is what PostgreSQL's protocol gave, which sends maps, rows and nested arrays as JSON."""
     kind = re.match("[a-z]+", name)[0]
     if got is None or want is None:
         return got is want
-    if kind in ("map", "row") and isinstance(got, str):
+    if kind in ("array", "map", "row") and isinstance(got, str):
         got = json.loads(got, parse_float=decimal.Decimal)
     if kind in ("array", "row"):
         got = list(got.values()) if isinstance(got, dict) else got

@@ -91,7 +91,7 @@ pub use sources::folder::options::{format_to_read, usual_dialect};
 pub use sources::folder::{Format1Reading, ParquetSchema, Survey, hive, is_hidden, refuse_table_formats};
 pub use sources::job_traces::JobOrigin;
 pub use sources::rest::{AttachedCatalog, AttachedWrite, OpenTable};
-pub use sources::source::AttachedSource;
+pub use sources::source::{AttachedSource, TrinoView};
 pub use transactions::append::Append;
 pub use transactions::continuity::{Footprint, Inheritance, Milestone, Receipt, StatementScope};
 pub use transactions::definitions::Kind;

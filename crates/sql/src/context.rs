@@ -158,6 +158,7 @@ impl Table {
             (Self::View(view), Self::View(other)) => {
                 view.text == other.text
                     && view.dialect == other.dialect
+                    && view.home == other.home
                     && view.zone_of_literals == other.zone_of_literals
             }
             _ => false,
@@ -259,6 +260,8 @@ pub struct View {
     /// One query.
     pub text: String,
     pub dialect: Dialect,
+    /// Present if another engine wrote the text. Ours have their catalogs and schemas written in.
+    pub home: Option<Home>,
     /// See [`Context::zone_of_literals`].
     pub zone_of_literals: Option<String>,
     pub is_external_table: bool,
@@ -266,11 +269,41 @@ pub struct View {
     pub restate: fn(&mut Statement) -> Result<()>,
 }
 
+/// What the names in another engine's view mean.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Home {
+    /// Where a name without a catalog is.
+    pub catalog: String,
+    /// What the other engine calls that catalog.
+    pub alias: String,
+    pub schema: String,
+}
+
+impl Home {
+    fn complete(&self, name: &mut sqlparser::ast::ObjectName) {
+        let mut parts = crate::name_parts(name);
+        if parts.len() == 1 {
+            parts.insert(0, self.schema.clone());
+        }
+        if parts.len() == 2 {
+            parts.insert(0, self.catalog.clone());
+        } else if parts[0] == self.alias {
+            parts[0].clone_from(&self.catalog);
+        }
+        *name = parts
+            .into_iter()
+            .map(|part| sqlparser::ast::Ident::with_quote('"', part))
+            .collect::<Vec<_>>()
+            .into();
+    }
+}
+
 impl View {
     pub fn new(text: String) -> Self {
         Self {
             text,
             dialect: Dialect::Postgres,
+            home: None,
             zone_of_literals: None,
             is_external_table: false,
             restate: |_| Ok(()),
@@ -280,6 +313,9 @@ impl View {
     /// See [`crate::parse_within`] for `make_room`.
     pub fn parse(&self, make_room: impl FnMut(usize) -> Result<()>) -> Result<Statement> {
         let mut query = parse_stored_query(&self.text, self.dialect, make_room)?;
+        if let (Some(home), crate::StatementKind::Sql(syntax)) = (&self.home, &mut query.kind) {
+            crate::visit_table_names(Arc::make_mut(syntax), |name| home.complete(name));
+        }
         (self.restate)(&mut query).map(|()| query)
     }
 

@@ -30,7 +30,7 @@ use crossdock_protocol::Result;
 pub use sqlparser::ast;
 
 pub use context::{
-    ColumnStatistics, Context, Destination, Function, PolicyExpression, PolicyUse, ReadRights,
+    ColumnStatistics, Context, Destination, Function, Home, PolicyExpression, PolicyUse, ReadRights,
     ResolvedColumn, Restriction, Table, TableStatistics, View,
 };
 pub use dialect::Dialect;
@@ -40,11 +40,12 @@ pub use policy::{PolicyChange, PolicyClauses, PolicyCommand, PolicyStatement};
 pub use references::{
     DATABASE_NAME, any_table_name, copied_table, identifier, in_own_catalog, table_name, table_references,
 };
-pub use references::{bare_select, function_references, is_built_in, name_parts};
+pub use references::{bare_select, function_references, is_built_in, name_parts, visit_table_names};
 pub use syntax::{
     ConnectionChange, ConnectionStatement, Export, JobStatement, ObjectKind, RenameView, RightsChange,
     job_literal, submission,
 };
+pub use syntax::{Listed, Listing, Prepared, with_arguments};
 pub use syntax::{
     Masked, Script, names_pg_catalog, parse_name, split, with_literals_masked, with_numbered_parameters,
     with_quoted_names_masked, with_secrets_masked, with_urls_masked, without_comments,
@@ -55,6 +56,7 @@ pub use syntax::{
 };
 pub use syntax::{default_placeholder, function_definition, position_of_default, written_text};
 pub use tree::safety::cannot_fail;
+pub use trino::types::column_type as trino_type_name;
 pub use typing::likeness::compares_like;
 pub use typing::names::{data_type, inner_limits, internal_type_name, sql_type};
 pub use typing::zone::{UNRECORDED_ZONE, in_zone};

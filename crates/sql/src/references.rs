@@ -160,6 +160,55 @@ impl Visitor for References<'_> {
     }
 }
 
+/// Shows `visit` each name by which `statement` reads a table, but for those of its own `WITH` clauses.
+pub fn visit_table_names(statement: &mut ast::Statement, visit: impl FnMut(&mut ast::ObjectName)) {
+    let ControlFlow::Continue(()) =
+        ast::VisitMut::visit(statement, &mut TableNames { visit, queries: Vec::new() });
+}
+
+struct TableNames<F> {
+    visit: F,
+    /// One for each query around the place that is being visited.
+    queries: Vec<CommonTables>,
+}
+
+/// The names in a `WITH` clause, which hide tables in their turn.
+struct CommonTables {
+    names: Vec<String>,
+    /// How many of them have been defined so far. Their queries are the first to be visited.
+    defined: usize,
+}
+
+impl<F: FnMut(&mut ast::ObjectName)> ast::VisitorMut for TableNames<F> {
+    type Break = std::convert::Infallible;
+
+    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
+        let tables = query.with.iter().flat_map(|with| &with.cte_tables);
+        let names: Vec<_> = tables.map(|table| identifier(&table.alias.name)).collect();
+        let is_recursive = query.with.as_ref().is_some_and(|with| with.recursive);
+        self.queries.push(CommonTables { defined: if is_recursive { names.len() } else { 0 }, names });
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Self::Break> {
+        self.queries.pop();
+        if let Some(outer) = self.queries.last_mut() {
+            outer.defined += 1;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut ast::TableFactor) -> ControlFlow<Self::Break> {
+        let mut common_tables = self.queries.iter().flat_map(|query| query.names.iter().take(query.defined));
+        if let ast::TableFactor::Table { name, args: None, .. } = factor
+            && !matches!(&name_parts(name)[..], [only] if common_tables.contains(only))
+        {
+            (self.visit)(name);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 /// The unqualified names that `query` reads as tables, other than those of its own `WITH` clauses.
 pub(crate) fn names_read(query: &ast::Query) -> HashSet<String> {
     let mut names = NamesRead::default();

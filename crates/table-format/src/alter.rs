@@ -13,15 +13,13 @@ use iceberg::spec::{
 use crate::builder::{built, changing};
 use crate::fit::widens;
 use crate::layout::{
-    NewColumn, columns_of, name_mapping, partition_spec_by_ids, schema_of, with_name_mapping,
+    NewColumn, check_length, columns_of, name_mapping, partition_spec_by_ids, schema_of, with_name_mapping,
     with_structs_marked, without_mapped_name,
 };
 use crate::origin::{is_created_here, with_creator};
 use crate::types::{children_of, from_iceberg, to_iceberg};
 use crate::{column_types, partition_names, past_types};
 
-/// Properties are in the metadata, which is rewritten by each of the table's commits.
-const LONGEST_TEXT_BYTES: usize = 256 << 10;
 /// This property lists columns in its value. Iceberg's other per-column properties are `write.SETTING.column.NAME`.
 const ORC_BLOOM_FILTER_COLUMNS: &str = "write.orc.bloom.filter.columns";
 
@@ -323,12 +321,4 @@ fn refuse_sort_key(field: &NestedField, metadata: &TableMetadata) -> Result<()> 
 /// Whether `field`, or a field inside it, has this id.
 fn holds(field: &NestedField, id: i32) -> bool {
     field.id == id || children_of(field).iter().any(|child| holds(child, id))
-}
-
-fn check_length(text: &str) -> Result<()> {
-    if text.len() > LONGEST_TEXT_BYTES {
-        let message = format!("a comment or a setting may have at most {LONGEST_TEXT_BYTES} bytes");
-        return Err(ErrorKind::TooComplex.with(message));
-    }
-    Ok(())
 }

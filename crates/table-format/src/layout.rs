@@ -38,6 +38,7 @@ pub struct NewColumn {
     pub sql_type: SqlType,
     pub inner_limits: Vec<crossdock_plan::InnerLimit>,
     pub not_null: bool,
+    pub comment: Option<String>,
 }
 
 impl NewColumn {
@@ -47,6 +48,7 @@ impl NewColumn {
             sql_type: sql_type.into().for_column(),
             inner_limits: Vec::new(),
             not_null: false,
+            comment: None,
         }
     }
 
@@ -59,6 +61,7 @@ impl NewColumn {
             sql_type: SqlType::of_stored(data_type),
             inner_limits: Vec::new(),
             not_null: false,
+            comment: None,
         }
     }
 
@@ -70,8 +73,23 @@ impl NewColumn {
             _ => to_iceberg(&self.sql_type.stored(), last_id),
         };
         let stored = stored.map_err(|error| error.context(format_args!("column \"{}\"", self.name)))?;
-        Ok(Arc::new(NestedField::new(id, &self.name, stored, self.not_null)))
+        self.comment.as_deref().map_or(Ok(()), check_length)?;
+        Ok(Arc::new(NestedField {
+            doc: self.comment.clone(),
+            ..NestedField::new(id, &self.name, stored, self.not_null)
+        }))
     }
+}
+
+/// Properties are in the metadata, which is rewritten by each of the table's commits.
+const LONGEST_TEXT_BYTES: usize = 256 << 10;
+
+pub(crate) fn check_length(text: &str) -> Result<()> {
+    if text.len() > LONGEST_TEXT_BYTES {
+        let message = format!("a comment or a setting may have at most {LONGEST_TEXT_BYTES} bytes");
+        return Err(ErrorKind::TooComplex.with(message));
+    }
+    Ok(())
 }
 
 fn has_numbered_struct(field: &NestedField) -> bool {

@@ -55,6 +55,11 @@ pub trait AttachedSource: TableSource {
     /// Whether another engine's view has `name`.
     async fn has_foreign_view(&self, name: &TableRef) -> Result<bool>;
 
+    /// The view that has `name`, if it has a text in Trino's dialect.
+    async fn trino_view(&self, _name: &TableRef) -> Result<Option<TrinoView>> {
+        Ok(None)
+    }
+
     /// Whether a failure to load a table is the catalog's answer about that table, and no outage.
     fn is_unloadable(&self, error: &Error) -> bool;
 
@@ -78,6 +83,13 @@ pub trait AttachedSource: TableSource {
         Err(foreign_view(ErrorKind::AlreadyExists, name, "already exists")
             .with_hint("Use another name, or drop it with that engine."))
     }
+}
+
+pub struct TrinoView {
+    pub query: String,
+    /// The current catalog and schema of the session that created it, by Trino's names.
+    pub catalog: Option<String>,
+    pub schema: String,
 }
 
 fn foreign_view(kind: ErrorKind, name: &TableRef, predicate: &str) -> Error {

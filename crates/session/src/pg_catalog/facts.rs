@@ -27,6 +27,7 @@ use crate::{Column, PostgresType, Relation, RelationKind, Session, Statement, Us
 pub(crate) struct Facts {
     /// The attached catalog that is listed in the place of the cluster's own.
     catalog: Option<String>,
+    dialect: crossdock_sql::Dialect,
     /// The only relation that `DESCRIBE` wants.
     described: Option<TableRef>,
     /// The statement and its parameters, if its text alone says what it reads of an attached catalog.
@@ -47,6 +48,7 @@ impl Facts {
     /// Call it before the statement's first table is looked up.
     pub fn serve(&mut self, session: &Session, statement: &Statement, parameters: &[ScalarValue]) {
         self.catalog = session.attached_database().map(str::to_owned);
+        self.dialect = statement.parsed.dialect;
         match statement.catalog_query.as_ref().and_then(|query| query.subject.as_ref()) {
             Some(Subject::Relation(name)) => self.described = Some(session.resolve(name)),
             Some(Subject::Catalog(name)) => {
@@ -62,6 +64,12 @@ impl Facts {
         if self.catalog.is_some() && !reads_a_view() {
             self.question = Some((statement.parsed.clone(), parameters.to_vec()));
         }
+    }
+
+    /// The query that stands for one of the catalog's views.
+    pub fn view(&self, name: &TableRef) -> Option<String> {
+        let in_dialect = TableRef::current("pg_catalog", format!("_{}_{}", self.dialect.name(), name.name));
+        super::view(name).map(|usual| super::view(&in_dialect).unwrap_or(usual))
     }
 
     pub async fn table(&mut self, name: &str, session: &Session) -> Result<Option<RecordBatch>> {
@@ -247,6 +255,7 @@ fn columns(relations: &[(u64, Relation)]) -> Result<RecordBatch> {
         .integer("_type", |(.., column)| PostgresType::of(&column.sql_type.described()).oid())
         .integer("_size", |(.., column)| PostgresType::of(&column.sql_type.described()).size())
         .integer("_modifier", |(.., column)| PostgresType::modifier(&column.sql_type))
+        .text("_trino_type", |(.., column)| crossdock_sql::trino_type_name(&column.sql_type))
         .integer("_dimensions", |(.., column)| PostgresType::of(&column.sql_type.described()).is_array)
         .boolean("_not_null", |(_, position, relation, _)| relation.is_not_null(*position))
         .optional_text("_default", |(_, position, relation, _)| relation.default_of(*position))

@@ -588,7 +588,7 @@ impl Session {
             return Err(ErrorKind::WrongObjectType.with(message));
         }
         if is_in_pg_catalog {
-            return match pg_catalog::view(name) {
+            return match facts.view(name) {
                 Some(text) => Ok(Some(Table::View(View::new(text)))),
                 None => Ok(facts.table(&name.name, self).await?.map(Table::Rows)),
             };
@@ -626,17 +626,17 @@ impl Session {
             return Ok(Some(Table::View(View {
                 text: view.query.clone(),
                 dialect: crate::views::sources::dialect_of(&view.environment)?,
+                home: None,
                 zone_of_literals: (!view.is_external_table)
                     .then(|| authors_zone(view.environment.time_zone.as_ref())),
                 is_external_table: view.is_external_table,
                 restate: |query| pg_catalog::restate(query)?.map_or(Ok(()), |found| found.signals.refuse()),
             })));
         }
-        let Some(table) = self.catalog.pin_anywhere(name, self.is_administrator(), self.time_zone()).await?
-        else {
-            return Ok(None);
-        };
-        Ok(Some(self.hold(name, table, pinned)))
+        match self.catalog.pin_anywhere(name, self.is_administrator(), self.time_zone()).await {
+            Ok(table) => Ok(table.map(|table| self.hold(name, table, pinned))),
+            Err(refusal) => Ok(Some(Table::View(Box::pin(self.foreign_view(name, refusal)).await?))),
+        }
     }
 
     /// Adds `table` to those that are pinned, and gives it as the binder sees it.

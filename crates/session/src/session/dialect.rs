@@ -12,6 +12,7 @@ impl Session {
         let is_for_catalog = chosen != Dialect::Postgres && names_pg_catalog(&text);
         let mut statements =
             self.parse_in(if is_for_catalog { Dialect::Postgres } else { chosen }, text).await?;
+        Box::pin(self.resolve_executions(&mut statements)).await?;
         // All the statements of a text are parsed before the first runs, and that may change the dialect.
         let is_one_of_several = statements.len() > 1;
         for statement in &mut statements {
@@ -25,6 +26,7 @@ impl Session {
     }
 
     pub(super) fn check_dialect_of(&self, statement: &Statement) -> Result<()> {
+        self.check_is_still_prepared(statement)?;
         let (own, chosen) = (statement.parsed.dialect, self.settings.dialect());
         if !statement.follows_session || own == chosen {
             return Ok(());

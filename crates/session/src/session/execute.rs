@@ -211,6 +211,13 @@ impl Session {
                 Outcome::done("CANCEL QUERY")
             }
             StatementKind::Job(job) => Box::pin(self.execute_job_statement(job)).await,
+            StatementKind::Prepared(crossdock_sql::Prepared::Define { name, text }) => {
+                self.prepared.insert(name.clone(), (text.clone(), statement.charge.clone()));
+                Outcome::done("PREPARE")
+            }
+            StatementKind::Prepared(_) | StatementKind::Listing(_) => {
+                Err(ErrorKind::Unsupported.with("this kind of statement is not supported here"))
+            }
             StatementKind::ResumeQuery(id) => {
                 Err(ErrorKind::Internal.with(format!("query {id} was not looked up")))
             }
@@ -299,6 +306,10 @@ impl Session {
             Sql::Deallocate { name, .. } if identifier(name) == "all" => {
                 Ok(Outcome::Deallocate { statement: None, tag: "DEALLOCATE ALL" })
             }
+            Sql::Deallocate { name, .. } if self.prepared.contains_key(&identifier(name)) => {
+                self.prepared.remove(&identifier(name));
+                Outcome::done("DEALLOCATE")
+            }
             Sql::Deallocate { name, .. } => {
                 Ok(Outcome::Deallocate { statement: Some(identifier(name)), tag: "DEALLOCATE" })
             }
@@ -310,6 +321,7 @@ impl Session {
                 Box::pin(self.set_role(None, false)).await?;
                 Box::pin(self.reset(&ast::Reset::ALL)).await?;
                 self.cursors.close(&ast::CloseCursor::All)?;
+                self.prepared.clear();
                 self.catalog.empty_schema(TEMPORARY_SCHEMA)?;
                 Ok(Outcome::Deallocate { statement: None, tag: "DISCARD ALL" })
             }

@@ -4,6 +4,7 @@ mod audited;
 mod dialect;
 mod epoch;
 mod execute;
+mod prepared;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -53,6 +54,7 @@ pub struct Session {
     /// Present during a statement that may run a query.
     pub(crate) execution: Option<Execution>,
     pub(crate) cursors: Cursors,
+    prepared: prepared::PreparedTexts,
     pub(crate) canceller: Canceller,
     pub(crate) backend: Arc<Backend>,
     pub(crate) warnings: Vec<String>,
@@ -116,6 +118,7 @@ impl Session {
             execution: None,
             waited: Duration::ZERO,
             cursors: Cursors::default(),
+            prepared: Default::default(),
             canceller,
             warnings: Vec::new(),
             file_notices: Arc::default(),

@@ -5,15 +5,12 @@
 //! does not depend on who reads it.
 
 use std::borrow::Cow;
-use std::convert::Infallible;
-use std::ops::ControlFlow::{self, Continue};
 use std::sync::Arc;
 
 use crossdock_catalog::TEMPORARY_SCHEMA;
 use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_sql::ast::{self, VisitMut, VisitorMut};
-use crossdock_sql::{StatementKind, any_table_name, identifier, in_own_catalog};
+use crossdock_sql::{StatementKind, any_table_name, ast, identifier, in_own_catalog, visit_table_names};
 
 use crate::statement::PrivateTable;
 use crate::{Session, Statement, pg_catalog, system_names};
@@ -107,13 +104,27 @@ impl Session {
             && let StatementKind::Sql(syntax) = &mut parsed.kind
         {
             unqualified.get_or_insert_with(|| syntax.clone());
-            let Continue(()) = Arc::make_mut(syntax).visit(&mut Qualifier {
-                session: self,
-                path: &path,
-                queries: Vec::new(),
-            });
+            visit_table_names(Arc::make_mut(syntax), |name| self.qualify_name(name, &path));
         }
         statement
+    }
+
+    fn qualify_name(&self, name: &mut ast::ObjectName, path: &[String]) {
+        // dbt names the current database before `information_schema`.
+        if let TableRef { origin: Origin::Catalog(catalog), schema, .. } = any_table_name(name)
+            && catalog == self.database_name()
+            && pg_catalog::SCHEMAS.contains(&schema.as_str())
+        {
+            name.0.remove(0);
+        }
+        let Some(table) = self.found(name, path) else { return };
+        let part = |name| ast::ObjectNamePart::Identifier(ast::Ident::with_quote('"', name));
+        if name.0.len() == 1 {
+            name.0.insert(0, part(table.schema));
+        }
+        if let Origin::Catalog(catalog) = table.origin {
+            name.0.insert(0, part(catalog));
+        }
     }
 
     /// For a qualified statement that has taken another snapshot, in which its names may be found in other schemas.
@@ -129,63 +140,4 @@ impl Session {
 pub(crate) fn is_in_every_database(schema: &str) -> bool {
     [system_names::SCHEMA, TEMPORARY_SCHEMA, PrivateTable::SCHEMA].contains(&schema)
         || pg_catalog::SCHEMAS.contains(&schema)
-}
-
-struct Qualifier<'a> {
-    session: &'a Session,
-    path: &'a [String],
-    /// One for each query around the place that is being visited.
-    queries: Vec<CommonTables>,
-}
-
-/// The names in a `WITH` clause, which hide tables in their turn.
-struct CommonTables {
-    names: Vec<String>,
-    /// How many of them have been defined so far. Their queries are the first to be visited.
-    defined: usize,
-}
-
-impl VisitorMut for Qualifier<'_> {
-    type Break = Infallible;
-
-    fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Infallible> {
-        let tables = query.with.iter().flat_map(|with| &with.cte_tables);
-        let names: Vec<_> = tables.map(|table| identifier(&table.alias.name)).collect();
-        let is_recursive = query.with.as_ref().is_some_and(|with| with.recursive);
-        self.queries.push(CommonTables { defined: if is_recursive { names.len() } else { 0 }, names });
-        Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<Infallible> {
-        self.queries.pop();
-        if let Some(outer) = self.queries.last_mut() {
-            outer.defined += 1;
-        }
-        Continue(())
-    }
-
-    fn pre_visit_table_factor(&mut self, factor: &mut ast::TableFactor) -> ControlFlow<Infallible> {
-        let ast::TableFactor::Table { name, args: None, .. } = factor else { return Continue(()) };
-        // dbt names the current database before `information_schema`.
-        if let TableRef { origin: Origin::Catalog(catalog), schema, .. } = any_table_name(name)
-            && catalog == self.session.database_name()
-            && pg_catalog::SCHEMAS.contains(&schema.as_str())
-        {
-            name.0.remove(0);
-        }
-        let Some(table) = self.session.found(name, self.path) else { return Continue(()) };
-        let part = |name| ast::ObjectNamePart::Identifier(ast::Ident::with_quote('"', name));
-        if name.0.len() == 1 {
-            let mut common_tables =
-                self.queries.iter().flat_map(|query| query.names.iter().take(query.defined));
-            if common_tables.any(|name| *name == table.name) {
-                return Continue(());
-            }
-            name.0.insert(0, part(table.schema));
-        }
-        if let Origin::Catalog(catalog) = table.origin {
-            name.0.insert(0, part(catalog));
-        }
-        Continue(())
-    }
 }

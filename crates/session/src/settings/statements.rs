@@ -108,6 +108,19 @@ impl Session {
                     *scope == Some(ast::ContextModifier::Local),
                 )
             }
+            // Only Trino's `USE` parses to this.
+            ast::Set::MultipleAssignments { assignments } => {
+                for ast::SetAssignment { name, value, .. } in assignments {
+                    let (name, value) = (name.to_string(), text_of(std::slice::from_ref(value)));
+                    if let Some(catalog) =
+                        value.as_ref().filter(|value| name == DATABASE && *value != DATABASE_NAME)
+                    {
+                        self.catalog.outside().attached(catalog)?;
+                    }
+                    self.change_setting(&name, value.as_deref(), false).await?;
+                }
+                return Outcome::done("USE");
+            }
             ast::Set::SetRole { context_modifier, role_name } => {
                 let is_local = *context_modifier == Some(ast::ContextModifier::Local);
                 (ROLE.into(), role_name.as_ref().map(identifier), is_local)

@@ -52,6 +52,8 @@ pub struct Statement {
     pub(crate) batch: Option<Arc<batch::Batch>>,
     /// Whether it may run only while the session has the dialect that it was parsed in. A prepared one keeps its own.
     pub(crate) follows_session: bool,
+    /// The name and the text of the prepared statement, if this one stands for an `EXECUTE`.
+    pub(crate) executes: Option<(String, Arc<str>)>,
 }
 
 /// What a statement is for, as far as a coordinator that is handing over needs to know. Of several, the greatest counts.
@@ -171,6 +173,7 @@ impl Statement {
             resumption: None,
             batch: None,
             follows_session: false,
+            executes: None,
             unqualified: None,
         }
     }
@@ -406,6 +409,7 @@ impl Statement {
     pub fn lasts_for_the_session(&self) -> bool {
         use ast::Statement::{Declare, Set, StartTransaction};
         matches!(self.syntax(), Some(Set(_) | StartTransaction { .. } | Declare { .. }))
+            || matches!(self.parsed.kind, StatementKind::Prepared(_))
             || self.changes_settings()
             || self.creates_a_temporary(|name| crossdock_sql::any_table_name(name).schema == TEMPORARY_SCHEMA)
     }

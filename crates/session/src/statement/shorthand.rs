@@ -3,16 +3,62 @@
 
 use crossdock_pg_catalog::Subject;
 use crossdock_protocol::Result;
-use crossdock_sql::{Statement, StatementKind, ast, identifier};
+use crossdock_sql::{Listed, Listing, Statement, StatementKind, ast, identifier, name_parts};
 
 use super::text::{literal, parse_query, quoted_name};
 use crate::tables::declarations::always_quoted;
 
 /// Leaves any other statement, or one of these with clauses that we would have to ignore, as it is.
 pub(crate) fn expand(statement: &mut Statement) -> Result<Option<Subject>> {
-    let StatementKind::Sql(syntax) = &statement.kind else { return Ok(None) };
+    let expansion = match &statement.kind {
+        StatementKind::Sql(syntax) => query_for(syntax),
+        StatementKind::Listing(listing) => Some(in_trinos_shape(listing)),
+        _ => None,
+    };
+    let Some((query, subject)) = expansion else { return Ok(None) };
+    if let Some(expanded) = crossdock_sql::parse(&query)?.pop() {
+        statement.kind = expanded.kind;
+    }
+    Ok(subject)
+}
+
+fn in_trinos_shape(listing: &Listing) -> (String, Option<Subject>) {
+    let (query, order, subject) = match &listing.of {
+        Listed::Catalogs => {
+            (r#"_name AS "Catalog" FROM pg_catalog._databases WHERE true"#.to_owned(), "_name", None)
+        }
+        Listed::Schemas(catalog) => {
+            let subject = catalog.as_ref().map(|name| Subject::Catalog(identifier(name)));
+            (
+                r#"_name AS "Schema" FROM pg_catalog._schemas WHERE _name <> 'pg_catalog'"#.to_owned(),
+                "_name",
+                subject,
+            )
+        }
+        Listed::Tables(place) => {
+            let mut parts = place.as_ref().map(name_parts).unwrap_or_default();
+            let subject = (parts.len() > 1).then(|| Subject::Catalog(parts.remove(0)));
+            let schema =
+                if parts.is_empty() { "current_schema()".to_owned() } else { literal(&parts.join(".")) };
+            (
+                format!(r#"_name AS "Table" FROM pg_catalog._relations WHERE _schema = {schema}"#),
+                "_name",
+                subject,
+            )
+        }
+        Listed::Columns(name) => {
+            let shown = r#"_name AS "Column", _trino_type AS "Type", '' AS "Extra", coalesce(_comment, '') AS "Comment""#;
+            (format!("{shown} {}", columns_of(name)), "_number", Some(Subject::Relation(name.clone())))
+        }
+    };
+    let pattern = literal(listing.pattern.as_deref().unwrap_or("%"));
+    let escape = literal(listing.escape.as_deref().unwrap_or_default());
+    (format!("SELECT {query} AND _name LIKE {pattern} ESCAPE {escape} ORDER BY {order}"), subject)
+}
+
+fn query_for(syntax: &ast::Statement) -> Option<(String, Option<Subject>)> {
     let mut subject = None;
-    let query = match &**syntax {
+    let query = match syntax {
         ast::Statement::ShowSchemas { show_options, terse: false, history: false }
             if show_options.to_string().is_empty() =>
         {
@@ -27,7 +73,7 @@ pub(crate) fn expand(statement: &mut Statement) -> Result<Option<Subject>> {
             external: false,
             full: _,
         } => {
-            let Some((catalog, condition)) = schema_condition(show_options) else { return Ok(None) };
+            let (catalog, condition) = schema_condition(show_options)?;
             subject = catalog.map(Subject::Catalog);
             format!(
                 "SELECT table_schema, table_name, table_type FROM information_schema.tables
@@ -36,14 +82,13 @@ pub(crate) fn expand(statement: &mut Statement) -> Result<Option<Subject>> {
         }
         ast::Statement::ExplainTable { table_name: name, hive_format: None, .. } => {
             subject = Some(Subject::Relation(name.clone()));
-            columns_of(name)
+            let shown =
+                "_name AS column_name, format_type(_type, _modifier) AS data_type, _not_null AS not_null";
+            format!("SELECT {shown} {} ORDER BY _number", columns_of(name))
         }
-        _ => return Ok(None),
+        _ => return None,
     };
-    if let Some(expanded) = crossdock_sql::parse(&query)?.pop() {
-        statement.kind = expanded.kind;
-    }
-    Ok(subject)
+    Some((query, subject))
 }
 
 /// Also returns the catalog, if one is named.
@@ -61,11 +106,7 @@ fn schema_condition(options: &ast::ShowStatementOptions) -> Option<(Option<Strin
 /// The catalog is given only the [`Subject`].
 /// The subquery reads nothing. It makes an unknown table an error, where there would merely be no rows.
 fn columns_of(name: &ast::ObjectName) -> String {
-    format!(
-        "SELECT _name AS column_name, format_type(_type, _modifier) AS data_type, _not_null AS not_null
-         FROM pg_catalog._columns WHERE NOT EXISTS (SELECT 1 FROM {} WHERE false) ORDER BY _number",
-        quoted_name(name)
-    )
+    format!("FROM pg_catalog._columns WHERE NOT EXISTS (SELECT 1 FROM {} WHERE false)", quoted_name(name))
 }
 
 /// Turns `COPY t (a, b) TO` into `COPY (SELECT a, b FROM t) TO`.

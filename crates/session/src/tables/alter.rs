@@ -220,7 +220,9 @@ impl Session {
         let of_column = |name: &ast::Ident, change| TableChange::Column { name: identifier(name), change };
         Ok(match operation {
             AddColumn { column_def, if_not_exists: true, .. } if exists(&column_def.name) => Vec::new(),
-            AddColumn { column_def, column_position: None, .. } => vec![added_column(column_def)?],
+            AddColumn { column_def, column_position: None, .. } => {
+                vec![added_column(column_def, statement.parsed.dialect)?]
+            }
             RenameColumn { old_column_name, new_column_name } => {
                 vec![of_column(old_column_name, ColumnChange::Rename(identifier(new_column_name)))]
             }
@@ -529,10 +531,13 @@ fn misfit_in(column: &TableColumn, kind: ErrorKind) -> Error {
     kind.with(format!("column \"{}\" has a value that its new type cannot hold", column.name))
 }
 
-fn added_column(column: &ast::ColumnDef) -> Result<TableChange> {
-    let mut options = column.options.iter().map(|option| &option.option);
+fn added_column(column: &ast::ColumnDef, dialect: crossdock_sql::Dialect) -> Result<TableChange> {
+    let is_allowed = |option: &&ast::ColumnOption| match option {
+        ast::ColumnOption::Comment(_) => dialect == crossdock_sql::Dialect::Trino,
+        other => matches!(other, ast::ColumnOption::Null | ast::ColumnOption::NotNull),
+    };
     if let Some(option) =
-        options.find(|option| !matches!(option, ast::ColumnOption::Null | ast::ColumnOption::NotNull))
+        column.options.iter().map(|option| &option.option).find(|option| !is_allowed(option))
     {
         let hint = "Add the column first. Then give it a default or a key, and UPDATE the older rows.";
         return Err(unsupported(format_args!("{option} on an added column")).with_hint(hint));

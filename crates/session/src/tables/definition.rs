@@ -7,7 +7,7 @@ use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::ast::helpers::stmt_create_table::CreateTableBuilder;
 use crossdock_sql::{Bound, ast, copied_table, identifier, inner_limits, sql_type};
 
-use super::declarations::{Key, KeyKind, REFUSE_ROUNDING, properties_of};
+use super::declarations::{COMMENT, Key, KeyKind, REFUSE_ROUNDING, properties_of};
 use super::errors::{no_column, unsupported};
 use super::layout::{changes_of, is_layout_option, partition_key};
 use crate::Session;
@@ -25,6 +25,7 @@ fn check_form(create: &ast::CreateTable) -> Result<()> {
         .constraints(create.constraints.clone())
         .table_options(create.table_options.clone())
         .partition_by(create.partition_by.clone())
+        .comment_after_column_def(create.comment.clone())
         .on_commit(create.on_commit.filter(|action| create.temporary && *action != ast::OnCommit::DeleteRows))
         .query(create.query.clone());
     if understood.build().to_string() != create.to_string() {
@@ -48,13 +49,14 @@ pub(super) fn derived_columns(bound: &Bound) -> Vec<NewColumn> {
 
 /// Its default and its keys are left to the caller.
 pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
-    use ast::ColumnOption::{Default, ForeignKey, NotNull, Null, PrimaryKey, Unique};
-    let (mut not_null, mut is_nullable, mut defaults) = (false, false, 0);
+    use ast::ColumnOption::{Comment, Default, ForeignKey, NotNull, Null, PrimaryKey, Unique};
+    let (mut not_null, mut is_nullable, mut defaults, mut comment) = (false, false, 0, None);
     for option in &column.options {
         match &option.option {
             NotNull => not_null = true,
             Null => is_nullable = true,
             Default(_) => defaults += 1,
+            Comment(text) => comment = Some(text.clone()),
             PrimaryKey(_) | Unique(_) | ForeignKey(_) => {}
             other => return Err(unsupported(format_args!("{other} on a column"))),
         }
@@ -64,6 +66,7 @@ pub(super) fn column(column: &ast::ColumnDef) -> Result<NewColumn> {
     }
     Ok(NewColumn {
         not_null,
+        comment,
         inner_limits: inner_limits(&column.data_type)?,
         ..NewColumn::new(identifier(&column.name), sql_type(&column.data_type)?)
     })
@@ -170,6 +173,7 @@ impl Session {
             properties_of(options.iter().filter(|option| {
                 column_that_refuses_rounding(option).is_none() && !is_layout_option(option)
             }))?;
+        properties.extend(create.comment.as_ref().map(|comment| (COMMENT.to_owned(), comment.to_string())));
         // A new table numbers its columns from 1.
         let numbered: Vec<_> = (1..)
             .zip(&columns)

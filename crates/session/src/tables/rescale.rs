@@ -42,6 +42,7 @@ impl Session {
             sql_type: NUMERIC.into(),
             inner_limits: Vec::new(),
             not_null: false,
+            comment: None,
         };
         // A row that is added meanwhile would have no value in the copy.
         self.catalog.note_read(name);
@@ -69,6 +70,7 @@ impl Session {
                 sql_type,
                 inner_limits: Vec::new(),
                 not_null: false,
+                comment: None,
             };
             self.catalog.alter_table(name, vec![TableChange::AddColumn(copy)]).await?;
             let with_copy = self.table(name).await?;

@@ -63,13 +63,17 @@ impl Session {
         if let Some(name) = column_names.iter().find(|name| !names.insert(*name)) {
             return Err(ErrorKind::DuplicateColumn.with(format!("column \"{name}\" is named twice")));
         }
+        if create.materialized && create.comment.is_some() {
+            return Err(unsupported("COMMENT in CREATE MATERIALIZED VIEW"));
+        }
         if create.materialized {
             return self.create_materialized_view(statement, &name, query, &environment).await.map(drop);
         }
         if create.or_replace && self.catalog.view(&name).is_some() {
             self.check_kind(&name, ast::ObjectType::View).await?;
         }
-        let comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
+        let mut comments = self.catalog.view(&name).map(|old| old.comments.clone()).unwrap_or_default();
+        comments.extend(create.comment.clone().map(|text| (String::new(), text)));
         self.catalog.create_view(
             &name,
             View { query, environment, comments, ..View::default() },

@@ -69,13 +69,14 @@ impl Binder<'_> {
                     let table = binder.table(name, requested_version(version, binder.context)?)?;
                     (binder.sampled(table, sample)?, alias)
                 }
-                TableFactor::Derived { lateral: is_lateral, subquery, alias, sample: None } => {
+                TableFactor::Derived { lateral: is_lateral, subquery, alias, sample } => {
                     let result = if *is_lateral {
                         binder.in_level(beside(), |binder| binder.inner_query(subquery))?.0
                     } else {
                         binder.inner_query(subquery)?
                     };
-                    (binder.as_from_item(result, None), alias)
+                    let table = binder.as_from_item(result, None);
+                    (binder.sampled(table, sample)?, alias)
                 }
                 TableFactor::NestedJoin { table_with_joins, alias: None } => {
                     return binder.joined(table_with_joins, lateral);

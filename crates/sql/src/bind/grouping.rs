@@ -26,7 +26,7 @@ use crate::tree::{Column, ColumnSet, Node, Operator, Scalar, depends_on_order, s
 type Set = BTreeSet<usize>;
 
 pub struct GroupBy {
-    keys: Vec<Expression>,
+    pub keys: Vec<Expression>,
     /// Which keys each grouping set has. A plain `GROUP BY` is one set.
     sets: Vec<Set>,
     /// For each key, the item of the select list that it names or repeats. Two equal items are two keys.

@@ -172,6 +172,10 @@ impl Binder<'_> {
             ),
         };
         self.check_distinct(&clauses)?;
+        if matches!(clauses.distinct, Distinct::Rows) {
+            self.check_keys(clauses.items.iter().map(|item| &item.value))?;
+        }
+        self.check_keys(clauses.group_by.iter().flat_map(|group_by| &group_by.keys))?;
         Ok(clauses)
     }
 
@@ -219,6 +223,18 @@ impl Binder<'_> {
                 let item = self.item(identifier(alias), expr)?;
                 self.level().aliases.push((item.name.clone(), item.value.clone()));
                 items.push(item)
+            }
+            SelectItem::QualifiedWildcard(kind, _)
+                if self.is_trino()
+                    && let Some(row) = self.starred_row(kind) =>
+            {
+                let fields = self.fields_of_row(&row, items.len())?.into_iter();
+                items.extend(fields.map(|(name, value, modifier)| Item {
+                    name,
+                    value,
+                    modifier,
+                    syntax: None,
+                }))
             }
             SelectItem::Wildcard(options) => items.extend(self.wildcard(None, options)?),
             SelectItem::QualifiedWildcard(

@@ -253,6 +253,9 @@ impl Grammar {
     }
 
     fn table_operation(&mut self) -> Result<ast::AlterTableOperation> {
+        if let Some(operation) = self.trino_table_operation()? {
+            return Ok(operation);
+        }
         let words_before = if self.at("alter column") { 3 } else { 2 };
         if !self.at("alter") || !self.at_offset(words_before, "set default") {
             return self.borrow(Parser::parse_alter_table_operation);

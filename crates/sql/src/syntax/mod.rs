@@ -45,6 +45,7 @@ pub use masking::{Masked, with_literals_masked, with_quoted_names_masked};
 pub use modifiers::Modifier;
 pub use rights::{ObjectKind, RightsChange};
 pub use secrets::{with_secrets_masked, with_urls_masked};
+pub use trino::{Listed, Listing, Prepared, with_arguments};
 pub use users::{MembershipKind, UserChange};
 
 const MAX_TEXT_BYTES: usize = 4 << 20;
@@ -96,6 +97,9 @@ pub enum StatementKind {
     Refresh(ast::ObjectName),
     RenameView(RenameView),
     Function(Arc<FunctionStatement>),
+    /// Only Trino's dialect has this and the next.
+    Listing(Arc<Listing>),
+    Prepared(Prepared),
 }
 
 /// `ALTER [MATERIALIZED] VIEW [IF EXISTS] name RENAME TO new_name`.
@@ -424,6 +428,8 @@ impl Height {
             | User { .. }
             | Refresh(_)
             | Function(_)
+            | Listing(_)
+            | Prepared(_)
             | RenameView(_) => ControlFlow::Continue(()),
         }
     }

@@ -236,7 +236,15 @@ impl Grammar {
             return self.wildcard_options(star).map(SelectItem::Wildcard);
         }
         Ok(match self.expression()? {
+            row if self.is_trino() && self.eat(". *") => {
+                self.refuse("as", "an alias after .*")?;
+                SelectItem::QualifiedWildcard(
+                    ast::SelectItemQualifiedWildcardKind::Expr(row),
+                    Default::default(),
+                )
+            }
             Expr::QualifiedWildcard(table, star) => {
+                self.refuse_in_trino("as")?;
                 let options = self.wildcard_options(star)?;
                 // PostgreSQL allows an alias here, and ignores it.
                 self.column_alias()?;

@@ -27,7 +27,9 @@ const REFUSED_ENDINGS: &str = "deferrable, not deferrable, with data, with no da
 
 impl Grammar {
     pub fn statement(&mut self) -> Result<StatementKind> {
-        let kind = if self.eat("cancel query") {
+        let kind = if let Some(kind) = self.trino_statement()? {
+            kind
+        } else if self.eat("cancel query") {
             StatementKind::CancelQuery(self.borrow(Parser::parse_literal_string)?)
         } else if self.eat("resume query") {
             StatementKind::ResumeQuery(self.borrow(Parser::parse_literal_string)?)
@@ -57,7 +59,7 @@ impl Grammar {
     }
 
     /// Fails if one of `phrases`, which have commas between them, begins `ahead` places from here.
-    fn refuse_any(&self, ahead: usize, phrases: &str) -> Result<()> {
+    pub(super) fn refuse_any(&self, ahead: usize, phrases: &str) -> Result<()> {
         let Some(phrase) = phrases.split(", ").find(|phrase| self.at_offset(ahead, phrase)) else {
             return Ok(());
         };
@@ -251,6 +253,10 @@ impl Grammar {
         if !self.at("with (") {
             return Ok(CreateTableOptions::None);
         }
+        if self.is_trino() {
+            self.expect("with")?;
+            return self.bracketed(Self::trino_properties).map(CreateTableOptions::With);
+        }
         self.borrow(|parser| parser.parse_options(Keyword::WITH)).map(CreateTableOptions::With)
     }
 
@@ -265,6 +271,12 @@ impl Grammar {
         let names = if self.at("(") { self.bracketed_list(Self::name)? } else { Vec::new() };
         let columns =
             names.into_iter().map(|name| ast::ViewColumnDef { name, data_type: None, options: None });
+        self.refuse_in_trino("grace period")?;
+        let comment = self.trino_comment()?;
+        self.refuse_in_trino("security invoker")?;
+        if self.is_trino() {
+            self.eat("security definer");
+        }
         let options = self.options()?;
         self.expect("as")?;
         Ok(Statement::CreateView(ast::CreateView {
@@ -278,7 +290,7 @@ impl Grammar {
             query: self.query()?,
             options,
             cluster_by: Vec::new(),
-            comment: None,
+            comment,
             with_no_schema_binding: false,
             if_not_exists,
             temporary,
@@ -311,6 +323,7 @@ impl Grammar {
                 table.external(true).location(Some(url)).table_options(CreateTableOptions::With(options));
             return Ok(Statement::CreateTable(table.build()));
         }
+        table.comment = self.trino_comment()?.map(ast::CommentDef::WithoutEq);
         table.partition_by = self.after("partition by", Self::expression)?.map(Box::new);
         table.table_options = self.options()?;
         table.on_commit = self.choose([
@@ -348,6 +361,9 @@ impl Grammar {
         let mut column =
             ast::ColumnDef { name: self.name()?, data_type: self.type_name()?, options: Vec::new() };
         while !self.at_one_of(0, ", )") {
+            if !self.is_trino() {
+                self.refuse("comment", "COMMENT on a column")?;
+            }
             let name = self.after("constraint", Self::name)?;
             let option = match self.after("default", Self::expression_as_written)? {
                 Some(value) => Some(ast::ColumnOption::Default(value)),

@@ -64,6 +64,11 @@ from_base(varchar, bigint) bigint = kernel.same(..)
 format_number(bigint|double) varchar = kernel.same($1)
 normal_cdf(double, double, double) double =
     0.5 * kernel.erfc(kernel.divide(kernel.subtract($1, $3), kernel.check($2, $2 > 0, 'the deviation must be positive') * sqrt(2::float8)))
+inverse_normal_cdf(double, double, double) double = $1 - kernel.check($2, $2 > 0, 'the deviation must be positive') * sqrt(2::float8)
+    * sign(0.5 - $3) * trino."$inverse_erfc"(2 * kernel.check(least($3, 1 - $3), $3 > 0 AND $3 < 1, 'the probability must be between 0 and 1'))
+-- By Newton's method on the logarithm, which is concave, so the steps close in from one side.
+$inverse_erfc(double) double = reduce(array[1, 2, 3, 4, 5, 6, 7, 8], kernel.sqrt(-kernel.ln($1)),
+    (x, i) -> x + kernel.ln(kernel.erfc(x) / $1) * kernel.erfc(x) * kernel.exp(x * x) * sqrt(pi()) / 2, x -> x)
 wilson_interval_lower(bigint, bigint, double) double = trino."$wilson"($1, $2, $3, -1)
 wilson_interval_upper(bigint, bigint, double) double = trino."$wilson"($1, $2, $3, 1)
 $wilson(double, double, double, double) double =
@@ -272,9 +277,9 @@ date_diff(varchar, zoned, zoned) bigint = CASE WHEN trino."$is_short"($1) THEN k
     ELSE kernel.same($1, trino."$local"($2), kernel.local($3, binder.any_zone($2))) END
 
 date_format format_datetime(timestamp, varchar) varchar = kernel.same(kernel.round_seconds($1, 3), $2)
-date_format(zoned, varchar) varchar = kernel.same(binder.local($1), $2)
+date_format(zoned, varchar) varchar = trino.same(binder.local($1), $2)
 format_datetime(zoned, varchar) varchar =
-    CASE WHEN trino."$has_zone"($2) THEN kernel.same(binder.labelled($1), $2) ELSE kernel.same(binder.local($1), $2) END
+    CASE WHEN trino."$has_zone"($2) THEN kernel.same(kernel.round_seconds(binder.labelled($1), 3), $2) ELSE trino.same(binder.local($1), $2) END
 $has_zone(varchar) boolean = regexp_replace($1, '''[^'']*''', '', 'g') ~ '[Zz]'
 date_parse(varchar, varchar) timestamp(3) = same(..)
 parse_datetime(varchar, varchar) zoned(3) = binder.in_zone(same(..), CASE
@@ -488,6 +493,8 @@ min(T, bigint) array(T) = trino."$first"(trino.array_sort(trino."$present"($1)),
 max(T, bigint) array(T) = trino."$first"(trino.reverse(trino.array_sort(trino."$present"($1))), $2)
 min_by(V, K, bigint) array(V) = trino."$values"(trino."$first"(kernel.array_sort(trino."$entries"(binder.ordered($2), $1)), $3))
 max_by(V, K, bigint) array(V) = trino."$values"(trino."$first"(trino.reverse(kernel.array_sort(trino."$entries"(binder.ordered($2), $1))), $3))
+$min_by_over(V, K) V = trino.element_at(trino.min_by($1, $2, 1), 1)
+$max_by_over(V, K) V = trino.element_at(trino.max_by($1, $2, 1), 1)
 histogram(T) map(T, bigint) = trino.array_histogram(trino."$present"($1))
 multimap_agg(K, V) map(K, array(V)) = trino.multimap_from_entries(trino."$entries"(..))
 map_agg(K, V) map(K, V) = trino."$first_wins"(trino."$entries"(..))

@@ -90,6 +90,11 @@ pub fn name_of(data_type: &DataType, digits: Option<u8>) -> String {
     }
 }
 
+/// How Trino would list the type of a column.
+pub fn column_type(sql_type: &crossdock_plan::SqlType) -> String {
+    name_of(&adopted(scalar::null(&sql_type.stored())).data_type, Some(6))
+}
+
 pub fn names_of(values: &[Expression]) -> String {
     values.iter().map(|value| name_of(&value.data_type, None)).join(", ")
 }

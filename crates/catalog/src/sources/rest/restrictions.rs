@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use super::client::LOAD_VIEW;
 use super::{AttachedCatalog, Loaded, is_missing};
+use crate::TrinoView;
 
 const PLANNING_MODE: &str = "scan-planning-mode";
 
@@ -30,23 +31,38 @@ impl AttachedCatalog {
             .then_some("scan-planning-mode = server"))
     }
 
-    pub(super) async fn has_foreign_view(&self, name: &TableRef) -> Result<bool> {
+    /// The metadata of another engine's view.
+    pub(super) async fn foreign_view(&self, name: &TableRef) -> Result<Option<Value>> {
         use ErrorKind::{Forbidden, InvalidArgument, Unsupported};
         let load = async {
             self.client.require_route(LOAD_VIEW).await?;
             self.client.get::<Value>(&self.route_among("views", name).await?).await
         };
         match load.await {
-            Ok(view) => Ok(view["metadata"].is_object()),
+            Ok(view) => Ok(view.get("metadata").filter(|metadata| metadata.is_object()).cloned()),
             // The catalog has no views, or none that our login may know of.
             Err(error)
                 if is_missing(&error) || matches!(error.kind, Unsupported | InvalidArgument | Forbidden) =>
             {
-                Ok(false)
+                Ok(None)
             }
             Err(error) => Err(error),
         }
     }
+}
+
+pub(super) fn in_trinos_dialect(view: &Value) -> Option<TrinoView> {
+    let version =
+        view["versions"].as_array()?.iter().find(|it| it["version-id"] == view["current-version-id"])?;
+    let is_trinos =
+        |it: &&Value| it["dialect"].as_str().is_some_and(|name| name.eq_ignore_ascii_case("trino"));
+    let text = version["representations"].as_array()?.iter().find(is_trinos)?;
+    let levels = version["default-namespace"].as_array().into_iter().flatten().filter_map(Value::as_str);
+    Some(TrinoView {
+        query: text["sql"].as_str()?.to_owned(),
+        catalog: version["default-catalog"].as_str().map(str::to_owned),
+        schema: levels.collect::<Vec<_>>().join("."),
+    })
 }
 
 /// An empty object or list restricts nothing. Anything else does, whether we know it or not.

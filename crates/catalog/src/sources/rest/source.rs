@@ -45,7 +45,11 @@ impl AttachedSource for AttachedCatalog {
     }
 
     async fn has_foreign_view(&self, name: &TableRef) -> Result<bool> {
-        self.has_foreign_view(name).await
+        Ok(self.foreign_view(name).await?.is_some())
+    }
+
+    async fn trino_view(&self, name: &TableRef) -> Result<Option<crate::TrinoView>> {
+        Ok(self.foreign_view(name).await?.as_ref().and_then(super::restrictions::in_trinos_dialect))
     }
 
     fn is_unloadable(&self, error: &Error) -> bool {

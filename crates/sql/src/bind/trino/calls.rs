@@ -63,6 +63,9 @@ impl Binder<'_> {
             FunctionArguments::List(list) => plain_arguments(&list.args)?,
             _ => return self.declared(&format!("${name}"), Vec::new(), None),
         };
+        if let ("reduce_agg", &[value, first, step, Expr::Lambda(_)]) = (name.as_str(), &written[..]) {
+            return self.reduce_agg(syntax, [value, first, step]);
+        }
         let kind = declarations().get(&name).map_or(Kind::Scalar, |overloads| overloads[0].kind);
         if kind != Kind::Scalar {
             return self.trino_aggregate(&name, &written, syntax);
@@ -98,6 +101,22 @@ impl Binder<'_> {
         Call::new(syntax)?.check_is_plain().map(|()| value)
     }
 
+    /// One state takes all of a group's values, so no two are ever combined.
+    fn reduce_agg(&mut self, call: &ast::Function, [value, first, step]: [&Expr; 3]) -> Result<Expression> {
+        let mut values =
+            ast::Function { name: vec![ast::Ident::with_quote('"', "$present")].into(), ..call.clone() };
+        if let FunctionArguments::List(list) = &mut values.args {
+            list.args = vec![FunctionArg::Unnamed(FunctionArgExpr::Expr(value.clone()))];
+        }
+        let name = ast::Ident::new("state");
+        let last = Expr::Lambda(ast::LambdaFunction {
+            body: Box::new(Expr::Identifier(name.clone())),
+            params: ast::OneOrManyWithParens::One(ast::LambdaFunctionParameter { name, data_type: None }),
+            syntax: ast::LambdaSyntax::Arrow,
+        });
+        self.lambda_call("reduce", &[&Expr::Function(values), first, step, &last], 2)
+    }
+
     fn trino_aggregate(
         &mut self,
         name: &str,
@@ -113,6 +132,11 @@ impl Binder<'_> {
         {
             return Err(ErrorKind::Syntax.with(format!("{name} needs an ORDER BY in its window")));
         }
+        let name = match (name, written.len(), &syntax.over) {
+            ("max_by", 2, Some(_)) => "$max_by_over",
+            ("min_by", 2, Some(_)) => "$min_by_over",
+            _ => name,
+        };
         let clause = match syntax.over {
             Some(_) => Clause::Grouped("window functions"),
             None => Clause::Plain("the arguments of an aggregate"),

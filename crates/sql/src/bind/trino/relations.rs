@@ -125,6 +125,52 @@ impl Binder<'_> {
         if self.is_trino() { unified(values, construct) } else { typing::unify(values, construct) }
     }
 
+    /// What stands before a `.*`, unless that is a table.
+    pub(in crate::bind) fn starred_row(
+        &self,
+        written: &ast::SelectItemQualifiedWildcardKind,
+    ) -> Option<Expr> {
+        match written {
+            ast::SelectItemQualifiedWildcardKind::Expr(row) => Some(row.clone()),
+            ast::SelectItemQualifiedWildcardKind::ObjectName(name) => {
+                let parts = name.0.iter().filter_map(|part| part.as_ident().cloned()).collect();
+                (name.0.len() > 1 && self.fields_of(&crate::name_parts(name)).is_err())
+                    .then_some(Expr::CompoundIdentifier(parts))
+            }
+        }
+    }
+
+    /// The columns that `row.*` gives, of which the first is at `place` in the select list.
+    pub(in crate::bind) fn fields_of_row(
+        &mut self,
+        row: &Expr,
+        place: usize,
+    ) -> Result<Vec<(String, Expression, Option<TypeModifier>)>> {
+        let (row, modifier) = self.modified_value(row)?;
+        let row = self.repeatable(vec![row]).remove(0);
+        let not_a_row =
+            || ErrorKind::TypeMismatch.with(format!("{} is not a row", name_of(&row.data_type, None)));
+        let fields =
+            members(&row.data_type).ok_or_else(not_a_row)?.iter().enumerate().map(|(index, member)| {
+                let name =
+                    if is_row(&row.data_type) { unnamed(place + index) } else { member.name().clone() };
+                (name, field(row.clone(), index), modifier.filter(|_| has_times(member.data_type())))
+            });
+        Ok(fields.collect())
+    }
+
+    /// The engine tells two maps apart by the order of their entries, and Trino does not.
+    pub(in crate::bind) fn check_keys<'a>(
+        &self,
+        mut keys: impl Iterator<Item = &'a Expression>,
+    ) -> Result<()> {
+        let is_map = |part: &DataType| matches!(part, DataType::Map(..));
+        if self.is_trino() && keys.any(|key| crossdock_plan::has_part(&key.data_type, &is_map)) {
+            return Err(types::unsupported("grouping by a map"));
+        }
+        Ok(())
+    }
+
     /// Trino names a column only after an alias, a column or a field.
     pub(in crate::bind) fn trino_column_name(value: Option<&Expr>, place: usize) -> String {
         match value.map(crate::syntax::unbracketed) {

@@ -92,6 +92,12 @@ impl Binder<'_> {
                 self.note_digits(&now.data_type, Some(digits));
                 crate::trino::casts::rounded(now, [None, Some(digits)])?
             }
+            // The step does not add to the precision.
+            ("sequence", [first, last, step]) => {
+                let mut arguments = self.arguments([*first, last])?;
+                arguments.push(self.unnoted(|binder| binder.argument(step))?);
+                self.declared(name, arguments, None)?
+            }
             ("typeof", [value]) => self.type_of(value)?,
             ("grouping", _) => {
                 let keys = self.values(written.iter().copied())?;

@@ -135,8 +135,7 @@ impl Grammar {
     fn accessed(&mut self) -> Result<Expr> {
         let root = self.trino_primary()?;
         let mut access_chain = Vec::new();
-        while self.at_one_of(0, "[ .") {
-            self.refuse(". *", "expanding a row with .*")?;
+        while self.at_one_of(0, "[ .") && !self.at(". *") {
             access_chain.push(if self.eat("[") {
                 let index = self.trino_value()?;
                 self.expect("]")?;

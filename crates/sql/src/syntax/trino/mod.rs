@@ -6,4 +6,8 @@ mod calls;
 mod expressions;
 mod prepared;
 mod queries;
+mod statements;
 mod types;
+
+pub use prepared::{Prepared, with_arguments};
+pub use statements::{Listed, Listing};

@@ -1,4 +1,6 @@
-//! `EXECUTE IMMEDIATE`, which stands for the statement that it is given.
+//! `PREPARE` and `EXECUTE`. A prepared statement is a text, and executing it writes the arguments into that.
+
+use std::sync::Arc;
 
 use crossdock_protocol::{ErrorKind, Result};
 use sqlparser::tokenizer::Token;
@@ -6,6 +8,14 @@ use sqlparser::tokenizer::Token;
 use crate::dialect::Dialect;
 use crate::syntax::grammar::Grammar;
 use crate::syntax::lexer::tokenize_from;
+
+#[derive(Clone, Debug)]
+pub enum Prepared {
+    /// `PREPARE name FROM text`.
+    Define { name: String, text: Arc<str> },
+    /// `EXECUTE name USING arguments`.
+    Execute { name: String, arguments: Vec<String> },
+}
 
 /// `text` with each `?` replaced by the text of an argument.
 pub fn with_arguments(text: &str, arguments: &[String]) -> Result<String> {
@@ -37,7 +47,18 @@ impl Grammar {
         with_arguments(&text, &arguments).map(Some)
     }
 
-    fn arguments_of_execute(&mut self) -> Result<Vec<String>> {
+    /// What follows `PREPARE`.
+    pub(super) fn preparation(&mut self) -> Result<Prepared> {
+        let name = self.name()?.value.to_lowercase();
+        self.expect("from")?;
+        self.refuse_any(0, "prepare, execute, deallocate")?;
+        let start = self.offsets.advance_to(self.span().start);
+        self.statement()?;
+        let end = self.offsets.advance_to(self.span().start);
+        Ok(Prepared::Define { name, text: self.offsets.text[start..end].into() })
+    }
+
+    pub(super) fn arguments_of_execute(&mut self) -> Result<Vec<String>> {
         let argument = |grammar: &mut Self| {
             let start = grammar.offsets.advance_to(grammar.span().start);
             grammar.trino_expression()?;
