@@ -77,6 +77,17 @@ Forwarders need more producers than these tables have, so their gain is only cal
 
 With 30 million orders, 300 workers on five cores gave no usable figure for either build: leases lapsed, and requests timed out.
 
+On a quiet machine of 32 cores they do. These are release builds in turn, three times each, with `wide_job.py --then 300 --runs 1` on 30 million orders (seed 6911).
+Every answer was exact. The later build has [a shorter handshake and one push to each home](slow-machines.md), among other changes. 600 workers were not run.
+
+| CPU s | 8cf62db8 | f95746c3 |
+|---|---|---|
+| 30 workers, connected | 113, 97, 100 | 99, 96, 95 |
+| 300 workers, connected | 153, 125, 130 | 126, 120, 125 |
+| … over the 30. It was 1.9 before narrow shuffles | 1.35, 1.29, 1.30 | 1.27, 1.25, 1.30 |
+| Their first run, which opens about 62,000 connections | 310, 212, 220 | 204, 184, 195 |
+| … over the 30. It was 3.8 | 2.74, 2.20, 2.21 | 2.06, 1.92, 2.04 |
+
 ## Where a worker's CPU goes
 
 These are `perf` samples of the release build of 8cf62db8, on a busy machine. **We changed nothing for them.**

@@ -62,6 +62,8 @@ Uneven means one link at a half and one at a quarter, with queues of 1.5 s. Deve
 A machine has five tasks there, so a duplicate takes a quarter of the stage, and not a tenth. And a false verdict did some good: it ran the slow machine's tasks again early.
 With one worker to a link and under two tasks to a worker, an early build was slower than before: 13.4 to 13.6 s against 11.1 to 13.4. It still sent duplicates to the slow workers.
 
+Ten more uneven runs each lost a machine and its disks at a random moment. All were exact, and left no copies. One still had three false verdicts, so a round trip of several seconds can yet cause them.
+
 ## What is left, by the later record
 
 | Loss | Cause | What to try |
