@@ -316,6 +316,14 @@ def test_a_duration_in_parquet_is_refused_unless_it_is_left_out_or_declared(lake
     assert lake.value(f"SELECT wait FROM read_parquet('{tmp_path}/us.parquet', columns => 'wait bigint')") == 5_000_000
 
 
+def test_a_variant_in_parquet_may_be_declared_as_jsonb(lake, tmp_path):
+    with duckdb.connect() as writer:
+        writer.execute(f"COPY (SELECT {{'b': [1, 2], 'a': 'x'}}::variant AS v) TO '{tmp_path}/a.parquet'")
+    assert lake.query(f"SELECT v::text FROM read_parquet('{tmp_path}', columns => 'v jsonb')") == [('{"a": "x", "b": [1, 2]}',)]
+    write(tmp_path / "a.parquet", {"v": [{"a": "x"}]})
+    assert answer(lake, f"SELECT v::text FROM read_parquet('{tmp_path}', columns => 'v jsonb')") == REFUSED
+
+
 def test_a_variant_in_parquet_is_refused_unless_it_is_left_out(lake, tmp_path):
     with duckdb.connect() as writer:
         writer.execute(f"COPY (SELECT 1 AS id, 7::variant AS v) TO '{tmp_path}/a.parquet'")

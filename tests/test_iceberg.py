@@ -4,6 +4,7 @@ import datetime
 import gzip
 import http.client
 import urllib.parse
+import uuid
 from decimal import Decimal
 
 import boto3
@@ -403,3 +404,16 @@ def test_another_tools_appends_do_not_conflict_with_a_merge_once_they_have_expir
         cluster.query("CALL expire_versions(t, 1)")
         session.execute("COMMIT")
     assert cluster.query("SELECT count(*), sum(n) FROM t") == [(5, 4)]
+
+
+def test_the_catalog_has_what_trino_asks_for(cluster):
+    catalog, name = catalog_of(cluster), f"trino_{uuid.uuid4().hex}"
+    assert catalog._session.get(f"{cluster.http_url}/iceberg/v1/namespaces/public/views").json() == {"identifiers": []}
+    schema, location = pa.schema([("n", pa.int64())]), catalog.load_namespace_properties("public")["location"]
+    with pytest.raises(Exception, match="location of its own"):
+        catalog.create_table(f"public.{name}", schema, location=f"{location}-elsewhere/{name}")
+    with catalog.create_table_transaction(f"public.{name}", schema, location=f"{location}/{name}-1234") as creation:
+        creation.append(pa.table({"n": [7]}))
+    assert cluster.query(f"SELECT * FROM {name}") == [(7,)]
+    assert catalog.load_table(f"public.{name}").config["s3.session-token"]
+    cluster.query(f"DROP TABLE {name}")

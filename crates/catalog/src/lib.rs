@@ -31,7 +31,7 @@ use std::sync::Arc;
 pub use crossdock_commit::errors::may_have_landed;
 use crossdock_datafile::{Cache, Reader};
 pub use crossdock_measurements::{Measurements, now_ms};
-use crossdock_plan::{AsOf, TableRef};
+use crossdock_plan::TableRef;
 use crossdock_protocol::{Checkpoint, ClusterId, Epoch, Result};
 use crossdock_resources::{AbortOnDropHandle, essential};
 use crossdock_storage::Storage;
@@ -128,7 +128,7 @@ struct Shared {
     files: Files,
     current_connections: Arc<CurrentConnections>,
     /// By metadata file, and by the version asked for.
-    versions: Cache<(String, Option<AsOf>), Arc<Version>>,
+    versions: Arc<crossdock_delta::Versions>,
     /// By metadata file: the files that its versions need.
     live_files: Cache<String, Arc<FileSet>>,
     /// By the metadata file from before an expiry: the files that it will delete.
@@ -187,7 +187,7 @@ impl Catalog {
             ledger,
             files,
             current_connections,
-            versions: Cache::new(sizes.versions, |version| version.memory_bytes()),
+            versions: Arc::new(Cache::new(sizes.versions, |version| version.memory_bytes())),
             live_files: Cache::new(sizes.file_sets, |files| files.memory_bytes()),
             expired_files: Cache::new(sizes.file_sets, |files| files.memory_bytes()),
             writers: writer::Writers::default(),

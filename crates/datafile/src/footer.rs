@@ -23,6 +23,7 @@ use tokio::sync::Semaphore;
 
 use crate::calendar::LegacyCalendar;
 use crate::checksums::BlockChecksums;
+use crate::decode::variant;
 use crate::fetch::read_tail;
 use crate::field_index::FieldIndex;
 use crate::limits::{check_chunk_paths, check_footer_limits};
@@ -354,7 +355,7 @@ impl Footer {
         else {
             return all.collect();
         };
-        if column.doubts_member_ids() {
+        if column.doubts_member_ids() || variant::is_read_from(self.fields()[field].data_type(), column) {
             return all.collect();
         }
         let members = schema.get_column_root(all.start).get_fields();

@@ -46,6 +46,8 @@ pub struct CsvDialect {
     pub skipped_lines: Option<u64>,
     /// The name and the type of each field, if the user has declared them.
     pub declared: Vec<(String, DataType)>,
+    /// Whether a file may lack the last of those, which are then null. Hive's files do once columns have been added.
+    pub may_lack_last_fields: bool,
     /// The names in the sampled headers. Without a declaration, every file's header must have one of them.
     pub sampled_names: Vec<String>,
     /// Whether the sample has shown a title, and a notice has said so. Otherwise a query passes over none.
@@ -72,6 +74,7 @@ impl Default for CsvDialect {
             has_header: None,
             skipped_lines: None,
             declared: Vec::new(),
+            may_lack_last_fields: false,
             sampled_names: Vec::new(),
             has_sampled_title: false,
         }

@@ -138,6 +138,9 @@ pub struct ScanOptions {
     pub merged_folders: Vec<String>,
     /// The zone of those times that a Parquet file stores without one, where this column has a `timestamptz`. `None` stands for UTC.
     pub zone_of_local_times: Option<String>,
+    /// Whether a file may have instants where this column has a `timestamp`, as in Hive. They are shown in UTC.
+    #[serde(default)]
+    pub shows_instants_in_utc: bool,
 }
 
 /// Sets of bits that sum up the values of a column of text. The reader of text files says what they mean.
@@ -570,6 +573,8 @@ pub enum DeleteFile {
         rows: u64,
     },
     Equality(crate::EqualityDeletes),
+    /// A Roaring bitmap of positions, in its portable form, that Delta Lake has kept in its log.
+    InlineVector(Arc<[u8]>),
 }
 
 impl DeleteFile {

@@ -1,4 +1,4 @@
-//! `read_parquet`, `read_csv`, `read_json` and `read_files`: calls in `FROM` that name a table of files.
+//! `read_parquet`, `read_csv`, `read_json`, `read_delta` and `read_files`: calls in `FROM` that name a table of files.
 //!
 //! The files must be listed before the query is bound, so the arguments must be literals.
 
@@ -29,6 +29,7 @@ pub(crate) fn table_of_call(
     let format = match function.as_str() {
         READ_FILES => None,
         "read_parquet" => Some("parquet"),
+        "read_delta" | "delta_scan" => Some("delta"),
         "read_csv" | "read_csv_auto" => Some("csv"),
         "read_json" | "read_json_auto" | "read_ndjson" => Some("json"),
         _ => return Ok(None),

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use crate::Storage;
 use crate::hedge::Hedger;
 use crate::local::{self, LocalFiles};
+use crate::other_clouds;
 use crate::shard::{Objects, Shard};
 use crate::transport::Transport;
 use crate::unfinished::Bucket;
@@ -134,6 +135,14 @@ impl Client {
                     Some(Bucket { client, transport: transport.clone(), key_prefix: String::new() }),
                 )
             }
+            Some(("abfss", authority)) => {
+                let client = other_clouds::azure(authority, &grant.settings, no_retries(), transport.clone());
+                (Arc::new(client.map_err(|error| unusable(bucket, error))?), None)
+            }
+            Some(("gs", name)) => {
+                let client = other_clouds::google(name, &grant.settings, no_retries(), transport.clone());
+                (Arc::new(client.map_err(|error| unusable(bucket, error))?), None)
+            }
             _ => return Err(unusable(bucket, "that kind of URL is not supported")),
         };
         let shard = Shard {
@@ -205,17 +214,19 @@ impl AwsSigner {
         Ok(Self { client, service: service.to_owned(), region })
     }
 
-    /// The headers that make a request one with Signature Version 4.
+    /// The `signed` headers, and those that make a request with them one with Signature Version 4.
     pub async fn headers_for(
         &self,
         method: http::Method,
         url: &str,
+        signed: http::HeaderMap,
         body: bytes::Bytes,
     ) -> Result<http::HeaderMap> {
         let failed = |error| unusable(&self.service, error);
         let credential = self.client.credentials().get_credential().await.map_err(failed)?;
         let mut request = HttpRequest::new(body.into());
         *request.method_mut() = method;
+        *request.headers_mut() = signed;
         *request.uri_mut() = url.parse().map_err(|error| unusable(url, error))?;
         AwsAuthorizer::new(&credential, &self.service, &self.region)
             .try_authorize(&mut request, None)

@@ -25,6 +25,7 @@ mod listing;
 mod local;
 mod marked_file;
 pub mod odd_keys;
+mod other_clouds;
 mod paced_client;
 mod placement;
 mod presigned;

@@ -63,6 +63,15 @@ impl Storage {
         self.all_listed(url, shard, found)
     }
 
+    /// The files at any depth under `url` whose paths from there come after `name`, up to `limit` of them, in any order.
+    pub async fn list_files_after(&self, url: &str, name: &str, limit: usize) -> Result<Vec<ListedFile>> {
+        let (store, path) = self.resolve(url)?;
+        let (shard, location) = store.locate(path)?;
+        let offset = location.clone().join(name);
+        let list = || shard.objects.list_with_offset(Some(&location), &offset).take(limit).try_collect();
+        self.all_listed(url, shard, shard.retry(self.read(0), path, list).await?)
+    }
+
     /// `None` unless the shard is a whole bucket.
     fn pager<'a>(&self, shard: &'a Shard) -> Option<Pager<'a>> {
         let bucket = shard.bucket.as_ref().filter(|bucket| bucket.key_prefix.is_empty())?;

@@ -242,7 +242,7 @@ fn refusal(status: StatusCode, body: &str, is_ours: bool) -> Option<Error> {
         StatusCode::NOT_FOUND if code.is_empty() && !body.is_empty() => {
             ErrorKind::Configuration.with("something that does not speak S3 answered 404")
         }
-        StatusCode::NOT_FOUND if code != "NoSuchBucket" => return None,
+        StatusCode::NOT_FOUND if !matches!(code, "NoSuchBucket" | "ContainerNotFound") => return None,
         StatusCode::PRECONDITION_FAILED => return None,
         StatusCode::GONE if is_ours => wrong_identity(),
         _ if is_ours && code == DAMAGED_CODE => ErrorKind::Corrupt.with(detail),

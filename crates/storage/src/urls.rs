@@ -29,11 +29,12 @@ pub struct ListedFile {
     pub modified: i64,
 }
 
-/// Gives the usual spelling to Hadoop's `s3a://bucket/key` and `file:/folder/name`, and to a bare absolute path.
+/// Gives the usual spelling to Hadoop's `s3a://bucket/key`, `abfs://` and `file:/folder/name`, and to a bare absolute path.
 pub fn canonical_url(url: &str) -> Cow<'_, str> {
     match url.split_once(':') {
         _ if url.starts_with('/') => format!("file://{url}").into(),
         Some(("s3a" | "s3n", rest)) => format!("s3:{rest}").into(),
+        Some(("abfs", rest)) => format!("abfss:{rest}").into(),
         Some(("file", rest)) if rest.starts_with('/') && !rest.starts_with("//") => {
             format!("file://{rest}").into()
         }

@@ -133,7 +133,8 @@ impl<'a> DeleteIndex<'a> {
             [] => true,
             // Another program's list may name a row twice.
             [only] => {
-                matches!(only.content, Content::Vector { .. }) || only.provenance == Provenance::Checked
+                matches!(only.content, Content::Vector { .. } | Content::InlineVector { .. })
+                    || only.provenance == Provenance::Checked
             }
             _ => false,
         };
@@ -187,6 +188,7 @@ impl<'a> Delete<'a> {
         let file = match &entry.file().content {
             Content::Positions { .. } => DeleteFile::Positions { file: id, rows: Some(rows) },
             Content::Vector { range, .. } => DeleteFile::Vector { file: id, range: range.clone(), rows },
+            Content::InlineVector { bitmap, .. } => DeleteFile::InlineVector(bitmap.clone()),
             _ => {
                 return Err(
                     ErrorKind::Corrupt.with(format!("a manifest of deletes names the data file {id}"))

@@ -1,6 +1,7 @@
 //! Iceberg's metadata files, read from and written to the store.
 
 use std::collections::{HashMap, HashSet};
+use std::io::Read;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ use crate::outline::SUFFIX as OUTLINE_SUFFIX;
 use crate::partitions::PartitionBounds;
 use crate::{checksum, delete_ranges, entry, metadata};
 
+pub const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 pub const METADATA_SUFFIX: &str = "metadata.json";
 /// What even the smallest cached manifest holds, with its key.
 const MANIFEST_ENTRY_BYTES: usize = 2 << 10;
@@ -295,6 +297,11 @@ impl Files {
         if folder.is_some_and(|folder| Uuid::try_parse(folder).is_ok()) {
             return FileVersion::Unique;
         }
+        self.version_in_log(url, table, added_by)
+    }
+
+    /// The same for a file that is not ours. `added_by` is whatever tells its commit from the table's others.
+    pub fn version_in_log(&self, url: &str, table: Uuid, added_by: i64) -> FileVersion {
         let identity = format!("{:?} {table} {added_by} {}", self.version, self.storage.service_of(url));
         FileVersion::OfTable(Uuid::from_u128(xxh3_128(identity.as_bytes())))
     }
@@ -329,6 +336,21 @@ impl Files {
             }))
         };
         Ok(self.parsed.get_or_load(path.to_owned(), load).await?.metadata.clone())
+    }
+
+    /// The JSON of a table's metadata that another program has written, and perhaps compressed.
+    pub async fn foreign_metadata(&self, url: &str) -> Result<Value> {
+        let parse = |stored: &[u8]| {
+            let mut inflated = Vec::new();
+            if stored.starts_with(&GZIP_MAGIC) {
+                flate2::read::GzDecoder::new(stored)
+                    .take(LARGEST_METADATA_BYTES)
+                    .read_to_end(&mut inflated)?;
+            }
+            let json = checksum::parse_json(if inflated.is_empty() { stored } else { &inflated });
+            json.map_err(|error| ErrorKind::Corrupt.with(error.to_string()))
+        };
+        self.decode(url, parse).await
     }
 
     pub async fn write_json(&self, path: &str, json: &Value) -> Result<()> {

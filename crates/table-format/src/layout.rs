@@ -229,7 +229,7 @@ fn with_date(snapshot: &Snapshot, date_ms: i64) -> Snapshot {
 }
 
 /// A table with more could not be selected from whole.
-pub(crate) fn check_column_count(count: usize) -> Result<()> {
+pub fn check_column_count(count: usize) -> Result<()> {
     const MAX_COLUMNS: usize = 1664;
     if count > MAX_COLUMNS {
         return Err(ErrorKind::TooComplex.with(format!("a table can have at most {MAX_COLUMNS} columns")));

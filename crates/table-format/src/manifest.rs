@@ -36,9 +36,10 @@ pub struct Manifest {
 pub struct File {
     pub url: Arc<str>,
     pub bytes: u64,
-    /// Only a file that was listed in a folder has one of its own. Its rows are then an estimate.
+    /// Only a file that no Iceberg manifest describes has one of its own.
     pub version: Option<FileVersion>,
     pub rows: u64,
+    pub row_count: RowCount,
     /// `None` if it is that of the manifest.
     pub sequence: Option<i64>,
     /// The sequence number of the snapshot that added the file. If it is `None`, the manifest's is no less.
@@ -55,6 +56,14 @@ pub struct File {
     pub content: Content,
     /// Set if it is one that cannot be read, such as ORC.
     pub foreign_format: Option<Box<str>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum RowCount {
+    /// By the table's metadata. A plan may rely on it, so a scan checks it.
+    Stated,
+    /// From the file's size.
+    Estimated,
 }
 
 /// A data file's entry has null for a partition value, although its bounds show that the file has values. Earlier
@@ -77,6 +86,11 @@ pub enum Content {
         data_file: Arc<str>,
         range: Range<u64>,
     },
+    /// See [`DeleteFile::InlineVector`]. It has the URL of its data file.
+    InlineVector {
+        data_file: Arc<str>,
+        bitmap: Arc<[u8]>,
+    },
     Equality {
         field_ids: Vec<i32>,
     },
@@ -86,7 +100,7 @@ impl Content {
     /// Returns the URL of the one data file that a delete file applies to, if it names one.
     pub fn only_data_file(&self) -> Option<&Arc<str>> {
         match self {
-            Self::Vector { data_file, .. } => Some(data_file),
+            Self::Vector { data_file, .. } | Self::InlineVector { data_file, .. } => Some(data_file),
             Self::Positions { first, last } if first == last => first.as_ref(),
             _ => None,
         }
@@ -280,6 +294,7 @@ impl File {
             url,
             bytes: entry.bytes.ok_or_else(damaged)?,
             rows: entry.rows.ok_or_else(damaged)?,
+            row_count: RowCount::Stated,
             version: None,
             sequence: entry.sequence,
             file_sequence: entry.file_sequence,

@@ -136,7 +136,9 @@ impl<'a> Measured<'a> {
         column: &TableColumn,
     ) -> Option<Arc<ListBounds>> {
         let measured = self.column(column)?;
-        if listed.in_memory.is_some() && manifest.has_constant(0, column.field_id) {
+        if manifest.files.is_empty()
+            || listed.in_memory.is_some() && manifest.has_constant(0, column.field_id)
+        {
             return None;
         }
         let gather = || {

@@ -20,7 +20,7 @@ use crate::errors::refused;
 /// Deeper types make JSON that we could write but not read back.
 const DEEPEST_TYPE: usize = 32;
 /// The members of a schema, a field or a type that hold further types.
-const TYPE_MEMBERS: [&str; 5] = ["fields", "type", "element", "key", "value"];
+pub(crate) const TYPE_MEMBERS: [&str; 5] = ["fields", "type", "element", "key", "value"];
 /// The arrays whose order means nothing to the crate, and the member that identifies an item of each.
 const KEYED_ARRAYS: &[(&str, &str)] = &[
     ("snapshots", "snapshot-id"),

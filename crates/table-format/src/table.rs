@@ -15,9 +15,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::buckets::buckets_of;
 use crate::deletes::DeleteIndex;
 use crate::files::Files;
+use crate::in_memory::FileList;
 use crate::limits::CONCURRENT_READS;
 use crate::lineage::{self, Lineage};
-use crate::manifest::{Content, File, Manifest};
+use crate::manifest::{Content, File, Manifest, RowCount};
 use crate::measured::{Measured, compared_columns};
 use crate::opened::Opened;
 use crate::origin::says_created_here;
@@ -170,15 +171,15 @@ impl Table {
 
     /// `None` if all its files have checked statistics, or can have none.
     pub fn measuring(&self) -> Option<Measuring> {
-        let is_useful = (self.version.has_unchecked_files || self.is_listed())
+        let is_useful = (self.version.has_unchecked_files || self.version.file_list != FileList::Manifests)
             && self.version.format == FileFormat::Parquet
             && !matches!(*self.subset, Subset::Scratch(_) | Subset::DeletedPositions(_));
         Some(Measuring { folder: self.files.measured_in.clone().filter(|_| is_useful)?, is_requested: false })
     }
 
     /// Whether its files are those of a folder.
-    pub(crate) fn is_listed(&self) -> bool {
-        self.version.data.manifests.first().is_some_and(|listed| listed.in_memory.is_some())
+    pub fn is_folder(&self) -> bool {
+        self.version.file_list == FileList::Folder
     }
 
     /// See [`TableFiles::trusts_statistics`].
@@ -297,6 +298,7 @@ impl Table {
         tops: &mut [Top],
         measured: &Measured<'_>,
     ) -> Result<(Manifests<'_>, Manifests<'_>)> {
+        self.version.check_readable(scan)?;
         // Each level of metadata tightens the tops, so that less of the next has to be read.
         let listed = &self.version.data;
         for top in &mut *tops {
@@ -347,6 +349,9 @@ impl Table {
                     (listed.has_checked_summary || fits()) && measured.may_match(listed, &manifest, scan);
                 return Ok(is_wanted.then_some((listed, manifest)));
             }
+            if listed.in_memory.is_some() {
+                return Ok(Some((listed, manifest)));
+            }
             let measured = self.files.measured_manifest_at(&listed.url, listed.added_by, &listed.schema);
             Ok(Some((listed, measured.await?)))
         });
@@ -355,8 +360,8 @@ impl Table {
     }
 
     pub(crate) async fn manifest(&self, listed: &ListedManifest) -> Result<Arc<Manifest>> {
-        if let Some(manifest) = &listed.in_memory {
-            return Ok(manifest.clone());
+        if let Some(files) = &listed.in_memory {
+            return files.get_or_list().await;
         }
         let manifest = self.files.manifest_at(&listed.url, listed.added_by, &listed.schema).await?;
         listed.counts.check(&listed.url, manifest.files.len() as u64, manifest.rows())?;
@@ -474,9 +479,9 @@ impl<'a> Entry<'a> {
         &self.manifest.files[self.position]
     }
 
-    /// Returns `None` for a file that was listed in a folder, whose rows are only estimated.
+    /// Returns `None` for a file whose rows are only estimated.
     pub(crate) fn counted_rows(&self) -> Option<u64> {
-        self.file().version.is_none().then_some(self.file().rows)
+        (self.file().row_count == RowCount::Stated).then_some(self.file().rows)
     }
 
     pub fn added_by(&self) -> i64 {
@@ -488,7 +493,7 @@ impl<'a> Entry<'a> {
         columns: impl Iterator<Item = &'c TableColumn> + Clone,
         is_mapping_trusted: impl Fn() -> bool,
     ) -> Vec<Naming> {
-        // In a plain folder, a file's own column counts. In Iceberg, its partition does.
+        // In a plain folder, a file's own column counts. In Iceberg, its partition does. Other tables' have no stored name.
         if self.listed.in_memory.is_some() {
             return Vec::new();
         }

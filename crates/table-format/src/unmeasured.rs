@@ -9,6 +9,7 @@ use crossdock_protocol::Result;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
+use crate::in_memory::FileList;
 use crate::limits::CONCURRENT_READS;
 use crate::manifest::Manifest;
 use crate::measured::Measured;
@@ -64,7 +65,7 @@ impl Table {
     }
 
     /// Keeps the measurements of its files from growing old. If it was the table's current version at `current_ms`,
-    /// those of all other files go. A folder's files may be only some of those that share their measurements.
+    /// those of all other files go. What a query has listed may be only some of the files that share their measurements.
     pub async fn renew_measurements(&self, current_ms: Option<u64>) -> Result<()> {
         let measurements = &self.files.measurements;
         let Some(measuring) = self.measuring() else { return Ok(()) };
@@ -72,7 +73,8 @@ impl Table {
             return Ok(());
         }
         let mut files = HashSet::new();
-        let mut manifests = self.each_manifest(|_| true);
+        let mut manifests =
+            self.each_manifest(|listed| listed.in_memory.as_ref().is_none_or(|it| it.get().is_some()));
         while let Some((listed, manifest)) = manifests.try_next().await? {
             let entries =
                 (0..manifest.files.len()).map(|position| Entry { listed, manifest: &manifest, position });
@@ -80,7 +82,13 @@ impl Table {
             files.insert(Measured::nothing(self).key_of_manifest(listed));
             tokio::task::yield_now().await;
         }
-        measurements.renew(&measuring.folder, &files, current_ms.filter(|_| !self.is_listed())).await
+        let are_all = matches!(self.version.file_list, FileList::Manifests | FileList::Log);
+        measurements.renew(&measuring.folder, &files, current_ms.filter(|_| are_all)).await
+    }
+
+    /// Lists now the partitions that would otherwise be listed when a scan needs them.
+    pub async fn list_all_files(&self) -> Result<()> {
+        self.each_manifest(|listed| listed.in_memory.is_some()).try_for_each(|_| async { Ok(()) }).await
     }
 
     /// Holds only a few of the wanted manifests of data files at a time.

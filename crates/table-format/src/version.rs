@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use arrow::buffer::BooleanBuffer;
-use crossdock_datafile::measure::digest_of;
 use crossdock_datafile::prune::{Bounds, may_match};
 use crossdock_plan::{AsOf, FileFormat, PartitionKey, Scan, SortKey, TableColumn};
 use crossdock_protocol::{ErrorKind, Result};
@@ -18,6 +17,7 @@ use uuid::Uuid;
 use crate::dates::milliseconds_of;
 use crate::errors::refused;
 use crate::files::Files;
+use crate::in_memory::{FileList, InMemory};
 use crate::layout::{columns_of, key_columns, mapping_with_dropped_fields, partitioning_of};
 use crate::manifest::Manifest;
 use crate::manifest_list::LiveCounts;
@@ -41,6 +41,7 @@ pub struct Version {
     pub has_estimated_rows: bool,
     pub schema_id: i32,
     pub format: FileFormat,
+    pub file_list: FileList,
     pub has_row_lineage: bool,
     pub is_maintained: bool,
     /// Whether another program or an earlier version has added some of its files.
@@ -51,6 +52,8 @@ pub struct Version {
     /// What a reader of files in place is told of their first lines.
     pub notices: Vec<String>,
     pub columns: Vec<TableColumn>,
+    /// By field id, the columns that fail any scan which needs them, and what each holds.
+    pub unreadable: HashMap<i32, String>,
     /// Each name that a column had before it was renamed or dropped, with the column's field id.
     pub former_names: HashSet<(i32, String)>,
     /// The field ids of the columns that are `NOT NULL`.
@@ -66,7 +69,7 @@ pub struct Version {
     pub data: ManifestList,
     pub deletes: ManifestList,
     /// By field id, the columns that equality deletes may compare. Empty if there are no delete files.
-    key_columns: HashMap<i32, TableColumn>,
+    pub key_columns: HashMap<i32, TableColumn>,
     pub statistics: TableStatistics,
 }
 
@@ -82,10 +85,8 @@ pub struct ManifestList {
 #[derive(Default)]
 pub struct ListedManifest {
     pub url: String,
-    /// Set for the listing of a folder, which has no URL.
-    pub in_memory: Option<Arc<Manifest>>,
-    /// See [`Self::digest_of_listing`].
-    listing_digest: OnceLock<u128>,
+    /// Set for a list of files that is not stored, and has no URL.
+    pub in_memory: Option<InMemory>,
     pub schema: Arc<ManifestSchema>,
     pub counts: LiveCounts,
     /// Whether the list's summary of its partitions is one that Crossdock has computed: it is ours, and the list is checked.
@@ -211,18 +212,44 @@ impl Version {
         })
     }
 
-    /// A table that has no Iceberg metadata, only a list of files.
-    pub fn of_files(
+    /// Gives its files to a table that has no Iceberg metadata.
+    pub fn with_files(
+        self,
+        file_list: FileList,
+        data: ManifestList,
+        deletes: ManifestList,
+        statistics: TableStatistics,
+    ) -> Self {
+        Self { file_list, data, deletes, statistics, ..self }
+    }
+
+    pub fn of_folder(
         columns: Vec<TableColumn>,
         files: Manifest,
         statistics: TableStatistics,
         format: FileFormat,
         has_one_line_records: bool,
     ) -> Self {
-        let manifests =
-            vec![ListedManifest { in_memory: Some(Arc::new(files)), ..ListedManifest::default() }];
-        let data = ManifestList { manifests, ..ManifestList::default() };
-        Self { columns, data, statistics, format, has_one_line_records, ..Self::default() }
+        let layout = Self { columns, format, has_one_line_records, ..Self::default() };
+        layout.with_files(
+            FileList::Folder,
+            ManifestList::of_files(files),
+            ManifestList::default(),
+            statistics,
+        )
+    }
+
+    /// Fails if `scan` needs a column that cannot be read.
+    pub(crate) fn check_readable(&self, scan: &Scan) -> Result<()> {
+        let mut needed = scan.columns.iter();
+        let Some((name, what)) =
+            needed.find_map(|column| Some((&column.name, self.unreadable.get(&column.field_id)?)))
+        else {
+            return Ok(());
+        };
+        let error =
+            ErrorKind::Unsupported.with(format!("column \"{name}\" holds {what}, which cannot be read"));
+        Err(error.with_hint("Leave it out of the query."))
     }
 
     /// A number that no other version in this process has.
@@ -250,6 +277,23 @@ impl Version {
 }
 
 impl ManifestList {
+    /// It has one manifest, unless there are no files.
+    pub fn of_files(files: Manifest) -> Self {
+        let listed = (!files.files.is_empty()).then(|| InMemory::listed(files));
+        Self::of_partitions(listed, HashMap::new())
+    }
+
+    /// By field id, `bounds` has the values that the `partitions` give to their rows.
+    pub fn of_partitions(
+        partitions: impl IntoIterator<Item = InMemory>,
+        bounds: HashMap<i32, Bounds>,
+    ) -> Self {
+        let schema = Arc::<ManifestSchema>::default();
+        let listed =
+            |files| ListedManifest { in_memory: Some(files), schema: schema.clone(), ..Default::default() };
+        Self { manifests: partitions.into_iter().map(listed).collect(), bounds, partitions: Vec::new() }
+    }
+
     fn of(
         manifests: &[ManifestFile],
         metadata: &TableMetadata,
@@ -293,22 +337,25 @@ impl ManifestList {
         bounds
             .map(Bounds::memory_bytes)
             .chain(self.manifests.iter().map(|manifest| size_of::<ListedManifest>() + manifest.url.len()))
+            .chain(
+                self.manifests
+                    .iter()
+                    .filter_map(|listed| Some(listed.in_memory.as_ref()?.get()?.memory_bytes())),
+            )
             .sum()
     }
 }
 
 impl ListedManifest {
-    /// Of the files that a folder was found to have. `None` for a manifest that is stored.
+    /// Of the files that it was found to have. `None` for a manifest that is stored, or is still to be listed.
     pub(crate) fn digest_of_listing(&self) -> Option<u128> {
-        let files = self.in_memory.as_ref()?.files.iter().map(|file| (&file.url, file.bytes, &file.version));
-        Some(*self.listing_digest.get_or_init(|| u128::from_le_bytes(digest_of(&files.collect::<Vec<_>>()))))
+        self.in_memory.as_ref()?.digest()
     }
 
     fn of(listed: &ManifestFile, schemas: &ManifestSchemas) -> Result<Self> {
         Ok(Self {
             url: listed.manifest_path.clone(),
             in_memory: None,
-            listing_digest: OnceLock::new(),
             schema: schemas.of(listed)?.clone(),
             counts: LiveCounts::of(listed),
             has_checked_summary: false,

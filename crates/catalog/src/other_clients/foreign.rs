@@ -13,6 +13,7 @@ use crossdock_storage::clock;
 use crossdock_table_format::archive::Archive;
 use crossdock_table_format::builder::{built, changing};
 use crossdock_table_format::dates::milliseconds_of;
+use crossdock_table_format::files::GZIP_MAGIC;
 use crossdock_table_format::files::{Files, loose_metadata_path};
 use crossdock_table_format::layout::{creating, with_structs_marked, with_updates};
 use crossdock_table_format::limits::LARGEST_METADATA_BYTES;
@@ -42,7 +43,6 @@ use crate::{Acl, Catalog, Object, Placer, Principal, QUERY, QUERY_ENVIRONMENT};
 /// Spark reads the versions that it has expired or dropped after its commit, to find their files. So we leave them
 /// for a while.
 pub(crate) const FOREIGN_GRACE: Duration = Duration::from_secs(60 * 60);
-const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 const INFLATION_STEP_BYTES: u64 = 1 << 20;
 
 #[derive(Deserialize)]
@@ -84,9 +84,16 @@ impl Catalog {
         ))
     }
 
+    /// What other tools are told of every schema. No file lies there.
+    pub fn location_of_schemas(&self) -> String {
+        self.shared.files.storage.url_of("new-tables")
+    }
+
     pub async fn create_foreign(&self, schema: &str, mut creation: ForeignCreation) -> Result<ForeignTable> {
         check_name(&creation.name)?;
-        if creation.location.is_some() {
+        // Trino makes up a folder in the schema's location, and then writes to the one that it is given.
+        let is_made_up = |url: &str| url.starts_with(&format!("{}/", self.location_of_schemas()));
+        if creation.location.as_deref().is_some_and(|url| !is_made_up(url)) {
             return Err(ErrorKind::Unsupported.with("a table cannot be given a location of its own"));
         }
         let name = TableRef::current(schema, creation.name);

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
+use crossdock_metastore::{Metastore, Subfolders};
 use crossdock_protocol::{ErrorKind, Grant, Result};
 use crossdock_storage::{Storage, canonical_url, split_url};
 use crossdock_table_format::locations::Locations;
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::folder::absolute_url;
+use super::metastore::{Attachment, MetastoreSource};
 use super::rest::{AttachedCatalog, Client};
 use super::source::AttachedSource;
 use crate::{Catalog, Shared};
@@ -34,6 +36,10 @@ const SECRETS: &[&str] = &[
     "client_secret",
     "user",
     "password",
+    "account_key",
+    "sas_token",
+    "tenant_id",
+    "service_account_key",
 ];
 const OF_A_LOCATION: &[&str] = &[
     "credential",
@@ -54,6 +60,8 @@ const OF_A_CATALOG: &[&str] = &[
     "scope",
     "oauth2_server_uri",
     "signing_name",
+    "type",
+    "subfolders",
     TRUST_OPTION,
 ];
 // All are off unless given, and none has a gain to measure. `anonymous` sends no keys, which a private bucket
@@ -69,6 +77,10 @@ pub(super) const PLAIN_OPTION: &str = "plain_folder";
 const TRUST_OPTION: &str = "trust_statistics";
 /// The options that the storage client takes as they are.
 const OF_STORAGE: &[&str] = &["access_key_id", "secret_access_key", "session_token", "endpoint", "region"];
+
+const OF_AZURE: &[&str] =
+    &["account_key", "sas_token", "client_id", "client_secret", "tenant_id", "endpoint"];
+const OF_GOOGLE: &[&str] = &["service_account_key", "endpoint"];
 
 pub type Options = BTreeMap<String, String>;
 
@@ -105,7 +117,57 @@ pub(crate) struct Connections {
     all: Vec<Connection>,
     /// The names of the locations that were saved under another cluster secret. Any of them may have closed a part of another.
     void_locations: Vec<String>,
-    clients: BTreeMap<String, Result<Arc<Client>>>,
+    clients: BTreeMap<String, Result<CatalogClient>>,
+}
+
+#[derive(Clone)]
+enum CatalogClient {
+    Rest(Arc<Client>),
+    Metastore(Arc<Attachment>),
+}
+
+impl CatalogClient {
+    /// `options` include those of its credential.
+    fn new(catalog: &Connection, options: Options) -> Result<Self> {
+        let invalid = |message: &str| Err(ErrorKind::InvalidArgument.with(message));
+        let (Connection { name, url, .. }, settings) = (catalog, storage_settings(&options));
+        let warehouse = options.get("warehouse").cloned();
+        let metastore = match (options.get("type").map(String::as_str), is_http(url)) {
+            (None | Some("iceberg"), true) => {
+                return Ok(Self::Rest(Arc::new(Client::new(catalog, options)?)));
+            }
+            (Some("glue"), true) => Metastore::glue(name, url, &settings, warehouse.clone())?,
+            (None | Some("hive"), _) => Metastore::hive(name, url)?,
+            _ => return invalid("a catalog's type is iceberg or glue, with an HTTP URL, or else hive"),
+        };
+        // `subfolders` has no gain to measure. It is off because engines differ on such files. Give it if a query's
+        // error asks for it. See journal/delta-and-metastores.md.
+        let subfolders = match options.get("subfolders").map(String::as_str) {
+            None => Subfolders::Refused,
+            Some("read") => Subfolders::Read,
+            Some("ignore") => Subfolders::Ignored,
+            Some(_) => return invalid("subfolders must be 'read' or 'ignore'"),
+        };
+        Ok(Self::Metastore(Arc::new(Attachment {
+            metastore: Arc::new(metastore),
+            url: url.trim_end_matches('/').to_owned(),
+            identity: serde_json::json!([url, warehouse, settings.get("endpoint")]).to_string(),
+            settings,
+            subfolders,
+            trusts_statistics: catalog.trusts_statistics(),
+        })))
+    }
+
+    async fn check(&self) -> Result<()> {
+        match self {
+            Self::Rest(client) => client.check().await,
+            // Keys may be allowed only some of the databases.
+            Self::Metastore(attachment) => match attachment.metastore.has_database("default").await {
+                Err(error) if error.kind == ErrorKind::Forbidden => Ok(()),
+                outcome => outcome.map(drop),
+            },
+        }
+    }
 }
 
 /// The connections that were last read from the root. `Catalog::connections` keeps this current.
@@ -159,7 +221,7 @@ impl Catalog {
         self.shared.files.storage.doubt_new_endpoints(self.connections().all.iter().map(endpoint));
         let options = self.connections().options_of(&connection)?;
         if connection.kind == ConnectionKind::Catalog {
-            Client::new(&connection, options)?.check().await?;
+            CatalogClient::new(&connection, options)?.check().await?;
         }
         let Connection { kind, name, .. } = &connection;
         let sealed = self.shared.files.storage.seal(&serde_json::json!(connection).to_string())?;
@@ -191,7 +253,17 @@ impl Catalog {
     }
 
     pub fn attached(&self, name: &str) -> Result<Box<dyn AttachedSource>> {
-        Ok(Box::new(self.shared.attached(name)?.on_behalf_of(self)))
+        let shared = &self.shared;
+        Ok(match shared.client_of(name)? {
+            CatalogClient::Rest(client) => {
+                Box::new(AttachedCatalog::new(shared.clone(), client).on_behalf_of(self))
+            }
+            CatalogClient::Metastore(attachment) => Box::new(MetastoreSource {
+                attachment,
+                files: shared.files.clone(),
+                versions: shared.versions.clone(),
+            }),
+        })
     }
 
     pub(crate) fn connections(&self) -> Arc<Connections> {
@@ -220,12 +292,21 @@ impl Catalog {
 }
 
 impl Shared {
+    /// Fails for a catalog that cannot be changed.
     pub fn attached(self: &Arc<Self>, name: &str) -> Result<AttachedCatalog> {
-        let client = self.connections().clients.get(name).cloned().ok_or_else(|| {
+        match self.client_of(name)? {
+            CatalogClient::Rest(client) => Ok(AttachedCatalog::new(self.clone(), client)),
+            CatalogClient::Metastore(_) => Err(ErrorKind::Unsupported
+                .with(format!("catalog \"{name}\" is a metastore, which can only be read"))
+                .with_hint("To change its Iceberg tables, attach its Iceberg REST endpoint.")),
+        }
+    }
+
+    fn client_of(&self, name: &str) -> Result<CatalogClient> {
+        self.connections().clients.get(name).cloned().ok_or_else(|| {
             let error = ErrorKind::UndefinedDatabase.with(format!("catalog \"{name}\" does not exist"));
             error.with_hint("An administrator can attach one with CREATE CATALOG.")
-        })?;
-        Ok(AttachedCatalog::new(self.clone(), client?))
+        })?
     }
 
     /// Those of the latest root.
@@ -266,7 +347,7 @@ impl Connections {
             }
         }
         let catalogs = connections.all.iter().filter(|connection| connection.kind == ConnectionKind::Catalog);
-        let client = |catalog| Ok(Arc::new(Client::new(catalog, connections.options_of(catalog)?)?));
+        let client = |catalog| CatalogClient::new(catalog, connections.options_of(catalog)?);
         let clients = catalogs.map(|catalog| (catalog.name.clone(), client(catalog))).collect();
         Self { stored: value, clients, ..connections }
     }
@@ -297,7 +378,8 @@ impl Connections {
                 exceptions.extend(other.excepted_folders());
             }
         }
-        let mut settings = storage_settings(&self.options_of(chosen).ok()?);
+        let mut settings = self.options_of(chosen).ok()?;
+        settings.retain(|name, _| settings_for(&chosen.url).contains(&name.as_str()));
         if chosen.has_flag("anonymous") {
             settings.insert("skip_signature".into(), "true".into());
         }
@@ -338,6 +420,15 @@ impl Connections {
         let credential =
             self.all.iter().find(is_named).ok_or_else(|| missing(ConnectionKind::Credential, name))?;
         Ok(credential.options.clone().into_iter().chain(connection.options.clone()).collect())
+    }
+}
+
+/// The options that the client of a location's store takes.
+fn settings_for(url: &str) -> &'static [&'static str] {
+    match url.split(':').next() {
+        Some("abfss") => OF_AZURE,
+        Some("gs") => OF_GOOGLE,
+        _ => OF_STORAGE,
     }
 }
 
@@ -396,16 +487,21 @@ impl Connection {
             ConnectionKind::Location => {
                 let url = canonical_url(&self.url).into_owned();
                 if !split_url(&url).is_some_and(|(bucket, _)| is_bucket(bucket)) {
-                    return invalid("a location is s3://BUCKET/PREFIX or file:///FOLDER".into());
+                    let forms = "s3://BUCKET/PREFIX, gs://BUCKET/PREFIX, abfss://CONTAINER@ACCOUNT.dfs.core.windows.net/PREFIX";
+                    return invalid(format!("a location is {forms} or file:///FOLDER"));
+                }
+                if self.has_flag("writable") && settings_for(&url) != OF_STORAGE {
+                    return invalid("a location in Azure's or Google's store can only be read".into());
                 }
                 self.url = if url.ends_with('/') { url } else { url + "/" };
             }
             ConnectionKind::Catalog if self.name == "crossdock" => {
                 return invalid("crossdock is the name of the cluster's own catalog".into());
             }
-            ConnectionKind::Catalog if !is_http(&self.url) => {
+            ConnectionKind::Catalog if !is_http(&self.url) && !self.url.starts_with("thrift://") => {
                 return invalid(
-                    "a catalog's URL begins with http:// or https://, and holds no password".into(),
+                    "a catalog's URL begins with thrift://, http:// or https://, and holds no password"
+                        .into(),
                 );
             }
             ConnectionKind::Catalog | ConnectionKind::Credential => {}
@@ -418,7 +514,11 @@ fn is_bucket(bucket: &str) -> bool {
     match bucket.split_once("://") {
         Some(("file", host)) => host.is_empty(),
         // A key that is written into the URL would be shown wherever that is.
-        Some(("s3", name)) => !name.is_empty() && !name.contains(['@', ':']),
+        Some(("s3" | "gs", name)) => !name.is_empty() && !name.contains(['@', ':']),
+        Some(("abfss", authority)) => authority.split_once('@').is_some_and(|(container, host)| {
+            let is_name = |name: &str| !name.is_empty() && !name.contains(['@', ':']);
+            is_name(container) && host.strip_suffix(".dfs.core.windows.net").is_some_and(is_name)
+        }),
         _ => false,
     }
 }

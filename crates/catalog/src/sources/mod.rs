@@ -1,16 +1,19 @@
 //! The places where tables are defined, behind one interface.
 //!
-//! The cluster's own catalog, another party's catalog (`rest`) and a set of files (`folder`) are each a
-//! [`source::TableSource`]. Nothing above this module knows which a table came from.
+//! The cluster's own catalog, another party's (`rest` and `metastore`), a set of files (`folder`) and a `delta` table are
+//! each a [`source::TableSource`]. Nothing above this module knows which a table came from.
 //! `connections` holds what an administrator has allowed the cluster to reach, and
 //! `export` writes a query's result to such a place. `pins` keeps what a transaction has read there the same,
 //! and `staging` cleans up after the writes that fail. `publication` tells it which exports those are after a restore.
 
 pub(crate) mod connections;
+mod delta;
 pub(crate) mod export;
 pub(crate) mod export_receipt;
 pub(crate) mod folder;
+mod iceberg;
 pub(crate) mod job_traces;
+mod metastore;
 pub(crate) mod pins;
 mod publication;
 pub(crate) mod rest;

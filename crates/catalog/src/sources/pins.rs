@@ -19,6 +19,7 @@ use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
 use super::connections::Connections;
+use super::folder::options::is_delta;
 use super::folder::{Folder, Listings, Survey};
 use super::source::{AttachedVersion, FirstSeen, Reading, TableSource};
 use crate::root::Root;
@@ -284,7 +285,10 @@ impl Transaction {
         let observations = self.observations();
         let source = self.table_source_of(name, is_administrator, time_zone.clone())?;
         let reading = Reading { earlier, seen: &observations.seen };
-        let table = source.pin(&TableRef { version, ..name.clone() }, reading).await?;
+        let table = match source.pin(&TableRef { version, ..name.clone() }, reading).await {
+            Err(expired) if earlier.is_some() && expired.kind == ErrorKind::UndefinedObject => None,
+            table => table?,
+        };
         // The root keeps our own tables the same.
         if name.origin == Origin::Cluster {
             return Ok(table);
@@ -319,6 +323,9 @@ impl Transaction {
         Ok(match &name.origin {
             Origin::Cluster => Box::new(OwnTables(self)),
             Origin::Catalog(catalog) => self.catalog.attached(catalog)?,
+            Origin::Files(set) if is_delta(set) => {
+                Box::new(Folder::new(&self.catalog, set.clone(), is_administrator, None).delta_table()?)
+            }
             Origin::Files(set) => Box::new(FolderSource {
                 folder: Folder::new(&self.catalog, set.clone(), is_administrator, time_zone),
                 relisting: self.relisting_of(name),
@@ -427,7 +434,9 @@ impl Transaction {
         let Some(pins) = self.pins_after_write() else { return };
         let is_affected = |name: &TableRef| matches!(&name.origin, Origin::Files(set) if Folder::overlaps(set, destination));
         for (_, pin) in pins.tables.lock().iter_mut().filter(|(name, _)| is_affected(name)) {
-            if let Pin::Read { table, .. } = pin {
+            if let Pin::Read { table, .. } = pin
+                && table.is_folder()
+            {
                 *pin = Pin::Exported(table.clone());
             }
         }
@@ -464,5 +473,6 @@ fn has_instants_from_folders(table: &Table) -> bool {
 }
 
 fn listings(table: &Table) -> impl Iterator<Item = &Arc<Manifest>> {
-    table.version.data.manifests.iter().flat_map(|listed| &listed.in_memory)
+    let manifests = table.version.data.manifests.iter().filter(|_| table.is_folder());
+    manifests.filter_map(|listed| listed.in_memory.as_ref()?.get())
 }

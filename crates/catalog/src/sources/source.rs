@@ -109,6 +109,8 @@ pub(crate) struct FirstSeen {
     pub listings: Listings,
     /// Of the attached tables that the first statement named, by their names without a version.
     pub metadata: Mutex<HashMap<TableRef, LocatedMetadata>>,
+    /// The latest version of each Delta Lake table, by the service and the URL of its folder.
+    delta_versions: Mutex<HashMap<(u64, String), Arc<Version>>>,
     /// Set once the statement that took the snapshot has ended.
     is_reused: Arc<AtomicBool>,
 }
@@ -118,7 +120,19 @@ type LocatedMetadata = (Value, Option<String>);
 
 impl FirstSeen {
     pub fn new(is_reused: Arc<AtomicBool>) -> Self {
-        Self { listings: Listings::default(), metadata: Mutex::default(), is_reused }
+        Self {
+            listings: Listings::default(),
+            metadata: Mutex::default(),
+            delta_versions: Mutex::default(),
+            is_reused,
+        }
+    }
+
+    pub fn first_delta_version(&self, folder: (u64, String), found: Arc<Version>) -> Arc<Version> {
+        match self.delta_versions.lock().entry(folder) {
+            Entry::Vacant(_) if self.is_reused.load(Ordering::Relaxed) => found,
+            entry => entry.or_insert(found).clone(),
+        }
     }
 
     pub fn first_metadata(&self, name: &TableRef, found: LocatedMetadata) -> LocatedMetadata {

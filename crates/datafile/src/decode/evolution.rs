@@ -14,7 +14,7 @@ use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
 use crate::write::without_padding;
 
-use super::converted;
+use super::{converted, variant};
 use crate::calendar::LegacyCalendar;
 
 /// The most that one value takes of a leaf that a file lacks.
@@ -26,6 +26,7 @@ pub(crate) fn evolved(
     calendar: Option<LegacyCalendar>,
 ) -> Result<ArrayRef> {
     Ok(match (stored.data_type(), &column.data_type, column.children.as_slice()) {
+        (in_file, ..) if variant::is_read_from(in_file, column) => variant::as_json(&stored, column)?,
         (DataType::Struct(in_file), DataType::Struct(fields), members @ [_, ..]) => {
             if column.doubts_member_ids() {
                 check_member_ids(in_file, column)?;
@@ -151,8 +152,15 @@ pub(super) fn fits_by(
             && fits_by(converts, stored, part)
     };
     match (stored, column.children.as_slice()) {
-        _ if column.field_id >= 0 => true,
+        _ if column.field_id >= 0 || variant::is_read_from(stored, column) => true,
+        (DataType::Timestamp(..), []) if column.scan.shows_instants_in_utc => true,
         _ if column.extension() == Some(Extension::Uuid) && may_be_exported_uuid(stored) => true,
+        // Its one member is its value, and cannot have been added later.
+        (DataType::Struct(fields), [value])
+            if Extension::of(&column.data_type).is_some() && place_of(value, fields).is_none() =>
+        {
+            false
+        }
         (DataType::Struct(fields), members @ [_, ..]) => members.iter().all(|member| {
             place_of(member, fields).is_none_or(|place| part_fits(fields[place].data_type(), member))
         }),

@@ -21,6 +21,7 @@ mod stream;
 mod unsampled;
 mod unsupported;
 mod validation;
+pub(crate) mod variant;
 
 use std::borrow::Cow;
 use std::sync::Arc;

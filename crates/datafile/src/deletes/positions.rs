@@ -71,6 +71,10 @@ impl Positions {
                         let read = read_vector(source, file.clone(), range.clone(), *rows);
                         vectors.push((split.file.url.clone(), source.resources.spawn(read)));
                     }
+                    DeleteFile::InlineVector(bitmap) => {
+                        *self.loaded.entry(split.file.url.clone()).or_default() |=
+                            RoaringTreemap::deserialize_from(&bitmap[..])?;
+                    }
                     _ => {}
                 }
             }

@@ -276,6 +276,9 @@ fn names_in_query(layout: &Layout, dialect: &CsvDialect) -> Result<Vec<String>> 
         let is_assumed = layout.first_line == FirstLine::AssumedHeader;
         return check_names(own, &dialect.sampled_names, is_assumed).map(|()| own.clone());
     }
+    if own.len() < declared.len() && dialect.may_lack_last_fields {
+        return Ok(declared[..own.len()].to_vec());
+    }
     if own.len() != declared.len() {
         let message = format!("it has {} fields in a line, and {} are declared", own.len(), declared.len());
         return Err(ErrorKind::BadFile.with(message));

@@ -634,7 +634,13 @@ impl Session {
             })));
         }
         match self.catalog.pin_anywhere(name, self.is_administrator(), self.time_zone()).await {
-            Ok(table) => Ok(table.map(|table| self.hold(name, table, pinned))),
+            Ok(None) => Ok(None),
+            Ok(Some(table)) => {
+                if self.is_in_repeatable_block() {
+                    table.list_all_files().await?;
+                }
+                Ok(Some(self.hold(name, table, pinned)))
+            }
             Err(refusal) => Ok(Some(Table::View(Box::pin(self.foreign_view(name, refusal)).await?))),
         }
     }
@@ -648,7 +654,7 @@ impl Session {
     ) -> Table {
         let mut found = stored(&table, table.columns());
         // Files in place may give a `timestamptz` as a local time.
-        if let (Origin::Files(_), Table::Stored { columns, files, .. }) = (&name.origin, &mut found) {
+        if let (true, Table::Stored { columns, files, .. }) = (table.is_folder(), &mut found) {
             let zone = self.time_zone();
             match &mut files.format {
                 FileFormat::Text(text) => {

@@ -28,8 +28,7 @@ use crossdock_plan::{Extension, FileFormat, FileSet, SqlType, TableColumn, TextF
 use crossdock_protocol::{Access, Error, ErrorKind, FileId, FileVersion, Result};
 use crossdock_storage::{ListedFile, Object, odd_keys};
 use crossdock_table_format::files::Files;
-use crossdock_table_format::manifest::{Constants, Content, File, Manifest, ManifestColumn};
-use crossdock_table_format::provenance::Provenance;
+use crossdock_table_format::manifest::{File, Manifest};
 use crossdock_table_format::version::Version;
 pub use format_1::Format1Reading;
 use futures::future::BoxFuture;
@@ -37,16 +36,17 @@ use hive::PathColumn;
 pub(crate) use listing::absolute_url;
 pub use listing::is_hidden;
 pub(crate) use listings::Listings;
-use options::{Given, format_to_read};
+use options::{Given, format_to_read, is_delta};
 pub use parquet_schema::ParquetSchema;
 use shape::Shape;
 pub use survey::Survey;
 pub use table_formats::refuse_table_formats;
 
 use super::connections::PLAIN_OPTION;
+use super::delta::DeltaTable;
 use super::export::{Exports, is_partitioned_by};
 use super::pins::{Observations, Relisting, changed_since_snapshot};
-use crate::{Catalog, ColumnStatistics, Table, TableStatistics};
+use crate::{Catalog, Table};
 
 const OPTIONS: &[&str] = &[
     "format",
@@ -158,9 +158,9 @@ impl Folder {
             }
             column.scan.is_pruned_by_folders = manifest.columns.contains_key(&column.field_id);
         }
-        let statistics = statistics_of(&manifest, &shape, &columns);
+        let statistics = manifest.statistics(&shape.footers, &columns);
         let mut version =
-            Version::of_files(columns, manifest, statistics, shape.format, shape.has_one_line_records);
+            Version::of_folder(columns, manifest, statistics, shape.format, shape.has_one_line_records);
         version.notices = shape.notices;
         Ok(Arc::new(Table::new(Arc::new(version), files, Arc::new(()))))
     }
@@ -178,8 +178,8 @@ impl Catalog {
         let shape = Shape::of_parquet(&files, &[&listed[listed.len() - 1]], false).await?;
         let columns = shape.columns.clone();
         let manifest = manifest_of(listed, &shape, &columns, &[], None)?;
-        let statistics = statistics_of(&manifest, &shape, &columns);
-        let version = Version::of_files(columns, manifest, statistics, FileFormat::Parquet, false);
+        let statistics = manifest.statistics(&shape.footers, &columns);
+        let version = Version::of_folder(columns, manifest, statistics, FileFormat::Parquet, false);
         Ok(Arc::new(Table::new(Arc::new(version), files, Arc::new(()))))
     }
 }
@@ -208,24 +208,42 @@ impl Folder {
 
     /// The way to the set's files, with the grant of each location that a pattern lies in.
     fn files(&self) -> Result<Files> {
+        Ok(self.files_in(&self.roots()?))
+    }
+
+    fn files_in(&self, roots: &[String]) -> Files {
         let connections = self.catalog.connections();
         let access = Access::to(Vec::new());
-        for root in self.roots()? {
+        for root in roots {
             connections
-                .grant_for(&root, self.is_administrator, false)
+                .grant_for(root, self.is_administrator, false)
                 .into_iter()
                 .for_each(|grant| access.add(grant));
         }
         let mut files = self.catalog.shared.files.with_access(&access, FileVersion::Unique);
-        files.trusts_statistics = self.roots()?.iter().all(|root| connections.trusts_statistics_at(root));
-        Ok(files)
+        files.trusts_statistics = roots.iter().all(|root| connections.trusts_statistics_at(root));
+        files
+    }
+
+    /// The Delta Lake table that the set names. Its URL has no wildcards.
+    pub(super) fn delta_table(&self) -> Result<DeltaTable> {
+        let as_of = Given::check(&self.set.options, &["format", "version", "timestamp"])?.as_of()?;
+        let ([given], []) = (&self.set.patterns[..], &self.set.columns[..]) else {
+            return Err(
+                ErrorKind::InvalidArgument.with("a Delta Lake table has one URL, and its own columns")
+            );
+        };
+        let root = absolute_url(given)?;
+        let owner = self.catalog.connections().url_of_location(&root).map(str::to_owned);
+        let files = self.files_in(std::slice::from_ref(&root));
+        Ok(DeltaTable { files, versions: self.catalog.shared.versions.clone(), root, owner, as_of })
     }
 
     /// Tries every pattern of `folders`, so that `listings` agree when they are pinned. The outermost go first, and
     /// their listings serve the others. An error comes with the place of its folder.
     pub(super) async fn list_together(folders: &[Self], listings: &Listings) -> Result<(), (usize, Error)> {
         let mut patterns = Vec::new();
-        for (place, folder) in folders.iter().enumerate() {
+        for (place, folder) in folders.iter().enumerate().filter(|(_, folder)| !is_delta(&folder.set)) {
             let storage = folder.files().map_err(|error| (place, error))?.storage;
             for given in &folder.set.patterns {
                 let pattern = absolute_url(given).map_err(|error| (place, error))?;
@@ -438,74 +456,15 @@ fn manifest_of(
     from_paths: &[PathColumn],
     zone: Option<&str>,
 ) -> Result<Manifest> {
-    let mut bounded = HashMap::new();
-    let mut constants = Vec::new();
+    let files = listed.iter().map(|file| File::estimated(file.id.clone(), shape.rows_per_byte));
+    let mut manifest = Manifest::of_files(files.collect());
     for column in columns {
         let Some(given) = from_paths.iter().find(|given| given.name == column.name) else { continue };
         let values = values_in(given, column, zone)?;
         if let Some(bounds) = bounds_of(&values, column, &listed, shape) {
-            bounded.insert(column.field_id, ManifestColumn { bounds, doubted: None, nulls: None, bytes: 0 });
+            manifest.add_bounds(column.field_id, bounds);
         }
-        constants.push(Constants {
-            field_id: column.field_id,
-            values,
-            may_be_left_out: BooleanBuffer::new_set(listed.len()),
-        });
+        manifest.add_constants(column.field_id, values);
     }
-    let files = listed.into_iter().map(|ListedFile { id, .. }| File {
-        rows: ((id.bytes as f64 * shape.rows_per_byte) as u64).max(1),
-        url: id.url,
-        bytes: id.bytes,
-        version: Some(id.version),
-        sequence: None,
-        file_sequence: None,
-        first_row_id: crossdock_table_format::lineage::FirstRowId::Inherited(0),
-        added_by: None,
-        partition: Box::default(),
-        erasure: None,
-        measured: Box::default(),
-        provenance: Provenance::Unchecked,
-        content: Content::Data,
-        foreign_format: None,
-    });
-    Ok(Manifest {
-        files: files.collect(),
-        columns: bounded,
-        partitions: Vec::new(),
-        constants,
-        is_unpartitioned: true,
-    })
-}
-
-/// Scales up what the sampled footers say.
-fn statistics_of(manifest: &Manifest, shape: &Shape, columns: &[TableColumn]) -> TableStatistics {
-    let bytes: u64 = manifest.files.iter().map(|file| file.bytes).sum();
-    let sampled_bytes: u64 = shape.footers.iter().map(|footer| footer.file.bytes).sum();
-    let columns = columns.iter().map(|column| {
-        let sampled = shape.footers.iter().filter_map(|footer| Some((footer, footer.locate(column)?)));
-        let mut bounds: Vec<_> = sampled.clone().map(|(footer, _)| footer.bounds(column).merged()).collect();
-        bounds.extend(manifest.columns.get(&column.field_id).map(|found| found.bounds.merged()));
-        let share = match sampled_bytes {
-            0 => 1.0 / columns.len() as f64,
-            _ => {
-                sampled.map(|(footer, field)| footer.bytes_of(field)).sum::<u64>() as f64
-                    / sampled_bytes as f64
-            }
-        };
-        let is_ordered =
-            !matches!(column.data_type, DataType::Struct(_) | DataType::List(_) | DataType::Map(..));
-        let bounds = || bounds.iter().filter(|_| is_ordered);
-        ColumnStatistics {
-            min: bounds()
-                .filter_map(Bounds::least)
-                .reduce(|least, other| if other < least { other } else { least }),
-            max: bounds()
-                .filter_map(Bounds::greatest)
-                .reduce(|most, other| if other > most { other } else { most }),
-            nulls: None,
-            bytes: (bytes as f64 * share) as u64,
-        }
-    });
-    let rows = manifest.files.iter().map(|file| file.rows).sum();
-    TableStatistics { rows, files: manifest.files.len() as u64, bytes, columns: columns.collect() }
+    Ok(manifest)
 }

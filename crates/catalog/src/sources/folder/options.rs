@@ -1,6 +1,9 @@
 //! The options with which files are read and written.
 
-use crossdock_plan::{Codec, CsvDialect, FileFormat, TextFormat};
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
+use crossdock_datafile::text::Conversion;
+use crossdock_plan::{AsOf, Codec, CsvDialect, FileFormat, FileSet, TextFormat};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_storage::odd_keys;
 
@@ -14,6 +17,10 @@ pub(super) const UNRECORDED_HEADER: &str = "unrecorded";
 
 pub(super) fn own_name(option: &str) -> &str {
     SYNONYMS.iter().find(|(synonym, _)| *synonym == option).map_or(option, |(_, name)| name)
+}
+
+pub(crate) fn is_delta(set: &FileSet) -> bool {
+    set.options.get("format").is_some_and(|format| format.eq_ignore_ascii_case("delta"))
 }
 
 /// Options whose names are all known.
@@ -44,6 +51,23 @@ impl Given {
             Some("false" | "off" | "0") => Ok(false),
             Some(_) => Err(invalid(name, "true or false")),
         }
+    }
+
+    /// The version of a Delta Lake table. A time without an offset is in UTC, so that a view means the same to all.
+    pub fn as_of(&self) -> Result<Option<AsOf>> {
+        let moment = |text: &str| {
+            let instant = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+            let parsed = Conversion::Declared { zone: None }.of_text(&vec![text].into(), &instant).ok()?;
+            Some(parsed.as_primitive::<TimestampMicrosecondType>().iter().next()??.div_euclid(1000))
+        };
+        Ok(Some(match (self.text("version"), self.text("timestamp")) {
+            (None, None) => return Ok(None),
+            (Some(number), None) => AsOf::Number(number.parse().map_err(|_| invalid("version", "a number"))?),
+            (None, Some(text)) => {
+                AsOf::Time(moment(text).ok_or_else(|| invalid("timestamp", "a date and a time"))?)
+            }
+            (Some(_), Some(_)) => return Err(invalid("timestamp", "left out if there is a version")),
+        }))
     }
 
     /// `usual` is the format to take if none is given, and `url` that of one of the files.

@@ -192,6 +192,7 @@ fn doubt_about(folder: &str) -> Error {
 fn refusal(path: &str, format: &str) -> Error {
     let message = format!("{path} belongs to {format}, whose files also hold deleted and outdated rows");
     ErrorKind::Unsupported.with(message).with_hint(match format {
+        DELTA => "Read it with read_delta, or give format => 'delta'.",
         ICEBERG => "Read it with CREATE CATALOG or CALL register_table.",
         _ => "Have a program that knows the format export the table to Parquet or Iceberg.",
     })

@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use uuid::Uuid;
 
 use super::AttachedWrite;
+use crate::sources::iceberg::with_structs_unmarked;
 use crate::transactions::draft::{Batch, Draft};
 use crate::{Table, Transaction};
 
@@ -125,7 +126,7 @@ impl OpenTable {
     /// Fails unless `found` is the table from which the draft began, with the columns and defaults that it had then.
     pub(super) fn check_began_with_columns_of(&self, found: Option<&Table>) -> Result<()> {
         let base = &self.base;
-        let layout = super::with_structs_unmarked(Version::without_rows(base, base.current_schema())?);
+        let layout = with_structs_unmarked(Version::without_rows(base, base.current_schema())?);
         let is_same = found.is_some_and(|found| {
             found.uuid() == base.uuid()
                 && found.columns() == layout.columns
@@ -185,7 +186,7 @@ impl OpenTable {
         };
         let version =
             Version::of_snapshot(&files, &layout, snapshot.as_ref(), layout.current_schema()).await?;
-        Ok(Arc::new(Table::new(Arc::new(super::with_structs_unmarked(version)), files, Arc::new(()))))
+        Ok(Arc::new(Table::new(Arc::new(with_structs_unmarked(version)), files, Arc::new(()))))
     }
 
     /// For a `draft` that only appends.

@@ -165,11 +165,11 @@ impl Client {
     }
 
     async fn read<T: DeserializeOwned + Send + 'static>(&self, url: &str) -> Result<T> {
-        let mut backoff = Backoff::new();
+        let mut backoff = Backoff::begin();
         loop {
             match self.send(Method::GET, url, Bytes::new()).await {
                 Ok(answer) => return self.parse(answer).await,
-                Err(failure) => tokio::time::sleep(backoff.pause_after(&failure).ok_or(failure)?).await,
+                Err(failure) => tokio::time::sleep(failure.pause(&mut backoff).ok_or(failure)?).await,
             }
         }
     }
@@ -238,7 +238,7 @@ impl Client {
             request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
         }
         Ok(if let Some(signer) = &self.signer {
-            request.headers(signer.headers_for(method, url, body).await?)
+            request.headers(signer.headers_for(method, url, Default::default(), body).await?)
         } else if let Some(secret) = self.options.get("client_secret") {
             request.bearer_auth(self.oauth2_token(secret).await?)
         } else if let Some(token) = self.options.get("token") {

@@ -3,17 +3,10 @@
 use std::time::Duration;
 
 use chrono::DateTime;
-use crossdock_protocol::{Error, ErrorKind};
+pub(super) use crossdock_metastore::Backoff;
+use crossdock_protocol::Error;
 use crossdock_table_format::dates::now_ms;
 use reqwest::header::{DATE, HeaderMap, RETRY_AFTER};
-use tokio::time::Instant;
-
-/// A catalog that throttles is alive, and its limits are mostly by the second or the minute.
-const THROTTLED_PATIENCE: Duration = Duration::from_secs(70);
-/// A read that fails quickly is tried again for this long.
-const OUTAGE_PATIENCE: Duration = Duration::from_secs(2);
-const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 
 pub(super) struct Failure {
     pub error: Error,
@@ -33,27 +26,10 @@ impl From<Failure> for Error {
     }
 }
 
-/// Spaces the tries of one request.
-pub(super) struct Backoff {
-    began: Instant,
-    pause: Duration,
-}
-
-impl Backoff {
-    pub fn new() -> Self {
-        Self { began: Instant::now(), pause: FIRST_PAUSE }
-    }
-
-    /// `None` if the `failure` will not pass, or not soon enough.
-    pub fn pause_after(&mut self, failure: &Failure) -> Option<Duration> {
-        let patience = match failure.error.kind {
-            ErrorKind::Overloaded => THROTTLED_PATIENCE,
-            ErrorKind::StoreUnavailable => OUTAGE_PATIENCE,
-            _ => return None,
-        };
-        let pause = self.pause.max(failure.retry_after);
-        self.pause = LONGEST_PAUSE.min(self.pause * 2);
-        (pause < patience.saturating_sub(self.began.elapsed())).then_some(pause)
+impl Failure {
+    /// `None` if it will not pass, or not soon enough.
+    pub fn pause(&self, backoff: &mut Backoff) -> Option<Duration> {
+        backoff.pause_after(self.error.kind, self.retry_after)
     }
 }
 

@@ -5,18 +5,16 @@ use std::sync::Arc;
 
 use crossdock_plan::TableRef;
 use crossdock_protocol::{ErrorKind, Result};
-use crossdock_table_format::metadata;
-use crossdock_table_format::snapshot::TOTAL_POSITION_DELETES;
-use crossdock_table_format::version::Version;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::client::escaped;
 use super::create::TEMPORARY_PREFIX;
-use super::{AttachedCatalog, is_missing, with_structs_unmarked};
+use super::{AttachedCatalog, is_missing};
+use crate::Table;
+use crate::sources::iceberg;
 use crate::sources::source::Namespace;
-use crate::{Table, TableStatistics};
 
 /// Of namespaces, and of tables, in one listing.
 const MAX_LISTED: usize = 100_000;
@@ -86,20 +84,8 @@ impl AttachedCatalog {
     /// A table's columns and properties, with the sizes that its latest snapshot states. It cannot be scanned.
     pub async fn describe(&self, name: &TableRef) -> Result<Option<Arc<Table>>> {
         let Some(loaded) = self.load(name).await? else { return Ok(None) };
-        let metadata = metadata::parse(&loaded.metadata)?;
         // A size would tell of the rows that the catalog hides.
-        let may_measure = self.restriction_of(&loaded).await?.is_none();
-        let total = |name: &str| {
-            let summary =
-                &metadata.current_snapshot().filter(|_| may_measure)?.summary().additional_properties;
-            summary.get(name)?.parse::<u64>().ok()
-        };
-        let [rows, deleted, files, bytes] =
-            ["total-records", TOTAL_POSITION_DELETES, "total-data-files", "total-files-size"]
-                .map(|name| total(name).unwrap_or(0));
-        let mut version = with_structs_unmarked(Version::without_rows(&metadata, metadata.current_schema())?);
-        version.statistics =
-            TableStatistics { rows: rows.saturating_sub(deleted), files, bytes, columns: Vec::new() };
+        let version = iceberg::describe(&loaded.metadata, self.restriction_of(&loaded).await?.is_none())?;
         Ok(Some(Arc::new(Table::new(Arc::new(version), self.shared.files.clone(), Arc::new(())))))
     }
 

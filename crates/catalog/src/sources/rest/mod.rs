@@ -30,12 +30,11 @@ pub(crate) use branches_read::BranchesRead;
 pub use change::OpenTable;
 pub(crate) use client::Client;
 use client::escaped;
-use crossdock_plan::{Origin, TableRef, has_part, is_numbered_struct};
+use crossdock_plan::{Origin, TableRef};
 use crossdock_protocol::{ErrorKind, FileVersion, Result};
 use crossdock_table_format::files::Files;
 use crossdock_table_format::metadata;
 use crossdock_table_format::names::{missing, quoted};
-use crossdock_table_format::version::Version;
 use failure::Backoff;
 use futures::future::BoxFuture;
 use iceberg::spec::TableMetadata;
@@ -48,10 +47,10 @@ use vending::{Purpose, Renewal, StageRequest, Vended, Vendor};
 pub use write::AttachedWrite;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::iceberg::IcebergTable;
 use super::in_doubt;
-use super::source::{AttachedSource, AttachedVersion, Reading};
+use super::source::{AttachedSource, Reading};
 use crate::root_driver::interruption;
-use crate::transactions::read_set::earlier_state_is_gone;
 use crate::{Catalog, Shared, Table};
 
 /// Iceberg gives a namespace no identity, so one that must be told from a later one of its name gets this property.
@@ -131,19 +130,8 @@ impl AttachedCatalog {
             (loaded.metadata, loaded.metadata_location) =
                 seen.first_metadata(name, (loaded.metadata, loaded.metadata_location));
             let (files, renewal) = self.files_of(name, &mut loaded, Purpose::Reading).await?;
-            if let Some(earlier) = earlier {
-                let version = load_earlier(&files, &metadata::parse(&loaded.metadata)?, earlier).await?;
-                return Ok(Some(Arc::new(Table::new(Arc::new(version), files, Arc::new(renewal)))));
-            }
-            let load = async {
-                let metadata = metadata::parse(&loaded.metadata)?;
-                let version = Version::load(&files, &metadata, name.version.as_ref()).await?;
-                Ok(Arc::new(with_structs_unmarked(version)))
-            };
-            // The metadata's location would not do as a key: a table that is made again may use the same one.
-            let content = xxh3_128(loaded.metadata.to_string().as_bytes());
-            let key = (format!("{} {content:x}", self.client.url), name.version.clone());
-            let version = self.shared.versions.get_or_load(key, load).await;
+            let table = IcebergTable { metadata: &loaded.metadata, files: &files, catalog: &self.client.url };
+            let version = table.version(&self.shared.versions, name, earlier).await;
             let version = version.map_err(|error| error.context(format_args!("table {}", quoted(name))))?;
             Ok(Some(Arc::new(Table::new(version, files, Arc::new(renewal)))))
         })
@@ -236,7 +224,7 @@ impl AttachedCatalog {
         body: Option<&Value>,
     ) -> Result<Result<T>> {
         let is_first_change = !interruption::has_sent();
-        let mut backoff = Backoff::new();
+        let mut backoff = Backoff::begin();
         loop {
             self.permit_change().await?;
             interruption::note_sent();
@@ -244,7 +232,7 @@ impl AttachedCatalog {
                 Err(failure) if failure.error.kind == ErrorKind::Overloaded => failure,
                 outcome => return Ok(outcome.map_err(Into::into)),
             };
-            let Some(pause) = backoff.pause_after(&failure) else { return Ok(Err(failure.error)) };
+            let Some(pause) = failure.pause(&mut backoff) else { return Ok(Err(failure.error)) };
             if is_first_change {
                 interruption::note_turned_away();
             }
@@ -322,24 +310,6 @@ impl AttachedCatalog {
             Some(crossdock_measurements::table_folder(&self.client.url, &identity.to_string()));
         Ok((files, renewal))
     }
-}
-
-/// It is a conflict if the table has been replaced, or its owner has expired that version.
-async fn load_earlier(files: &Files, metadata: &TableMetadata, earlier: AttachedVersion) -> Result<Version> {
-    let snapshot =
-        earlier.snapshot_id.map(|id| metadata.snapshot_by_id(id).ok_or_else(earlier_state_is_gone));
-    let schema = metadata.schema_by_id(earlier.schema_id).ok_or_else(earlier_state_is_gone)?;
-    Version::of_snapshot(files, metadata, snapshot.transpose()?, schema).await.map(with_structs_unmarked)
-}
-
-/// Other catalogs do not mark their structs.
-fn with_structs_unmarked(mut version: Version) -> Version {
-    for column in &mut version.columns {
-        if has_part(&column.data_type, &is_numbered_struct) {
-            column.sql_type.data_type = column.input_type();
-        }
-    }
-    version
 }
 
 fn is_missing(error: &crossdock_protocol::Error) -> bool {

@@ -204,8 +204,8 @@ impl Vendor {
 
     async fn grants(&self, vended: &Vended, version: KeyVersion) -> Result<Vec<Grant>> {
         let location = canonical_url(&self.location);
-        // A catalog can send nodes to a bucket, but only a location can send them to their own disks.
-        let Some((bucket, _)) = split_url(&location).filter(|(bucket, _)| *bucket != "file://") else {
+        // A catalog can send nodes to a bucket of S3, but only a location can send them to their disks or another cloud.
+        let Some((bucket, _)) = split_url(&location).filter(|(bucket, _)| bucket.starts_with("s3://")) else {
             return Ok(Vec::from_iter(self.connections.grant_for(&location, false, true)));
         };
         let mut shared = settings_of(self.catalog.client.configuration().await?);

@@ -44,6 +44,8 @@ pub(super) fn routes(database: &Database, has_tls: bool) -> Router<Database> {
         .route("/namespaces/{schema}/tables", get(list_tables).post(create_table))
         .route("/namespaces/{schema}/tables/{name}", get(load_table).post(commit_table).delete(drop_table))
         .route("/namespaces/{schema}/tables/{name}/metrics", post(async |_: LoggedIn| StatusCode::NO_CONTENT))
+        .route("/namespaces/{schema}/views", get(list_views))
+        .route("/namespaces/{schema}/views/{name}", get(load_view))
         .route("/namespaces/{schema}/register", post(register_table))
         .route("/transactions/commit", post(commit_transaction))
         .route("/tables/rename", post(rename_table))
@@ -172,7 +174,10 @@ async fn create_namespace(
 
 async fn load_namespace(State(database): State<Database>, _: LoggedIn, Path(schema): Path<String>) -> Answer {
     require_schema(&database, &schema)?;
-    Ok(Json(json!({"namespace": [schema], "properties": {}})))
+    // Without a location, Trino does not stage a new table, and then finds its folder in use.
+    Ok(Json(
+        json!({"namespace": [schema], "properties": {"location": catalog(&database).location_of_schemas()}}),
+    ))
 }
 
 async fn drop_namespace(
@@ -195,6 +200,18 @@ async fn list_tables(
     let identifiers: Vec<_> =
         tables.map(|table| json!({"namespace": [table.schema], "name": table.name})).collect();
     Ok(Json(json!({ "identifiers": identifiers })))
+}
+
+/// Our views are not Iceberg's. Trino asks all the same whenever it lists columns.
+async fn list_views(State(database): State<Database>, _: LoggedIn, Path(schema): Path<String>) -> Answer {
+    require_schema(&database, &schema)?;
+    Ok(Json(json!({"identifiers": []})))
+}
+
+async fn load_view(_: LoggedIn) -> (StatusCode, Json<Value>) {
+    let error =
+        json!({"message": "this catalog has no Iceberg views", "type": "NoSuchViewException", "code": 404});
+    (StatusCode::NOT_FOUND, Json(json!({ "error": error })))
 }
 
 async fn create_table(
@@ -370,6 +387,8 @@ fn with_credentials(
             "s3.endpoint": format!("{}://{host}", scheme.0),
             "s3.access-key-id": key.id,
             "s3.secret-access-key": key.secret.reveal(),
+            // Nothing checks it, but Trino ignores vended keys that come without one.
+            "s3.session-token": "unused",
             "s3.path-style-access": "true",
             "s3.region": "us-east-1",
             "client.region": "us-east-1",

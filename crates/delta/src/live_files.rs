@@ -1,0 +1,296 @@
+//! The files of one version, with their partitions, deletion vectors and statistics.
+//!
+//! A file's identity is the table's id, its URL, its size and the date that its commit gave it. The number of that commit
+//! is not in a checkpoint, and changes with every new deletion vector, but the date is carried through both.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, StructArray, make_array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::{concat, nullif};
+use arrow::datatypes::{DataType, Int32Type, Int64Type, TimestampMicrosecondType};
+use crossdock_datafile::prune::Bounds;
+use crossdock_expression::cast;
+use crossdock_plan::TableColumn;
+use crossdock_protocol::{ErrorKind, FileId, Result};
+use crossdock_table_format::files::Files;
+use crossdock_table_format::in_memory::FileList;
+use crossdock_table_format::manifest::{Content, File, Manifest, RowCount};
+use crossdock_table_format::version::{ManifestList, Version};
+use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
+use delta_kernel::engine::arrow_data::ArrowEngineData;
+use delta_kernel::scan::{PartitionValuesOptions, StatsOptions};
+use delta_kernel::{Engine as _, KernelError, SnapshotRef};
+use uuid::Uuid;
+
+use crate::engine::Engine;
+use crate::log::kernel_root;
+
+/// A version holds all of its files in memory, at about 300 bytes each.
+const MAX_FILES: usize = 1_000_000;
+/// A stored vector has its length before it, and a checksum after.
+const VECTOR_FRAME_BYTES: u64 = 8;
+/// Writers cut longer texts in their statistics, and not all of them round the upper bound up.
+const EXACT_TEXT_BYTES: usize = 32;
+
+pub struct LiveFiles {
+    data: Vec<File>,
+    vectors: Vec<File>,
+    /// For each of the table's columns.
+    columns: Vec<Gathered>,
+}
+
+/// What the log says of one column, for each batch of files.
+enum Gathered {
+    Nothing,
+    Partition(Vec<ArrayRef>),
+    /// Unless the writer is trusted they serve only for estimates, and each batch has one for all its files.
+    Stated(Vec<Bounds>),
+}
+
+/// The files of one of the kernel's batches.
+struct Batch<'a> {
+    rows: StructArray,
+    engine: &'a Engine,
+    files: &'a Files,
+    table: Uuid,
+}
+
+impl LiveFiles {
+    pub fn replay(engine: &Engine, files: &Files, snapshot: SnapshotRef, layout: &Version) -> Result<Self> {
+        let configuration = snapshot.table_configuration();
+        let (schema, mapping) = (snapshot.schema(), configuration.column_mapping_mode());
+        let names: Vec<_> = schema.fields().map(|field| field.physical_name(mapping)).collect();
+        let columns = layout.columns.iter().map(|column| match column {
+            _ if layout.unreadable.contains_key(&column.field_id) => Gathered::Nothing,
+            _ if configuration.logical_partition_columns().contains(&column.name) => {
+                Gathered::Partition(Vec::new())
+            }
+            _ if column.data_type.is_nested() || column.extension().is_some() => Gathered::Nothing,
+            _ => Gathered::Stated(Vec::new()),
+        });
+        let mut live = Self { data: Vec::new(), vectors: Vec::new(), columns: columns.collect() };
+
+        let scan = snapshot.scan_builder().without_row_transforms().with_stats(StatsOptions::all_struct());
+        let scan = scan.with_partition_values(PartitionValuesOptions::with_struct()).build();
+        for found in
+            scan.and_then(|scan| scan.scan_metadata(engine)).map_err(|error| engine.explain(error))?
+        {
+            let selected = found.map_err(|error| engine.explain(error))?.scan_files.apply_selection_vector();
+            let rows = selected.and_then(ArrowEngineData::try_from_engine_data);
+            let rows = RecordBatch::from(rows.map_err(|error| engine.explain(error))?).into();
+            let batch = Batch { rows, engine, files, table: layout.uuid };
+            batch.add_files_to(&mut live)?;
+            for ((gathered, column), name) in live.columns.iter_mut().zip(&layout.columns).zip(&names) {
+                match gathered {
+                    Gathered::Nothing => {}
+                    Gathered::Partition(values) => values.push(batch.partition_values(name, column)?),
+                    Gathered::Stated(bounds) if files.trusts_statistics => {
+                        bounds.push(batch.bounds(name, column))
+                    }
+                    Gathered::Stated(bounds) => bounds.push(compacted(batch.bounds(name, column).merged())),
+                }
+            }
+        }
+        // Deleted positions are known by the URL of their file.
+        let mut urls = HashSet::new();
+        if let Some(file) = live.data.iter().find(|file| !urls.insert(&file.url)) {
+            return Err(ErrorKind::Corrupt.with(format!("its log has added {} twice", file.url)));
+        }
+        Ok(live)
+    }
+
+    /// The log does not say how large each column is, so one footer stands for all.
+    pub async fn into_version(mut self, files: &Files, layout: Version) -> Result<Version> {
+        let sample = async {
+            let file = self.data.iter().max_by_key(|file| file.bytes)?;
+            files.admit(&file.url).ok()?;
+            files
+                .reader
+                .footer(&FileId { url: file.url.clone(), bytes: file.bytes, version: file.version.clone()? })
+                .await
+                .ok()
+        };
+        let footers = Vec::from_iter(sample.await);
+        let rows_per_byte =
+            footers.first().map_or(0.0, |footer| footer.rows() as f64 / footer.file.bytes as f64);
+        for file in self.data.iter_mut().filter(|file| file.row_count == RowCount::Estimated) {
+            file.rows = ((file.bytes as f64 * rows_per_byte) as u64).max(1);
+        }
+
+        let (mut data, vectors) = (Manifest::of_files(self.data), Manifest::of_files(self.vectors));
+        for (gathered, column) in
+            self.columns.iter().zip(&layout.columns).filter(|_| !data.files.is_empty()).collect::<Vec<_>>()
+        {
+            match gathered {
+                Gathered::Partition(values) => {
+                    data.add_partition_values(column.field_id, joined(values.iter())?)
+                }
+                Gathered::Stated(bounds) if files.trusts_statistics => {
+                    data.add_bounds(column.field_id, all_of(bounds)?)
+                }
+                Gathered::Stated(_) | Gathered::Nothing => {}
+            }
+        }
+        let mut statistics = data.statistics(&footers, &layout.columns);
+        statistics.rows = statistics.rows.saturating_sub(vectors.rows());
+        for (gathered, column) in self.columns.iter().zip(&mut statistics.columns) {
+            if let Gathered::Stated(bounds) = gathered {
+                bounds.iter().for_each(|bounds| column.widen_to(&bounds.merged()));
+            }
+        }
+        let (data, deletes) = (ManifestList::of_files(data), ManifestList::of_files(vectors));
+        Ok(layout.with_files(FileList::Log, data, deletes, statistics))
+    }
+}
+
+impl Batch<'_> {
+    /// The member at `path`, which is null wherever one of its parents is.
+    fn find(&self, path: &[&str]) -> Option<ArrayRef> {
+        path.iter().try_fold(Arc::new(self.rows.clone()) as ArrayRef, |parent, name| {
+            let member = parent.as_struct_opt()?.column_by_name(name)?;
+            let nulls = NullBuffer::union(parent.nulls(), member.nulls());
+            match parent.null_count() {
+                0 => Some(member.clone()),
+                _ => member.to_data().into_builder().nulls(nulls).build().ok().map(make_array),
+            }
+        })
+    }
+
+    fn get(&self, path: &[&str], data_type: &DataType) -> Result<ArrayRef> {
+        let lacking = || ErrorKind::Internal.with(format!("delta_kernel gives no {}", path.join(".")));
+        cast(&self.find(path).ok_or_else(lacking)?, data_type)
+    }
+
+    fn add_files_to(&self, live: &mut LiveFiles) -> Result<()> {
+        use DataType::{Int32, Int64, Utf8View};
+        let (paths, sizes) = (self.get(&["path"], &Utf8View)?, self.get(&["size"], &Int64)?);
+        let (dates, counts) =
+            (self.get(&["modificationTime"], &Int64)?, self.find(&["stats_parsed", "numRecords"]));
+        let of_vector = |name, data_type| self.get(&["deletionVector", name], data_type);
+        let (kinds, names) = (of_vector("storageType", &Utf8View)?, of_vector("pathOrInlineDv", &Utf8View)?);
+        let (offsets, lengths) = (of_vector("offset", &Int32)?, of_vector("sizeInBytes", &Int32)?);
+        let cardinalities = of_vector("cardinality", &Int64)?;
+        let long = |values: &ArrayRef, row| {
+            values.is_valid(row).then(|| values.as_primitive::<Int64Type>().value(row))
+        };
+        let int = |values: &ArrayRef, row| {
+            values.is_valid(row).then(|| values.as_primitive::<Int32Type>().value(row))
+        };
+
+        for (row, path) in paths.as_string_view().iter().enumerate() {
+            let damaged = || ErrorKind::Corrupt.with("its log adds a file without a path, a size or a date");
+            let url = self.engine.log().url_of(path.ok_or_else(damaged)?)?;
+            let bytes = long(&sizes, row).and_then(|bytes| bytes.try_into().ok()).ok_or_else(damaged)?;
+            let id = self.id_of(url, bytes, long(&dates, row).ok_or_else(damaged)?);
+            if kinds.is_valid(row) {
+                let describe = || {
+                    DeletionVectorDescriptor::try_new(
+                        kinds.as_string_view().value(row).parse()?,
+                        names.as_string_view().value(row),
+                        int(&offsets, row),
+                        int(&lengths, row).unwrap_or(-1),
+                        long(&cardinalities, row).unwrap_or(-1),
+                    )
+                };
+                let vector = describe().map_err(|error: KernelError| self.engine.explain(error))?;
+                live.vectors.push(self.deletes_of(&id, vector)?);
+            }
+            live.data.push(match counts.as_ref().and_then(|counts| long(counts, row)?.try_into().ok()) {
+                Some(rows) => File::listed(id, rows, RowCount::Stated),
+                None => File::estimated(id, 0.0),
+            });
+        }
+        if live.data.len() > MAX_FILES {
+            return Err(ErrorKind::TooComplex.with(format!("it has more than {MAX_FILES} files")));
+        }
+        Ok(())
+    }
+
+    fn id_of(&self, url: String, bytes: u64, date_ms: i64) -> FileId {
+        FileId { version: self.files.version_in_log(&url, self.table, date_ms), url: url.into(), bytes }
+    }
+
+    fn deletes_of(&self, data: &FileId, vector: DeletionVectorDescriptor) -> Result<File> {
+        let (data_file, rows) = (data.url.clone(), vector.cardinality as u64);
+        let location = vector.absolute_path(&kernel_root()).map_err(|error| self.engine.explain(error))?;
+        let Some(location) = location else {
+            let positions = vector.read(self.engine.storage_handler(), &kernel_root());
+            let positions = positions.map_err(|error| self.engine.explain(error))?;
+            let mut bitmap = Vec::new();
+            positions.serialize_into(&mut bitmap)?;
+            let content = Content::InlineVector { data_file, bitmap: bitmap.into() };
+            return Ok(File { content, ..File::listed(data.clone(), positions.len(), RowCount::Stated) });
+        };
+        // The first byte of such a file is its format's version.
+        let start = vector.offset.unwrap_or(1) as u64;
+        let range = start..start + vector.size_in_bytes as u64 + VECTOR_FRAME_BYTES;
+        // The log does not say how long the file is. Only this range of it is read.
+        let id = self.id_of(self.engine.log().url_of(location.as_str())?, range.end, 0);
+        Ok(File { content: Content::Vector { data_file, range }, ..File::listed(id, rows, RowCount::Stated) })
+    }
+
+    fn partition_values(&self, name: &str, column: &TableColumn) -> Result<ArrayRef> {
+        let values = self.get(&["partitionValues_parsed", name], &column.data_type)?;
+        Ok(crossdock_datafile::with_compact_strings(&values))
+    }
+
+    /// For each file, what its writer says.
+    fn bounds(&self, name: &str, column: &TableColumn) -> Bounds {
+        let count = self.rows.len();
+        let mut bounds = Bounds::unknown(&column.data_type, count);
+        bounds.is_checked = BooleanBuffer::new_unset(count);
+        let stated = |kind| self.get(&["stats_parsed", kind, name], &column.data_type).ok();
+        if let Some((min, max)) = stated("minValues").zip(stated("maxValues").and_then(raised)) {
+            (bounds.min, bounds.max) = (min, max);
+        }
+        if let Some(nulls) = self.find(&["stats_parsed", "nullCount", name])
+            && let Some(nulls) = nulls.as_primitive_opt::<Int64Type>()
+        {
+            bounds.may_have_nulls = nulls.iter().map(|nulls| nulls != Some(0)).collect();
+        }
+        bounds.believable(&BooleanBuffer::new_set(count))
+    }
+}
+
+/// Makes upper bounds of the greatest values, which writers cut short.
+fn raised(max: ArrayRef) -> Option<ArrayRef> {
+    Some(match max.data_type() {
+        DataType::Timestamp(..) => {
+            let in_milliseconds = max.as_primitive::<TimestampMicrosecondType>();
+            let raised =
+                in_milliseconds.unary::<_, TimestampMicrosecondType>(|time| time.saturating_add(999));
+            Arc::new(raised.with_data_type(max.data_type().clone()))
+        }
+        DataType::Utf8View => {
+            let may_be_cut =
+                BooleanArray::from_unary(max.as_string_view(), |text| text.len() >= EXACT_TEXT_BYTES);
+            nullif(&max, &may_be_cut).ok()?
+        }
+        _ => max,
+    })
+}
+
+/// Without the buffers of the batch that it was cut from.
+fn compacted(bounds: Bounds) -> Bounds {
+    let copy =
+        |value: &ArrayRef| joined([value, &value.slice(0, 0)].into_iter()).unwrap_or_else(|_| value.clone());
+    Bounds { min: copy(&bounds.min), max: copy(&bounds.max), ..bounds }
+}
+
+fn joined<'a>(parts: impl Iterator<Item = &'a ArrayRef>) -> Result<ArrayRef> {
+    Ok(crossdock_datafile::with_compact_strings(&concat(&parts.map(AsRef::as_ref).collect::<Vec<_>>())?))
+}
+
+fn all_of(batches: &[Bounds]) -> Result<Bounds> {
+    let flags =
+        |of: fn(&Bounds) -> &BooleanBuffer| batches.iter().flat_map(|bounds| of(bounds).iter()).collect();
+    Ok(Bounds {
+        min: joined(batches.iter().map(|bounds| &bounds.min))?,
+        max: joined(batches.iter().map(|bounds| &bounds.max))?,
+        may_have_nulls: flags(|bounds| &bounds.may_have_nulls),
+        may_have_values: flags(|bounds| &bounds.may_have_values),
+        is_checked: flags(|bounds| &bounds.is_checked),
+    })
+}

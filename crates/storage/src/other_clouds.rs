@@ -1,0 +1,52 @@
+//! Clients for Azure's and Google's object stores. Their files are only read.
+
+use std::collections::BTreeMap;
+
+use object_store::RetryConfig;
+use object_store::azure::{MicrosoftAzure, MicrosoftAzureBuilder};
+use object_store::client::HttpConnector;
+use object_store::gcp::{GoogleCloudStorage, GoogleCloudStorageBuilder};
+
+type Settings = BTreeMap<String, String>;
+
+/// `authority` is `CONTAINER@ACCOUNT.dfs.core.windows.net`.
+pub(crate) fn azure(
+    authority: &str,
+    settings: &Settings,
+    retries: RetryConfig,
+    transport: impl HttpConnector,
+) -> object_store::Result<MicrosoftAzure> {
+    let (container, host) = authority.split_once('@').unwrap_or((authority, ""));
+    let account = host.split('.').next().unwrap_or(host);
+    let mut builder =
+        if has_login(settings) { MicrosoftAzureBuilder::new() } else { MicrosoftAzureBuilder::from_env() };
+    for (name, value) in settings {
+        builder = builder.with_config(name.parse()?, value);
+    }
+    let builder = builder.with_account(account).with_container_name(container).with_allow_http(true);
+    builder.with_retry(retries).with_http_connector(transport).build()
+}
+
+pub(crate) fn google(
+    bucket: &str,
+    settings: &Settings,
+    retries: RetryConfig,
+    transport: impl HttpConnector,
+) -> object_store::Result<GoogleCloudStorage> {
+    let mut builder = match has_login(settings) {
+        true => GoogleCloudStorageBuilder::new(),
+        false => GoogleCloudStorageBuilder::from_env(),
+    };
+    for (name, value) in settings {
+        builder = match name.as_str() {
+            "endpoint" => builder.with_base_url(value.trim_end_matches('/')),
+            _ => builder.with_config(name.parse()?, value),
+        };
+    }
+    builder.with_bucket_name(bucket).with_retry(retries).with_http_connector(transport).build()
+}
+
+/// Without one, the node's own variables or its machine's identity count. The two are never mixed.
+fn has_login(settings: &Settings) -> bool {
+    settings.keys().any(|name| name != "endpoint")
+}

@@ -1,0 +1,177 @@
+//! The files of a table that has no Iceberg manifests, in the form of one. So the same code prunes them.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::ArrayRef;
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::DataType;
+use crossdock_datafile::Footer;
+use crossdock_datafile::measure::digest_of;
+use crossdock_datafile::prune::Bounds;
+use crossdock_plan::TableColumn;
+use crossdock_protocol::{FileId, Result};
+use futures::future::BoxFuture;
+use tokio::sync::OnceCell;
+
+use crate::lineage::FirstRowId;
+use crate::manifest::{Constants, Content, File, Manifest, ManifestColumn, RowCount};
+use crate::provenance::Provenance;
+use crate::statistics::{ColumnStatistics, TableStatistics};
+
+/// What says which files a table has.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum FileList {
+    /// Iceberg's.
+    #[default]
+    Manifests,
+    /// A listing of what a URL matches, which may be only some of a folder's files.
+    Folder,
+    /// Delta Lake's.
+    Log,
+    /// A metastore's partitions, each of which is listed when a scan first needs it.
+    Partitions,
+}
+
+/// Finds the files of one partition.
+pub trait Lister: Send + Sync {
+    fn list(&self) -> BoxFuture<'_, Result<Manifest>>;
+}
+
+/// Once its files have been listed, they stay the same.
+pub struct InMemory {
+    manifest: OnceCell<Arc<Manifest>>,
+    lister: Option<Box<dyn Lister>>,
+    digest: OnceLock<u128>,
+}
+
+impl InMemory {
+    pub fn listed(manifest: Manifest) -> Self {
+        Self { manifest: Arc::new(manifest).into(), lister: None, digest: OnceLock::new() }
+    }
+
+    pub fn unlisted(lister: impl Lister + 'static) -> Self {
+        Self { manifest: OnceCell::new(), lister: Some(Box::new(lister)), digest: OnceLock::new() }
+    }
+
+    /// `None` until it has been listed.
+    pub fn get(&self) -> Option<&Arc<Manifest>> {
+        self.manifest.get()
+    }
+
+    pub async fn get_or_list(&self) -> Result<Arc<Manifest>> {
+        let list = || async {
+            self.lister.as_ref().expect("it is either listed or has a lister").list().await.map(Arc::new)
+        };
+        self.manifest.get_or_try_init(list).await.cloned()
+    }
+
+    /// Of the identities of its files, in their order.
+    pub(crate) fn digest(&self) -> Option<u128> {
+        let files = self.get()?.files.iter().map(|file| (&file.url, file.bytes, &file.version));
+        Some(*self.digest.get_or_init(|| u128::from_le_bytes(digest_of(&files.collect::<Vec<_>>()))))
+    }
+}
+
+impl File {
+    /// Another program's file that no Iceberg manifest describes.
+    pub fn listed(id: FileId, rows: u64, row_count: RowCount) -> Self {
+        Self {
+            url: id.url,
+            bytes: id.bytes,
+            version: Some(id.version),
+            rows,
+            row_count,
+            sequence: None,
+            file_sequence: None,
+            first_row_id: FirstRowId::Inherited(0),
+            added_by: None,
+            partition: Box::default(),
+            erasure: None,
+            measured: Box::default(),
+            provenance: Provenance::Unchecked,
+            content: Content::Data,
+            foreign_format: None,
+        }
+    }
+
+    /// The same, with as many rows as its size suggests.
+    pub fn estimated(id: FileId, rows_per_byte: f64) -> Self {
+        let rows = ((id.bytes as f64 * rows_per_byte) as u64).max(1);
+        Self::listed(id, rows, RowCount::Estimated)
+    }
+}
+
+impl Manifest {
+    pub fn of_files(files: Vec<File>) -> Self {
+        Self {
+            files,
+            columns: HashMap::new(),
+            partitions: Vec::new(),
+            constants: Vec::new(),
+            is_unpartitioned: true,
+        }
+    }
+
+    /// `values` has one for each file, which it gives to all rows of a file that lacks the column.
+    pub fn add_constants(&mut self, field_id: i32, values: ArrayRef) {
+        let may_be_left_out = BooleanBuffer::new_set(values.len());
+        self.constants.push(Constants { field_id, values, may_be_left_out });
+    }
+
+    pub fn add_bounds(&mut self, field_id: i32, bounds: Bounds) {
+        self.columns.insert(field_id, ManifestColumn { bounds, doubted: None, nulls: None, bytes: 0 });
+    }
+
+    /// For a column that is [never read from a file](as_partition_column).
+    pub fn add_partition_values(&mut self, field_id: i32, values: ArrayRef) {
+        self.add_bounds(field_id, Bounds::exactly(values.clone()));
+        self.add_constants(field_id, values);
+    }
+
+    /// Scales up what the `footers` of some of its files say.
+    pub fn statistics(&self, footers: &[Arc<Footer>], columns: &[TableColumn]) -> TableStatistics {
+        let bytes: u64 = self.files.iter().map(|file| file.bytes).fold(0, u64::saturating_add);
+        let sampled_bytes: u64 = footers.iter().map(|footer| footer.file.bytes).sum();
+        let columns = columns.iter().map(|column| {
+            let sampled = footers.iter().filter_map(|footer| Some((footer, footer.locate(column)?)));
+            let mut bounds: Vec<_> =
+                sampled.clone().map(|(footer, _)| footer.bounds(column).merged()).collect();
+            bounds.extend(self.columns.get(&column.field_id).map(|found| found.bounds.merged()));
+            let share = match sampled_bytes {
+                0 => 1.0 / columns.len() as f64,
+                _ => {
+                    sampled.map(|(footer, field)| footer.bytes_of(field)).sum::<u64>() as f64
+                        / sampled_bytes as f64
+                }
+            };
+            let mut statistics =
+                ColumnStatistics { min: None, max: None, nulls: None, bytes: (bytes as f64 * share) as u64 };
+            if !matches!(column.data_type, DataType::Struct(_) | DataType::List(_) | DataType::Map(..)) {
+                bounds.iter().for_each(|bounds| statistics.widen_to(bounds));
+            }
+            statistics
+        });
+        TableStatistics {
+            rows: self.rows(),
+            files: self.files.len() as u64,
+            bytes,
+            columns: columns.collect(),
+        }
+    }
+}
+
+impl ColumnStatistics {
+    /// `bounds` are those of one container.
+    pub fn widen_to(&mut self, bounds: &Bounds) {
+        let least = self.min.take().into_iter().chain(bounds.least());
+        self.min = least.reduce(|least, other| if other < least { other } else { least });
+        let greatest = self.max.take().into_iter().chain(bounds.greatest());
+        self.max = greatest.reduce(|most, other| if other > most { other } else { most });
+    }
+}
+
+/// A column whose value is always that of the file's partition, even if the file has a column of its name.
+pub fn as_partition_column(column: TableColumn) -> TableColumn {
+    TableColumn { field_id: -column.field_id.abs(), stored_names: Vec::new(), ..column }
+}

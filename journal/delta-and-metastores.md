@@ -1,0 +1,67 @@
+# Delta Lake and metastores
+
+**Decision.** Every place that defines tables is a `TableSource`, which turns a name into one `Table`. Delta Lake's log and a metastore's partitions
+become manifests in memory, so the code that prunes, measures and scans Iceberg's tables serves them unchanged.
+
+## The problem
+
+Only Iceberg REST catalogs could be attached. A Delta Lake folder was refused, and each Hive table had to be declared by hand.
+
+## The interface
+
+| Option | Verdict |
+|---|---|
+| A trait for columns, statistics and splits, with one implementation for each format | No. `Table::splits` holds top-N, measured bounds, deletes and the cutting of files. Each format would repeat or lose them |
+| A trait that ends at `Table` | Chosen. A source only says which files there are. `AttachedSource` adds browsing, and only the REST client can write |
+
+Two facts were inferred before, and are now recorded. A manifest in memory meant a folder (`FileList`), and a file with an ETag had estimated rows (`RowCount`).
+
+## Delta Lake
+
+`delta_kernel` replays the log. Its own engine would bring a second client of the stores, without our limits, hedging and checks of access. So `engine.rs` lends it ours.
+Its requests run in the task that waits for it, so a cancelled query stops it.
+
+It builds no second Arrow or Parquet, but it adds features to crates that everything depends on: `ffi` to Arrow, `async` to Parquet, three stores to `object_store`,
+`unbounded_depth` to `serde_json` and `fast-rng` to `uuid`. All but the last only add functions. That one takes random UUIDs from `rand`'s generator, which the system seeds.
+
+| Question | Answer |
+|---|---|
+| A file's identity | The table's id, the URL, the size and `modificationTime`. The number of the commit that added it was meant to serve, but a checkpoint does not have it, and each new deletion vector adds the file again |
+| When a version is cached | Under a digest of the ETags of the log's tail, which every query lists. A version's number would not do, since a table can be made again |
+| Statistics | Estimates only, unless the location trusts them. Then timestamps get 999 µs more, and texts of 32 bytes have no upper bound |
+| Deletion vectors | A stored one has the bytes of Iceberg's, so the scan needed no change. One inside the log travels with its split |
+| A log that is cleaned up under a query | It is listed again, if it has changed |
+
+`benchmarks/delta.py`, with a development build, in which the kernel is not optimised, on three cores of a machine with a load average near 100:
+
+| | Seconds |
+|---|--:|
+| Planning one partition of 100,000 files, under a new coordinator | 1.6 |
+| The same again | 0.016 |
+| The same after one commit | 1.7 |
+| The main job on 3 million orders, one of three workers killed: Iceberg, median and worst of five | 6.9, 9.7 |
+| The same files as Delta Lake, in turns with those | 6.7, 7.1 |
+
+**Left open: each commit costs a whole replay.** The kernel's incremental scan gives no typed partition values, so it would need a second parser of those, and it starts over at each checkpoint.
+
+## Metastores
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| The clients | Five calls each, over `reqwest` and over a Thrift decoder of 200 lines. Both answer in JSON, so one set of structs reads them | `aws-sdk-glue` and `hive_metastore`, which bring an HTTP stack and an RPC framework. Neither was built or timed |
+| Which partitions are listed | Each is a manifest that lists itself when a scan needs it. `REPEATABLE READ` lists all at once | Binding twice, as for folders. Listing all costs a request for each partition in every query |
+| Which partitions are fetched | All, in Glue's ten segments or in Hive's batches | A filter for the metastore, which is not known when the table is pinned |
+| A partition that is found empty | The metastore is asked again, since a rename moves the folders | Believing it, which loses rows silently |
+| A folder inside a partition | An error until `subfolders` says which. Hive on Tez and Athena are said to read it, and Trino and Spark not | Either default, which gives half of the users another answer than they had |
+| A Hive table's UUID | Nil, so it can have no policies | A hash of its name and date. Another engine's rename would have left the table without its policies |
+| Names | Only the metastore's own spelling | Ignoring case as it does. `"ORDERS"` would have had other rights than `orders` |
+
+## Trino on our catalog
+
+Trino 476 was run by hand. It lists columns, reads with vended keys, and creates, fills and drops tables. It needed an empty list of views, a session token,
+and a location for each schema. It makes up a folder there, and then writes to the one that the catalog answers with. Its `CREATE VIEW` fails.
+
+## What failed
+
+- Through Hive's readers, Spark shows `__HIVE_DEFAULT_PARTITION__` as a value. We give null, as Spark does for its own tables.
+- Hive 2.3 refuses an Iceberg table with a `variant`, so that test enters it in Glue.

@@ -1,0 +1,84 @@
+"""Azure's and Google's stores as locations. The test of Azure needs `azurite-blob`, from npm's `azurite`, on the PATH."""
+import base64
+import hashlib
+import hmac
+import io
+import os
+import shutil
+import subprocess
+import urllib.parse
+
+import boto3
+import psycopg
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from botocore.config import Config
+from deltalake import write_deltalake
+from harness import require
+from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
+from lake.catalogs import send
+
+KEY = base64.b64encode(b"a key for tests only").decode()
+AZURE = "abfss://lake@account.dfs.core.windows.net"
+
+
+def parquet(ids):
+    pq.write_table(pa.table({"id": ids}), file := io.BytesIO())
+    return file.getvalue()
+
+
+def signature_for_account():
+    fields = {"sp": "rwdlac", "ss": "b", "srt": "sco", "st": "", "se": "2099-01-01T00:00:00Z", "sip": "", "spr": "", "sv": "2019-12-12"}
+    signed = hmac.digest(base64.b64decode(KEY), "\n".join(["account", *fields.values(), ""]).encode(), hashlib.sha256)
+    return urllib.parse.urlencode({name: value for name, value in fields.items() if value} | {"sig": base64.b64encode(signed)})
+
+
+@pytest.fixture
+def azurite(tmp_path):
+    require(shutil.which("azurite-blob"), "Azurite")
+    command = ["azurite-blob", "--blobHost", "127.0.0.1", "--blobPort", "0", "--silent", "--inMemoryPersistence", "--disableTelemetry",
+               "--skipApiVersionCheck"]
+    with subprocess.Popen(command, cwd=tmp_path, env=os.environ | {"AZURITE_ACCOUNTS": f"account:{KEY}"}, stdout=subprocess.PIPE, text=True) as server:
+        yield next(line for line in server.stdout if "listens on" in line).split()[-1]
+        server.kill()
+
+
+@pytest.mark.parametrize("login", [f"account_key = '{KEY}'", f"sas_token = '{signature_for_account()}'"], ids=["key", "signature"])
+def test_files_and_delta_tables_are_read_in_azure(start_cluster, azurite, monkeypatch, login):
+    def put(path, body=b"", query=""):
+        assert send(azurite, "PUT", f"/account/lake{path}?{query}{signature_for_account()}", {"x-ms-blob-type": "BlockBlob"}, body)[0] == 201
+
+    monkeypatch.setenv("no_proxy", "*")
+    put("", query="restype=container&")
+    for day in 1, 2:
+        put(f"/events/day={day}/a%20b.parquet", parquet([day, 10 * day]))
+        write_deltalake(f"{AZURE}/delta", pa.table({"id": [day]}), mode="append", configuration={"delta.checkpointInterval": "2"},
+                        storage_options={"account_key": KEY, "endpoint": f"{azurite}/account", "allow_http": "true"})
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE LOCATION lake '{AZURE}' WITH ({login}, endpoint = '{azurite}/account')")
+    assert cluster.query(f"SELECT day, sum(id) FROM '{AZURE}/events' GROUP BY 1 ORDER BY 1") == [(1, 11), (2, 22)]
+    assert cluster.value(f"SELECT sum(id) FROM read_delta('{AZURE.replace('abfss', 'abfs')}/delta')") == 3
+    put("/events/day=1/a%20b.parquet", parquet([3, 30]))
+    assert cluster.value(f"SELECT sum(id) FROM '{AZURE}/events/day=1/a b.parquet'") == 33
+    assert "account_key" not in (shown := str(cluster.query("SELECT * FROM system.connections"))) and "sig=" not in shown
+    cluster.query(f"CREATE OR REPLACE LOCATION lake '{AZURE}' WITH (account_key = 'd3Jvbmc=', endpoint = '{azurite}/account')")
+    with pytest.raises(psycopg.errors.ConfigFileError):
+        cluster.query(f"SELECT * FROM '{AZURE}/events/'")
+
+
+def test_a_public_bucket_is_read_through_googles_xml_protocol(start_cluster, moto):
+    """That protocol is S3's but for its logins, so moto can stand in."""
+    s3 = boto3.client("s3", REGION, endpoint_url=moto, aws_access_key_id=ACCESS_KEY, aws_secret_access_key=SECRET_KEY, config=Config(proxies={}))
+    s3.create_bucket(Bucket="google", ACL="public-read")
+    for day in 1, 2:
+        s3.put_object(Bucket="google", Key=f"events/day={day}/a b.parquet", Body=parquet([day, 10 * day]), ACL="public-read")
+    cluster = start_cluster(workers=1)
+    cluster.query(f"CREATE LOCATION lake 'gs://google' WITH (anonymous, endpoint = '{moto}')")
+    assert cluster.query("SELECT day, sum(id) FROM 'gs://google/events/' GROUP BY 1 ORDER BY 1") == [(1, 11), (2, 22)]
+
+
+@pytest.mark.parametrize("location", [f"'{AZURE}' WITH (writable)", "'gs://bucket' WITH (writable)", "'abfss://lake/folder'", "'abfss://lake@example.com'"])
+def test_such_a_location_is_read_only_and_names_its_account(cluster, location):
+    with pytest.raises(psycopg.errors.InvalidParameterValue):
+        cluster.query(f"CREATE LOCATION refused {location}")
