@@ -1,4 +1,4 @@
-"""Azure's and Google's stores as locations. The test of Azure needs `azurite-blob`, from npm's `azurite`, on the PATH."""
+"""Azure's and Google's stores as locations."""
 import base64
 import hashlib
 import hmac
@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 from botocore.config import Config
 from deltalake import write_deltalake
-from harness import require
+from harness import ROOT, require
 from harness.s3 import ACCESS_KEY, REGION, SECRET_KEY
 from lake.catalogs import send
 
@@ -36,8 +36,9 @@ def signature_for_account():
 
 @pytest.fixture
 def azurite(tmp_path):
-    require(shutil.which("azurite-blob"), "Azurite")
-    command = ["azurite-blob", "--blobHost", "127.0.0.1", "--blobPort", "0", "--silent", "--inMemoryPersistence", "--disableTelemetry",
+    require(shutil.which("npm"), "npm, to install Azurite")
+    tools = subprocess.run([ROOT / "scripts/install-azurite"], stdout=subprocess.PIPE, text=True, check=True).stdout.strip()
+    command = [f"{tools}/azurite-blob", "--blobHost", "127.0.0.1", "--blobPort", "0", "--silent", "--inMemoryPersistence", "--disableTelemetry",
                "--skipApiVersionCheck"]
     with subprocess.Popen(command, cwd=tmp_path, env=os.environ | {"AZURITE_ACCOUNTS": f"account:{KEY}"}, stdout=subprocess.PIPE, text=True) as server:
         yield next(line for line in server.stdout if "listens on" in line).split()[-1]
