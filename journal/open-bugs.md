@@ -116,6 +116,14 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 | tl5 | If only earlier versions have served a cluster and its copy, and snapshots hide the copy, a coordinator cannot tell a list that mixes them from an upgrade. `recover` demands a choice, and believes it | Open |
 | qu1 | An old table whose quotients were all short, or inside structs, refuses longer ones with 22003 until it is altered | Open |
 
+## Found as Trino's dialect and other lakes were built
+
+| Id | What happens | State |
+|---|---|---|
+| td1 | In Trino's dialect, 12 of 3,000 random expressions differ from Trino without a refusal. Among them are `json_query('')`, a time just before 1970, and maps whose entries are in another order under `DISTINCT` | Open. `tests/trino_dialect/cases` marks them with `~` |
+| dl1 | The first query after a commit to a Delta table replays its whole log, and a table of over about 400,000 files is never cached | Open |
+| vw1 | A bucket that is put back together with a snapshot of its only coordinator's volume is served, until a node that knows more connects | Open |
+
 ## No fix is asked for
 
 | Id | What happens | State |
@@ -184,7 +192,9 @@ Earlier:
 
 ## Untried leads
 
-- On 600 workers, [healthy stores are found silent](where-the-time-goes.md#what-stands-in-the-way) hundreds of times, and tasks are run again for it.
+- A store is still found silent now and then behind a very slow link: three times in one of ten runs on 48 workers.
+- In a run of the faults beside a load of 150, two workers were left out as slow and had not returned after 75 s. Their cores were shared with other programs, so they may really have been slow.
+- A quarter of the workers that are reclaimed with 30 s of notice, and 17 GB at each home, cost 11% of the tasks in the model.
 - A handover once cut off the end of a slow Flight client's result. The log shows that its query had finished, so we infer a reset of the closed socket, which now stays open until the client has left. No test stages that.
 - A slow disk under one of the first two stores still holds up all writes.
 - A SQL function computes an argument that is not random wherever its body names it. A call in `FROM` says that the function does not exist. Revoking `EXECUTE` stops no running query.
