@@ -20,7 +20,7 @@ use super::declarations::quoted;
 use super::defaults::fill_default;
 use super::errors::unsupported;
 use super::rewrite::stored_copy;
-use crate::statement::text::{full_name, parse_expression, parse_query, simple_name};
+use crate::statement::text::{full_name, parse_expression, parse_query, quoted_list, simple_name};
 use crate::statement::{PrivateTable, text};
 use crate::{Session, Statement};
 
@@ -402,19 +402,22 @@ fn select_of(query: &mut ast::Query) -> Result<&mut ast::Select> {
 
 /// A constant or a parameter takes the type of its column only in the outermost query, so it must not
 /// pass through a `DISTINCT`.
+///
+/// The inner columns are named from outside. The user's expressions could read an alias, and with it a stored value.
 fn with_constants_outside(mut inner: ast::Query) -> Result<ast::Query> {
-    let mut outer = parse_query("SELECT 1 FROM (SELECT 1) AS changes")?;
-    let mut columns = Vec::new();
+    let (mut columns, mut names) = (Vec::new(), Vec::new());
     for (position, item) in std::mem::take(&mut select_of(&mut inner)?.projection).into_iter().enumerate() {
         match item {
             ast::SelectItem::UnnamedExpr(expr) if !matches!(expr, Expr::Value(_)) => {
-                let alias = ast::Ident::with_quote('"', format!("crossdock {position}"));
-                columns.push(ast::SelectItem::UnnamedExpr(Expr::Identifier(alias.clone())));
-                select_of(&mut inner)?.projection.push(ast::SelectItem::ExprWithAlias { expr, alias });
+                let name = format!("crossdock {position}");
+                columns.push(ast::SelectItem::UnnamedExpr(parse_expression(&quoted(&name))?));
+                select_of(&mut inner)?.projection.push(ast::SelectItem::UnnamedExpr(expr));
+                names.push(name);
             }
             constant => columns.push(constant),
         }
     }
+    let mut outer = parse_query(&format!("SELECT 1 FROM (SELECT 1) AS changes({})", quoted_list(&names)))?;
     let select = select_of(&mut outer)?;
     select.projection = columns;
     if let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation {

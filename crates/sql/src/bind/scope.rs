@@ -269,7 +269,7 @@ impl Binder<'_> {
         let fields = self.levels.iter().flat_map(|level| &level.fields);
         let known =
             fields.filter(|field| table.is_empty() || field.is_in(table)).map(|field| field.name.as_str());
-        typing::suggest(error, "column", name, known)
+        typing::suggest(error, "column", name, known.filter(|known| !TableColumn::is_hidden_name(known)))
     }
 
     /// `schema.table` means the cluster's own table, however far out it is. Only if there is none may it mean an attached one.
