@@ -157,6 +157,10 @@ pub struct Acl {
     /// The attached table with policies that has this name, or last had it. Any other table of the name is closed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub protected_table: Option<Uuid>,
+    /// Whether it took the name of a table with policies that its maker did not own. They may open their own table,
+    /// but the next one of the name is closed all the same.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_anothers_protected_name: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

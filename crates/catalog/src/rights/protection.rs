@@ -221,7 +221,11 @@ impl Transaction {
         let acl = self.acl(&relation);
         // A refresh must not close again what its owner has opened.
         let is_decision = acl.is_materialized_view && policies.row_security == RowSecurity::Disabled;
-        let is_needed = policies.hides_anything() || !policies.rows.is_empty() || is_decision;
+        // Anyone may have made an attached table while its name stood empty. They open that one, and not the next.
+        let keeps_name_protected = acl.protected_table.is_some()
+            && self.actor.as_ref().is_some_and(|actor| !self.is_owner(&actor.principal, &relation.parent()));
+        let is_needed =
+            policies.hides_anything() || !policies.rows.is_empty() || is_decision || keeps_name_protected;
         let policies = is_needed.then(|| Arc::new(policies));
         if !relation.is_attached() {
             return self.change_acl(&relation, Acl { policies, ..acl });

@@ -84,6 +84,9 @@ pub(crate) struct Predecessor {
     /// Whether policies hid a part of it. Its successor is then closed, and its name is never forgotten.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub was_protected: bool,
+    /// See [`Acl::has_anothers_protected_name`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    had_anothers_protected_name: bool,
 }
 
 impl Predecessor {
@@ -97,6 +100,11 @@ impl Predecessor {
         if self.was_protected && !acl.is_protected() {
             acl.close(Closure::Replacement);
         }
+        let owns_name = |user: &Principal| {
+            !self.had_anothers_protected_name && self.owner.is_some_and(|owner| user.roles.contains(&owner))
+        };
+        acl.has_anothers_protected_name =
+            self.was_protected && placer.is_some_and(|(user, _)| !owns_name(user));
         let Some((user, placer)) = placer else { return Acl { placed_by: Vec::new(), ..acl } };
         let placement = self.placement_by(user, placer);
         match placement.owning_role {
@@ -195,12 +203,21 @@ impl Transaction {
 
     /// What has the name `object` now.
     pub(crate) fn holder_of(&self, object: &Object) -> Predecessor {
-        let was_protected = !object.is_attached() && self.acl(object).is_protected();
+        let had_anothers_protected_name = self.acl(object).has_anothers_protected_name;
+        let was_protected =
+            !object.is_attached() && (had_anothers_protected_name || self.acl(object).is_protected());
         let Acl { owner, placed_by, uuid, is_materialized_view, .. } = self.acl(object);
         let is_view =
             is_materialized_view || object.as_relation().is_some_and(|name| self.view(&name).is_some());
         let table_in = (!is_view).then(|| self.acl(&object.parent()).latest_placement());
-        Predecessor { owner, placed_by, table_in, uuid: uuid.filter(|_| !is_view), was_protected }
+        Predecessor {
+            owner,
+            placed_by,
+            table_in,
+            uuid: uuid.filter(|_| !is_view),
+            was_protected,
+            had_anothers_protected_name,
+        }
     }
 
     /// What last had the name `object`. A snapshot may be old, so this goes by the latest root.
