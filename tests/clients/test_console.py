@@ -10,7 +10,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from harness import harrowgate_query, require, wait_until
-from harness.clients import Wire, message, silent_query, wait_for_state
+from harness.clients import Wire, message, new_user, silent_query, wait_for_state
 from playwright.sync_api import expect, sync_playwright
 
 expect.set_options(timeout=60_000)
@@ -89,6 +89,22 @@ def test_from_a_table_to_its_rows_to_the_stages_that_read_them(page, cluster):
     page.locator(".stage").first.click()
     expect(page.locator(".plan")).to_contain_text("Scan public.orders")
     expect(page.locator(".plan .costliest")).to_have_count(1)
+
+
+def test_what_a_policy_withholds_is_not_shown_as_zero(page, start_cluster):
+    cluster = start_cluster(workers=1)
+    name, password = new_user(cluster, "read")
+    cluster.query("CREATE TABLE t AS SELECT generate_series(1, 5) AS n; CREATE POLICY low ON t USING (n < 3)")
+    sign_in(page, cluster, "#/tables", password, name)
+    expect(page.get_by_role("heading", name="public.t")).to_be_visible()
+    expect(button(page, "t")).to_be_visible()
+    expect(page.get_by_text("Rows", exact=True)).to_have_count(0)
+    run(page, "TABLE t")
+    page.get_by_role("link", name="Stages").click()
+    expect(page.get_by_text("Only an administrator sees its stages")).to_be_visible()
+    expect(page.get_by_text("Tasks done")).to_have_count(0)
+    run(page, silent_query().replace("WHERE", "CROSS JOIN t u(m) WHERE"))
+    expect(page.get_by_text("· running")).to_be_visible()
 
 
 def test_the_editor_reports_errors_long_results_and_cancels(page, cluster):

@@ -56,8 +56,10 @@ const WAITS = new Map(Object.entries({
 const roughly = seconds => seconds < 90 ? `${Math.ceil(seconds)} s` : seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 
 /** How far a query in flight has come, how long it may yet take, and why it waits. */
-export const outlook = ({ state, progress, seconds_left, waiting_for }) => [
-  state === "planning" ? "planning" : state !== "queued" ? `${Math.floor(100 * progress)}%` : !waiting_for && "queued",
+export const outlook = ({ state, progress, seconds_left, waiting_for, is_confidential }) => [
+  state === "planning" ? "planning"
+    : state === "queued" ? !waiting_for && "queued"
+    : is_confidential && progress === 0 ? "running" : `${Math.floor(100 * progress)}%`,
   seconds_left != null && `about ${roughly(seconds_left)} left`,
   waiting_for && `waiting for ${WAITS.get(waiting_for) ?? waiting_for}`,
 ].filter(Boolean).join(" · ");

@@ -1,6 +1,6 @@
 // One query: its stages, its attempts over time, and why any task ran more than once.
 
-import { cancel, isInFlight, queryDetail } from "./api.js";
+import { cancel, isInFlight, login, queryDetail } from "./api.js";
 import { empty, figures, h, meter, notifyOfFailedCancel, panel, problem, render, state, table } from "./dom.js";
 import { openInEditor } from "./editor.js";
 import { bytes, count, duration, hitRate, moment, outlook, plural } from "./format.js";
@@ -39,9 +39,15 @@ const heading = query => h("header.title",
   h("code", gist(query.sql).slice(0, 300)),
   isInFlight(query) && [h("span.muted", outlook(query)), meter(query.progress), h("button.danger", { onclick: () => cancel(query.id).catch(notifyOfFailedCancel) }, "Cancel query")]);
 
+const isWithheld = query => query.is_confidential && login().role !== "administer";
+
 const summary = (query, retries) => figures(
   ["Elapsed", duration(query.elapsed)],
   ["Queued", duration(query.queued)],
+  ...isWithheld(query) ? [] : work(query, retries),
+  ["Rows returned", count(query.result_rows)]);
+
+const work = (query, retries) => [
   ["CPU", duration(query.cpu)],
   ["Network wait", duration(query.network_wait)],
   ["From cache", hitRate([query])],
@@ -49,7 +55,7 @@ const summary = (query, retries) => figures(
   ["Retries", retries.length, retries.length > 0],
   ["Spooled", bytes(query.spooled_bytes)],
   ["Spilled", bytes(query.spilled_bytes)],
-  ["Rows returned", count(query.result_rows)]);
+];
 
 export function queryPage(root, id) {
   let [query, chosenStage] = [null, null];
@@ -62,7 +68,8 @@ export function queryPage(root, id) {
   function draw() {
     const attempts = linkedAttempts(query);
     const retries = attempts.filter(attempt => attempt.cause !== "first");
-    const noStages = isInFlight(query) ? "No stage has started yet." : "This statement needed no workers.";
+    const noStages = isWithheld(query) ? "Only an administrator sees its stages and counts, since it reads data of which a part is hidden from you."
+      : isInFlight(query) ? "No stage has started yet." : "This statement needed no workers.";
     const listed = retries.length > LISTED_RETRIES && `the first ${LISTED_RETRIES} of ${retries.length}`;
     render(root,
       heading(query),

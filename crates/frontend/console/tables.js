@@ -25,7 +25,7 @@ function details(relation) {
   const onclick = () => openInEditor(`SELECT *\nFROM ${fullName(relation)}\nLIMIT 100`);
   return h("div.page",
     h("header.title", h("h1", nameParts(relation).join(".")), h("button", { onclick }, "Query it")),
-    relation.kind === "table" &&
+    relation.has_size &&
       figures(["Rows", exact(relation.rows)], ["Files", exact(relation.files)], ["Size", bytes(relation.bytes)],
         ...maintenanceFigures(relation.maintenance)),
     panel("Columns", null, relation.columns.length ? table(COLUMNS, relation.columns) : empty("It cannot be read at present.")),
@@ -62,7 +62,7 @@ export const tablesPage = (root, _, parameters) => async () => {
   function draw(catalog, relations, chosen, shown) {
     const database = name => h("button", { "aria-pressed": String(name === catalog), onclick: () => choose(name) }, h("span", name ?? own));
     const entry = relation => h("button", { "aria-pressed": String(relation === chosen), onclick: () => choose(catalog, relations, relation) },
-      h("span", relation.name), h("span.muted", { table: !catalog && count(relation.rows ?? 0), view: "view" }[relation.kind]));
+      h("span", relation.name), h("span.muted", { table: !catalog && relation.has_size && count(relation.rows), view: "view" }[relation.kind]));
     const schemas = [...new Set(relations.map(relation => relation.schema))];
     render(root, !attached.length && relations[0].kind === "system" && noTables(), h("div.split",
       h("aside.panel", attached.length > 0 && [h("h2", "Databases"), [null, ...attached].map(database)],

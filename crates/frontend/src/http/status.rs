@@ -125,7 +125,8 @@ pub(super) async fn tables(
     let relations = relations.into_iter().map(|relation| {
         let mut table = match &relation.kind {
             RelationKind::Table { rows, files, bytes } => {
-                json!({"kind": "table", "rows": rows, "files": files, "bytes": bytes})
+                let has_size = session.tells_size_of(&relation);
+                json!({"kind": "table", "has_size": has_size, "rows": rows, "files": files, "bytes": bytes})
             }
             RelationKind::View { definition } => json!({"kind": "view", "definition": definition}),
             RelationKind::System => json!({"kind": "system"}),
@@ -161,6 +162,7 @@ pub(super) fn query_json(query: &QueryStatus, sql_bytes: usize) -> Value {
         "role": query.payer.role,
         "application": query.payer.application,
         "waiting_for": query.wait,
+        "is_confidential": query.is_confidential,
         "progress": query.progress,
         "seconds_left": query.time_left.map(|left| left.as_secs_f64()),
         "tasks": query.tasks,

@@ -238,6 +238,11 @@ impl Session {
         Ok(())
     }
 
+    /// If not, its counts are zero.
+    pub fn tells_size_of(&self, relation: &Relation) -> bool {
+        relation.table.is_some() && self.may_measure(&relation.reference())
+    }
+
     /// A table's size tells of its rows, so to those who may not read them it is zero.
     fn may_measure(&self, name: &TableRef) -> bool {
         self.catalog.may(Privilege::Select, &Object::relation(name))
