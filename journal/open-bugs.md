@@ -124,6 +124,15 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 | dl1 | The first query after a commit to a Delta table replays its whole log, and a table of over about 400,000 files is never cached | Open |
 | vw1 | A bucket that is put back together with a snapshot of its only coordinator's volume is served, until a node that knows more connects | Open |
 
+## Found as policies and the console were tried
+
+| Id | What happens | State |
+|---|---|---|
+| po1 | The order of rows tells the order of a masked column by which the table is sorted or partitioned. A user who may insert can then place probes among them | Open, and in the manual |
+| po2 | `SET ROLE` sheds a restrictive policy of the user's other roles, as in PostgreSQL | Open, in the manual, and only read in the code |
+| po3 | Under a policy the console has no progress or time left, and its list of queries shows the withheld CPU and bytes as 0 | Open |
+| po4 | Saved queries, drafts and the history are only in one browser. The grid stops at 100,000 rows, and a download runs the query again | Open |
+
 ## No fix is asked for
 
 | Id | What happens | State |

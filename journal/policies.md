@@ -62,11 +62,13 @@ Three rounds of 500 seeds found one difference, which was the tool's: HTTP cuts 
 - A lookup by a column that is not open reads that column in every mixed file. Under a policy with a subquery, every file counts as mixed.
 - A condition that can fail, such as `date_trunc('day', t) = ...`, skips nothing.
 - Row counts still choose the join order, and so may show in the order of unsorted rows.
-- A column that was dropped without a mask is unmasked in earlier versions, until they expire.
 - An attached table without a UUID can have no policies, since a rename by another engine could not be followed.
 
 ## What went wrong on the way
 
 - The first version let `UPDATE` read its own private target by name, and `*` there gave the unmasked copies.
 - A condition that had passed the barrier was pushed again for each join above it, and the test of hidden rows grew each time. The barrier now gives it once.
+- `UPDATE ... FROM` named its inner columns by aliases, which the user's own expressions could read: `SET note = "crossdock 4"` copied an unmasked value. The names are now given from outside.
+- A column that was dropped without a mask stayed readable in earlier versions. But the way to change a type is to copy the column and drop the old one, so the mask of the copy hid nothing. Such columns are now refused to whoever has a mask on the table.
+- Between a `DROP` and a `CREATE`, any writer could make a table of the protected name, disable its row security and drop it. The next one was then open. Now only the earlier owner or an administrator lifts a name's protection, and in an attached catalog only the schema's owner.
 - A policy could call anyone's function, whose owner could then replace it. Now it must be an owner's.

@@ -153,6 +153,33 @@ def test_an_attached_tables_policy_follows_it_or_closes_it_whatever_another_engi
     check_refused(ask, "TABLE lake.sales.back")
 
 
+def test_an_attached_name_stays_protected_whoever_holds_it_for_a_while(lake):
+    cluster = lake.cluster
+    ask = partial(run, cluster, new_user(cluster, "write"))
+    lake.theirs.create_table("sales.t", ROWS.schema).append(ROWS)
+    cluster.query(PROTECT.format("lake.sales.t"))
+    cluster.query("DROP TABLE lake.sales.t")
+    for sql in "CREATE TABLE lake.sales.t AS SELECT 7 AS n", "ALTER TABLE lake.sales.t DISABLE ROW LEVEL SECURITY":
+        ask(sql)
+    assert run(cluster, new_user(cluster, "read"), "TABLE lake.sales.t") == [(7,)]
+    ask("DROP TABLE lake.sales.t")
+    lake.theirs.create_table("sales.t", ROWS.schema).append(ROWS)
+    check_refused(ask, "TABLE lake.sales.t")
+
+
+def test_a_column_that_another_engine_has_dropped_is_closed_beside_a_mask(lake):
+    ask = partial(run, lake.cluster, new_user(lake.cluster, "read"))
+    rows = ROWS.append_column("old_note", ROWS["note"])
+    table = lake.theirs.create_table("sales.t", rows.schema)
+    table.append(rows)
+    earlier = f"lake.sales.t FOR VERSION AS OF {table.current_snapshot().snapshot_id}"
+    with table.update_schema() as schema:
+        schema.delete_column("old_note")
+    lake.cluster.query(PROTECT.format("lake.sales.t"))
+    assert ask(f"SELECT n, note FROM {earlier}") == SEEN
+    check_refused(ask, f"SELECT old_note FROM {earlier}")
+
+
 def test_a_readers_conditions_skip_files_only_by_what_is_no_secret(start_cluster):
     """The first ten days have only depot 1, and the last ten have depot 2 as well. `serial` rises with the day."""
     cluster = start_cluster(workers=1)

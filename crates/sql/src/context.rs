@@ -204,6 +204,8 @@ pub struct Restriction {
     pub conditions: Vec<Vec<Arc<PolicyExpression>>>,
     /// Each comes with its column's name.
     pub masks: Vec<(String, Arc<PolicyExpression>)>,
+    /// Those that may not be read at all.
+    pub closed_columns: HashSet<String>,
     /// The columns whose bounds among the hidden rows are no secret. `None` stands for those of dates and times.
     pub skipping_columns: Option<HashSet<String>>,
     pub usage: PolicyUse,

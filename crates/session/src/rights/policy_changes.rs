@@ -251,8 +251,14 @@ impl Session {
             None => (vec![vec![expression]], Vec::new()),
         };
         let table = target.name.clone();
-        let trial =
-            Restriction { table, conditions, masks, skipping_columns: None, usage: PolicyUse::Validation };
+        let trial = Restriction {
+            table,
+            conditions,
+            masks,
+            closed_columns: HashSet::new(),
+            skipping_columns: None,
+            usage: PolicyUse::Validation,
+        };
         context.rights.get_or_insert_default().restrictions.insert((None, target.name.clone()), Ok(trial));
         let bind = move || crossdock_sql::bind(&all_rows.parsed, &context).map(drop);
         planning(&self.allowance(), bind)

@@ -117,6 +117,7 @@ impl Session {
             table: name.clone(),
             conditions: Vec::new(),
             masks: Vec::new(),
+            closed_columns: Box::pin(self.unmasked_former_columns(subject)).await?,
             skipping_columns,
             usage,
         };
@@ -141,6 +142,21 @@ impl Session {
             restriction.masks.push((column.to_owned(), value));
         }
         Ok(restriction)
+    }
+
+    /// The columns of an earlier version that the table has dropped without a mask. Their values may have moved to a
+    /// column that has one, and nobody can give them their own now.
+    async fn unmasked_former_columns(&self, subject: &Subject<'_>) -> Result<HashSet<String>> {
+        let Subject { name, columns, policies, reader } = *subject;
+        if name.version.is_none() || policies.masks_for(&reader.roles).next().is_none() {
+            return Ok(HashSet::new());
+        }
+        let present = TableRef { version: None, ..name.clone() };
+        let present = self.catalog.pin_anywhere(&present, self.is_administrator(), self.time_zone()).await?;
+        let present = present.map(|table| Columns::of_table(&table)).unwrap_or_default();
+        let has_mask = |column| policies.masks.iter().any(|mask| mask.column.is_same_column(column));
+        let former = columns.0.iter().filter(|column| present.name_of(column).is_none() && !has_mask(column));
+        Ok(former.map(|column| column.name.clone()).collect())
     }
 
     /// Finds what `stored` names as it is now. The reader's settings have no say in it.
@@ -179,7 +195,9 @@ impl Session {
             }
             find_columns(&mut context, None, environment, &named, pinned, &self.catalog)?;
             let mut read = context.resolved_columns.values().flatten();
-            if read.any(|column| column.present_name.is_none() && stored.text.contains(&column.name)) {
+            let text = stored.text.to_lowercase();
+            if read.any(|column| column.present_name.is_none() && text.contains(&column.name.to_lowercase()))
+            {
                 return Err(closed(table, "a column that its policy reads is gone"));
             }
             self.gather_functions(&own, &mut context, &mut ReadRights::default());

@@ -45,6 +45,8 @@ impl<'a> Binder<'a> {
                     .with_hint("Its owner must set that policy or mask again."),
             };
             self.apply(&mut rows, &restrictions).map_err(closed)?;
+            let is_closed = |name: &String| restrictions.iter().any(|it| it.closed_columns.contains(name));
+            self.forbid_columns(&mut rows, &first.table, is_closed)?;
         }
         if let Some(readable) = rights.readable_columns.get(&(self.view.clone(), table.clone())) {
             let known_as = self.context.known_as.get(table);
