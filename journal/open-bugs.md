@@ -132,6 +132,7 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 | po2 | `SET ROLE` sheds a restrictive policy of the user's other roles, as in PostgreSQL | Open, in the manual, and only read in the code |
 | po3 | Under a policy the console has no progress or time left, and its list of queries shows the withheld CPU and bytes as 0 | Open |
 | po4 | Saved queries, drafts and the history are only in one browser. The grid stops at 100,000 rows, and a download runs the query again | Open |
+| po5 | In Trino's dialect, `UPDATE` cannot name a column that has capitals. The body of a `WITH FUNCTION` can name its caller's columns, as masked | Open |
 
 ## No fix is asked for
 
