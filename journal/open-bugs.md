@@ -124,6 +124,12 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 | dl1 | The first query after a commit to a Delta table replays its whole log, and a table of over about 400,000 files is never cached | Open |
 | vw1 | A bucket that is put back together with a snapshot of its only coordinator's volume is served, until a node that knows more connects | Open |
 
+## No fix is asked for
+
+| Id | What happens | State |
+|---|---|---|
+| kn33 | By default every reader may read a new location or attached catalog. After the upgrade, its writers may also update, delete and alter | Open |
+
 ## Found as policies and the console were tried
 
 | Id | What happens | State |
@@ -133,12 +139,6 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 | po3 | Under a policy the console has no progress or time left, and its list of queries shows the withheld CPU and bytes as 0 | Open |
 | po4 | Saved queries, drafts and the history are only in one browser. The grid stops at 100,000 rows, and a download runs the query again | Open |
 | po5 | In Trino's dialect, `UPDATE` cannot name a column that has capitals. The body of a `WITH FUNCTION` can name its caller's columns, as masked | Open |
-
-## No fix is asked for
-
-| Id | What happens | State |
-|---|---|---|
-| kn33 | By default every reader may read a new location or attached catalog. After the upgrade, its writers may also update, delete and alter | Open |
 
 ## Also open
 
