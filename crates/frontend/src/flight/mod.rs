@@ -21,6 +21,7 @@ mod options;
 mod order;
 mod results;
 mod service;
+mod statements;
 
 use std::sync::Arc;
 
