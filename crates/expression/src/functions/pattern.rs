@@ -207,9 +207,10 @@ impl Pattern {
         self.first.is_match(text)
     }
 
-    /// The first match that begins at or after the byte `start`.
+    /// The first match that begins at or after the byte `start`. If there is none, no group has a value.
     #[inline]
     pub fn find(&mut self, text: &str, start: usize) -> Result<Option<Range<usize>>> {
+        self.groups.set_pattern(None);
         if start > text.len() {
             return Ok(None);
         }
