@@ -15,7 +15,9 @@ An `INSERT` gets all the `VALUES`. An `UPDATE` or a `DELETE` is joined to a list
 
 - The statement reads another table, or its own in a subquery.
 - One execution could make a row match a later one, or two match the same row.
-- The condition calls a function.
+- The condition calls a function, or a subquery draws a random value.
+- The statement or a default reads the statement's time, by which people order their rows.
+- A string without a declared type is more than stored or compared with a column.
 - A policy, a mask or a column grant restricts what the user may change, or the table is attached.
 
 `tests/clients/test_batches.py` compares the counts, errors and rows of random batches with those of their executions in turn.
@@ -33,5 +35,5 @@ Development builds on a busy machine, from one or two runs each. The client's ow
 
 What is left of the inserts is spread thinly, since each row's values are still bound. Release builds have not been timed.
 
-A batch is not recorded execution by execution, in `system.queries` or in the audit trail. One that passes `statement_timeout` starts again in turn.
+A batch is not recorded execution by execution, in `system.queries` or in the audit trail. One that is given up shows there as failed, before its executions. One that passes `statement_timeout` starts again in turn.
 A lone `INSERT` or `UPDATE` is no quicker.

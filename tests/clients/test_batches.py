@@ -6,7 +6,7 @@ from decimal import Decimal
 
 import psycopg
 import pytest
-from harness.clients import new_user
+from harness.clients import flight, new_user
 
 COLUMNS = "id bigint NOT NULL, version int DEFAULT 3, code varchar(4), price numeric(6, 2), day date, note text"
 ROWS = "SELECT n, n % 3, 'c' || n % 7, n, DATE '2025-01-01' + n::int, NULL FROM generate_series(1000, 1039) s(n)"
@@ -109,6 +109,32 @@ def test_a_batch_takes_few_statements(cluster):
         assert connection.execute(f"SELECT count(*) FROM {table} WHERE note = 'new'").fetchone() == (20,)
     queries = cluster.value(f"SELECT count(*) FROM system.queries WHERE sql LIKE '%{table}%' AND sql NOT LIKE 'SELECT%'")
     assert queries < 20
+
+
+@pytest.mark.parametrize("sql", [
+    "UPDATE {} SET note = (SELECT gen_random_uuid()) WHERE id = $1",
+    "UPDATE {} SET note = (SELECT n::text || random() FROM generate_series(1, 9) s(n) ORDER BY random() LIMIT 1) WHERE id = $1",
+    "UPDATE {} SET note = gen_random_uuid() WHERE id = $1",
+    "UPDATE {} SET note = clock_timestamp() WHERE id = $1",
+    "UPDATE {} SET note = DEFAULT WHERE id = $1",
+    "INSERT INTO {} VALUES ($1, statement_timestamp())",
+    "INSERT INTO {} (id) VALUES ($1)",
+])
+def test_each_execution_has_its_own_time_and_random_values(cluster, sql):
+    table = f"batch_{uuid.uuid4().hex}"
+    with cluster.connect() as connection:
+        connection.execute(f"CREATE TABLE {table} (id bigint, note text DEFAULT clock_timestamp()::text)")
+        connection.execute(f"INSERT INTO {table} SELECT n, NULL FROM generate_series(0, 5) s(n)")
+        assert run_together(connection, sql.format(table), [(n,) for n in range(6)]) == [1] * 6
+        assert connection.execute(f"SELECT count(DISTINCT note) FROM {table}").fetchone() == (6,)
+
+
+def test_a_string_without_a_type_takes_it_from_its_operator(cluster):
+    table = f"batch_{uuid.uuid4().hex}"
+    cluster.query(f"CREATE TABLE {table} AS SELECT n AS id, '{{\"a\": 0}}'::jsonb AS document, '' AS note FROM generate_series(0, 5) s(n)")
+    with flight(cluster) as connection, connection.cursor() as cursor:
+        cursor.executemany(f"UPDATE {table} SET note = document || ? WHERE id = ?", [(f'{{"a": {n}}}', n) for n in range(6)])
+    assert cluster.query(f"SELECT note FROM {table} ORDER BY id") == [(f'{{"a": {n}}}',) for n in range(6)]
 
 
 def test_a_batch_obeys_policies(start_cluster):

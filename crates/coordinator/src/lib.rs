@@ -106,7 +106,7 @@ use parking_lot::Mutex;
 pub use planning::{STATEMENT_STACK_BYTES, planning};
 pub use probation::Probation;
 pub use record::CannotFail;
-pub use reuse::{Cache, Key, KeyBuilder};
+pub use reuse::{Cache, Key, KeyBuilder, is_deterministic};
 use roll_call::RollCall;
 pub use standby::{ClientAddresses, HolderState, Lease, Observed};
 pub use status::{

@@ -38,6 +38,8 @@ pub struct Context {
     /// When the transaction began.
     pub now: DateTime<Utc>,
     pub statement_time: DateTime<Utc>,
+    /// Whether the statement stands for many, which would each have a time of their own. It then may not read that.
+    pub is_batch: bool,
     /// The binder sets this when it uses either time. Clones share it.
     pub clock_read: Arc<AtomicBool>,
     pub user: String,
@@ -100,6 +102,7 @@ impl Context {
             defaults,
             now: _,
             statement_time: _,
+            is_batch: _,
             clock_read: _,
             user,
             session_user,

@@ -92,7 +92,7 @@ fn remove_vended_credentials(relation: &mut Relation) {
 }
 
 /// A choice that SQL leaves open, such as among ties, counts as deterministic: the earlier choice is still a right one.
-pub(crate) fn is_deterministic(node: &Relation) -> bool {
+pub fn is_deterministic(node: &Relation) -> bool {
     let is_stable_call = |call: &AggregateCall| call.arguments.iter().chain(&call.filter).all(is_stable);
     match node {
         Relation::Scan(scan) => scan.filter.iter().all(is_stable),

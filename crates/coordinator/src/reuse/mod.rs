@@ -19,5 +19,4 @@ pub(crate) mod results;
 pub(crate) mod shared_runs;
 
 pub use cache::Cache;
-pub(crate) use key::is_deterministic;
-pub use key::{Key, KeyBuilder};
+pub use key::{Key, KeyBuilder, is_deterministic};

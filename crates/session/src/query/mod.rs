@@ -435,6 +435,7 @@ impl Session {
             parameters: parameters.to_vec(),
             now,
             statement_time,
+            is_batch: self.runs_batch,
             user: self.user.name.to_string(),
             session_user: self.user.is_acted_for().then(|| self.user.session_user().name.to_string()),
             time_zone: self.time_zone(),

@@ -58,7 +58,9 @@ impl Session {
             });
             let parameters =
                 statement.resumption.as_ref().map_or(parameters, |resumption| resumption.parameters.clone());
+            self.runs_batch = statement.batch.is_some();
             let outcome = self.execute_for(&entry, statement, parameters).await;
+            self.runs_batch = false;
             if let Some(settings) = own_settings {
                 self.settings = settings;
             }

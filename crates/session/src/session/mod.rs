@@ -78,6 +78,8 @@ pub struct Session {
     pub(crate) details: Details,
     /// Whether the statement keeps what it reads, where others may read it.
     pub(crate) stores_rows: bool,
+    /// Whether the statement stands for a driver's batch. Columns' defaults, which are bound apart, must know that too.
+    pub(crate) runs_batch: bool,
     pub(crate) shows_exact_numbers: bool,
     handout: Option<HandoutRequest>,
     /// Of the query that was bound last.
@@ -102,6 +104,7 @@ impl Session {
             probation: None,
             details: Details::default(),
             stores_rows: false,
+            runs_batch: false,
             shows_exact_numbers: true,
             handout: None,
             reads: Mutex::default(),

@@ -152,31 +152,33 @@ impl Executions<'_> {
                 parameters.iter().map(|number| row.get(number.wrapping_sub(1)).cloned()).collect::<Vec<_>>(),
             )
         };
-        Some(self.rows.iter().take_while(|row| self.fits_list(row, assignments)).take_while(is_new).count())
+        let fits_list = |row: &&Vec<_>| self.fits_list(row, condition, assignments);
+        Some(self.rows.iter().take_while(fits_list).take_while(is_new).count())
     }
 
     /// Whether each value means the same in a column of the list as it does by itself.
-    fn fits_list(&self, row: &[ScalarValue], assignments: &[ast::Assignment]) -> bool {
+    fn fits_list(&self, row: &[ScalarValue], condition: &Expr, assignments: &[ast::Assignment]) -> bool {
         row.iter().zip(&self.rows[0]).zip(1..).all(|((value, first), number)| {
-            let is_only_stored = || {
-                let uses = |value: &Expr| parameter_number(value) == Some(number);
+            let is_use = |value: &Expr| parameter_number(value) == Some(number);
+            let uses = || {
                 let mut count = 0;
                 let _: ControlFlow<()> = ast::visit_expressions(self.syntax, |value| {
-                    count += usize::from(uses(value));
+                    count += usize::from(is_use(value));
                     Continue(())
                 });
                 count
-                    == assignments
-                        .iter()
-                        .filter(|assignment| {
-                            uses(&assignment.value) && (self.holds_numbers)(&assignment.target)
-                        })
-                        .count()
             };
+            let stores = || assignments.iter().filter(|assignment| is_use(&assignment.value));
+            let is_only_stored = || uses() == stores().filter(|it| (self.holds_numbers)(&it.target)).count();
+            let comparisons = || equalities(condition).iter().filter(|(_, other)| *other == number).count();
             match (value.data_type(), first.data_type()) {
-                // A literal would be compared with a `char` without these spaces.
+                // The list holds text. A literal would take its type from an operator, as in `document || $1`, and
+                // would be compared with a `char` without its last spaces.
                 _ if !self.has_types
-                    && value.try_as_str().flatten().is_some_and(|text| text.ends_with(' ')) =>
+                    && value.try_as_str().is_some_and(|text| {
+                        text.is_some_and(|text| text.ends_with(' '))
+                            || uses() > stores().count() + comparisons()
+                    }) =>
                 {
                     false
                 }

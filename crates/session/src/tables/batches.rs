@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use crossdock_coordinator::{Meter, QueryHandle};
+use crossdock_coordinator::{Meter, QueryHandle, is_deterministic};
 use crossdock_plan::{Query, is_number};
 use crossdock_protocol::{Error, ErrorKind, Result};
 use crossdock_sql::{StatementKind, ast};
@@ -141,8 +141,8 @@ impl Session {
         Ok(())
     }
 
-    /// Fails if the batch's change `query` reads more than its target. It also binds each execution that matches no
-    /// row, since that can fail on its constants.
+    /// Fails if the batch's change `query` reads more than its target, or draws a random value once for all its rows,
+    /// as a subquery does. It also binds each execution that matches no row, since that can fail on its constants.
     pub(super) async fn check_batch_plan(
         &self,
         handle: &QueryHandle,
@@ -151,7 +151,8 @@ impl Session {
         parameters: &[ScalarValue],
     ) -> Result<()> {
         let Some(batch) = &statement.batch else { return Ok(()) };
-        if query.scans().count() != 1 {
+        let draws_once = query.nodes().any(|node| !is_deterministic(node) && node.scans().next().is_none());
+        if query.scans().count() != 1 || draws_once {
             return Err(unsuitable());
         }
         let mut single = Statement::clone(statement);

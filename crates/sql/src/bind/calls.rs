@@ -228,6 +228,9 @@ impl Binder<'_> {
             (_, []) if let Some(value) = self.session_value(name) => Ok(value),
             ("now" | "transaction_timestamp", []) => Ok(self.now()),
             ("statement_timestamp" | "clock_timestamp", []) => {
+                if self.context.is_batch {
+                    return Err(ErrorKind::Unsupported.with("each statement of a batch has its own time"));
+                }
                 Ok(moment(self.context.read_clock(|context| context.statement_time)))
             }
             ("current_schemas", [with_implicit]) => {
