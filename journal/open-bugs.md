@@ -14,7 +14,7 @@ expected failure there, or none yet.
 | Id | What happens | State |
 |---|---|---|
 | kn17 | Other engines may misread files that earlier versions wrote. Structs loaded with another table's field ids must be loaded again | Partly fixed. Left: files that an earlier build has rewritten already, which [nothing can recognise](first-lines-of-csv.md#structs-that-were-loaded-with-foreign-ids) |
-| kn25 | A version's date can be wrong if all clocks were, or another tool wrote it. Old changes of columns have no date. `FOR TIMESTAMP AS OF` then picks wrongly | An assumption: [two clocks are not wrong alike](one-clock.md). Left: old changes of columns |
+| kn25 | A version's date can be wrong if all clocks were, or another tool wrote it. Old changes of columns have no date. `FOR TIMESTAMP AS OF` then picks wrongly | An assumption: [two clocks are not wrong alike](one-clock.md). Left: old changes of columns, and those in attached catalogs. A time beside one could be refused, which is not built |
 
 ## Security
 
@@ -172,6 +172,12 @@ The fixes of bl1 to bl3, ck1, cs1, ml1, rv1, tl2, tl3, up2, ci1, m3g, m1k, n1a, 
 tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those of t4a to t7f. k1b, k1d, k1f, k2k, k4a to k4d, k5b, k5d, k5g to k5i, k6a to k6c, and k6e.
 
 ## Tests that a checker found weaker
+
+Since 8cf62db8:
+
+- `test_disks_that_go_back_at_random_…` waits for `/ready` after a third store's disk, as the manual does. So it no longer harms a neighbour during that refill.
+- `no_node_exits_by_itself` excuses an exit by any kill between two looks of the watcher, however far apart. That was 5 s.
+- The check of the compose file's options now needs Helm, and is skipped with the chart's. `with_no_worker_left` no longer checks that its write shows as demand.
 
 Since 5ccb913b:
 
