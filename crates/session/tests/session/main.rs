@@ -48,7 +48,7 @@ fn check(path: &Path) -> Result<(), Failed> {
 }
 
 async fn run(session: &mut Session, sql: &str) -> Result<Vec<Row>> {
-    let statements = session.parse(sql.to_owned()).await?;
+    let statements = session.parse_request(sql.to_owned()).await?;
     let [statement] = &statements[..] else { panic!("a record holds one statement: {sql}") };
     let mut rows = Vec::new();
     if let Outcome::Rows(mut result) = session.execute(statement, Vec::new()).await? {
