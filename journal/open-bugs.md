@@ -8,6 +8,8 @@ expected failure there, or none yet.
 | Id | What happens | State |
 |---|---|---|
 | kn9 | A crash loses the audit trail's last 5 s and the statements in flight. A stop waits only 2 s for it, and an outage drops what passes 64 MiB | Partly fixed. Left: events that are no commit, such as reads and logins, after a lost folder, a power cut or a long outage. `test_open_access.py` |
+| vw1 | A standby that was paused or cut off during a commit serves a bucket that was put back to before it, until the listed volume that knows better returns | Open, and [argued](volumes-as-witnesses.md#why-it-is-safe). `test_open_witnesses.py` |
+| vw2 | So does any coordinator, once the workers that the old root lists are back, if they died before that commit | The same |
 
 ## Wrong answers
 

@@ -19,6 +19,11 @@ R lists its writer and the standbys that answer. So two cases are left, and no r
 
 In both, a node that remembers more stops the coordinator when it connects.
 
+That argument assumes that a start hears the volumes. An outside test showed that both of the ways round them, which are older, can miss a commit:
+
+- **vw1.** A standby has watched its predecessor once, and is then paused or cut off. Forgetting that after a gap would make a takeover on a starved machine wait for every worker.
+- **vw2.** The workers that R lists died before the commit, and come back. Without their standing in, each lost volume would need an operator.
+
 ## Options
 
 | Option | Verdict |
@@ -32,7 +37,8 @@ In both, a node that remembers more stops the coordinator when it connects.
 | A new member of the root | Earlier builds refuse those. Inside the lineage they drop it, which is right, since they sync nothing |
 
 A volume's id is drawn anew whenever its folder remembers nothing, and is bound to its file's inode. So an empty or copied folder is simply another volume.
-Workers that remember nothing stand in only for a lone coordinator's volume, since a standby's may merely be late.
+Workers that remember nothing stand in only for a lone coordinator's volume, or for volumes whose host and folder have answered empty, since a standby's may merely be late.
+At first they did only for a lone one, and so a cluster with a standby could not start from its bucket alone.
 
 ## What the simulation and the tests found
 

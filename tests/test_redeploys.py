@@ -118,6 +118,19 @@ def test_a_volume_that_is_empty_or_a_copy_is_no_witness(start_cluster, bucket, t
     assert pods.cluster.value(VERSION) == 1
 
 
+def test_a_start_from_the_bucket_alone_needs_only_every_node_back_in_its_place(start_cluster, bucket):
+    pods = deploy(start_cluster, bucket)
+    first, second = pods.coordinators
+    for node in second, first, *pods.workers():
+        node.kill(wipe_disk=True)
+    for node in first, *pods.cluster.workers:
+        node.start()
+    wait_for_words(first, PUT_BACK)
+    second.start()
+    pods.cluster.wait_for_workers(2)
+    assert pods.cluster.value(VERSION) == 1
+
+
 def test_a_worker_that_remembers_more_stops_a_coordinator_whose_volume_went_back_with_the_bucket(start_cluster, bucket):
     cluster = start_cluster(workers=1, **bucket.cluster_options)
     coordinator, memory = cluster.coordinator, cluster.coordinator.dir / "cluster-id"

@@ -4,7 +4,7 @@
 //! that is no longer a wait. It then writes the claim to the first store by compare-and-swap, and copies it to the
 //! second. If either fails, it surveys again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crossdock_protocol::{Checkpoint, Error, Timeline};
@@ -143,6 +143,8 @@ pub struct Candidate {
     workers: BTreeMap<String, Testimony>,
     /// The name of each standby's volume, and what it remembers.
     standbys: BTreeMap<Uuid, (String, Checkpoint)>,
+    /// The names of the standbys' volumes that remember nothing.
+    empty_standbys: BTreeSet<String>,
     /// The stores' incarnations at the first survey, before any worker was heard.
     surveyed: Option<[Option<u64>; 2]>,
     /// The first store's incarnation at the latest survey.
@@ -177,6 +179,7 @@ impl Candidate {
             volume: None,
             workers: BTreeMap::new(),
             standbys: BTreeMap::new(),
+            empty_standbys: BTreeSet::new(),
             surveyed: None,
             first_incarnation: None,
             awaits_unlisted_workers: true,
@@ -190,8 +193,11 @@ impl Candidate {
     }
 
     /// The standby must have spoken since this candidate began, or else its words may have come back with the bucket.
-    pub fn hear_standby(&mut self, volume: Volume, remembered: Checkpoint) {
-        self.standbys.insert(volume.id, (volume.name, remembered));
+    pub fn hear_standby(&mut self, volume: Volume, remembered: Option<Checkpoint>) {
+        match remembered {
+            Some(remembered) => _ = self.standbys.insert(volume.id, (volume.name, remembered)),
+            None => _ = self.empty_standbys.insert(volume.name),
+        }
     }
 
     /// A worker that speaks before the first [`Self::decide`] is ignored, since it may yet witness what the stores lose.
@@ -299,6 +305,12 @@ impl Candidate {
         head.volumes().iter().filter(|(id, _)| !is_heard(id)).map(|(_, name)| name.clone()).collect()
     }
 
+    /// Whether an empty folder has been heard where the volume of that name was.
+    fn is_emptied(&self, name: &String) -> bool {
+        let is_own = self.volume.as_ref().is_some_and(|own| own.name == *name);
+        is_own && self.own.is_none() || self.empty_standbys.contains(name)
+    }
+
     /// The volumes that a claim lists. A standby that has not been heard is added once it answers the leader.
     fn present_volumes<R: AsRef<Head>, V>(&self, survey: &Survey<R, V>) -> Volumes {
         let is_on_a_bucket = self.layout == Layout::Bucket && survey.is_on_a_service();
@@ -328,10 +340,10 @@ impl Candidate {
         let absent: Vec<_> =
             head.workers.keys().filter(|name| !self.workers.contains_key(*name)).cloned().collect();
         let volumes = self.absent_volumes(head);
-        // Empty workers may stand in for a lone coordinator's lost volume, but not for a standby that may only be late.
-        let are_workers_enough = absent.is_empty()
-            && !head.workers.is_empty()
-            && (self.has_witness() || head.volumes().len() == 1);
+        // Empty workers may stand in for volumes that are lost, but not for a standby that may only be late.
+        let are_lost = head.volumes().len() == 1 || volumes.iter().all(|name| self.is_emptied(name));
+        let are_workers_enough =
+            absent.is_empty() && !head.workers.is_empty() && (self.has_witness() || are_lost);
         if !volumes.is_empty() && !are_workers_enough && self.origin != Origin::Standby {
             return Some(Obstacle::Volumes { volumes, workers: absent });
         }

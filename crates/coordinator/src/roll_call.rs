@@ -33,7 +33,7 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The volume of each standby that answers, and what it remembered then.
-pub(crate) type Standbys = watch::Receiver<Vec<(Volume, Checkpoint)>>;
+pub(crate) type Standbys = watch::Receiver<Vec<(Volume, Option<Checkpoint>)>>;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Roll {
@@ -45,19 +45,19 @@ pub(crate) struct Roll {
 struct Answer {
     round: Uuid,
     volume: Volume,
-    remembered: Checkpoint,
+    remembered: Option<Checkpoint>,
     /// A damaged checkpoint would pass for a commit that the bucket has lost.
     hash: u64,
 }
 
-fn hash(checkpoint: Checkpoint) -> u64 {
-    xxh3_64(checkpoint.to_string().as_bytes())
+fn hash(remembered: Option<Checkpoint>) -> u64 {
+    remembered.map_or(0, |checkpoint| xxh3_64(checkpoint.to_string().as_bytes()))
 }
 
 pub(crate) struct RollCall {
     store: Storage,
     roll: watch::Sender<Option<Roll>>,
-    standbys: watch::Sender<Vec<(Volume, Checkpoint)>>,
+    standbys: watch::Sender<Vec<(Volume, Option<Checkpoint>)>>,
     answering: Option<AbortOnDropHandle<()>>,
 }
 
@@ -67,15 +67,18 @@ impl RollCall {
     }
 
     /// Answers another's `roll` in the background, so that a disk that hangs holds up no takeover.
-    pub fn answer(&mut self, roll: &Roll, volume: &Volume, file: &CheckpointFile) {
+    pub fn answer(&mut self, roll: &Roll, volume: &Volume, file: &CheckpointFile, is_for_a_start: bool) {
         let is_busy = self.answering.as_ref().is_some_and(|answering| !answering.is_finished());
-        let is_due = !is_busy && !roll.answered.contains(&volume.id);
-        let Some(remembered) = file.latest().filter(|_| is_due) else { return };
+        let remembered = file.latest();
+        // Only a start has a use for the answer of an empty volume.
+        if is_busy || roll.answered.contains(&volume.id) || remembered.is_none() && !is_for_a_start {
+            return;
+        }
         let answer = Answer { round: roll.round, volume: volume.clone(), remembered, hash: hash(remembered) };
         let (store, file) = (self.store.clone(), file.clone());
         self.answering = Some(spawn(async move {
             // A volume that lost its only memory with its power would come back under another id.
-            if file.sync().await {
+            if remembered.is_none() || file.sync().await {
                 let bytes = serde_json::json!(answer).to_string().into();
                 timeout(REQUEST_TIMEOUT, store.put(PATH, bytes)).await.ok();
             }
@@ -114,7 +117,7 @@ impl RollCall {
             let Some(roll) = read::<Roll>(&self.store, POSTED_PATH).await else { continue };
             // A successor that is still there begins another round.
             if answered.replace(roll.round) != Some(roll.round) {
-                self.answer(&roll, &volume, &file);
+                self.answer(&roll, &volume, &file, true);
             }
         }
     }
@@ -132,7 +135,7 @@ impl RollCall {
 async fn keep_calling(
     store: Storage,
     roll: watch::Sender<Option<Roll>>,
-    standbys: watch::Sender<Vec<(Volume, Checkpoint)>>,
+    standbys: watch::Sender<Vec<(Volume, Option<Checkpoint>)>>,
 ) {
     let mut present = BTreeMap::new();
     loop {
@@ -145,7 +148,8 @@ async fn keep_calling(
                 |answer: &Answer| answer.round == round && answer.hash == hash(answer.remembered);
             let Some(answer) = read(&store, PATH).await.filter(is_current) else { continue };
             if !answered.contains(&answer.volume.id) {
-                answered.push(answer.volume.id);
+                // An empty volume answers again, so that it is listed as soon as it remembers anything.
+                answered.extend(answer.remembered.map(|_| answer.volume.id));
                 present.insert(answer.volume.id, (answer.volume, answer.remembered));
                 standbys.send_replace(present.values().cloned().collect());
             }
@@ -166,7 +170,8 @@ pub(crate) async fn keep_listing(catalog: Catalog, own: Volume, mut standbys: St
     while standbys.changed().await.is_ok() {
         let head = catalog.leadership().head();
         let present = standbys.borrow_and_update().clone().into_iter();
-        let ours = present.filter(|(_, memory)| !head.is_stray(*memory)).map(|(volume, _)| volume);
+        let is_ours = |memory: Checkpoint| !head.is_stray(memory);
+        let ours = present.filter(|(_, memory)| memory.is_some_and(is_ours)).map(|(volume, _)| volume);
         let volumes = ours.chain([own.clone()]).map(|volume| (volume.id, volume.name)).collect();
         catalog.leadership().note(PeerEvent::VolumesPresent(volumes));
     }

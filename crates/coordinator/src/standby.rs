@@ -229,6 +229,7 @@ impl Lease {
                 }
                 let is_cut_off = matches!(&found, Some((Some(seen), _)) if seen.is_cut_off);
                 let lacks_workers = matches!(&found, Some((Some(seen), _)) if seen.lacks_workers);
+                let is_starting = matches!(&found, Some((Some(seen), _)) if seen.is_starting);
                 let roll = found.as_ref().and_then(|(seen, _)| seen.as_ref()?.roll.clone());
                 calls.listen_if(lacks_workers).await;
                 let may_do_better = is_cut_off || calls.has_recent_call();
@@ -241,7 +242,7 @@ impl Lease {
                     return Ok(true);
                 }
                 if let Some((roll, volume)) = roll.zip(volume.as_ref()).filter(|_| is_list_checked) {
-                    lease.roll_call.answer(&roll, volume, &lease.file);
+                    lease.roll_call.answer(&roll, volume, &lease.file, is_starting);
                 }
                 better_placed_for = match may_do_better && all_answer(&lease.other_stores).await {
                     true => better_placed_for + gap.min(LONGEST_GAP),

@@ -47,6 +47,8 @@ const EARLIER_ADDRESSES_KEY: &str = "store-addresses";
 /// successor to commit nothing until then. The rest allows for clocks that run at different speeds.
 const EARLIER_FORMATS_LEASE: Duration = Duration::from_millis(1600);
 
+type Standby = (Volume, Option<Checkpoint>);
+
 /// A coordinator that is about to take over.
 #[derive(Default)]
 pub struct Takeover {
@@ -61,7 +63,7 @@ pub struct Takeover {
     /// The folder that holds the `file`. On a bucket, no commit is acknowledged until it is synced there.
     pub volume: Option<Volume>,
     /// The standbys that have answered this coordinator, each with what it remembers.
-    pub standbys: Option<watch::Receiver<Vec<(Volume, Checkpoint)>>>,
+    pub standbys: Option<watch::Receiver<Vec<Standby>>>,
     /// Where its successors can reach it, as `host:port`.
     pub address: Option<String>,
     /// The latest revision that is given up, because the stores were put back to a backup.

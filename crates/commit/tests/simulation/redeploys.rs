@@ -76,7 +76,7 @@ impl World {
                 continue;
             }
             if let Role::Starting(candidate, _) = &mut self.coordinators[machine].role {
-                candidate.hear_standby(volume.clone(), remembered);
+                candidate.hear_standby(volume.clone(), Some(remembered));
             }
             present.push(volume);
         }
