@@ -202,3 +202,38 @@ until a coordinator says that it waits for that reason, and only if that is true
 +                self.stores[0].set_clock(0)
              for line in filter(NOTABLE.search, text.decode(errors="replace").splitlines()):
 ```
+
+## After volumes, refills and fuller disks
+
+The independent check ran with that patch, on development builds with workers of 384 MiB, and five cores of a machine whose load was 100. Each run was made once.
+
+| Stores | Build | Seed | Statements | Faults | Verdict |
+|---|---|--:|--:|--:|---|
+| Four of ours | An earlier one, by mistake, without 8f6b0057 | 7711 | 3,833 | 126 | Kept |
+| Four of ours | 606a0d86 | 7712 | 3,732 | 123 | Kept |
+| S3 | 606a0d86 | 7713 | 2,538 | 104 | **Broken**: the start from the bucket alone waited for an operator, and we ended the run after 8 minutes of that. [Fixed](volumes-as-witnesses.md#options) |
+| S3 | With that fix | 7714 | 3,472 | 124 | **Broken** (U1): 224 refusals with 57P03 |
+| S3 | The same, and the patch below | 7715 | 3,395 | 125 | Kept |
+
+All 224 were new logins at a coordinator that had handed over, from 1.4 s after its successor served. The manual has said since 48acf75e that those are refused, so that clients try their next host.
+The check's clients did that only after 57P01. The judge is unchanged, and this is the patch to `wire.py`:
+
+```diff
+@@ class Postgres:
+-            raise ended if ended.outcome == "error" and ended.state != "57P01" else Unreachable(ended.message)
++            is_leaving = ended.state == "57P01" or ended.state == "57P03" and "has taken over" in ended.message
++            raise ended if ended.outcome == "error" and not is_leaving else Unreachable(ended.message)
+```
+
+The check has no slow disks, and puts no bucket back. These were staged by hand:
+
+| Fault | Outcome |
+|---|---|
+| A bucket goes back, and a lone coordinator's volume is kept, empty or an old copy. Or its standby was dead during the commit | It refuses or waits |
+| The standby was paused during the commit, or a listed worker that died before it returns | **Served**: [vw1 and vw2](volumes-as-witnesses.md#why-it-is-safe) |
+| An upgrade from 8cf62db8 after a stop or a crash, then a crash of every node, and 35 s with no worker | Exact, with no command. `/demand` showed only its one figure |
+| Ten refills beside writes, drops and reads, each followed within 0.5 s by a restart of the store, a neighbour or the coordinator, or another new disk | Exact, and no error but from the coordinator's restart |
+| A neighbour is dead for 30 s of a refill | A read and a write waited, and were exact |
+| SIGTERM to two to four of five workers during overflow, six times | Exact, with nothing computed again |
+| A spill of 76 MiB beside a shuffle that fills 161 of 200 MiB, with the store paused for 20 s | It waited, and was exact. A cancel ended the wait in 0.05 s |
+| Two workers with `--spill-limit 200MiB` run a task that writes 9.5 million UUIDs to an exchange and then computes for minutes. Another query sorts 1.1 million rows | **The sort failed** with 53100 after 116 s (ov1). At 8cf62db8 it took 6 s |

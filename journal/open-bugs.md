@@ -32,6 +32,7 @@ expected failure there, or none yet.
 | Id | What happens | State |
 |---|---|---|
 | kn36 | Coordinators and stores have no ceiling on memory. After 32 abandoned steps the coordinator restarts itself, and fails everybody's queries | Open, with no fix tried, and [argued](what-stays-of-sharing-and-waiting.md) |
+| ov1 | The output of running tasks can take the spills' half of `--spill-limit`, and no save frees it. Another query's spill waits for those tasks, and fails with 53100 after 2 minutes (a regression of d2ca1f5f) | Open, with no test: [the recipe](checking-the-promises.md#after-volumes-refills-and-fuller-disks). Only committed output should borrow that half, but a worker does not know who won |
 | op5 | A file that a store's disk cannot read counts as an outage, and not as damage | Partly fixed. Left: an unreadable folder. A fix was undone. `test_open_disks.py` |
 | kn35 | In a soak the coordinator went from 165 to 204 threads. Never explained | Open |
 | kn37 | A column of lists whose few huge values lie together restarts the worker, and with it other queries' attempts. So does a cancel during one pass over a huge value | Partly fixed. Left: the lists were not tried |
