@@ -125,7 +125,7 @@ Fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k
 |---|---|---|
 | td1 | In Trino's dialect, 12 of 3,000 random expressions differ from Trino without a refusal. Among them are `json_query('')`, a time just before 1970, and maps whose entries are in another order under `DISTINCT` | Open. `tests/trino_dialect/cases` marks them with `~` |
 | dl1 | The first query after a commit to a Delta table replays its whole log, and a table of over about 400,000 files is never cached | Open |
-| vw1 | A bucket that is put back together with a snapshot of its only coordinator's volume is served, until a node that knows more connects | Open |
+| vw3 | A bucket that is put back together with a snapshot of its only coordinator's volume is served, until a node that knows more connects | Open |
 
 ## No fix is asked for
 
