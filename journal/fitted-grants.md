@@ -2,6 +2,7 @@
 
 **Decision.** While queries share a worker, a task's grant follows what the planner expects it to read and hold. Slots then give up to half of their memory to the reserve.
 A query that outweighs the attempts at its task's home does not wait for that home. The watchdog gives free pages back, and allocations go on meanwhile.
+**This helps on slow links and in bursts. It shows no gain for the analysts, whose goal is still missed.**
 
 ## The problem
 
@@ -50,9 +51,24 @@ The largest classes have about 25 and 3 queries, so their p99 is their worst.
 | Fitted grants in the reserve, and the better guess (the host took 5%) | 0.6; 6.6 | 2.1; 11.9 | 2.7; 10.0 | 5.1; 5.4 | 2.39 |
 | The same without kills | -0.1; 3.1 | 1.2; 8.2 | 1.9; 4.2 | 2.4; 3.0 | 1.59 |
 | With kills, fitted slots, more lending, and no wait for homes | 0.2; 4.4 | 1.6; 6.1 | 2.6; 4.8 | 2.2; 4.0 | 1.73 |
+| **As committed,** in a later build on another machine (the host took 0.5%) | 0.4; 6.7 | 1.8; 15.5 | 2.2; 12.7 | 4.7; 5.4 | 1.86 |
+| Again (the host took 1.3%) | 0.3; 5.3 | 1.7; 10.3 | 3.0; 18.4 | 3.9; 4.5 | 2.09 |
 
-Fitting only the reserve gained nothing that shows through the noise, and one join still spilled. With the last row's three changes, which we did not time apart, the second class's wait for
+Fitting only the reserve gained nothing that shows through the noise, and one join still spilled. With the fourth row's three changes, which we did not time apart, the second class's wait for
 its last task fell from 33% to 7%. That draft let every query but the largest skip its homes, which would cost a job its locality, and cut slots to a third.
+The committed code did not keep that draft's gain: scans of many small tasks again ran only 2 to 11 at a time. Its narrower rule for homes is the first suspect, and counting borrowed attempts
+as slots the second. The host's interference is the third, since the best runs were those from which it took next to nothing. No slow query that we looked at spilled.
+"Core" is still nearly half of the smallest class's time, so purges were not its main cause. It needs dividing into pauses, the kernel's queue and messages.
+
+These are single runs on 32 cores, with S3 and capped links. The first of each pair is the draft: the row "Before" for the mix, and the next for the rest.
+
+| | Draft | As committed | Goal |
+|---|---|---|---|
+| The interactive mix beside the job: median; p99, s | 0.041; 0.52 | 0.042; 0.37 | 0.045; 0.2 |
+| … the job over its time alone | 0.86 | 0.93 | 1 |
+| The slowest of twelve newcomers beside a job that its links bound, s | 1.16 | 0.90 | 1.2 |
+| The worst slowdown of three cold queries there | 2.6, as another user | 2.06, as the job's user | 2 |
+| That job over what its link needs | 1.23 | 1.24 | 1.23 |
 
 **A wrong turn.** We first mended a heavy query's floor within its user by counting attempts. That gives a burst of short queries no more attempts than their user's job has.
 An interactive mix with bursts of 300 cold queries beside the job then had a p99 of 0.52 s, where the lanes had 0.31. We suspect that count, and so short attempts count only their bytes.
