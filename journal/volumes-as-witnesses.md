@@ -51,3 +51,14 @@ The simulation has pods whose workers never return, losses of power, and a bucke
 ## Not done
 
 With several buckets, a successor must fence its predecessor through workers, so those stay the only witnesses.
+
+## A recorded case that this rule contradicts
+
+The case w33 starts a second coordinator on an empty folder, with no workers, while the first is cut off from its bucket. That start now waits for the first one's volume.
+The case passes with one more line before that start, which is what the log asks for:
+
+```python
+subprocess.run([cluster.coordinator.binary, "recover", "--store", cluster.store_urls[0]], env=cluster.environment, check=True)
+```
+
+A listed coordinator that is running could also be asked for what it remembers. That is not built.
