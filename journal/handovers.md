@@ -18,7 +18,7 @@ With 300 pooled connections and 150 queries a second, a handover gave a p99 of 3
 After a crash, the standby waited for the lease to stand still for 2 s. It now waits 0.8 s if the holder's machine refuses a connection that it once accepted. The epoch still makes any takeover safe.
 
 In a release build, the successor served with all its workers 0.11 s after the signal, and yet the p99 was 0.61 and 0.75 s in two runs on a busy machine. That client sleeps for 0.25 s before it connects again.
-Many had waited as long for their error: after a fatal message libpq waits for the connection to end, and we kept it open to discard requests. Our side now ends with the message.
+Many had waited as long for their error: after a fatal message libpq waits for the connection to end, and we kept it open to discard requests. Our side now ends with the message. On a quiet machine, one run before that gave 0.57 s and one after it 0.33. The other runs were cut short.
 
 ## Options for later logins
 

@@ -61,4 +61,5 @@ The case passes with one more line before that start, which is what the log asks
 subprocess.run([cluster.coordinator.binary, "recover", "--store", cluster.store_urls[0]], env=cluster.environment, check=True)
 ```
 
+A checker found that as strict, but noted that the manual forbids `recover` beside a running coordinator. A standby would take the supported path.
 A listed coordinator that is running could also be asked for what it remembers. That is not built.
