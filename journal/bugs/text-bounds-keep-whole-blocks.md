@@ -1,6 +1,6 @@
 # Caches of metadata hold many times what they are charged (kn34, kn69)
 
-Leak. Fixed, but for what [the list](../open-bugs.md#also-open) names.
+Leak. Fixed, but for what [the list](../open-bugs.md) names.
 
 **How it showed.** The coordinator grew by 7 MB for each commit to a table of 200 text columns. A small worker failed unrelated queries with 53200 after filters on many text columns.
 

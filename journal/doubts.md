@@ -1,0 +1,97 @@
+# Doubts
+
+What is not a known bug, and yet not known to be right: sightings that nobody could repeat, leads that nobody has followed, and the verdicts
+on fixes and on changed tests. The bugs themselves are in [the list of open bugs](open-bugs.md), and their history is in [bugs](bugs).
+
+## Unexplained sightings
+
+- kn35: in a soak the coordinator went from 165 to 204 threads.
+- kn42, seen once: a worker ended without a word under the fuzzer.
+- kn43, seen once: two metadata files outlasted their dropped table. The causes of a leftover `COPY` file and a leftover upload were only inferred.
+- ci1, seen once: a job lost its two finished tasks in the first of two failovers. Its answer was right, and a4cf0b3c fixes a cause.
+- An hour of `benchmarks/soak.py` at 52534fdc, with 60 clients, 13,000 small writes and 723 kills, failed: the coordinator went from 452 MiB in the middle third to 520 in the last.
+  Every answer was exact, and threads, descriptors, disk and the other nodes stayed level. 0acee8cb fixes one cause, and no full hour has been run since. A soak of 40 minutes at 92426364 failed only because the coordinator's µs grew from 7,573 to 9,665.
+- Two checks of promises at 8ec91400 were BROKEN: seed 9164704 (D58) and 9164705 (57P01 after a swapped disk). Only their logs suggest that the checker is at fault.
+- The mix's p99 was 1.27 s in one round. A check of repeated pages saw 20 under load, where 15 are allowed.
+- Workers that are all silent are given up after 12 s, where the promise says 5.
+- Seen once under load: in `test_a_standby_serves_reads_after_…[2-a worker returns]` the standby took no write for 60 s. 64 more runs passed. Two clusters may have drawn the same addresses, which the harness now prevents.
+- Seen once: a `TRUNCATE` that `ROLLBACK TO` had undone still caused 40001.
+- Seen once, in a check of promises on S3 (seed 1090104): a cancel took 9 s to pass a draining coordinator, which breaks D56.
+- Seen once each: a dbt snapshot with a quotient gains a false row, and a false warning of equality deletes. A stored `a / b * c` is rounded to its declared scale, and so differs from a fresh one, which would explain the first.
+- Seen once: `test_exports.py::test_the_patterns_of_one_query_agree_about_a_file_that_another_program_changes[moved]` failed. Its output was not kept, and 40 more runs passed.
+- Seen once each: a first `up` failed beside other `up`s, and `up --workers 1` served an old store though other workers' folders were kept.
+- In runs of the check of promises: a client died once. In three runs a paused node exited, just as the shell that had started them ended.
+
+## Untried leads
+
+- A store is still found silent now and then behind a very slow link: three times in one of ten runs on 48 workers.
+- In a run of the faults beside a load of 150, two workers were left out as slow and had not returned after 75 s. Their cores were shared with other programs, so they may really have been slow.
+- A quarter of the workers that are reclaimed with 30 s of notice, and 17 GB at each home, cost 11% of the tasks in the model.
+- A handover once cut off the end of a slow Flight client's result. The log shows that its query had finished, so we infer a reset of the closed socket, which now stays open until the client has left. No test stages that.
+- A slow disk under one of the first two stores still holds up all writes.
+- A SQL function computes an argument that is not random wherever its body names it. A call in `FROM` says that the function does not exist. Revoking `EXECUTE` stops no running query.
+- No test crosses time limits, roles' memory or teams' weights with workers' faults, and no cluster test reaches a forwarder.
+- t7d has no safe automatic fix, but a command could take the checksums again.
+- The commit simulation does not model a standby that remembers more than a restore gave up.
+- Without `trust_statistics`, the coordinator holds up to eight whole delete files for each manifest, and does not count them.
+- A store's failure while gathered rows are written surfaces at `RELEASE` or `SAVEPOINT`.
+- A plain attached `DROP` now renames the table first, which is untried on Glue, Hive and Nessie.
+- A failed rename's record may race a second such rename, and wipe the rights that were moved.
+- JDBC, S3 and full disks under 300 queries. A handover during a result in parts. Adoption on 60 workers.
+- The tests' shared cluster, and those that tests harm, run with reuse off, which is not the default.
+- In docs/security.md: D76.
+- A commit that has landed waits 2 minutes for its witness, and cannot be cancelled.
+- Jobs past the limit of 1,000 queries may fail for good.
+- An administrator's totals count a failed query whose epoch was never confirmed.
+- `FENCING_TIMEOUT` and `MARK_TIMEOUT` ignore throttling.
+- The last digit of 2 in 4,000 powers differs from PostgreSQL 17's.
+- Delta's deletion vectors in a subfolder are missed under `**/*.parquet`.
+- `ALTER TABLE` takes no struct or map type. A job that waits for a full queue may starve.
+- Under `REPEATABLE READ`, `FOR VERSION AS OF 'main'` misses the transaction's own rollback. A restore over a store's folder leaves files that erasure misses.
+
+## Fixes that were not merged
+
+After 8ec91400, fixes were written for m1j, m3a, m3b, m3d to m3f, m3h to m3j, k6a, k7c, j3f, j3k and op5. They were not merged, since no time was left to test them together.
+
+## Fixes that no outside test has tried
+
+The fixes that came of trying the eight rules, each of which has only its own test. Rule 1 was tried only with drills, and rule 6 not on buckets or in failovers.
+The fixes of bl1 to bl3, ck1, cs1, ml1, rv1, tl2, tl3, up2, ci1, m3g, m1k, n1a, n1d and n1e.
+tb5, tb11, kn69, op12, lk9, ru3, ru5, ex3, ex5 to ex7, t2a, t2e, op15, and those of t4a to t7f. k1b, k1d, k1f, k2k, k4a to k4d, k5b, k5d, k5g to k5i, k6a to k6c, and k6e.
+
+## Tests that a checker found weaker
+
+Since 8cf62db8:
+
+- `test_disks_that_go_back_at_random_…` waits for `/ready` after a third store's disk, as the manual does. So it no longer harms a neighbour during that refill.
+- `no_node_exits_by_itself` excuses an exit by any kill between two looks of the watcher, however far apart. That was 5 s.
+- The check of the compose file's options now needs Helm, and is skipped with the chart's. `with_no_worker_left` no longer checks that its write shows as demand.
+
+Since 5ccb913b:
+
+- Two tests of the wide express lane went with it. Short scans that wait for the store had 12 attempts beside a job and 16 alone, on four cores. The new test has 4 and 12, and no store. The cost to cold scans is not measured here.
+- `heavy_attempts_yield_their_cores_to_a_burst_but_not_to_a_flood` is now a test of `cores.rs`, which does not check that the work yields again after a flood.
+- `large_queries_queue` needs two more steps for its fifth query to start, or the first takes the slot.
+- `losing_every_worker_late_…_at_most_ten` and `work_at_risk_is_bounded` hold only for small outputs (a hundredth, in the first), since the save every five minutes was removed on purpose. A new test bounds the rest by starting over, plus 2%.
+- `test_handover.py` expects 57P03 for later logins, on purpose, and is as strict about that. But for the last session that is passed on, it only checks that the port for cancels is open, and sends none.
+- `test_a_copy_that_is_damaged_elsewhere_is_read_but_never_copied` scans until a read meets the damage, and is as strict. Later scans read no store, so it timed out in 3 of 9 runs. It now empties the caches
+  between scans, and passed 18 of 18.
+- No test has a flood of short queries raise a heavy attempt's priority in the kernel.
+- The simulation of slow workers demands no verdict beside two throttled workers, where it took three, nor on a narrow link beside over eight late homes.
+- The judge allows 53300 after half of a time limit. It takes the error's word that the query had not started, and does not ask whether workers were being lost.
+- As strict as before: the exchange's tests of eviction, `an_append_is_freed_…` (the room is the same), and the scheduler's other edited scripts. In `enough_rows`, two more tasks start and are stopped.
+
+Earlier:
+
+- The test of k8c commits no `REVOKE`. Unchecked: the check of promises does not count `crossdock-oom-kills` as a spill file, and copies its record by pickling.
+- `test_one_damaged_byte_on_a_worker_does_not_stop_the_cluster` now damages the checksum, and not the checkpoint.
+- `steps_two_and_three` in `test_bucket_restores.py` repeats step 3 freely, and t3a's case of a backup beside a standby went with the manual's old steps.
+- `test_rebuilt_clusters.py` restores an earlier backup after a fork only as a move. The tests of stores with wrong clocks are 50 s off, since no coordinator starts beside more.
+- `a_tiny_share_changes_nothing` gives `array_agg` lists of one length, `saving_lets_an_output_pass_through_workers_…` waits up to 60 s for its bytes to be freed.
+- The equality case of `test_erasure_leaves_no_bound_partition_or_key_in_any_file` needs `trust_statistics`: without it a key outlasts `OPTIMIZE ... WHERE`, with a warning.
+  The test of skipping by `numeric`, and `scan_of` in `datafile`, trust statistics too.
+- `test_values_past_limits.py` no longer covers our own tables. Two tests of tokens have a store confirm the clock's jump. In the check of the promises, a replacement lasts until the old coordinator stands by.
+- The judge has two narrow excuses that dbe78dcf lacked, which a checker found justified. The expected failure of ci1 would also hide a job that always starts over in two failovers.
+- Unchecked: the cases of st1 and st2 lost their controls, and `test_a_change_that_is_refused_after_its_withdrawal_may_have_been_saved` has another fault.
+- kn64: the check of promises mends the workers' fault after 10 s if a successor waits.
+- kn65: tests that a lost worker is given up were replaced by tests of `recover`. Tests of a store's outage now log in beforehand. `tests/test_needed_waits.py` demands the wait.
